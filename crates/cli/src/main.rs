@@ -52,6 +52,8 @@ enum Command {
     Scenario(commands::scenario::Arguments),
     /// Borrow a spare dispute channel with any funded key, and defeat a false claim.
     Challenge(commands::challenge::Arguments),
+    /// Merge benchmark histories, add a devnet's final state and base chain, and check them.
+    Audit(commands::audit::Arguments),
     /// Check a recorded history against the promises.
     Check(commands::check::Arguments),
 }
@@ -65,6 +67,7 @@ impl Command {
             Self::Status(arguments) => commands::status::run(arguments).await,
             Self::Scenario(arguments) => commands::scenario::run(arguments).await,
             Self::Challenge(arguments) => commands::challenge::run(arguments).await,
+            Self::Audit(arguments) => commands::audit::run(arguments).await,
             Self::Check(arguments) => commands::check::run(&arguments),
             Self::Member(arguments) => commands::member::run(arguments).await,
             Self::Wallet(arguments) => commands::wallet::run(arguments).await,

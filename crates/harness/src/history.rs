@@ -20,6 +20,7 @@ use tovana_protocol::{
 };
 
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
+const COPY_BATCH_RECORDS: usize = 1_024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -180,6 +181,19 @@ impl HistoryWriter {
             lines.push(b'\n');
         }
         self.0.lock().write_all(&lines).context("cannot append to the history")
+    }
+
+    /// Appends the history in `directory`, without its audit.
+    pub fn copy_requests(&self, directory: &Path) -> anyhow::Result<()> {
+        let mut batch = Vec::with_capacity(COPY_BATCH_RECORDS);
+        for record in read_history(directory)? {
+            batch.extend(Some(record?).filter(|record| !matches!(record, Record::Audit(_))));
+            if batch.len() == COPY_BATCH_RECORDS {
+                self.append_records(&batch)?;
+                batch.clear();
+            }
+        }
+        self.append_records(&batch)
     }
 }
 

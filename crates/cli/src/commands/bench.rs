@@ -7,10 +7,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context as _, ensure};
 use humantime::{parse_duration, parse_rfc3339_weak};
 use tovana_client::{Client, Devnet, Network};
-use tovana_harness::audit::Auditor;
-use tovana_harness::check::{Evidence, check_directory};
+use tovana_harness::audit::{Coverage, audit_devnet};
+use tovana_harness::check::check_directory;
 use tovana_harness::history::HistoryWriter;
-use tovana_harness::load::{HotAccount, Load, LoadOptions, Request, Workload, read_trace};
+use tovana_harness::load::{
+    BridgeWorkload, HotAccount, Load, LoadOptions, Request, Workload, read_trace,
+};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use crate::process::wait_for_shutdown;
@@ -29,6 +31,12 @@ pub struct Arguments {
     /// How long to offer the rate, such as 60s or 5m.
     #[arg(long, value_name = "D", value_parser = parse_duration, requires = "rate")]
     duration: Option<Duration>,
+    /// The number of deposits, at random times within --duration.
+    #[arg(long = "deposits", value_name = "N", default_value_t = 0, conflicts_with = "trace")]
+    deposit_count: usize,
+    /// The number of withdrawals, at random times within --duration.
+    #[arg(long = "withdrawals", value_name = "N", default_value_t = 0, conflicts_with = "trace")]
+    withdrawal_count: usize,
     /// Replay a CSV with the columns offset_ms, operation, sender, recipient and amount.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "zipf_exponent", "hot_account", "seed"])]
     trace: Option<PathBuf>,
@@ -59,7 +67,8 @@ pub struct Arguments {
     /// Start at this UTC time, such as 2027-01-07T12:00:00, so that instances overlap.
     #[arg(long, value_name = "TIME", value_parser = parse_rfc3339_weak)]
     start_time: Option<SystemTime>,
-    /// Afterwards, require a proof of each acknowledged operation against the newest state root.
+    /// Afterwards, prove each acknowledged operation against the newest state root, and check
+    /// deposits, withdrawals and claims against the base chain.
     #[arg(long)]
     audit: bool,
 }
@@ -83,13 +92,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             arguments.start_load(&client, &history, requests.into_iter()).await?
         }
         None => {
-            arguments
-                .start_load(
-                    &client,
-                    &history,
-                    arguments.build_workload(&devnet).generate_requests()?,
-                )
-                .await?
+            let transfers = arguments.build_workload(&devnet);
+            let requests = BridgeWorkload::new(
+                &transfers,
+                arguments.deposit_count,
+                arguments.withdrawal_count,
+            )
+            .merge_requests(transfers.generate_requests()?)?;
+            arguments.start_load(&client, &history, requests).await?
         }
     };
     tokio::select! {
@@ -103,9 +113,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     if arguments.audit {
-        let auditor = Auditor::connect(&client, client.get_nodes()).await?;
-        let evidence = Evidence::load_history(&arguments.output_directory)?;
-        history.append_records(&[auditor.audit_ledger(&evidence).await?])?;
+        audit_devnet(&client, &arguments.output_directory, &history, Coverage::Partial).await?;
     }
     let report = check_directory(&arguments.output_directory)?;
     report.save(&arguments.output_directory)?;

@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+pub mod audit;
 pub mod base;
 pub mod bench;
 pub mod challenge;

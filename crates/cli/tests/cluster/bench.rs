@@ -41,6 +41,9 @@ async fn rate_and_trace_are_served_without_one_operator() {
         let arguments = [
             "--rate=200",
             "--duration=3s",
+            "--deposits=2",
+            "--withdrawals=3",
+            "--audit",
             "--hot-account=sender",
             "--instance-count=2",
             "--instance-index",
@@ -63,4 +66,17 @@ async fn rate_and_trace_are_served_without_one_operator() {
             .await;
     let fields = ["timeout_count", "refused_count", "deposits_credited", "withdrawals_paid"];
     assert_eq!(fields.map(|field| report[field].as_u64()), [0, 1, 1, 2].map(Some), "{report}");
+
+    let audit = |name: &str, histories: &[&str]| {
+        let mut command = Command::new(EXECUTABLE);
+        command.current_dir(directory).args(["audit", "--output-dir", name]).args(histories);
+        command.arg("--network").arg(devnet.config.get_network_file()).output()
+    };
+    let complete = audit("complete", &["0", "1", "trace"]).await.unwrap();
+    assert!(complete.status.success(), "{complete:?}");
+    let report: Value = serde_json::from_slice(&complete.stdout).unwrap();
+    assert_eq!(["deposits_credited", "withdrawals_paid"].map(|field| &report[field]), [3, 5]);
+    let incomplete = audit("incomplete", &["0", "trace"]).await.unwrap();
+    let error = String::from_utf8_lossy(&incomplete.stderr);
+    assert!(error.contains("its history adds up to"), "{incomplete:?}");
 }

@@ -4,7 +4,7 @@ use tovana_chain::ToBitcoin;
 use tovana_harness::check::{Evidence, check_evidence};
 use tovana_harness::history::{Acknowledgement, Outcome};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Amount, BaseHeight, Digest};
+use tovana_protocol::{Amount, Digest};
 
 use crate::support::Fixture;
 
@@ -78,7 +78,7 @@ fn pay_withdrawal_twice(evidence: &mut Evidence) {
     let payout =
         chain.list_transactions().iter().find(|transaction| is_payout(&transaction.tag)).unwrap();
     let copy = bitcoin::Transaction { input: Vec::new(), ..payout.transaction.clone() };
-    chain.append_transaction(BaseHeight(1), copy);
+    chain.append_transaction(payout.height, copy);
 }
 
 fn drop_redemptions(evidence: &mut Evidence) {

@@ -98,7 +98,11 @@ fn check_single_payment(records: &[WithdrawalRecord], chain: &Chain, report: &mu
     for payment in payments {
         *remaining_counts.entry(payment.to_bitcoin()).or_default() += 1;
     }
-    for ChainTransaction { txid, transaction, tag, .. } in chain.list_transactions() {
+    // An earlier load on the same devnet may have asked for the same payments.
+    let requests = records.iter().filter_map(|record| record.request.as_ref());
+    let first_tip = requests.map(|request| request.submitted_tip).min().unwrap_or_default();
+    let transactions = chain.list_transactions().iter().filter(|it| it.height >= first_tip);
+    for ChainTransaction { txid, transaction, tag, .. } in transactions {
         let Some(Tag::Payout { payment_count, .. }) = tag else { continue };
         for output in transaction.output.iter().take(usize::from(*payment_count)) {
             if let Some(count) = remaining_counts.get_mut(output) {

@@ -5,6 +5,7 @@
 //! receipts and records the outcomes.
 
 mod accounts;
+mod bridge_workload;
 mod trace;
 mod transfers;
 mod users;
@@ -23,6 +24,7 @@ use tovana_client::Client;
 use tovana_protocol::{Amount, Role};
 
 use self::accounts::Accounts;
+pub use self::bridge_workload::BridgeWorkload;
 pub use self::trace::read_trace;
 use self::transfers::{Transfer, TransferSender};
 pub use self::users::Users;

@@ -15,8 +15,8 @@ use tovana_ledger::Queries;
 use tovana_node::dispute::build_claimant_service;
 use tovana_node::peer::{self, PeerRequest};
 use tovana_node::{Context, Node, Service};
-use tovana_protocol::Vault;
 use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
+use tovana_protocol::{BaseHeight, Vault};
 
 use super::delayed::{Delayed, Pace};
 use super::forged_checkpoint::add_forged_checkpoints;
@@ -35,6 +35,21 @@ impl PeerRequest for FileFalseClaims {
 pub fn add_false_claims(node: Node, argument: &str) -> anyhow::Result<Node> {
     let period_blocks = if argument.is_empty() { 0 } else { argument.parse()? };
     add_liar(node, period_blocks, Lie::deepest)
+}
+
+/// Needs no request: at the base height `argument`, it claims the oldest free vault.
+pub(super) fn add_scheduled_false_claim(node: Node, argument: &str) -> anyhow::Result<Node> {
+    let height = BaseHeight(argument.parse().context("expected false-claim-at:HEIGHT")?);
+    let mut node = add_false_claims(node, "")?;
+    node.add_service(Service::from_task("scheduled-false-claim", move |context| async move {
+        let mut views = context.replica.watch_view();
+        let view = views.wait_for(|view| view.state.get_imported_height() >= height).await?.clone();
+        let vault = view.state.list_free_vaults().next().context("no vault is free")?.vault;
+        let broadcasts = tokio::task::block_in_place(|| build_broadcasts(&context, &[vault]))?;
+        context.broadcaster.submit(broadcasts).await?;
+        std::future::pending().await
+    }));
+    Ok(node)
 }
 
 /// Also forges checkpoints. `argument` is the number of the stage at which it asserts the truth,

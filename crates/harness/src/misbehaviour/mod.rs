@@ -31,6 +31,9 @@ pub async fn open_node(specification: &str, config: Config) -> anyhow::Result<No
         "faulty-leader" => faulty_leader::open_node(argument, config).await,
         "without" => open_without_services(argument, config).await,
         "false-claims" => add_false_claims(Node::open(config).await?, argument),
+        "false-claim-at" => {
+            false_claims::add_scheduled_false_claim(Node::open(config).await?, argument)
+        }
         "colluding" => false_claims::add_collusion(Node::open(config).await?, argument),
         "frivolous-challenges" => {
             frivolous_challenges::add_frivolous_challenges(Node::open(config).await?, argument)

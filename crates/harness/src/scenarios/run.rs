@@ -1,11 +1,9 @@
 //! What every scenario does around its own script: start a devnet, record, audit and check.
 
-use std::fs::File;
-use std::io::Write;
+use std::collections::HashMap;
 use std::ops::Deref;
 
 use anyhow::Context as _;
-use bitcoin::consensus::encode::serialize_hex;
 use tokio::sync::{Mutex, MutexGuard};
 use tovana_chain::BaseClient;
 use tovana_client::api::route;
@@ -14,8 +12,8 @@ use tovana_node::genesis::{BALANCES_FILE_NAME, NETWORK_FILE_NAME, read_balances}
 use tovana_protocol::{BaseHeight, Parameters};
 
 use super::Options;
-use crate::audit::{Auditor, CATCH_UP_TIMEOUT};
-use crate::check::{BASE_BLOCKS_FILE_NAME, Chain, Evidence, Report, check_directory};
+use crate::audit::{Auditor, CATCH_UP_TIMEOUT, ChainRecorder};
+use crate::check::{Chain, Evidence, Report, check_directory};
 use crate::devnet::{Devnet, DevnetConfig, NodeId};
 use crate::history::HistoryWriter;
 use crate::wait::{POLL_INTERVAL, wait_until};
@@ -27,13 +25,6 @@ pub struct Run {
     pub base: BaseClient,
     pub history: HistoryWriter,
     chain: Mutex<ChainRecorder>,
-}
-
-/// Copies final base blocks to an index and to `base-blocks.hex`.
-struct ChainRecorder {
-    chain: Chain,
-    next_height: BaseHeight,
-    file: File,
 }
 
 impl Run {
@@ -75,16 +66,11 @@ impl Run {
         }
         let devnet = Devnet::start(config).await?;
         devnet.network.save(&directory.join(NETWORK_FILE_NAME))?;
-        let file = File::create(directory.join(BASE_BLOCKS_FILE_NAME))?;
         Ok(Self {
             options: options.clone(),
             client: Client::new(devnet.network.clone())?,
             base: BaseClient::new(&devnet.network.base_url),
-            chain: Mutex::new(ChainRecorder {
-                chain: Chain::default(),
-                next_height: BaseHeight(0),
-                file,
-            }),
+            chain: Mutex::new(ChainRecorder::create(directory)?),
             devnet,
             history,
         })
@@ -141,19 +127,7 @@ impl Run {
     }
 
     async fn record_chain(&self, last_height: BaseHeight) -> anyhow::Result<()> {
-        let mut recorder = self.chain.lock().await;
-        while recorder.next_height <= last_height {
-            let height = recorder.next_height;
-            let block = self
-                .base
-                .get_block(height)
-                .await?
-                .with_context(|| format!("no base block {height}"))?;
-            recorder.file.write_all((serialize_hex(&block) + "\n").as_bytes())?;
-            recorder.chain.append_block(block)?;
-            recorder.next_height = height.next();
-        }
-        Ok(())
+        self.chain.lock().await.record_blocks(&self.base, last_height).await
     }
 
     /// Stops the base clock, and reads the final state from every honest node that still runs.
@@ -163,8 +137,10 @@ impl Run {
         let evidence = Evidence::load_history(&self.options.output_directory)?;
         let balances_file = self.devnet.config.get_genesis_directory().join(BALANCES_FILE_NAME);
         let balances = read_balances(&balances_file, &self.devnet.network.genesis.allocation)?;
+        let balances: HashMap<_, _> = balances.into_iter().collect();
+        let get_balance = |address: &_| balances.get(address).copied().unwrap_or_default();
         let auditor = Auditor::connect(&self.client, &nodes).await?;
-        self.history.append_records(&auditor.audit_accounts(&evidence, &balances).await?)?;
+        self.history.append_records(&auditor.audit_accounts(&evidence, get_balance).await?)?;
         self.history.append_records(&[auditor.audit_ledger(&evidence).await?])
     }
 

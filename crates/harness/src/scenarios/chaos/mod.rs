@@ -11,7 +11,6 @@ use std::fs::File;
 use std::io::Write as _;
 
 use anyhow::{Context as _, ensure};
-use rand::RngExt as _;
 use tokio::process::Child;
 use tovana_client::api::route;
 use tovana_protocol::Amount;
@@ -26,7 +25,7 @@ use super::{Options, Run};
 use crate::check::{Chain, Evidence, Report, list_claims, list_games};
 use crate::devnet::{DevnetConfig, Links, NodeId};
 use crate::history::get_unix_time_us;
-use crate::load::{Load, LoadOptions, Request, RequestKind, Workload};
+use crate::load::{BridgeWorkload, Load, LoadOptions, Workload};
 use crate::misbehaviour::byzantine::MARKER_FILE_NAME;
 
 const CHEATER: NodeId = NodeId::Operator(0);
@@ -84,28 +83,15 @@ async fn start_load(run: &Run) -> anyhow::Result<Load> {
         accounts: 0..accounts.account_count - 1,
         ..Workload::new(&accounts, rate, duration)
     };
-    let mut requests: Vec<_> = workload.generate_requests()?.collect();
-    let mut rng = options.build_rng();
-    let balance = accounts.starting_balance.0;
-    for _ in 0..options.scale_count(BRIDGE_REQUEST_COUNT) {
-        for (kind, max_amount) in
-            [(RequestKind::Deposit, balance / 10), (RequestKind::Withdraw, balance / 5)]
-        {
-            requests.push(Request {
-                offset: duration.mul_f64(rng.random()),
-                kind,
-                sender: rng.random_range(workload.accounts.clone()),
-                amount: Amount(rng.random_range(1..max_amount)),
-            });
-        }
-    }
-    requests.sort_by_key(|request| request.offset);
+    let count = options.scale_count(BRIDGE_REQUEST_COUNT);
+    let requests = BridgeWorkload::new(&workload, count, count)
+        .merge_requests(workload.generate_requests()?)?;
     let load_options = LoadOptions {
         transfer_timeout: duration,
         bridge_timeout: 2 * duration,
         ..LoadOptions::default()
     };
-    Load::start(&run.client, &run.history, requests.into_iter(), load_options).await
+    Load::start(&run.client, &run.history, requests, load_options).await
 }
 
 /// Restarts every node behind proxies, and turns the Byzantine ones on.

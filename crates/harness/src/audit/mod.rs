@@ -1,26 +1,32 @@
 //! The last client of a run: it reads back what the ledger holds, and adds that to the history.
 
+mod chain_recorder;
+mod devnet;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Context as _;
+use anyhow::ensure;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tovana_client::api::{
-    ErrorCode, HistoryQuery, MAX_PAGE_ENTRIES, Totals, WithdrawalState, route,
+    Account, ErrorCode, HistoryQuery, MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, Totals,
+    WithdrawalState, route,
 };
 use tovana_client::{Client, NodeClient, NodeError};
 use tovana_protocol::{
-    Address, Amount, Member, Operation, OperationId, Receipt, Role, SideHeight, SignedAction,
+    Address, Amount, InclusionProof, Member, Operation, OperationId, Role, SideHeight, SignedAction,
 };
 
+pub(crate) use self::chain_recorder::ChainRecorder;
+pub use self::devnet::{Coverage, audit_devnet};
 use crate::check::Evidence;
 use crate::history::{Acknowledgement, Outcome, Record};
 use crate::wait::wait_until;
 
-const CONCURRENT_REQUESTS: usize = 64;
+const CONCURRENT_REQUESTS_PER_NODE: usize = 64;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -87,12 +93,13 @@ impl<'a> Auditor<'a> {
             )
             .await?;
         }
+        ensure!(!nodes.is_empty(), "no node is left to audit");
         let has_operator = nodes.iter().any(|node| node.get_entry().role == Role::Operator);
         Ok(Self { client, nodes, last_height: newest_height.filter(|_| !has_operator) })
     }
 
     pub async fn audit_ledger(&self, evidence: &Evidence) -> anyhow::Result<Record> {
-        let node = self.nodes.first().context("no node is left to audit")?;
+        let node = self.nodes[0];
         let totals = node.call(&route::GET_TOTALS, &[], &()).await?;
         let members = node.call(&route::LIST_MEMBERS, &[], &()).await?;
         let members: Vec<_> = members.into_iter().map(|status| status.member).collect();
@@ -127,8 +134,12 @@ impl<'a> Auditor<'a> {
         let withdrawals = (evidence.withdrawals.iter())
             .filter_map(|record| Some((record.request.as_ref()?.id, record.acknowledgement)));
         let operations: Vec<_> = transfers.chain(withdrawals).collect();
-        let positions =
-            self.map_requests(&operations, |node, (id, _)| self.prove_position(node, *id)).await?;
+        // Tasks spread the decoding and verification of the proofs over all cores.
+        let spawn_proof = async |node: &NodeClient, &(id, _): &(OperationId, _)| {
+            let (client, has_stopped) = (self.client.clone(), self.last_height.is_some());
+            tokio::spawn(prove_position(client, node.clone(), id, has_stopped)).await?
+        };
+        let positions = self.map_requests(&operations, spawn_proof).await?;
 
         let [mut unproven, mut unacknowledged, mut stranded]: [BTreeSet<_>; 3] = Default::default();
         for ((id, acknowledgement), position) in operations.into_iter().zip(positions) {
@@ -150,31 +161,6 @@ impl<'a> Auditor<'a> {
         Ok([unproven, unacknowledged, stranded])
     }
 
-    /// Returns the position at which a certified state root holds the operation.
-    async fn prove_position(
-        &self,
-        node: &NodeClient,
-        id: OperationId,
-    ) -> anyhow::Result<Option<(u64, u64)>> {
-        if self.last_height.is_some() {
-            // No state root will ever follow the last block, so the certified log has to do.
-            let receipt = self.client.restrict_to_watchers()?.get_receipt(id).await?;
-            return Ok(receipt.map(|Receipt { proof, .. }| {
-                (proof.segment_proof.leaf_index, proof.operation_proof.leaf_index)
-            }));
-        }
-        let Some(proof) = allow_missing(node.call(&route::GET_STATE_PROOF, &[&id], &()).await)?
-        else {
-            return Ok(None);
-        };
-        self.client.verify_header(node, &proof.certified_header).await?;
-        let is_valid = self.client.get_verifier().verify_state_proof(id, &proof).is_ok();
-        Ok(is_valid.then_some((
-            proof.proof.segment_proof.leaf_index,
-            proof.proof.operation_proof.leaf_index,
-        )))
-    }
-
     async fn audit_withdrawals(
         &self,
         evidence: &Evidence,
@@ -193,28 +179,29 @@ impl<'a> Auditor<'a> {
     pub async fn audit_accounts(
         &self,
         evidence: &Evidence,
-        starting_balances: &[(Address, Amount)],
+        get_starting_balance: impl Fn(&Address) -> Amount,
     ) -> anyhow::Result<Vec<Record>> {
-        let mut accounts: BTreeMap<_, _> = (evidence.transfers.iter())
+        let addresses: BTreeSet<_> = (evidence.transfers.iter())
             .flat_map(|transfer| [transfer.sender, transfer.recipient])
             .chain(evidence.deposits.iter().map(|deposit| deposit.recipient))
             .chain(evidence.withdrawals.iter().map(|withdrawal| withdrawal.sender))
-            .map(|address| (address, Amount::ZERO))
             .collect();
-        for (address, balance) in starting_balances {
-            accounts.entry(*address).and_modify(|starting_balance| *starting_balance = *balance);
-        }
-        let accounts: Vec<_> = accounts.into_iter().collect();
-        self.map_requests(&accounts, async |node, &(address, starting_balance)| {
-            let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
-            Ok(Record::Audit(AuditRecord::Account(AccountAudit {
-                address,
-                starting_balance,
-                balance: account.balance,
-                nonce: account.nonce,
-            })))
-        })
-        .await
+        let addresses = Vec::from_iter(addresses);
+        let pages: Vec<_> = addresses.chunks(MAX_LISTED_ACCOUNTS).map(<[_]>::to_vec).collect();
+        let pages = self.map_requests(&pages, async |node, page| {
+            Ok(node.call(&route::LIST_ACCOUNTS, &[], page).await?)
+        });
+        let accounts = pages.await?.concat();
+        ensure!(
+            accounts.iter().map(|account| &account.address).eq(&addresses),
+            "a node listed other accounts than were requested"
+        );
+        let build_record = |Account { address, balance, nonce, .. }| {
+            let starting_balance = get_starting_balance(&address);
+            let audit = AccountAudit { address, starting_balance, balance, nonce };
+            Record::Audit(AuditRecord::Account(audit))
+        };
+        Ok(accounts.into_iter().map(build_record).collect())
     }
 
     /// Spreads one request per item over the nodes, and keeps the order.
@@ -224,8 +211,31 @@ impl<'a> Auditor<'a> {
         request: impl Fn(&'b NodeClient, &'b Item) -> F,
     ) -> anyhow::Result<Vec<Output>> {
         let requests = self.nodes.iter().cycle().zip(items).map(|(node, item)| request(node, item));
-        stream::iter(requests).buffered(CONCURRENT_REQUESTS).try_collect().await
+        let limit = CONCURRENT_REQUESTS_PER_NODE * self.nodes.len();
+        stream::iter(requests).buffered(limit).try_collect().await
     }
+}
+
+/// Returns the position at which a certified state root holds the operation.
+async fn prove_position(
+    client: Client,
+    node: NodeClient,
+    id: OperationId,
+    has_stopped: bool,
+) -> anyhow::Result<Option<(u64, u64)>> {
+    let get_position =
+        |proof: &InclusionProof| (proof.segment_proof.leaf_index, proof.operation_proof.leaf_index);
+    if has_stopped {
+        // No state root will ever follow the last block, so the certified log has to do.
+        let receipt = client.restrict_to_watchers()?.get_receipt(id).await?;
+        return Ok(receipt.map(|receipt| get_position(&receipt.proof)));
+    }
+    let Some(proof) = allow_missing(node.call(&route::GET_STATE_PROOF, &[&id], &()).await)? else {
+        return Ok(None);
+    };
+    client.verify_header(&node, &proof.certified_header).await?;
+    let is_valid = client.get_verifier().verify_state_proof(id, &proof).is_ok();
+    Ok(is_valid.then(|| get_position(&proof.proof)))
 }
 
 async fn list_actions(node: &NodeClient, member: &Member) -> anyhow::Result<Vec<SignedAction>> {

@@ -1,0 +1,45 @@
+//! `tovana audit`.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use tovana_client::{Client, Network};
+use tovana_harness::audit::{Coverage, audit_devnet};
+use tovana_harness::check::check_directory;
+use tovana_harness::history::{HISTORY_FILE_NAME, HistoryWriter};
+use tovana_node::genesis::NETWORK_FILE_NAME;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network.toml of the devnet, which must be running with no load.
+    #[arg(long, env = "TOVANA_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+    /// Receives the merged history.jsonl, base-blocks.hex and report.json.
+    #[arg(long = "output-dir", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// The histories lack some operations since genesis, so do not check balances.
+    #[arg(long)]
+    partial: bool,
+    /// The output directories of `tovana bench`.
+    #[arg(value_name = "DIR", required = true)]
+    directories: Vec<PathBuf>,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let output_directory = &arguments.output_directory;
+    ensure!(
+        !output_directory.join(HISTORY_FILE_NAME).exists(),
+        "--output-dir {} already holds a history; expected a new directory",
+        output_directory.display()
+    );
+    let network = Network::load(&arguments.network)?;
+    let history = HistoryWriter::create(output_directory)?;
+    arguments.directories.iter().try_for_each(|directory| history.copy_requests(directory))?;
+    network.save(&output_directory.join(NETWORK_FILE_NAME))?;
+    let coverage = if arguments.partial { Coverage::Partial } else { Coverage::Complete };
+    audit_devnet(&Client::new(network)?, output_directory, &history, coverage).await?;
+    let report = check_directory(output_directory)?;
+    report.save(output_directory)?;
+    println!("{report}");
+    report.into_result().map(drop)
+}
