@@ -268,7 +268,7 @@ async fn pay_ahead_of_the_withdrawal(network: &Network) -> Result<()> {
     network.check_outcome(&request, WithdrawalState::Paid).await
 }
 
-/// An operator pays only after the watcher's proof has removed the near deadline.
+/// An operator pays only after a proof has removed the near deadline.
 async fn race_the_connector_deadline(network: &Network) -> Result<()> {
     let request = network.sign_request(7, 60).await?;
     network.client.submit(&request.signed.clone().into()).await?;
@@ -321,5 +321,35 @@ async fn operator_without_coins_hands_over_within_the_block() -> Result<()> {
         let (_, payer) = network.wait_for_payout(&request, None).await?;
         assert_eq!(payer, network.devnet.get_address(NodeId::Operator(0)));
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payout_that_confirms_after_the_deadline_is_credited_without_a_watcher() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let mut config = fixture.options.build_devnet_config();
+    config.parameters.challenge_window = 30;
+    let network = Network::start(config).await?;
+    network.devnet.kill_nodes(&[NodeId::Watcher(0)]);
+    let request = network.sign_request(0, 40).await?;
+    network.mine_blocks(1).await?;
+    // No payer can afford this fee rate.
+    let fee_rate = 100_000_000_000;
+    let congestion = Congestion {
+        initial_fee_rate: fee_rate,
+        fee_rate_increase_per_block: 0,
+        max_fee_rate: fee_rate,
+    };
+    network.devnet.base_admin.set_congestion(Some(congestion)).await?;
+    network.client.submit(&request.signed.clone().into()).await?;
+    network.wait_for_payout(&request, None).await?;
+    network.mine_blocks(50).await?;
+    let spend = network.base.get_spend(request.get_connector()).await?;
+    assert_eq!(spend.map(|spend| spend.height), Some(None));
+
+    network.devnet.base_admin.set_congestion(None).await?;
+    network.devnet.start_node(NodeId::Watcher(0))?;
+    network.check_outcome(&request, WithdrawalState::Paid).await?;
+    assert_eq!(network.count_credits(network.list_operators()).await?, 1);
     Ok(())
 }

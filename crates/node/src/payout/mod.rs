@@ -16,16 +16,13 @@ mod turns;
 
 pub use self::transaction::build_payout;
 pub(crate) use self::turns::list_successors;
-use crate::{Context, NodeKind, Service};
+use crate::{Context, Service};
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
-    let mut services = vec![
+    vec![
         payer::build_service(context),
         exit_routes::build_connector_service(context),
         exit_routes::build_relay_service(context),
-    ];
-    if context.kind == NodeKind::Watcher {
-        services.push(Service::from_task("connector-proofs", proofs::prove_connectors));
-    }
-    services
+        Service::from_task("connector-proofs", proofs::prove_connectors),
+    ]
 }

@@ -1,7 +1,10 @@
-//! Connector proofs, which a watcher submits for the withdrawals that nobody fronts.
+//! Connector proofs, for the withdrawals that stay unpaid.
 //!
 //! A proof of the connector's creation stops the withdrawal from expiring and starts its premium.
 //! A proof of a spend that preceded the withdrawal refunds it.
+//!
+//! A watcher proves whatever nobody fronts in time. An operator proves only what is about to expire:
+//! a Payout cannot be recalled, and one that confirmed after the refund would earn no credit.
 
 use std::collections::HashMap;
 
@@ -12,7 +15,7 @@ use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::base::TransactionPosition;
 use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Parameters, Withdrawal};
 
-use crate::Context;
+use crate::{Context, NodeKind};
 
 /// Whether the withdrawal could be refunded before a Payout that is sent now confirms. The payer
 /// would then lose the payment. `challenge_window` is how long a node may be away.
@@ -47,8 +50,11 @@ pub(super) async fn prove_connectors(context: Context) -> anyhow::Result<()> {
         let previous = std::mem::take(&mut due_heights);
         let mut operations = Vec::new();
         for pending in ledger.list_pending_withdrawals() {
-            let delay =
-                if may_expire(&pending, parameters, tip) { 0 } else { parameters.fronting_timeout };
+            let delay = match (may_expire(&pending, parameters, tip), context.kind) {
+                (true, _) => 0,
+                (false, NodeKind::Watcher) => parameters.fronting_timeout,
+                (false, NodeKind::Operator) => continue,
+            };
             let mut due_height =
                 previous.get(&pending.id).copied().unwrap_or(tip.add_blocks(delay));
             if due_height <= tip && operations.len() < MAX_SEGMENT_OPERATIONS {
@@ -56,9 +62,13 @@ pub(super) async fn prove_connectors(context: Context) -> anyhow::Result<()> {
                 if let Some(position) =
                     find_proof(&context, &pending, ledger.get_imported_height())?
                 {
-                    // By then, a proof has executed on either route.
-                    due_height =
-                        tip.add_blocks(parameters.inclusion_timeout + parameters.challenge_window);
+                    due_height = tip.add_blocks(match context.kind {
+                        NodeKind::Operator => parameters.fronting_timeout,
+                        // By then, a proof has executed on either route.
+                        NodeKind::Watcher => {
+                            parameters.inclusion_timeout + parameters.challenge_window
+                        }
+                    });
                     let (sender, nonce) = (pending.id.sender, pending.id.nonce);
                     operations.push(Operation::ProveConnector { sender, nonce, position });
                 }
@@ -97,12 +107,16 @@ fn find_proof(
         .filter(|position| position.height <= imported_height))
 }
 
-/// Tries the operators first, and posts on the base ledger whatever they leave unexecuted.
+/// Tries the operators first. A watcher posts on the base ledger whatever they leave unexecuted.
 async fn submit_proofs(context: Context, mut operations: Vec<Operation>) -> anyhow::Result<()> {
     let executions = operations.iter().map(|operation| context.replica.execute(operation.clone()));
     tokio::select! {
         _ = join_all(executions) => {}
         () = context.wait_for_side_route_timeout() => {}
+    }
+    // Copies from every operator would use up the ledger's limit of proofs at one height.
+    if context.kind == NodeKind::Operator {
+        return Ok(());
     }
     let ledger = context.get_latest_ledger();
     operations.retain(|operation| {
