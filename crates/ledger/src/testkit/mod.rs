@@ -30,6 +30,7 @@ pub const USER_COUNT: u32 = 8;
 /// What each of those users starts with.
 pub const STARTING_BALANCE: Amount = Amount(5_000_000_000);
 
+#[derive(Clone)]
 pub struct TestNetwork {
     pub genesis: Genesis,
     pub balances: Vec<(Address, Amount)>,

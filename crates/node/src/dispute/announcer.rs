@@ -19,7 +19,7 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// At most one receipt for each claimant.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct AnnounceChannels(Vec<ChannelReceipt>);
+pub struct AnnounceChannels(Vec<ChannelReceipt>);
 
 impl PeerRequest for AnnounceChannels {
     const NAME: &str = "announce-channels";

@@ -17,8 +17,8 @@
 //! restarts at any point makes the same moves again.
 
 mod acceptor;
-mod announcer;
-mod backup;
+pub(crate) mod announcer;
+pub(crate) mod backup;
 mod borrower;
 mod calls;
 mod chain_view;
@@ -29,13 +29,13 @@ mod fee_reserve;
 mod games;
 mod index;
 mod lender;
-mod loan;
-mod messages;
+pub(crate) mod loan;
+pub(crate) mod messages;
 mod opener;
 mod prefetcher;
 mod records;
-mod rejects;
-mod relay;
+pub(crate) mod rejects;
+pub(crate) mod relay;
 mod roles;
 mod store;
 mod tasks;

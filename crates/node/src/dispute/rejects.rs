@@ -28,7 +28,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Asks any node for Reject signatures that it has. Only the channel's challenger can use them.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct FetchRejects {
+pub struct FetchRejects {
     claimant: Address,
     reject_tree: FanOutTree,
     indexes: Vec<VaultIndex>,

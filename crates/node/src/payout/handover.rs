@@ -19,7 +19,7 @@ const MAX_HANDOVER_COUNT: usize = 16_384;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Handover(Vec<WithdrawalId>);
+pub struct Handover(Vec<WithdrawalId>);
 
 impl PeerRequest for Handover {
     const NAME: &str = "handover";

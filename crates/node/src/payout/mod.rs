@@ -6,7 +6,7 @@
 
 mod batcher;
 mod exit_routes;
-mod handover;
+pub(crate) mod handover;
 mod pacer;
 mod payer;
 mod proofs;

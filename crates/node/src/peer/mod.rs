@@ -6,6 +6,7 @@
 
 mod client;
 mod envelope;
+pub mod requests;
 mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -24,7 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Is answered once the recipient is able to sign with every genesis member.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct WaitUntilReady;
+pub struct WaitUntilReady;
 
 impl PeerRequest for WaitUntilReady {
     const NAME: &str = "presign-readiness";

@@ -6,13 +6,13 @@
 //! ```
 
 mod api;
-mod bootstrap;
+pub(crate) mod bootstrap;
 mod coordinator;
 mod environment;
 mod funding;
 mod queue;
 mod rate_limit;
-mod recovery;
+pub(crate) mod recovery;
 mod round;
 mod signer;
 mod store;

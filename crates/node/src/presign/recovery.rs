@@ -34,7 +34,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct GetHighestReservation;
+pub struct GetHighestReservation;
 
 impl PeerRequest for GetHighestReservation {
     const NAME: &str = "highest-reservation";

@@ -8,7 +8,7 @@
 
 mod claim;
 mod redeem;
-mod sharing;
+pub(crate) mod sharing;
 
 use crate::{Context, Service};
 

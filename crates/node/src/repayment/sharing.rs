@@ -47,7 +47,7 @@ impl SharedRepay {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct ShareRepays(Vec<SharedRepay>);
+pub struct ShareRepays(Vec<SharedRepay>);
 
 impl PeerRequest for ShareRepays {
     const NAME: &str = "share-repays";

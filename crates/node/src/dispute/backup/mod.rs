@@ -17,17 +17,17 @@ use crate::{Context, Service};
 
 /// Also the request to store it. Every request concerns the sender's own backups.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Backup {
+pub struct Backup {
     id: ChannelId,
     record: Vec<u8>,
     signature: Signature,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct ListBackups;
+pub struct ListBackups;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct FetchBackup(ChannelId);
+pub struct FetchBackup(ChannelId);
 
 impl PeerRequest for Backup {
     const NAME: &str = "store-channel-backup";

@@ -1,0 +1,119 @@
+//! A seated operator signs well-formed peer requests with arbitrary contents.
+
+use std::io::Read;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
+use rand_chacha::ChaCha8Rng;
+use tovana_harness::devnet::NodeId;
+use tovana_harness::scenarios::Run;
+use tovana_harness::scenarios::disputes::{WATCHER, deposit_vaults};
+use tovana_node::peer::{PeerError, PeerRequest, Peers, requests};
+use tovana_protocol::Amount;
+
+use crate::support::{Fixture, assert_passed};
+
+const SENDER: NodeId = NodeId::Operator(0);
+const RECIPIENTS: [NodeId; 2] = [NodeId::Operator(1), WATCHER];
+const REQUESTS_PER_CALL: usize = 200;
+/// A handler may wait for a height or a vault that never comes.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Borsh reads one field at a time, so the length of a read tells which values are worth trying.
+struct FieldGenerator {
+    rng: ChaCha8Rng,
+    /// Addresses, keys and txids that the network knows, which pass a handler's first checks.
+    identifiers: Vec<[u8; 32]>,
+}
+
+impl Read for FieldGenerator {
+    fn read(&mut self, field: &mut [u8]) -> std::io::Result<usize> {
+        field.fill(0);
+        match (field.len(), self.rng.random_range(0..10)) {
+            (0, _) => {}
+            (1, 0..5) => {}
+            (1..=8, 0..8) => field[0] = self.rng.random_range(0..5),
+            (_, 8) => field.fill(0xff),
+            (32, 0..8) => field.copy_from_slice(self.identifiers.choose(&mut self.rng).unwrap()),
+            _ => self.rng.fill_bytes(field),
+        }
+        Ok(field.len())
+    }
+}
+
+struct HostilePeer<'a> {
+    run: &'a Run,
+    peers: Peers,
+    generator: FieldGenerator,
+}
+
+impl<'a> HostilePeer<'a> {
+    fn connect(run: &'a Run) -> Result<Self> {
+        let (devnet, genesis) = (&run.devnet, &run.devnet.network.genesis);
+        let network_id = genesis.compute_network_id();
+        let peers = Peers::new(network_id, devnet.config.derive_keys(SENDER).identity)?;
+        for node in RECIPIENTS {
+            let url = format!("http://{}", devnet.get_listen_addresses(node).api);
+            peers.insert(devnet.get_address(node), &url, None);
+        }
+        let members = genesis.members.iter();
+        let identifiers =
+            members.flat_map(|it| [it.address.0, it.claim_key.0, it.claim_root.txid.0]);
+        let identifiers = identifiers.chain([network_id.0]).collect();
+        let generator = FieldGenerator { rng: run.options.build_rng(), identifiers };
+        Ok(Self { run, peers, generator })
+    }
+
+    async fn fuzz_call<R: PeerRequest>(&mut self) -> Result<()> {
+        // The limit ends a list whose length came out large.
+        let generate = || R::deserialize_reader(&mut (&mut self.generator).take(1 << 14)).ok();
+        let attempts = std::iter::repeat_with(generate).take(1_000 * REQUESTS_PER_CALL);
+        let requests: Vec<R> = attempts.flatten().take(REQUESTS_PER_CALL).collect();
+        assert!(!requests.is_empty(), "no {} request was generated", R::NAME);
+
+        let recipients = RECIPIENTS.map(|node| self.run.devnet.get_address(node));
+        let calls = (requests.iter().zip(recipients.iter().cycle()))
+            .map(|(request, recipient)| self.peers.call(recipient, request, CALL_TIMEOUT));
+        for result in futures::future::join_all(calls).await {
+            match result {
+                Ok(_) | Err(PeerError::Refused { status: 404 | 409, .. }) => {}
+                Err(PeerError::Unreachable(error)) if error.is_timeout() => {}
+                Err(error) => bail!("a {} request got no proper answer: {error}", R::NAME),
+            }
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
+    let fixture = Fixture::acquire().await;
+    let config = fixture.options.build_devnet_config();
+    let log_files = RECIPIENTS.map(|node| config.get_log_file(node));
+    let report = Run::execute(&fixture.options, config, async |run| {
+        run.set_block_interval(200).await?;
+        let mut peer = HostilePeer::connect(run)?;
+        peer.fuzz_call::<requests::AnnounceChannels>().await?;
+        peer.fuzz_call::<requests::Backup>().await?;
+        peer.fuzz_call::<requests::BorrowChannel>().await?;
+        peer.fuzz_call::<requests::ConfirmChannel>().await?;
+        peer.fuzz_call::<requests::FetchBackup>().await?;
+        peer.fuzz_call::<requests::FetchRejects>().await?;
+        peer.fuzz_call::<requests::FindSpare>().await?;
+        peer.fuzz_call::<requests::GetGraph>().await?;
+        peer.fuzz_call::<requests::Handover>().await?;
+        peer.fuzz_call::<requests::OpenChannel>().await?;
+        peer.fuzz_call::<requests::PresignCall>().await?;
+        peer.fuzz_call::<requests::RelayCall>().await?;
+        peer.fuzz_call::<requests::ShareRepays>().await?;
+        peer.fuzz_call::<requests::SignRejects>().await?;
+        deposit_vaults(run, &[(0, Amount(5_000))]).await.map(drop)
+    });
+    assert_eq!(assert_passed(report.await.unwrap()).deposits_credited, Some(1));
+    for log_file in log_files {
+        let log = std::fs::read_to_string(&log_file).unwrap();
+        assert!(!log.contains("panic"), "{} reports a panic", log_file.display());
+    }
+}

@@ -1,0 +1,82 @@
+//! This build takes over the files of a released one. `.ci/upgrade` builds that and runs the test.
+
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use tokio::process::Command;
+use tovana_harness::devnet::NodeId;
+use tovana_harness::load::{Load, LoadOptions, Workload};
+use tovana_harness::scenarios::Run;
+use tovana_harness::scenarios::disputes::{
+    WAITING_INTERVAL_MS, deposit_vaults, file_false_claims, is_resolved, redeem_vault,
+    require_defeat, set_game_schedule, wait_for_claims,
+};
+use tovana_protocol::Amount;
+
+use crate::support::{EXECUTABLE, Fixture, assert_passed};
+
+const CHEATER: NodeId = NodeId::Operator(0);
+const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
+
+async fn run_wallet(run: &Run, arguments: &[&str]) -> Result<serde_json::Value> {
+    let config = &run.devnet.config;
+    let mut command = Command::new(&config.executable);
+    command.args(["wallet", "--json", "--wallet"]).arg(config.directory.join("wallet"));
+    command.env("TOVANA_NETWORK", config.get_network_file()).env("TOVANA_PASSPHRASE", "passphrase");
+    let output = command.args(arguments).output().await?;
+    ensure!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+/// Kills every process under load, and starts it again from this build.
+async fn upgrade_under_load(run: &Run) -> Result<()> {
+    let (config, duration) = (&run.devnet.config, Duration::from_secs(8));
+    let accounts = config.get_accounts();
+    let workload =
+        Workload { accounts: 1..accounts.account_count, ..Workload::new(&accounts, 300, duration) };
+    let options =
+        LoadOptions { transfer_timeout: Duration::from_secs(120), ..LoadOptions::default() };
+    let mut load =
+        Load::start(&run.client, &run.history, workload.generate_requests()?, options).await?;
+    tokio::time::sleep(duration / 2).await;
+    std::fs::remove_file(&config.executable)?;
+    symlink(EXECUTABLE, &config.executable)?;
+    run.devnet.restart_nodes(&run.devnet.list_running_nodes())?;
+    load.wait().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
+async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> Result<()> {
+    let released = std::env::var("TOVANA_RELEASED_EXECUTABLE")?;
+    let fixture = Fixture::acquire().await;
+    let mut config = fixture.options.build_devnet_config();
+    config.executable = fixture.options.output_directory.join("tovana");
+    config.misbehaviours.insert(CHEATER, "false-claims".into());
+    symlink(Path::new(&released).canonicalize()?, &config.executable)?;
+
+    let mut report = Run::execute(&fixture.options, config, async |run| {
+        run.set_block_interval(200).await?;
+        let vaults = deposit_vaults(run, &[(0, Amount(5_000_000))]).await?;
+        let vault = vaults.first().context("the deposit has no vault")?;
+        let address = run_wallet(run, &["new"]).await?["address"].clone();
+
+        upgrade_under_load(run).await?;
+        ensure!(run_wallet(run, &["balance"]).await?["address"] == address, "the key has changed");
+        // The game runs on the released channel, and the repayment on the released graph.
+        set_game_schedule(run, WAITING_INTERVAL_MS, 0).await?;
+        file_false_claims(run, CHEATER, vec![vault.clone()]).await?;
+        wait_for_claims(run, "the false claim is final", &[CHEATER], 1, |_| true).await?;
+        redeem_vault(run, 0, HONEST_OPERATOR, vault).await?;
+        wait_for_claims(run, "both are resolved", &[CHEATER, HONEST_OPERATOR], 2, is_resolved)
+            .await
+            .map(drop)
+    })
+    .await?;
+    require_defeat(&mut report, 1, 1);
+    let report = assert_passed(report);
+    assert_eq!((report.timeout_count, report.true_claims_repaid), (Some(0), Some(1)));
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! A ledger in mid-life, and valid inputs for it. Seeds come from here.
+
+use std::sync::LazyLock;
+
+use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::{
+    Action, Amount, Application, DepositPurpose, FormatVersion, InclusionProof, Operation, Receipt,
+    Segment, encode, merkle,
+};
+
+pub struct Story {
+    pub network: TestNetwork,
+    /// Unsigned, so that a mutated one can be signed again.
+    pub actions: Vec<(Actor, Action)>,
+    pub operations: Vec<Operation>,
+    pub transactions: Vec<Transaction>,
+    pub receipt: Receipt,
+}
+
+pub static STORY: LazyLock<Story> = LazyLock::new(build_story);
+
+const USER: Actor = Actor::User(0);
+const OPERATOR: Actor = Actor::Operator(0);
+const WATCHER: Actor = Actor::Watcher(0);
+const AMOUNT: Amount = Amount(70_000);
+
+fn build_story() -> Story {
+    let mut network = TestNetwork::start();
+    let vault = network.deposit(OPERATOR, AMOUNT);
+    let (withdrawal, connector) = network.build_withdrawal(USER, AMOUNT);
+    let position = network.mine_block(vec![connector]);
+    let receipt = execute_with_receipt(&mut network);
+
+    let endpoint = USER.build_endpoint();
+    let application =
+        Application { member: USER.build_member(), endpoint: endpoint.clone(), approvals: vec![] };
+    let actions = vec![
+        (USER, Action::Withdraw(withdrawal.clone().into())),
+        (USER, Action::Transfer { recipient: WATCHER.get_address(), amount: AMOUNT }),
+        (OPERATOR, Action::Redeem { vault_indexes: vec![vault.index] }),
+        (USER, Action::Join(application.into())),
+        (Actor::User(1), Action::BondWatcher { endpoint: endpoint.clone() }),
+        (WATCHER, Action::Announce { endpoint }),
+        (Actor::Operator(1), Action::Leave),
+        (Actor::Operator(1), Action::ReleaseStake),
+    ];
+
+    let (new_vault, deposit) =
+        network.build_deposit(USER.get_address(), AMOUNT, DepositPurpose::Balance);
+    let operations = vec![
+        network.certify_vault(&new_vault, &network.list_seated_actors(), network.get_height()),
+        Operation::ProveConnector { sender: USER.get_address(), nonce: 0, position },
+        Operation::Heartbeat(network.sign_renewal(OPERATOR)),
+        receipt.operation.clone(),
+    ];
+
+    let segment_count = network.quorum.header.segment_count;
+    let mut tags = vec![
+        Tag::Checkpoint(network.quorum.sign_checkpoint(0).into()),
+        Tag::PaidDemand { checkpoint_index: 0 },
+        Tag::LeaseRenewal(network.sign_renewal(WATCHER)),
+        Tag::Operations(operations.iter().map(encode).collect()),
+    ];
+    let posts = network.quorum.build_posts(0, 0..segment_count);
+    tags.extend(posts.into_iter().map(Tag::PostedSegments));
+    let mut transactions = vec![
+        deposit,
+        network.build_payout(OPERATOR, &[withdrawal]),
+        network.build_claim(OPERATOR, vault.index),
+        network.build_challenge(WATCHER, OPERATOR),
+        network.build_reject(OPERATOR, vault.index),
+        network.build_repay(OPERATOR, &vault),
+    ];
+    transactions.extend(tags.iter().map(|tag| network.build_tagged(Vec::new(), tag)));
+    Story { network, actions, operations, transactions, receipt }
+}
+
+fn execute_with_receipt(network: &mut TestNetwork) -> Receipt {
+    let transfer = Action::Transfer { recipient: USER.get_address(), amount: AMOUNT };
+    let operation = network.sign_action(Actor::User(2), transfer);
+    network.execute_operation(&operation).expect("the transfer is valid");
+    let mut log = merkle::Tree::default();
+    network.quorum.segments.iter().map(Segment::compute_digest).for_each(|leaf| log.append(leaf));
+    let leaf_count = log.get_leaf_count();
+    let proof = InclusionProof {
+        operation_proof: merkle::Proof { leaf_index: 0, leaf_count: 1, siblings: Vec::new() },
+        segment_proof: log.prove(leaf_count - 1, leaf_count).expect("the log has that leaf"),
+    };
+    let certified_header = network.quorum.sign_checkpoint(0).certified_header;
+    Receipt { version: FormatVersion::V1, operation, proof, certified_header }
+}
