@@ -2,6 +2,7 @@
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::View;
@@ -15,6 +16,7 @@ pub struct Metrics {
     operation_count: Gauge,
     mempool_operation_count: Gauge,
     pub is_voting: Gauge,
+    pub journal_sync_seconds: DurationHistogram,
     pub skipped_terms: Counter,
     pub refused_blocks: Counter,
     pub installed_snapshots: Counter,
@@ -22,6 +24,15 @@ pub struct Metrics {
     pub conflicting_votes: Counter,
     pub certified_violations: Counter,
     pub overloaded_operations: Counter,
+}
+
+/// From a quarter of a millisecond to two seconds.
+pub struct DurationHistogram(pub Histogram);
+
+impl Default for DurationHistogram {
+    fn default() -> Self {
+        Self(Histogram::new(exponential_buckets(0.000_25, 2.0, 14)))
+    }
 }
 
 impl Metrics {
@@ -41,6 +52,8 @@ impl Metrics {
 
     pub fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("side");
+        let sync_seconds = self.journal_sync_seconds.0.clone();
+        registry.register("journal_sync_seconds", "Syncs of the consensus journal", sync_seconds);
         for (name, help, gauge) in [
             ("height", "Height of the last finalized side block", &self.height),
             ("epoch", "Epoch of the next side block", &self.epoch),

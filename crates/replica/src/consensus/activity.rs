@@ -1,4 +1,4 @@
-//! Observes the engine: for the leader schedule, and for a restarted peer that asks about its past.
+//! Observes the engine: for delivery, for the leader schedule, and for a restarted peer that asks about its past.
 
 use std::collections::{HashMap, VecDeque};
 use std::fmt::Debug;
@@ -7,13 +7,17 @@ use std::sync::Arc;
 use commonware_actor::Feedback;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::types::{self, Attributable};
-use commonware_consensus::types::Round;
-use commonware_consensus::{Epochable, Reporter, Roundable};
+use commonware_consensus::{Epochable, Reporter, Roundable, Viewable};
 use commonware_cryptography::sha256;
+use commonware_utils::Participant;
 use parking_lot::Mutex;
+use tokio::sync::broadcast;
 use tovana_protocol::Committee;
 
+use super::blocks::BlockStore;
+use super::convert::Finalization;
 use super::guard::VoteReport;
+use super::journal::{Barrier, Journal};
 use super::leaders::Leaders;
 use super::{Operator, Scheme};
 
@@ -34,11 +38,14 @@ struct Observations {
 }
 
 #[derive(Clone)]
-pub struct ActivityRecorder<R> {
-    pub inner: R,
+pub struct ActivityRecorder {
+    pub journal: Arc<Journal>,
+    pub finalizations: broadcast::Sender<Finalization>,
     pub operator: Arc<Operator>,
     pub leaders: Arc<Leaders>,
     pub committee: Committee,
+    pub own_index: u32,
+    pub blocks: Arc<BlockStore>,
 }
 
 impl VoteLog {
@@ -67,15 +74,34 @@ impl VoteLog {
         votes.push_back(vote);
     }
 
-    fn record_certificate(&self, round: Round, build: impl FnOnce() -> Certificate) {
+    fn record_certificate(&self, certificate: Certificate) {
         let highest = &mut self.0.lock().highest_certificate;
-        if highest.as_ref().is_none_or(|highest| highest.round() < round) {
-            *highest = Some(build());
+        if highest.as_ref().is_none_or(|highest| highest.round() < certificate.round()) {
+            *highest = Some(certificate);
         }
     }
 }
 
-impl<R> ActivityRecorder<R> {
+impl ActivityRecorder {
+    /// This operator's own votes are left out: they may not be durable yet, and anyone can ask.
+    fn record_vote(&self, signer: Participant, vote: Vote) {
+        if signer.get() != self.own_index {
+            self.operator.participation.votes.record_vote(signer.get(), vote);
+        }
+    }
+
+    /// The certificate may hold a vote of this operator that is not durable yet.
+    fn publish_certificate(&self, certificate: Certificate) {
+        let participation = Arc::clone(&self.operator.participation);
+        let finalizations = self.finalizations.clone();
+        self.journal.run_after(Barrier::Actions, move || {
+            if let Certificate::Finalization(finalization) = &certificate {
+                finalizations.send(finalization.clone()).ok();
+            }
+            participation.votes.record_certificate(certificate);
+        });
+    }
+
     fn report_conflict(&self, votes: &(impl Attributable + Debug)) {
         let signer = self.committee.get_operators().get(votes.signer().get() as usize);
         tracing::error!(?signer, ?votes, "an operator voted twice in one view");
@@ -83,37 +109,33 @@ impl<R> ActivityRecorder<R> {
     }
 }
 
-impl<R: Reporter<Activity = Activity>> Reporter for ActivityRecorder<R> {
+impl Reporter for ActivityRecorder {
     type Activity = Activity;
 
     fn report(&mut self, activity: Activity) -> Feedback {
-        let log = &self.operator.participation.votes;
-        match &activity {
-            Activity::Notarize(vote) => {
-                log.record_vote(vote.signer().get(), Vote::Notarize(vote.clone()));
-            }
-            Activity::Nullify(vote) => {
-                log.record_vote(vote.signer().get(), Vote::Nullify(vote.clone()));
-            }
-            Activity::Finalize(vote) => {
-                log.record_vote(vote.signer().get(), Vote::Finalize(vote.clone()));
-            }
+        self.leaders.record_activity(&activity, &self.blocks);
+        match activity {
+            Activity::Notarize(vote) => self.record_vote(vote.signer(), Vote::Notarize(vote)),
+            Activity::Nullify(vote) => self.record_vote(vote.signer(), Vote::Nullify(vote)),
+            Activity::Finalize(vote) => self.record_vote(vote.signer(), Vote::Finalize(vote)),
             Activity::Notarization(value) => {
-                log.record_certificate(value.round(), || Certificate::Notarization(value.clone()));
+                tracing::debug!(view = value.view().get(), "notarized a block");
+                self.publish_certificate(Certificate::Notarization(value));
             }
             Activity::Finalization(value) => {
-                log.record_certificate(value.round(), || Certificate::Finalization(value.clone()));
+                tracing::debug!(view = value.view().get(), "finalized a block");
+                self.publish_certificate(Certificate::Finalization(value));
             }
             Activity::Nullification(value) => {
-                log.record_certificate(value.round(), || Certificate::Nullification(value.clone()));
+                tracing::debug!(view = value.view().get(), "skipped a term");
                 self.operator.chain.metrics.skipped_terms.inc();
+                self.publish_certificate(Certificate::Nullification(value));
             }
-            Activity::ConflictingNotarize(votes) => self.report_conflict(votes),
-            Activity::ConflictingFinalize(votes) => self.report_conflict(votes),
-            Activity::NullifyFinalize(votes) => self.report_conflict(votes),
+            Activity::ConflictingNotarize(votes) => self.report_conflict(&votes),
+            Activity::ConflictingFinalize(votes) => self.report_conflict(&votes),
+            Activity::NullifyFinalize(votes) => self.report_conflict(&votes),
             Activity::Certification(_) => {}
         }
-        self.leaders.record_activity(&activity);
-        self.inner.report(activity)
+        Feedback::Ok
     }
 }

@@ -3,23 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_consensus::marshal::ancestry::Ancestry;
-use commonware_consensus::{Epochable, Handoff, Viewable};
-use commonware_cryptography::{Digested, Digestible};
-use commonware_runtime::tokio::Context;
+use commonware_consensus::{Epochable, Viewable};
 use tokio::time::Instant;
 use tovana_chain::FinalBlock;
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::{BaseHeight, Header, Segment};
 
 use super::block::{ConsensusContext, MAX_BLOCK_BYTES};
+use super::blocks::BlockId;
 use super::convert::to_address;
 use super::speculation::{Executed, Speculation, has_operations};
-use super::{Block, Interceptor, Scheme};
+use super::{Block, Interceptor};
 use crate::chain::Chain;
 use crate::execution::ChainState;
 use crate::mempool::select_operations;
-use crate::replica::FailureSignal;
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::{StoreError, get_unix_time_ms};
 
@@ -35,27 +32,20 @@ const MAX_CLOCK_SKEW_MS: u64 = 1_000;
 
 type Body = (ChainState, Vec<Arc<CheckedSegment>>);
 
-#[derive(Clone)]
 pub struct Application {
     pub chain: Arc<Chain>,
     pub speculation: Arc<Speculation>,
     pub interceptor: Arc<dyn Interceptor>,
-    pub failure: FailureSignal,
 }
 
 impl Application {
-    async fn build_block(
+    pub async fn build_block(
         &self,
         context: ConsensusContext,
-        ancestry: impl Ancestry<Block>,
     ) -> Result<Option<Block>, StoreError> {
-        let start = Instant::now();
-        let Some(epoch_height) = ancestry.peek().map(|parent| parent.inner().epoch_height + 1)
-        else {
-            return Ok(None);
-        };
+        let (start, parent_id) = (Instant::now(), BlockId::new(context.parent.0, context.parent.1));
         // If the parent turns out invalid, the engine discards this block with it.
-        let Some(parent) = self.speculation.execute_ancestry(ancestry).await? else {
+        let Some(parent) = self.speculation.execute_ancestry(parent_id).await? else {
             return Ok(None);
         };
         let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start).await?;
@@ -72,6 +62,7 @@ impl Application {
             ..parent.header.clone()
         });
         let hashed = segments.iter().map(|checked| Arc::clone(&checked.hashed)).collect();
+        let epoch_height = self.speculation.get_epoch_height(header.height);
         let Some(block) = Block::new(header, epoch_height, hashed) else { return Ok(None) };
         let mut executed = Executed::new(block.header.clone(), state);
         (executed.segments, executed.parent_state) = (segments, Some(parent_state));
@@ -184,13 +175,10 @@ impl Application {
     }
 
     /// Returns `None` to abstain, because a verdict is permanent and must be the same everywhere.
-    async fn judge_block(
-        &self,
-        ancestry: impl Ancestry<Block>,
-    ) -> Result<Option<bool>, StoreError> {
-        let Some(block) = ancestry.peek().map(Digested::inner_shared) else { return Ok(None) };
+    pub async fn judge_block(&self, id: BlockId) -> Result<Option<bool>, StoreError> {
+        let block = self.speculation.blocks.fetch_block(id).await;
         let lag = self.count_lag(block.header.base_height);
-        let Some(executed) = self.speculation.execute_ancestry(ancestry).await? else {
+        let Some(executed) = self.speculation.execute_ancestry(id).await? else {
             return Ok(None);
         };
         if let Some(violation) = &executed.violation {
@@ -217,44 +205,4 @@ fn weigh_import(block: &FinalBlock) -> usize {
         transactions.iter().flat_map(|each| &each.output).map(|output| &output.script_pubkey);
     let tags = scripts.filter(|script| script.is_op_return());
     transactions.len() + tags.map(|tag| 16 + tag.len() / 128).sum::<usize>()
-}
-
-impl commonware_consensus::Application<Context> for Application {
-    type SigningScheme = Scheme;
-    type Context = ConsensusContext;
-    type Block = Block;
-    type Input = ();
-
-    /// Sends the first block of a term early, but withholds the vote for it: that would trust the
-    /// outgoing leader.
-    async fn prepare(
-        &mut self,
-        context: (Context, ConsensusContext),
-        ancestry: impl Ancestry<Block>,
-        (): (),
-    ) -> Handoff<Digested<Block>> {
-        self.propose(context, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Stage)
-    }
-
-    async fn propose(
-        &mut self,
-        (_, context): (Context, ConsensusContext),
-        ancestry: impl Ancestry<Block>,
-        (): (),
-    ) -> Option<Digested<Block>> {
-        let block = self.failure.check(self.build_block(context, ancestry).await)??;
-        let digest = block.digest();
-        Some(Digested::precomputed(block, digest))
-    }
-
-    async fn verify(
-        &mut self,
-        _: (Context, ConsensusContext),
-        ancestry: impl Ancestry<Block>,
-    ) -> bool {
-        match self.failure.check(self.judge_block(ancestry).await).flatten() {
-            Some(is_valid) => is_valid,
-            None => std::future::pending().await,
-        }
-    }
 }

@@ -10,7 +10,7 @@ use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error as CodecError, RangeCfg, Read, Write};
 use commonware_consensus::simplex::types::Context;
 use commonware_consensus::types::{Epoch, Height, Round, View as ConsensusView};
-use commonware_consensus::{BoundedBlock, CertifiableBlock, Heightable};
+use commonware_consensus::{BoundedBlock, Heightable};
 use commonware_cryptography::{Digestible, ed25519, sha256};
 use tovana_protocol::{Address, Digest, Domain, Header, Segment, decode, encode, merkle};
 
@@ -27,8 +27,7 @@ pub type ConsensusContext = Context<sha256::Digest, ed25519::PublicKey>;
 #[derive(Clone, Debug)]
 pub struct Block {
     pub(super) header: Header,
-    /// The number of blocks of this epoch up to this one. Unlike the header's height, it also
-    /// counts the empty blocks that finalize the epoch's last one.
+    /// The height above the epoch's anchor. It is part of the stored encoding, but nothing relies on it.
     pub(super) epoch_height: u64,
     pub(super) segments: Vec<Arc<HashedSegment>>,
     digest: Digest,
@@ -112,6 +111,16 @@ impl Block {
         Self::new(header, self.epoch_height, segments).expect("the leader is unchanged")
     }
 
+    /// Returns what the header claims about its place in consensus.
+    pub(super) fn get_context(&self) -> ConsensusContext {
+        let header = &self.header;
+        Context {
+            round: Round::new(Epoch::new(header.epoch), ConsensusView::new(header.view)),
+            leader: self.leader.clone(),
+            parent: (ConsensusView::new(header.parent_view), to_consensus_digest(header.parent)),
+        }
+    }
+
     pub(super) fn get_digest(&self) -> Digest {
         self.digest
     }
@@ -181,19 +190,6 @@ impl Heightable for Block {
 impl commonware_consensus::Block for Block {
     fn parent(&self) -> sha256::Digest {
         to_consensus_digest(self.header.parent)
-    }
-}
-
-impl CertifiableBlock for Block {
-    type Context = ConsensusContext;
-
-    fn context(&self) -> ConsensusContext {
-        let header = &self.header;
-        Context {
-            round: Round::new(Epoch::new(header.epoch), ConsensusView::new(header.view)),
-            leader: self.leader.clone(),
-            parent: (ConsensusView::new(header.parent_view), to_consensus_digest(header.parent)),
-        }
     }
 }
 

@@ -18,6 +18,8 @@ use rand::{TryCryptoRng, TryRng};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::journal::{Section, Sections};
+
 #[derive(Clone, Copy)]
 struct Setting {
     /// When the setting took effect, and what the clock read then.
@@ -28,12 +30,13 @@ struct Setting {
 #[derive(Clone)]
 pub struct EngineClock(Arc<watch::Sender<Setting>>);
 
-/// The runtime's context, except for its clock.
+/// The runtime's context, except for its clock and its storage.
 pub struct EngineContext {
     inner: Context,
     clock: EngineClock,
     /// What the voter gets. The engine's other actors keep real time, because they judge peers by it.
     voter_clock: EngineClock,
+    sections: Arc<Sections>,
 }
 
 impl Setting {
@@ -79,8 +82,8 @@ impl EngineClock {
 }
 
 impl EngineContext {
-    pub fn new(inner: Context, voter_clock: EngineClock) -> Self {
-        Self { inner, clock: EngineClock::default(), voter_clock }
+    pub fn new(inner: Context, voter_clock: EngineClock, sections: Arc<Sections>) -> Self {
+        Self { inner, clock: EngineClock::default(), voter_clock, sections }
     }
 
     fn map_inner(self, map: impl FnOnce(Context) -> Context) -> Self {
@@ -122,7 +125,12 @@ impl Supervisor for EngineContext {
 
     fn child(&self, label: &'static str) -> Self {
         let clock = if label == "voter" { &self.voter_clock } else { &self.clock }.clone();
-        Self { inner: self.inner.child(label), clock, voter_clock: self.voter_clock.clone() }
+        Self {
+            inner: self.inner.child(label),
+            clock,
+            voter_clock: self.voter_clock.clone(),
+            sections: Arc::clone(&self.sections),
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -145,8 +153,8 @@ impl Spawner for EngineContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, clock, voter_clock } = self;
-        inner.spawn(move |inner| run(Self { inner, clock, voter_clock }))
+        let Self { inner, clock, voter_clock, sections } = self;
+        inner.spawn(move |inner| run(Self { inner, clock, voter_clock, sections }))
     }
 
     fn stop(
@@ -178,23 +186,24 @@ impl Metrics for EngineContext {
 }
 
 impl Storage for EngineContext {
-    type Blob = <Context as Storage>::Blob;
+    type Blob = Section;
 
     async fn open_versioned(
         &self,
-        partition: &str,
+        _: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+    ) -> Result<(Section, u64, BlobVersion), Error> {
+        let (section, length) = self.sections.open_section(name)?;
+        Ok((section, length, *versions.end()))
     }
 
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+    async fn remove(&self, _: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.sections.remove_section(name.ok_or(Error::WriteFailed)?)
     }
 
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+    async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(self.sections.list_names())
     }
 }
 

@@ -1,175 +1,108 @@
-//! Commits the blocks that the marshal delivers.
+//! Commits the blocks that become final.
 //!
-//! A delivered block is final and already synced to the marshal's archive, so its receipts go out
-//! at once. The marshal gets its acknowledgement later, after one sync of the log for many blocks.
+//! Receipts go out before the log is synced: a quorum has the block and its finalize vote in the
+//! journal, so consensus would commit it again after a power loss. The journal lets go of a block
+//! only when the log is durable beyond it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_actor::Feedback;
-use commonware_consensus::Reporter;
-use commonware_consensus::marshal::Update;
-use commonware_consensus::types::Height;
-use commonware_utils::Acknowledgement;
-use commonware_utils::acknowledgement::Exact;
-use tokio::sync::mpsc;
+use commonware_consensus::Viewable;
+use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::time::Instant;
-use tovana_protocol::{CertifiedHeader, SideHeight};
+use tovana_protocol::CertifiedHeader;
 
-use super::convert::{to_certificate, to_finalization};
-use super::session::MarshalMailbox;
-use super::speculation::Speculation;
-use super::{Block, Operator};
+use super::Operator;
+use super::blocks::{BlockId, BlockStore};
+use super::convert::{Finalization, to_certificate};
+use super::journal::Journal;
+use super::speculation::{Ancestry, Speculation};
 use crate::store::{Commit, HeaderRecord};
-use crate::{Failure, StoreError, run_blocking};
+use crate::{StoreError, run_blocking};
 
+/// Older ones are dropped, because a later finalization covers them.
+pub const MAX_QUEUED_FINALIZATIONS: usize = 256;
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-/// The blocks that the marshal keeps for peers that are slightly behind.
-const RETAINED_BLOCKS: u64 = 128;
-/// Consensus is keeping up if it delivers blocks that are at most this far behind the chain.
+/// The views below the head whose blocks are kept for peers that are slightly behind.
+pub const RETAINED_VIEWS: u64 = 48;
+/// Consensus is keeping up if it finalizes views that are at most this far behind the chain.
 const MAX_DELIVERY_LAG: u64 = 2;
 
-type Delivered = (Arc<Block>, Exact);
-
-/// The marshal's limit on unacknowledged blocks bounds the channel.
-#[derive(Clone)]
-pub struct BlockReporter(mpsc::UnboundedSender<Delivered>);
-
 pub struct Delivery {
-    operator: Arc<Operator>,
-    speculation: Arc<Speculation>,
-    marshal: MarshalMailbox,
-    blocks: mpsc::UnboundedReceiver<Delivered>,
-    /// Blocks that are final only through a descendant that has not arrived.
-    uncertified: Vec<Delivered>,
-    unsynced: Vec<Delivered>,
-    /// The highest block that the marshal delivered or was told to skip to.
-    marshal_height: SideHeight,
-}
-
-impl Reporter for BlockReporter {
-    type Activity = Update<Block>;
-
-    fn report(&mut self, update: Update<Block>) -> Feedback {
-        match update {
-            Update::Block(block, ack) => match self.0.send((block.inner_shared(), ack)) {
-                Ok(()) => Feedback::Ok,
-                Err(_) => Feedback::Closed,
-            },
-            Update::Tip(..) => Feedback::Ok,
-        }
-    }
+    pub operator: Arc<Operator>,
+    pub speculation: Arc<Speculation>,
+    pub blocks: Arc<BlockStore>,
+    pub journal: Arc<Journal>,
 }
 
 impl Delivery {
-    pub fn new(
-        operator: Arc<Operator>,
-        speculation: Arc<Speculation>,
-        marshal: MarshalMailbox,
-    ) -> (BlockReporter, Self) {
-        let (sender, blocks) = mpsc::unbounded_channel();
-        let marshal_height = operator.chain.get_view().header.height;
-        let (uncertified, unsynced) = Default::default();
-        let delivery =
-            Self { operator, speculation, marshal, blocks, uncertified, unsynced, marshal_height };
-        (BlockReporter(sender), delivery)
-    }
-
-    pub async fn run(mut self) -> Result<(), Failure> {
-        let mut timer = tokio::time::interval(SYNC_INTERVAL);
-        timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut syncs = tokio::task::JoinSet::new();
+    pub async fn commit_blocks(
+        &self,
+        mut finalizations: broadcast::Receiver<Finalization>,
+    ) -> Result<(), StoreError> {
         loop {
-            tokio::select! {
-                delivered = self.blocks.recv() => {
-                    let stopped = Failure::Task { task: "marshal", reason: "closed".to_owned() };
-                    self.deliver(delivered.ok_or(stopped)?).await?;
-                }
-                _ = timer.tick(), if syncs.is_empty() => {
-                    self.skip_to_head();
-                    syncs.spawn(self.acknowledge_blocks());
-                }
-                Some(Ok(result)) = syncs.join_next() => result?,
+            match finalizations.recv().await {
+                Ok(finalization) => self.deliver_finalization(&finalization).await?,
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return Ok(()),
             }
         }
     }
 
-    async fn deliver(&mut self, delivered: Delivered) -> Result<(), StoreError> {
-        let block = Arc::clone(&delivered.0);
-        let head_height = self.operator.chain.get_view().header.height;
-        self.marshal_height = self.marshal_height.max(block.header.height);
-        if block.header.height.0 + MAX_DELIVERY_LAG >= head_height.0 {
+    pub async fn release_journal(&self) -> Result<(), StoreError> {
+        loop {
+            let chain = Arc::clone(&self.operator.chain);
+            let head_view = self.speculation.get_head_id(&chain.get_view()).view;
+            run_blocking(move || chain.log.sync()).await?;
+            self.journal.release_below(head_view.saturating_sub(RETAINED_VIEWS));
+            tokio::time::sleep(SYNC_INTERVAL).await;
+        }
+    }
+
+    async fn deliver_finalization(&self, finalization: &Finalization) -> Result<(), StoreError> {
+        let id = BlockId::new(finalization.view(), finalization.proposal.payload);
+        while let Some(ancestry) = self.speculation.fetch_ancestry(id).await {
+            if self.try_commit(&ancestry, finalization).await? {
+                break;
+            }
+        }
+        let view = self.operator.chain.get_view();
+        let head_view = self.speculation.get_head_id(&view).view;
+        if (id.view..=id.view + MAX_DELIVERY_LAG).contains(&head_view) {
             *self.operator.participation.last_delivery.lock() = Some(Instant::now());
         }
-        self.uncertified.push(delivered);
-        if block.header.height > head_height {
-            let finalization = self.marshal.get_finalization(Height::new(block.epoch_height)).await;
-            let Some(certificate) = finalization.as_ref().and_then(to_certificate) else {
-                return Ok(());
-            };
-            let certified = CertifiedHeader { header: block.header.clone(), certificate };
-            while !self.try_commit(&certified).await? {}
-        }
-        self.unsynced.append(&mut self.uncertified);
-        let head = &self.operator.chain.get_view().header;
-        self.speculation.remove_below(head.height, head.view);
+        self.speculation.remove_below(view.header.height, head_view);
+        self.blocks.remove_below(head_view.saturating_sub(RETAINED_VIEWS));
         Ok(())
     }
 
     /// Returns `false` if the HTTP follower moved the head meanwhile.
-    async fn try_commit(&self, certified: &CertifiedHeader) -> Result<bool, StoreError> {
+    async fn try_commit(
+        &self,
+        ancestry: &Ancestry,
+        finalization: &Finalization,
+    ) -> Result<bool, StoreError> {
         let chain = &self.operator.chain;
-        let view = chain.get_view();
-        if view.epoch != certified.header.epoch || view.header.height >= certified.header.height {
+        let executions = self.speculation.execute_blocks(ancestry).await?;
+        let (Some(last), Some(certificate)) = (executions.last(), to_certificate(finalization))
+        else {
             return Ok(true);
-        }
-        let mut executed = self.speculation.get_head(&view);
-        let mut segments = Vec::new();
-        for (block, _) in &self.uncertified {
-            if block.header.parent == executed.digest {
-                executed = self.speculation.execute_child(&executed, block).await?;
-                segments.extend(executed.segments.iter().cloned());
-            }
-        }
-        let is_complete = executed.header == certified.header
-            && executed.state.check_header(&certified.header).is_ok();
-        let Some(parent_state) = executed.parent_state.clone().filter(|_| is_complete) else {
-            // There is a gap, or a quorum certified a false header. The follower handles both.
+        };
+        let is_true = last.state.check_header(&last.header).is_ok();
+        let Some(parent_state) = last.parent_state.clone().filter(|_| is_true) else {
+            // A quorum certified a false header. The follower handles that.
             *self.operator.participation.last_delivery.lock() = None;
             return Ok(true);
         };
-        if executed.violation.is_some() {
+        if last.violation.is_some() {
             chain.metrics.certified_violations.inc();
         }
-        let record = HeaderRecord { certified: certified.clone(), parent_state };
-        let commits = vec![Commit { record, segments }];
-        chain.commit(view.header.height, None, commits, executed.state.clone()).await
-    }
-
-    /// Spares the marshal from fetching, one by one, the blocks that the follower downloaded.
-    fn skip_to_head(&mut self) {
-        let view = self.operator.chain.get_view();
-        let head = view.get_head_in_epoch().filter(|head| {
-            head.header.epoch == self.speculation.get_epoch()
-                && head.header.height.0 > self.marshal_height.0 + MAX_DELIVERY_LAG
-        });
-        if let Some(finalization) = head.and_then(|head| to_finalization(head, &view.committee)) {
-            self.marshal.set_floor(finalization);
-            self.marshal_height = view.header.height;
-        }
-    }
-
-    fn acknowledge_blocks(&mut self) -> impl Future<Output = Result<(), StoreError>> + use<> {
-        let blocks = std::mem::take(&mut self.unsynced);
-        let (chain, marshal) = (Arc::clone(&self.operator.chain), self.marshal.clone());
-        async move {
-            let Some(first_height) = blocks.first().map(|(block, _)| block.epoch_height) else {
-                return Ok(());
-            };
-            run_blocking(move || chain.log.sync()).await?;
-            blocks.into_iter().for_each(|(_, ack)| ack.acknowledge());
-            marshal.prune(Height::new(first_height.saturating_sub(RETAINED_BLOCKS)));
-            Ok(())
-        }
+        let certified = CertifiedHeader { header: last.header.clone(), certificate };
+        let segments = executions.iter().flat_map(|each| &each.segments).cloned().collect();
+        let commits = vec![Commit { record: HeaderRecord { certified, parent_state }, segments }];
+        let is_committed =
+            chain.commit(ancestry.head.header.height, None, commits, last.state.clone()).await?;
+        tracing::debug!(view = last.header.view, is_committed, "committed a block");
+        Ok(is_committed)
     }
 }

@@ -23,10 +23,14 @@ use commonware_runtime::tokio::Context;
 use tokio::time::Instant;
 
 use super::activity::{Certificate, Vote};
+use super::clock::{EngineClock, EngineContext};
+use super::journal::{JournalEntry, Sections};
 use super::session::TERM_LENGTH;
-use super::storage::{JournalEntry, Storage};
+use super::storage::{Storage, describe_failure};
 use super::{Operator, Participation, Scheme};
 use crate::{Failure, View};
+use commonware_runtime::Supervisor;
+use std::sync::Arc;
 
 /// One term for a certificate that the quorum voted for but has not seen, one for the term that
 /// it opens, and one for the first proposal of the next.
@@ -65,7 +69,9 @@ pub async fn wait_until_safe(
     scheme: &Scheme,
     storage: &Storage,
 ) -> Result<(), Failure> {
-    let journal = storage.read_journal(context, scheme).await?;
+    let sections = Arc::clone(&storage.sections);
+    let context = EngineContext::new(context.child("guard"), EngineClock::default(), sections);
+    let journal = Sections::read_entries(context, scheme).await.map_err(describe_failure)?;
     let evidence = collect_evidence(operator, view, scheme).await;
     if evidence.highest_view.is_zero() && evidence.is_known_to(&journal, 0) {
         return Ok(());

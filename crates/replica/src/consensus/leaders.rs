@@ -1,6 +1,5 @@
 //! Tracks who leads, and applies the [`Pacemaker`]'s decisions to the engine's clock.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_consensus::Viewable;
@@ -13,14 +12,14 @@ use commonware_utils::ordered::Quorum;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tovana_protocol::Digest;
 
 use super::Scheme;
 use super::activity::Activity;
+use super::blocks::{BlockId, BlockStore};
 use super::clock::EngineClock;
 use super::pacemaker::Pacemaker;
 use super::session::TERM_LENGTH;
-use super::speculation::Speculation;
+use super::speculation::has_operations;
 use crate::chain::Chain;
 use crate::mempool::find_oldest_executable;
 
@@ -30,7 +29,6 @@ pub struct Leaders {
     pub epoch: Epoch,
     pub scheme: Scheme,
     pub elector: RoundRobinElector<Scheme>,
-    pub speculation: Arc<Speculation>,
     pub clock: EngineClock,
     pub pacemaker: Mutex<Pacemaker>,
     /// The view that the engine is in.
@@ -42,7 +40,7 @@ fn get_term(view: View) -> u64 {
 }
 
 impl Leaders {
-    pub fn record_activity(&self, activity: &Activity) {
+    pub fn record_activity(&self, activity: &Activity, blocks: &BlockStore) {
         let (view, now) = (activity.view(), Instant::now());
         let payload = match activity {
             Activity::Certification(notarization) => Some(notarization.proposal.payload),
@@ -55,7 +53,10 @@ impl Leaders {
         match payload {
             // A finalization repeats what the certification said, unless this node is behind.
             Some(_) if next_view <= *self.current_view.borrow() => {}
-            Some(digest) if self.speculation.lacks_operations(Digest(digest.0)) => {}
+            Some(digest)
+                if blocks
+                    .get_block(BlockId::new(view, digest))
+                    .is_some_and(|block| !has_operations(&block)) => {}
             Some(_) => pacemaker.record_operations(get_term(view), now),
             None => pacemaker.record_nullification(get_term(view), now),
         }

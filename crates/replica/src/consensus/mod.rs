@@ -1,6 +1,6 @@
 //! Orders blocks with Commonware's Simplex.
 //!
-//! Each epoch is a [`session`] with its own engine, block marshal and storage. An epoch ends with
+//! Each epoch is a [`session`] with its own engine, [`blocks`] and [`journal`]. An epoch ends with
 //! the first block whose state names another committee, so epochs have no fixed length. A process
 //! joins its first session only after the [`guard`] has ruled out a double vote.
 //!
@@ -8,7 +8,9 @@
 
 mod activity;
 mod application;
+mod automaton;
 mod block;
+mod blocks;
 mod broadcast;
 mod clock;
 mod convert;
@@ -16,6 +18,7 @@ mod delivery;
 mod gossip;
 pub mod guard;
 mod interceptor;
+mod journal;
 mod leaders;
 mod network;
 mod pacemaker;
@@ -41,7 +44,7 @@ pub use self::block::Block;
 use self::convert::{to_private_key, to_public_key};
 pub use self::interceptor::Interceptor;
 use self::network::Network;
-use self::storage::Storage;
+use self::storage::{Storage, describe_failure};
 use crate::chain::Chain;
 use crate::replica::FailureSignal;
 use crate::sync::Peers;
@@ -96,14 +99,20 @@ pub fn run_operator(
     cancellation: CancellationToken,
 ) {
     let ConsensusConfig { key, listen_address, interceptor } = config;
+    // The runtime syncs the whole file system of its storage directory when it starts, which can
+    // take minutes. Only a migration uses that storage, so otherwise it gets a directory in memory.
+    let placeholder = (!journal::has_partitions(&directory))
+        .then(|| tempfile::tempdir_in("/dev/shm").ok())
+        .flatten();
     let runtime_config = RuntimeConfig::new()
         .with_worker_threads(chain.tuning.consensus_threads.get())
         .with_tcp_nodelay(Some(true))
-        .with_storage_directory(&directory);
+        .with_storage_directory(placeholder.as_ref().map_or(&*directory, |dir| dir.path()));
     let interceptor = interceptor.unwrap_or_else(|| Arc::new(interceptor::Honest));
     let address = key.get_address();
     let operator = Operator { chain, peers, participation, failure, key, address, interceptor };
     Runner::new(runtime_config).start(async move |context| {
+        drop(placeholder);
         let operator = Arc::new(operator);
         let run = async {
             let network = Network::start(context.child("p2p"), &operator, listen_address);
@@ -124,16 +133,18 @@ impl Operator {
     ) -> Result<(), Failure> {
         // A process that has seen the cluster in an epoch cannot have voted in a later one.
         let mut is_cleared = false;
+        std::fs::create_dir_all(&directory).map_err(describe_failure)?;
         loop {
             let view = self.chain.get_view();
             let epoch_end = self.chain.wait_for_view(|next| next.epoch > view.epoch);
-            let storage = Storage::open(&directory, view.epoch).map_err(crate::StoreError::from)?;
+            journal::remove_old_epochs(&directory, view.epoch).map_err(describe_failure)?;
             let Some(scheme) = build_scheme(&self.chain.network_id, &view.committee, &self.key)
             else {
                 epoch_end.await;
                 continue;
             };
             let context = context.child("epoch").with_attribute("epoch", view.epoch);
+            let storage = Storage::open(&context, self, &directory, view.epoch).await?;
             let participate = async {
                 if !is_cleared {
                     guard::wait_until_safe(&context, self, &view, &scheme, &storage).await?;

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_consensus::marshal::{self, standard::Standard};
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::AddressableManager;
@@ -18,12 +17,15 @@ use commonware_utils::ordered::Map;
 use commonware_utils::{NZU32, NZUsize};
 use tovana_protocol::{MAX_OPERATORS, get_consensus_namespace};
 
+use super::block::MAX_BLOCK_BYTES;
 use super::convert::{to_private_key, to_public_key};
-use super::{Block, Operator, Scheme, gossip};
+use super::{Operator, gossip};
 use crate::Failure;
 
 /// The committee, and candidates that connect ahead of their epoch.
 const MAX_PEERS: usize = MAX_OPERATORS + 16;
+/// A block and its framing.
+const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 4_096;
 
 pub type Sender = lookup::Sender<PublicKey, Context>;
 pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
@@ -90,14 +92,12 @@ fn build_config(operator: &Operator, listen_address: SocketAddr) -> lookup::Conf
         max_handshake_age: Duration::from_secs(20),
         version: sake::Version::V1,
     };
-    let max_payload =
-        marshal::max_payload_size::<Standard<Block>, Scheme>(MAX_OPERATORS as u32, &());
     let local = lookup::Config::local(
         Cups::new(handshake, cups::Version::V1),
         &get_consensus_namespace(&operator.chain.network_id),
         listen_address,
         NZUsize!(MAX_PEERS),
-        mux::prefixed(max_payload) as u32,
+        mux::prefixed(MAX_MESSAGE_BYTES) as u32,
         NZUsize!(1_024),
     );
     lookup::Config {

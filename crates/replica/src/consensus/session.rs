@@ -3,33 +3,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_consensus::marshal::standard::{Deferred, Standard};
-use commonware_consensus::marshal::{self, Start};
 use commonware_consensus::simplex::elector::{Config as _, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::types::{Epoch, EpochInfo, Epocher, Height, TermLength, ViewDelta};
-use commonware_cryptography::certificate::{ConstantProvider, Scheme as _, Verifier};
-use commonware_cryptography::{Digested, Digestible, Sha256, Signer};
+use commonware_consensus::types::{Epoch, TermLength, View as ConsensusView, ViewDelta};
+use commonware_cryptography::certificate::{Scheme as _, Verifier};
+use commonware_cryptography::{Digestible, Sha256};
 use commonware_parallel::Sequential;
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use commonware_utils::{NZU32, NZUsize, NonZeroDuration};
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tovana_protocol::Header;
 
 use super::activity::ActivityRecorder;
 use super::application::Application;
+use super::automaton::Automaton;
+use super::blocks::BlockStore;
 use super::broadcast::Broadcaster;
 use super::clock::{EngineClock, EngineContext};
-use super::convert::{Finalization, to_finalization, to_private_key};
-use super::delivery::Delivery;
+use super::convert::{Finalization, to_finalization};
+use super::delivery::{Delivery, MAX_QUEUED_FINALIZATIONS, RETAINED_VIEWS};
+use super::journal::{BUFFER_BYTES, Barrier, GatedSender, Sections, build_page_cache};
 use super::leaders::Leaders;
 use super::network::{Channel, Channels, Network};
 use super::pacemaker::Pacemaker;
 use super::speculation::Speculation;
-use super::storage::{BUFFER_BYTES, ITEMS_PER_SECTION, Storage};
+use super::storage::Storage;
 use super::{Block, Operator, Scheme, gossip};
-use crate::{Failure, Tuning, View};
+use crate::{Failure, Tuning, View, run_blocking};
 
 /// The views in a row that one leader has. All operators must agree on it.
 pub const TERM_LENGTH: TermLength = TermLength::new(NZU32!(8));
@@ -39,11 +40,18 @@ const MAILBOX_SIZE: std::num::NonZeroUsize = NZUsize!(256);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-pub type MarshalMailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
-
-/// Each epoch has its own marshal, whose heights start at the epoch's anchor and never end.
-#[derive(Clone)]
-struct SingleEpoch(Epoch);
+type Oracle = commonware_p2p::authenticated::lookup::Oracle<<Scheme as Verifier>::PublicKey>;
+type Engine = simplex::Engine<
+    EngineContext,
+    Scheme,
+    RoundRobin<Sha256>,
+    Oracle,
+    commonware_cryptography::sha256::Digest,
+    Automaton,
+    Automaton,
+    ActivityRecorder,
+    Sequential,
+>;
 
 struct Session {
     operator: Arc<Operator>,
@@ -53,22 +61,7 @@ struct Session {
     anchor: Block,
     /// The newest finalization of this epoch in the log.
     floor: Option<Finalization>,
-    oracle: commonware_p2p::authenticated::lookup::Oracle<<Scheme as Verifier>::PublicKey>,
-}
-
-impl Epocher for SingleEpoch {
-    fn containing(&self, height: Height) -> Option<EpochInfo> {
-        let last = self.last(self.0).filter(|last| height <= *last)?;
-        Some(EpochInfo::new(self.0, height, Height::zero(), last))
-    }
-
-    fn first(&self, epoch: Epoch) -> Option<Height> {
-        (epoch == self.0).then(Height::zero)
-    }
-
-    fn last(&self, epoch: Epoch) -> Option<Height> {
-        (epoch == self.0).then(|| Height::new(u64::MAX / 2))
-    }
+    oracle: Oracle,
 }
 
 /// Votes in the epoch of `view`. Returns only on a failure; dropping the future ends the session.
@@ -107,51 +100,108 @@ pub async fn run_session(
 
 impl Session {
     async fn run(
-        self,
+        mut self,
         context: Context,
         channels: Channels,
         operations: super::network::Sender,
     ) -> Result<(), Failure> {
-        let Operator { chain, interceptor, failure, .. } = &*self.operator;
-        let speculation = Arc::new(Speculation::new(Arc::clone(chain), self.anchor.clone()));
+        let operator = Arc::clone(&self.operator);
+        let chain = &operator.chain;
         let timeouts = Timeouts::new(&chain.tuning);
-        let elector = self.build_elector(&timeouts);
-        let leaders = Arc::new(self.build_leaders(elector.clone(), Arc::clone(&speculation)));
-        let (block_sender, block_receiver) = channels.blocks;
-        let broadcaster = Broadcaster::new(
-            Arc::clone(&leaders),
-            block_sender,
-            chain.tuning.min_coded_block_bytes,
-        );
-        let receive_blocks = broadcaster.clone().receive_messages(block_receiver);
-        context.child("broadcast").spawn(|_| receive_blocks);
-        let (mailbox, delivery) = self
-            .start_marshal(&context, broadcaster, channels.block_requests, &speculation)
-            .await?;
-        let application = Application {
-            chain: Arc::clone(chain),
-            speculation,
-            interceptor: Arc::clone(interceptor),
-            failure: failure.clone(),
+        let leaders = Arc::new(self.build_leaders(self.build_elector(&timeouts)));
+        let automaton = self
+            .start_automaton(&context, &leaders, channels.blocks, channels.block_requests)
+            .await;
+        let journal = &self.storage.journal;
+        let delivery = Delivery {
+            operator: Arc::clone(&operator),
+            speculation: Arc::clone(&automaton.application.speculation),
+            blocks: Arc::clone(&automaton.blocks),
+            journal: Arc::clone(journal),
         };
-        let epocher = SingleEpoch(self.epoch);
-        let deferred = Deferred::new(context.child("application"), application, mailbox, epocher);
+        let (finalizations, finalization_receiver) = broadcast::channel(MAX_QUEUED_FINALIZATIONS);
         let reporter = ActivityRecorder {
-            inner: deferred.clone(),
-            operator: Arc::clone(&self.operator),
+            journal: Arc::clone(journal),
+            finalizations,
+            operator: Arc::clone(&operator),
             leaders: Arc::clone(&leaders),
             committee: chain.get_view().committee.clone(),
+            own_index: self.get_own_index(),
+            blocks: Arc::clone(&automaton.blocks),
         };
+        let gate = |(sender, receiver): Channel, barrier| {
+            (GatedSender::new(sender, journal, barrier), receiver)
+        };
+        let engine = self.build_engine(&context, &timeouts, automaton, reporter).start(
+            gate(channels.votes, Barrier::Records),
+            gate(channels.certificates, Barrier::Actions),
+            gate(channels.certificate_requests, Barrier::Actions),
+        );
+        tokio::select! {
+            Err(error) = delivery.commit_blocks(finalization_receiver) => Err(error.into()),
+            Err(error) = delivery.release_journal() => Err(error.into()),
+            never = gossip::send_operations(chain, &leaders, operations) => never,
+            never = leaders.enforce_deadlines(chain, timeouts.certification) => never,
+            result = engine => Err(Failure::Task { task: "simplex", reason: format!("{result:?}") }),
+        }
+    }
+
+    async fn start_automaton(
+        &mut self,
+        context: &Context,
+        leaders: &Arc<Leaders>,
+        (block_sender, block_receiver): Channel,
+        (request_sender, request_receiver): Channel,
+    ) -> Automaton {
+        let Operator { chain, interceptor, failure, .. } = &*self.operator;
+        let broadcaster =
+            Broadcaster::new(Arc::clone(leaders), block_sender, chain.tuning.min_coded_block_bytes);
+        let receive_blocks = broadcaster.clone().receive_messages(block_receiver);
+        context.child("broadcast").spawn(|_| receive_blocks);
+
+        let mut peers: Vec<_> = self.scheme.participants().iter().cloned().collect();
+        peers.remove(self.get_own_index() as usize);
+        let journal = Arc::clone(&self.storage.journal);
+        let blocks = Arc::new(BlockStore::new(journal, broadcaster.clone(), request_sender, peers));
+        let first_view = self.get_floor_view().get().saturating_sub(RETAINED_VIEWS);
+        let records = std::mem::take(&mut self.storage.records).into_iter();
+        let (restorer, server) = (Arc::clone(&blocks), Arc::clone(&blocks));
+        run_blocking(move || {
+            restorer.restore_blocks(records.filter(|record| record.view >= first_view))
+        })
+        .await;
+        context.child("blocks").spawn(async move |_| server.serve_peers(request_receiver).await);
+
+        let speculation =
+            Speculation::new(Arc::clone(chain), self.anchor.clone(), Arc::clone(&blocks));
+        let application = Application {
+            chain: Arc::clone(chain),
+            speculation: Arc::new(speculation),
+            interceptor: Arc::clone(interceptor),
+        };
+        let (application, failure) = (Arc::new(application), failure.clone());
+        Automaton { application, blocks, broadcaster, failure, last_relayed: None }
+    }
+
+    fn build_engine(
+        &self,
+        context: &Context,
+        timeouts: &Timeouts,
+        automaton: Automaton,
+        reporter: ActivityRecorder,
+    ) -> Engine {
+        let (clock, sections) =
+            (reporter.leaders.clock.clone(), Arc::clone(&self.storage.sections));
         let config = simplex::Config {
             scheme: self.scheme.clone(),
-            elector,
+            elector: self.build_elector(timeouts),
             blocker: self.oracle.clone(),
-            automaton: deferred.clone(),
-            relay: deferred,
+            automaton: automaton.clone(),
+            relay: automaton,
             reporter,
             track_historical_votes: false,
             strategy: Sequential,
-            partition: self.storage.get_journal_partition(),
+            partition: Sections::PARTITION.to_owned(),
             mailbox_size: MAILBOX_SIZE,
             epoch: self.epoch,
             floor: self
@@ -160,7 +210,7 @@ impl Session {
                 .map_or(Floor::Genesis(self.anchor.digest()), Floor::Finalized),
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
-            page_cache: self.storage.page_cache.clone(),
+            page_cache: build_page_cache(),
             leader_timeout: timeouts.leader,
             certification_timeout: timeouts.certification,
             timeout_retry: timeouts.leader,
@@ -173,37 +223,33 @@ impl Session {
             fetch_retry_delay: FETCH_RETRY_DELAY,
             forward: ForwardPolicy::Disabled,
         };
-        let engine_context = EngineContext::new(context.child("engine"), leaders.clock.clone());
-        let engine = simplex::Engine::new(engine_context, config);
-        let engine =
-            engine.start(channels.votes, channels.certificates, channels.certificate_requests);
-        tokio::select! {
-            result = delivery.run() => result,
-            never = gossip::send_operations(chain, &leaders, operations) => never,
-            never = leaders.enforce_deadlines(chain, timeouts.certification) => never,
-            result = engine => Err(Failure::Task { task: "simplex", reason: format!("{result:?}") }),
-        }
+        Engine::new(EngineContext::new(context.child("engine"), clock, sections), config)
     }
 
-    fn build_leaders(&self, elector: RoundRobin<Sha256>, speculation: Arc<Speculation>) -> Leaders {
+    fn get_own_index(&self) -> u32 {
+        self.scheme.me().map_or(0, |membership| membership.index().get())
+    }
+
+    fn get_floor_view(&self) -> ConsensusView {
+        self.floor.as_ref().map(|floor| floor.proposal.round.view()).unwrap_or_default()
+    }
+
+    fn build_leaders(&self, elector: RoundRobin<Sha256>) -> Leaders {
         let participants = self.scheme.participants();
-        let floor_view = self.floor.as_ref().map(|floor| floor.proposal.round.view());
-        let own_index = self.scheme.me().map_or(0, |membership| membership.index().get());
         let timeout = Duration::from_millis(self.operator.chain.tuning.operation_timeout_ms);
         Leaders {
             epoch: self.epoch,
             scheme: self.scheme.clone(),
             elector: elector.build(participants),
-            speculation,
             clock: EngineClock::default(),
             pacemaker: Pacemaker::new(
                 participants.len(),
-                own_index,
+                self.get_own_index(),
                 timeout,
                 tokio::time::Instant::now(),
             )
             .into(),
-            current_view: watch::Sender::new(floor_view.unwrap_or_default().next()),
+            current_view: watch::Sender::new(self.get_floor_view().next()),
         }
     }
 
@@ -214,61 +260,6 @@ impl Session {
             timeouts.stall,
             OPTIMISTIC_VIEWS,
         )
-    }
-
-    async fn start_marshal(
-        &self,
-        context: &Context,
-        broadcaster: Broadcaster,
-        block_requests: Channel,
-        speculation: &Arc<Speculation>,
-    ) -> Result<(MarshalMailbox, Delivery), Failure> {
-        let public_key = to_private_key(&self.operator.key).public_key();
-        let resolver_config = marshal::resolver::p2p::Config {
-            public_key,
-            peer_provider: self.oracle.clone(),
-            blocker: self.oracle.clone(),
-            mailbox_size: MAILBOX_SIZE,
-            fetch_timeout: NonZeroDuration::new_panic(FETCH_TIMEOUT),
-            fetch_retry_delay: FETCH_RETRY_DELAY,
-            priority_requests: true,
-            priority_responses: false,
-        };
-        let resolver = marshal::resolver::p2p::init(
-            context.child("resolver"),
-            resolver_config,
-            block_requests,
-        );
-
-        let certificate_config = self.scheme.certificate_codec_config();
-        let certificates = self.storage.open_archive(context, "certificates", certificate_config);
-        let (certificates, blocks) =
-            (certificates.await?, self.storage.open_archive(context, "blocks", ()).await?);
-        let anchor = Digested::precomputed(self.anchor.clone(), self.anchor.digest());
-        let config = marshal::Config {
-            provider: ConstantProvider::new(self.scheme.clone()),
-            epocher: SingleEpoch(self.epoch),
-            start: self.floor.clone().map_or(Start::Genesis(anchor), Start::Floor),
-            partition_prefix: self.storage.get_partition("marshal"),
-            mailbox_size: MAILBOX_SIZE,
-            view_retention: ViewDelta::new(32),
-            prunable_items_per_section: ITEMS_PER_SECTION,
-            page_cache: self.storage.page_cache.clone(),
-            replay_buffer: BUFFER_BYTES,
-            key_write_buffer: BUFFER_BYTES,
-            value_write_buffer: BUFFER_BYTES,
-            block_codec_config: (),
-            max_repair: NZUsize!(16),
-            max_pending_acks: NZUsize!(512),
-            strategy: Sequential,
-        };
-        let (actor, mailbox, _) =
-            marshal::core::Actor::init(context.child("marshal"), certificates, blocks, config)
-                .await;
-        let (reporter, delivery) =
-            Delivery::new(Arc::clone(&self.operator), Arc::clone(speculation), mailbox.clone());
-        actor.start(reporter, broadcaster, resolver);
-        Ok((mailbox, delivery))
     }
 }
 

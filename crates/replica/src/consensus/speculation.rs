@@ -6,14 +6,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use commonware_consensus::marshal::ancestry::Ancestry;
-use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tovana_ledger::schedule::{self, Suspension};
 use tovana_protocol::{Digest, Header, Parameters, Segment, SideHeight, StateCommitment};
 
 use super::Block;
+use super::blocks::{BlockId, BlockStore};
 use crate::chain::Chain;
 use crate::execution::{ChainState, Execution, Violation};
 use crate::segment::CheckedSegment;
@@ -37,10 +36,17 @@ struct Slot {
     executed: OnceCell<Arc<Executed>>,
 }
 
+/// The blocks that lead from the finalized head to some block, oldest first.
+pub struct Ancestry {
+    pub head: Arc<View>,
+    pub blocks: Vec<Arc<Block>>,
+}
+
 /// The unfinalized blocks of one epoch.
 pub struct Speculation {
     chain: Arc<Chain>,
     anchor: Block,
+    pub blocks: Arc<BlockStore>,
     slots: Mutex<HashMap<(SideHeight, Digest), Arc<Slot>>>,
 }
 
@@ -78,8 +84,8 @@ impl Executed {
 }
 
 impl Speculation {
-    pub fn new(chain: Arc<Chain>, anchor: Block) -> Self {
-        Self { chain, anchor, slots: Mutex::default() }
+    pub fn new(chain: Arc<Chain>, anchor: Block, blocks: Arc<BlockStore>) -> Self {
+        Self { chain, anchor, blocks, slots: Mutex::default() }
     }
 
     pub fn get_epoch(&self) -> u64 {
@@ -96,74 +102,93 @@ impl Speculation {
         if self.ends_epoch(parent) { parent.height } else { parent.height.next() }
     }
 
-    /// Returns the finalized head as the parent of the next block.
-    pub fn get_head(&self, view: &View) -> Arc<Executed> {
-        let header = view.get_head_in_epoch().map_or(&self.anchor.header, |head| &head.header);
-        Arc::new(Executed::new(header.clone(), view.get_chain_state()))
+    pub fn get_epoch_height(&self, height: SideHeight) -> u64 {
+        height.0.saturating_sub(self.anchor.header.height.0)
     }
 
-    /// Executes the first block of `ancestry`, after its ancestors. Returns `None` if it is not
-    /// a descendant of the finalized head, because it is already final or never will be.
-    pub async fn execute_ancestry(
-        &self,
-        mut ancestry: impl Ancestry<Block>,
-    ) -> Result<Option<Arc<Executed>>, StoreError> {
-        let view = self.chain.get_view();
-        if view.epoch != self.get_epoch() {
-            return Ok(None);
+    pub fn get_head_id(&self, view: &View) -> BlockId {
+        let header = self.get_head_header(view);
+        BlockId { view: header.view, digest: header.compute_digest() }
+    }
+
+    fn get_head_header<'a>(&'a self, view: &'a View) -> &'a Header {
+        let head = view.get_head_in_epoch().filter(|_| view.epoch == self.get_epoch());
+        head.map_or(&self.anchor.header, |head| &head.header)
+    }
+
+    /// Returns the finalized head as the parent of the next block.
+    fn get_head(&self, view: &View) -> Arc<Executed> {
+        Arc::new(Executed::new(self.get_head_header(view).clone(), view.get_chain_state()))
+    }
+
+    /// Returns `None` if block `id` is neither the finalized head nor its descendant, because it
+    /// is already final or never will be. The context of the block must have been checked.
+    pub async fn fetch_ancestry(&self, id: BlockId) -> Option<Ancestry> {
+        loop {
+            let head = Some(self.chain.get_view()).filter(|view| view.epoch == self.get_epoch())?;
+            let (head_id, mut next, mut blocks) = (self.get_head_id(&head), id, Vec::new());
+            while next.view > head_id.view
+                && let Some(block) = self.blocks.get_block(next)
+            {
+                next = Some(BlockId::from_parent(&block.header))
+                    .filter(|parent| parent.view < next.view)?;
+                blocks.push(block);
+            }
+            if next.view <= head_id.view {
+                blocks.reverse();
+                return (next == head_id).then_some(Ancestry { head, blocks });
+            }
+            let is_passed = |view: &View| {
+                view.epoch != self.get_epoch() || self.get_head_header(view).view >= next.view
+            };
+            tokio::select! {
+                _ = self.blocks.fetch_block(next) => {}
+                _ = self.chain.wait_for_view(is_passed) => {}
+            }
         }
-        let head = self.get_head(&view);
-        let mut unexecuted = Vec::new();
-        let mut executed = loop {
-            let Some(block) = ancestry.next().await else { return Ok(None) };
-            let block = block.inner_shared();
-            if block.get_digest() == head.digest {
-                break head;
-            }
-            let slot = self.get_slot(&block);
-            if let Some(executed) = slot.executed.get() {
-                break Arc::clone(executed);
-            }
-            // The first block is unverified, so its own height proves nothing.
-            if !unexecuted.is_empty() && block.header.height <= head.header.height {
-                return Ok(None);
-            }
-            unexecuted.push((block, slot));
-        };
+    }
+
+    /// Executes block `id`, after its ancestors. Returns `None` as [`Self::fetch_ancestry`] does.
+    pub async fn execute_ancestry(&self, id: BlockId) -> Result<Option<Arc<Executed>>, StoreError> {
+        let Some(ancestry) = self.fetch_ancestry(id).await else { return Ok(None) };
+        let newest = self.execute_blocks(&ancestry).await?.pop();
+        Ok(Some(newest.unwrap_or_else(|| self.get_head(&ancestry.head))))
+    }
+
+    pub async fn execute_blocks(
+        &self,
+        ancestry: &Ancestry,
+    ) -> Result<Vec<Arc<Executed>>, StoreError> {
+        let slots: Vec<_> =
+            ancestry.blocks.iter().map(|block| (block, self.get_slot(block))).collect();
         // The newest block's signatures are verified while its ancestors execute.
         let check_newest = async {
-            if let Some((block, slot)) = unexecuted.first() {
+            if let Some((block, slot)) =
+                slots.last().filter(|(_, slot)| !slot.executed.initialized())
+            {
                 self.check_signatures(block, slot).await;
             }
         };
         let execute_all = async {
-            for (block, slot) in unexecuted.iter().rev() {
-                executed = self.execute_slot(&executed, block, slot).await?;
+            let mut executions: Vec<Arc<Executed>> = Vec::new();
+            for (block, slot) in &slots {
+                let executed = match (slot.executed.get(), executions.last()) {
+                    (Some(executed), _) => Arc::clone(executed),
+                    (None, Some(parent)) => self.execute_slot(parent, block, slot).await?,
+                    (None, None) => {
+                        self.execute_slot(&self.get_head(&ancestry.head), block, slot).await?
+                    }
+                };
+                executions.push(executed);
             }
-            Ok(Some(executed))
+            Ok(executions)
         };
         tokio::join!(check_newest, execute_all).1
-    }
-
-    pub async fn execute_child(
-        &self,
-        parent: &Executed,
-        block: &Block,
-    ) -> Result<Arc<Executed>, StoreError> {
-        self.execute_slot(parent, block, &self.get_slot(block)).await
     }
 
     /// Records the result of this leader's own proposal.
     pub fn insert(&self, block: &Block, executed: Executed) {
         self.get_slot(block).executed.set(share(executed)).ok();
-    }
-
-    /// Whether the block with this digest is known to hold no operation.
-    pub fn lacks_operations(&self, digest: Digest) -> bool {
-        let slots = self.slots.lock();
-        let slot = slots.iter().find(|((_, slot_digest), _)| *slot_digest == digest);
-        let executed = slot.and_then(|(_, slot)| slot.executed.get());
-        executed.is_some_and(|block| block.segments.iter().all(|each| each.operations.is_empty()))
     }
 
     pub fn remove_below(&self, height: SideHeight, view: u64) {
@@ -216,7 +241,7 @@ impl Speculation {
         slot.executed.get_or_try_init(execute).await.cloned()
     }
 
-    /// The consensus library has checked the round, the leader and the link to `parent`.
+    /// The automaton has checked the round, the leader and the link to `parent`.
     fn check_block(
         &self,
         parent: &Executed,

@@ -1,0 +1,125 @@
+//! Answers the engine, which knows blocks only by their digest.
+//!
+//! A notarize vote says that this operator has the block, and that its header names the right
+//! view, leader and parent. Execution runs while those votes travel, and decides the finalize vote.
+
+use std::sync::Arc;
+
+use commonware_actor::Feedback;
+use commonware_consensus::marshal::core::Buffer;
+use commonware_consensus::simplex::Plan;
+use commonware_consensus::types::Round;
+use commonware_consensus::{CertifiableAutomaton, Handoff, Relay, Viewable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::{Digested, sha256};
+use commonware_p2p::Recipients;
+use commonware_utils::channel::oneshot;
+
+use super::application::Application;
+use super::block::ConsensusContext;
+use super::blocks::{BlockId, BlockStore};
+use super::broadcast::Broadcaster;
+use super::convert::to_consensus_digest;
+use crate::replica::FailureSignal;
+
+#[derive(Clone)]
+pub struct Automaton {
+    pub application: Arc<Application>,
+    pub blocks: Arc<BlockStore>,
+    pub broadcaster: Broadcaster,
+    pub failure: FailureSignal,
+    /// The engine relays the first block of a term twice: when it is built, and with the vote.
+    pub last_relayed: Option<BlockId>,
+}
+
+/// Runs `compute` until the engine loses interest. `None` leaves the request unanswered, because
+/// the engine would take a closed channel as final.
+fn spawn_reply<T: Send + 'static>(
+    compute: impl Future<Output = Option<T>> + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (mut sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        tokio::select! {
+            () = sender.closed() => {}
+            Some(reply) = compute => drop(sender.send(reply)),
+        }
+    });
+    receiver
+}
+
+impl Automaton {
+    async fn build_proposal(self, context: ConsensusContext) -> Option<sha256::Digest> {
+        let view = context.view().get();
+        let block = self.failure.check(self.application.build_block(context).await)??;
+        let digest = to_consensus_digest(block.get_digest());
+        tracing::debug!(view, timestamp_ms = block.header.timestamp_ms, "built a block");
+        self.blocks.insert_block(view, Arc::new(block));
+        Some(digest)
+    }
+
+    async fn check_proposal(self, context: ConsensusContext, id: BlockId) -> Option<bool> {
+        let is_valid = self.blocks.receive_block(id).await.get_context() == context;
+        tracing::debug!(view = id.view, is_valid, "received a block");
+        if is_valid {
+            tokio::spawn(async move {
+                self.failure.check(self.application.speculation.execute_ancestry(id).await);
+                tracing::debug!(view = id.view, "executed a block");
+            });
+        }
+        Some(is_valid)
+    }
+}
+
+impl commonware_consensus::Automaton for Automaton {
+    type Context = ConsensusContext;
+    type Digest = sha256::Digest;
+
+    async fn propose(&mut self, context: ConsensusContext) -> oneshot::Receiver<sha256::Digest> {
+        spawn_reply(self.clone().build_proposal(context))
+    }
+
+    async fn verify(
+        &mut self,
+        context: ConsensusContext,
+        digest: sha256::Digest,
+    ) -> oneshot::Receiver<bool> {
+        let id = BlockId::new(context.view(), digest);
+        spawn_reply(self.clone().check_proposal(context, id))
+    }
+}
+
+impl CertifiableAutomaton for Automaton {
+    /// Sends the first block of a term early, but withholds the vote for it: that would trust the
+    /// outgoing leader.
+    async fn prepare(
+        &mut self,
+        context: ConsensusContext,
+    ) -> oneshot::Receiver<Handoff<sha256::Digest>> {
+        let proposal = self.clone().build_proposal(context);
+        spawn_reply(async { Some(proposal.await.map_or(Handoff::Wait, Handoff::Stage)) })
+    }
+
+    /// The honest operators among those that notarized the block have checked its context.
+    async fn certify(&mut self, round: Round, digest: sha256::Digest) -> oneshot::Receiver<bool> {
+        let (this, id) = (self.clone(), BlockId::new(round.view(), digest));
+        spawn_reply(async move { this.failure.check(this.application.judge_block(id).await)? })
+    }
+}
+
+impl Relay for Automaton {
+    type Digest = sha256::Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    fn broadcast(&mut self, digest: sha256::Digest, plan: Plan<PublicKey>) -> Feedback {
+        let (Plan::Prepare { round } | Plan::Propose { round }) = plan else { return Feedback::Ok };
+        let id = BlockId::new(round.view(), digest);
+        if self.last_relayed.replace(id) != Some(id)
+            && let Some(block) = self.blocks.get_block(id)
+        {
+            let block = Digested::precomputed((*block).clone(), digest);
+            self.broadcaster.send(round, block, Recipients::All);
+        }
+        Feedback::Ok
+    }
+}

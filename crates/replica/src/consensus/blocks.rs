@@ -1,0 +1,181 @@
+//! The recent blocks of an epoch. Each is in the journal before any caller sees it.
+//!
+//! A block that the broadcast did not bring is requested from other operators. They keep only
+//! recent ones, so an operator that is further behind relies on the HTTP follower.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::marshal::core::Buffer;
+use commonware_consensus::types::View;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256;
+use commonware_p2p::utils::mux::{SubReceiver, SubSender};
+use commonware_p2p::{Receiver, Recipients, Sender as _};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::SetOnce;
+use tovana_protocol::{Digest, Header, decode, encode};
+
+use super::Block;
+use super::broadcast::Broadcaster;
+use super::convert::to_consensus_digest;
+use super::journal::{Journal, Record, RecordKind};
+use super::network::Sender;
+use crate::run_blocking;
+
+/// The broadcast is usually just about to arrive.
+const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(40);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(320);
+const PEERS_PER_REQUEST: usize = 2;
+
+/// A proposal as consensus names it. A faulty leader may name a block of another view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    pub view: u64,
+    pub digest: Digest,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    Request(BlockId),
+    Response(BlockId, Vec<u8>),
+}
+
+#[derive(Default)]
+struct Entry {
+    block: SetOnce<Arc<Block>>,
+    /// Held by the one waiter that sends requests.
+    requester: tokio::sync::Mutex<()>,
+}
+
+pub struct BlockStore {
+    journal: Arc<Journal>,
+    broadcaster: Broadcaster,
+    sender: SubSender<Sender>,
+    peers: Vec<PublicKey>,
+    entries: Mutex<BTreeMap<BlockId, Arc<Entry>>>,
+}
+
+impl BlockId {
+    pub fn new(view: View, digest: sha256::Digest) -> Self {
+        Self { view: view.get(), digest: Digest(digest.0) }
+    }
+
+    pub fn from_parent(child: &Header) -> Self {
+        Self { view: child.parent_view, digest: child.parent }
+    }
+}
+
+impl BlockStore {
+    pub fn new(
+        journal: Arc<Journal>,
+        broadcaster: Broadcaster,
+        sender: SubSender<Sender>,
+        peers: Vec<PublicKey>,
+    ) -> Self {
+        Self { journal, broadcaster, sender, peers, entries: Mutex::default() }
+    }
+
+    /// Takes back the blocks among the journal's `records`. Blocks the thread.
+    pub fn restore_blocks(&self, records: impl Iterator<Item = Record>) {
+        for Record { view, payload, .. } in
+            records.filter(|record| record.kind == RecordKind::Block)
+        {
+            if let Ok(block) = Block::decode(payload) {
+                let entry = self.get_entry(BlockId { view, digest: block.get_digest() });
+                entry.block.set(Arc::new(block)).ok();
+            }
+        }
+    }
+
+    pub fn get_block(&self, id: BlockId) -> Option<Arc<Block>> {
+        self.entries.lock().get(&id)?.block.get().cloned()
+    }
+
+    pub fn insert_block(&self, view: u64, block: Arc<Block>) {
+        let entry = self.get_entry(BlockId { view, digest: block.get_digest() });
+        if !entry.block.initialized() {
+            self.journal.append(Record { kind: RecordKind::Block, view, payload: block.encode() });
+            entry.block.set(block).ok();
+        }
+    }
+
+    pub fn remove_below(&self, view: u64) {
+        self.entries.lock().retain(|id, _| id.view >= view);
+    }
+
+    /// Waits for a block without requesting it, because its leader may have sent it to nobody.
+    pub async fn receive_block(&self, id: BlockId) -> Arc<Block> {
+        let entry = self.get_entry(id);
+        let receive = async {
+            self.broadcaster.subscribe_by_digest(to_consensus_digest(id.digest))?.await.ok()
+        };
+        tokio::select! {
+            biased;
+            block = entry.block.wait() => Arc::clone(block),
+            Some(block) = receive => {
+                self.insert_block(id.view, block.inner_shared());
+                block.inner_shared()
+            }
+        }
+    }
+
+    /// Waits for a block that some honest operator is known to hold.
+    pub async fn fetch_block(&self, id: BlockId) -> Arc<Block> {
+        tokio::select! {
+            biased;
+            block = self.receive_block(id) => block,
+            never = self.send_requests(id) => never,
+        }
+    }
+
+    pub async fn serve_peers(&self, mut receiver: SubReceiver<PublicKey>) {
+        while let Ok((peer, bytes)) = receiver.recv().await {
+            match decode(bytes.as_ref()) {
+                Ok(Message::Request(id)) => {
+                    if let Some(block) = self.get_block(id) {
+                        let response = Message::Response(id, block.encode().into());
+                        self.send_message(Recipients::One(peer), &response);
+                    }
+                }
+                Ok(Message::Response(id, encoded)) if self.is_missing(id) => {
+                    let block = run_blocking(move || Block::decode(encoded).ok()).await;
+                    if let Some(block) = block.filter(|block| block.get_digest() == id.digest) {
+                        self.insert_block(id.view, Arc::new(block));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn send_requests(&self, id: BlockId) -> ! {
+        let entry = self.get_entry(id);
+        let _requester = entry.requester.lock().await;
+        let (mut peers, mut delay) = (self.peers.clone(), FIRST_REQUEST_DELAY);
+        loop {
+            tokio::time::sleep(delay).await;
+            delay = MAX_REQUEST_INTERVAL.min(2 * delay);
+            peers.shuffle(&mut rand::rng());
+            let recipients = peers.iter().take(PEERS_PER_REQUEST).cloned().collect();
+            tracing::debug!(view = id.view, "requesting a block");
+            self.send_message(Recipients::Some(recipients), &Message::Request(id));
+        }
+    }
+
+    fn is_missing(&self, id: BlockId) -> bool {
+        self.entries.lock().get(&id).is_some_and(|entry| !entry.block.initialized())
+    }
+
+    fn get_entry(&self, id: BlockId) -> Arc<Entry> {
+        Arc::clone(self.entries.lock().entry(id).or_default())
+    }
+
+    fn send_message(&self, recipients: Recipients<PublicKey>, message: &Message) {
+        self.sender.clone().send(recipients, encode(message), false);
+    }
+}

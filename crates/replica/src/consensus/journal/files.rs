@@ -1,0 +1,237 @@
+//! The journal's files. Each starts with a header, and holds checksummed records after it.
+//!
+//! A file whose records are all obsolete is overwritten in place. That changes no metadata, so a
+//! sync does not wait for the file system's own journal. The checksums start from a random salt in
+//! the header, which tells the new records from what follows them.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, Bytes};
+use commonware_cryptography::{Crc32, Hasher};
+
+/// A file takes no further record once it has this length.
+const FILE_BYTES: usize = 4 << 20;
+const PREALLOCATED_FILE_COUNT: usize = 2;
+const BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordKind {
+    /// All that the engine has stored for the view. It replaces the previous such record.
+    Section = 1,
+    Block = 2,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub kind: RecordKind,
+    pub view: u64,
+    pub payload: Bytes,
+}
+
+struct ClosedFile {
+    path: PathBuf,
+    highest_view: u64,
+}
+
+struct OpenFile {
+    writer: BufWriter<File>,
+    salt: u32,
+    byte_count: usize,
+    summary: ClosedFile,
+}
+
+pub struct Files {
+    directory: PathBuf,
+    /// Oldest first.
+    closed: VecDeque<ClosedFile>,
+    open: Option<OpenFile>,
+    next_sequence: u64,
+    first_live_view: u64,
+}
+
+impl Files {
+    /// Returns the stored records too, oldest first.
+    pub fn open(directory: &Path) -> io::Result<(Self, Vec<Record>)> {
+        preallocate_files(directory)?;
+        let mut contents = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            // A killed process leaves records in the page cache, and the engine will act on them.
+            File::open(&path)?.sync_data()?;
+            let (sequence, records) = parse_file(fs::read(&path)?.into()).unwrap_or_default();
+            contents.push((sequence, path, records));
+        }
+        contents.sort_by_key(|(sequence, ..)| *sequence);
+        let mut files = Self {
+            directory: directory.to_owned(),
+            closed: VecDeque::new(),
+            open: None,
+            next_sequence: contents.last().map_or(0, |(sequence, ..)| sequence + 1),
+            first_live_view: 1,
+        };
+        let mut all_records = Vec::new();
+        for (_, path, records) in contents {
+            let highest_view = records.iter().map(|record| record.view).max().unwrap_or(0);
+            files.closed.push_back(ClosedFile { path, highest_view });
+            all_records.extend(records);
+        }
+        Ok((files, all_records))
+    }
+
+    pub fn append(&mut self, record: &Record) -> io::Result<()> {
+        let file = match self.open.take() {
+            Some(file) if file.byte_count < FILE_BYTES => file,
+            full => self.rotate_file(full)?,
+        };
+        self.open.insert(file).append(record)
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.open.as_mut().map_or(Ok(()), OpenFile::sync)
+    }
+
+    /// Allows the records of earlier views to be overwritten.
+    pub fn release_below(&mut self, view: u64) {
+        self.first_live_view = self.first_live_view.max(view);
+    }
+
+    fn rotate_file(&mut self, full: Option<OpenFile>) -> io::Result<OpenFile> {
+        if let Some(mut full) = full {
+            full.sync()?;
+            self.closed.push_back(full.summary);
+        }
+        let obsolete = self.closed.pop_front_if(|file| file.highest_view < self.first_live_view);
+        let path = match obsolete {
+            Some(file) => file.path,
+            None => create_file(&self.directory, self.closed.len(), 0)?,
+        };
+        self.next_sequence += 1;
+        OpenFile::start(path, self.next_sequence)
+    }
+}
+
+impl OpenFile {
+    fn start(path: PathBuf, sequence: u64) -> io::Result<Self> {
+        let file = File::options().write(true).open(&path)?;
+        let (mut writer, salt) =
+            (BufWriter::with_capacity(BUFFER_BYTES, file), rand::random::<u32>());
+        let header = [sequence.to_le_bytes().as_slice(), &salt.to_le_bytes()].concat();
+        writer.write_all(&header)?;
+        writer.write_all(&compute_checksum(0, &header, &[]))?;
+        Ok(Self { writer, salt, byte_count: 0, summary: ClosedFile { path, highest_view: 0 } })
+    }
+
+    fn append(&mut self, Record { kind, view, payload }: &Record) -> io::Result<()> {
+        let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
+        let header = [&[*kind as u8][..], &view.to_le_bytes(), &length.to_le_bytes()].concat();
+        for part in [&header[..], payload, &compute_checksum(self.salt, &header, payload)] {
+            self.writer.write_all(part)?;
+            self.byte_count += part.len();
+        }
+        self.summary.highest_view = self.summary.highest_view.max(*view);
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.writer.flush()?;
+        self.writer.get_ref().sync_data()
+    }
+}
+
+fn preallocate_files(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    for index in fs::read_dir(directory)?.count()..PREALLOCATED_FILE_COUNT {
+        create_file(directory, index, FILE_BYTES)?;
+    }
+    // The node may have created the two parents just now.
+    let mut directories = directory.ancestors().take(3).filter(|path| path.is_dir());
+    directories.try_for_each(|path| File::open(path)?.sync_all())
+}
+
+fn create_file(directory: &Path, index: usize, length: usize) -> io::Result<PathBuf> {
+    let path = directory.join(index.to_string());
+    let mut file = File::create_new(&path)?;
+    file.write_all(&vec![0; length])?;
+    file.sync_all()?;
+    File::open(directory)?.sync_all()?;
+    Ok(path)
+}
+
+fn compute_checksum(salt: u32, header: &[u8], payload: &[u8]) -> [u8; 4] {
+    let mut hasher = Crc32::resume(salt);
+    hasher.update(header).update(payload);
+    hasher.finalize().1.0
+}
+
+/// Returns the sequence number, and the records before the first torn or stale one.
+fn parse_file(mut bytes: Bytes) -> Option<(u64, Vec<Record>)> {
+    let mut header = take_bytes(&mut bytes, 12)?;
+    if take_bytes(&mut bytes, 4)? != compute_checksum(0, &header, &[])[..] {
+        return None;
+    }
+    let (sequence, salt) = (header.get_u64_le(), header.get_u32_le());
+    Some((sequence, std::iter::from_fn(|| parse_record(&mut bytes, salt)).collect()))
+}
+
+fn parse_record(bytes: &mut Bytes, salt: u32) -> Option<Record> {
+    let header = take_bytes(bytes, 13)?;
+    let mut fields = header.as_ref();
+    let (tag, view, length) = (fields.get_u8(), fields.get_u64_le(), fields.get_u32_le());
+    let kind =
+        [RecordKind::Section, RecordKind::Block].into_iter().find(|kind| *kind as u8 == tag)?;
+    let payload = take_bytes(bytes, length as usize)?;
+    let is_intact = take_bytes(bytes, 4)? == compute_checksum(salt, &header, &payload)[..];
+    is_intact.then_some(Record { kind, view, payload })
+}
+
+fn take_bytes(bytes: &mut Bytes, length: usize) -> Option<Bytes> {
+    (length <= bytes.len()).then(|| bytes.split_to(length))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_record(view: u64, length: usize) -> Record {
+        Record { kind: RecordKind::Block, view, payload: vec![view as u8; length].into() }
+    }
+
+    fn list_views(directory: &Path) -> Vec<u64> {
+        Files::open(directory).unwrap().1.iter().map(|record| record.view).collect()
+    }
+
+    #[test]
+    fn files_are_reused_and_live_records_survive() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut files, _) = Files::open(directory.path()).unwrap();
+        for view in 1..=21 {
+            files.append(&build_record(view, FILE_BYTES / 4)).unwrap();
+            files.release_below(view.saturating_sub(6));
+        }
+        files.sync().unwrap();
+        // Intact records of views 10 to 12 follow the newest one in its file.
+        assert_eq!(list_views(directory.path()), Vec::from_iter(13..=21));
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 3);
+    }
+
+    #[test]
+    fn a_torn_record_ends_its_file_for_good() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut files, _) = Files::open(directory.path()).unwrap();
+        (1..=3).for_each(|view| files.append(&build_record(view, 100)).unwrap());
+        files.sync().unwrap();
+        let path = files.open.take().unwrap().summary.path;
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[200] ^= 1;
+        fs::write(&path, bytes).unwrap();
+
+        let (mut files, records) = Files::open(directory.path()).unwrap();
+        assert_eq!(records, [build_record(1, 100)]);
+        files.append(&build_record(4, 100)).unwrap();
+        files.sync().unwrap();
+        assert_eq!(list_views(directory.path()), [1, 4]);
+    }
+}
