@@ -1,26 +1,30 @@
-//! Measures the execution of transfers, without signatures, on one core.
+//! Times each phase of a block of transfers, without signatures.
 //!
 //! `cargo run --release -p tovana-ledger --example transfer_benchmark [ACCOUNT_COUNT]`
+//!
+//! With `RAYON_NUM_THREADS=1`, the times are processor times.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tovana_ledger::testkit::TestNetwork;
-use tovana_ledger::{Account, Host, Ledger, get_account_key};
+use tovana_ledger::{Account, Config, Host, Ledger, get_account_key};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, FormatVersion, MAX_SEGMENT_OPERATIONS, NetworkId,
     Operation, Segment, Signature, SignedAction, encode,
 };
-use tovana_state::Store;
+use tovana_state::{Overlay, Store, Tree};
 
 /// The allocator of the `tovana` binary.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SEGMENTS_PER_BLOCK: usize = 16;
+/// About 60 ms at 140,000 transfers a second.
+const SEGMENTS_PER_BLOCK: usize = 32;
 const BLOCK_COUNT: usize = 100;
+const TRANSFER_COUNT: usize = BLOCK_COUNT * SEGMENTS_PER_BLOCK * MAX_SEGMENT_OPERATIONS;
 
 /// Stands for a node that has verified the block's signatures in a batch.
 struct VerifiedHost;
@@ -39,53 +43,80 @@ impl Host for VerifiedHost {
     }
 }
 
+fn add_time<T>(total: &mut Duration, run: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let output = run();
+    *total += start.elapsed();
+    output
+}
+
+/// `accounts` holds each address with its next nonce.
+fn build_segments(
+    config: &Config,
+    accounts: &mut [(Address, u64)],
+    mut pick_index: impl FnMut() -> usize,
+) -> Vec<Segment> {
+    let build_transfer = |_| {
+        let action = Action::Transfer { recipient: accounts[pick_index()].0, amount: Amount(1) };
+        let (sender, nonce) = &mut accounts[pick_index()];
+        *nonce += 1;
+        encode(&Operation::Signed(SignedAction {
+            version: FormatVersion::V1,
+            network_prefix: config.network_id.get_prefix(),
+            sender: *sender,
+            nonce: *nonce - 1,
+            action,
+            signature: Signature([0; 64]),
+        }))
+    };
+    let transfers: Vec<_> = (0..TRANSFER_COUNT).map(build_transfer).collect();
+    transfers
+        .chunks(MAX_SEGMENT_OPERATIONS)
+        .map(|chunk| Segment::Operations(chunk.into()))
+        .collect()
+}
+
+/// Returns the time to execute, merge, hash, and free the parent state, which a node keeps.
+fn run_blocks(config: &Config, state: &mut Tree, segments: &[Segment]) -> [Duration; 4] {
+    let [mut execute, mut merge, mut hash, mut free] = [Duration::ZERO; 4];
+    for block in segments.chunks(SEGMENTS_PER_BLOCK) {
+        let (mut overlay, mut host) = (Overlay::new(state.clone()), VerifiedHost);
+        let mut ledger = Ledger::new(config, &mut overlay, &mut host);
+        add_time(&mut execute, || {
+            block.iter().for_each(|segment| assert_eq!(ledger.execute_segment(0, segment), []));
+        });
+        let child = add_time(&mut merge, || overlay.into_tree());
+        add_time(&mut hash, || child.compute_root());
+        add_time(&mut free, || *state = child);
+    }
+    [execute, merge, hash, free]
+}
+
 fn main() {
     let argument = std::env::args().nth(1);
     let account_count = argument.map_or(2_000_000, |text| text.parse().expect("ACCOUNT_COUNT"));
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut accounts: Vec<_> = (0..account_count).map(|_| (Address(random.random()), 0)).collect();
-    let TestNetwork { config, mut state, .. } = TestNetwork::start();
+    let TestNetwork { config, state, .. } = TestNetwork::start();
+    let (mut overlay, account) =
+        (Overlay::new(state), Account { balance: Amount(1 << 32), nonce: 0 });
     for (address, _) in &accounts {
-        state.set(
-            get_account_key(address),
-            &Account { balance: Amount(1 << 32), nonce: 0 }.to_bytes(),
-        );
+        overlay.set(get_account_key(address), &account.to_bytes());
     }
+    let mut state = overlay.into_tree();
     state.compute_root();
 
-    // An exponent of 8 gives a third of all transfers to the busiest 0.02% of accounts.
-    for (name, exponent) in [("uniform", 1), ("skewed", 8)] {
-        let mut pick_index =
-            || (random.random::<f64>().powi(exponent) * account_count as f64) as usize;
-        let mut build_transfer = |_| {
-            let action =
-                Action::Transfer { recipient: accounts[pick_index()].0, amount: Amount(1) };
-            let (sender, nonce) = &mut accounts[pick_index()];
-            *nonce += 1;
-            encode(&Operation::Signed(SignedAction {
-                version: FormatVersion::V1,
-                network_prefix: config.network_id.get_prefix(),
-                sender: *sender,
-                nonce: *nonce - 1,
-                action,
-                signature: Signature([0; 64]),
-            }))
+    for (name, is_skewed) in [("uniform", false), ("Zipf 1.0", true)] {
+        let pick_index = || match is_skewed {
+            true => (account_count as f64).powf(random.random()) as usize - 1,
+            false => random.random_range(0..account_count),
         };
-        let segments: Vec<_> = (0..BLOCK_COUNT * SEGMENTS_PER_BLOCK)
-            .map(|_| {
-                Segment::Operations((0..MAX_SEGMENT_OPERATIONS).map(&mut build_transfer).collect())
-            })
-            .collect();
-
-        let mut seconds = 0.0;
-        for block in segments.chunks(SEGMENTS_PER_BLOCK) {
-            // A node keeps the parent state, so each block copies the paths that it writes.
-            let (_parent, mut host, start) = (state.clone(), VerifiedHost, Instant::now());
-            let mut ledger = Ledger::new(&config, &mut state, &mut host);
-            block.iter().for_each(|segment| assert_eq!(ledger.execute_segment(0, segment), []));
-            seconds += start.elapsed().as_secs_f64();
-        }
-        let microseconds = 1e6 * seconds / (segments.len() * MAX_SEGMENT_OPERATIONS) as f64;
-        println!("{account_count} accounts, {name}: {microseconds:.2} µs a transfer");
+        let segments = build_segments(&config, &mut accounts, pick_index);
+        let [execute, merge, hash, free] = run_blocks(&config, &mut state, &segments)
+            .map(|total| 1e6 * total.as_secs_f64() / TRANSFER_COUNT as f64);
+        println!(
+            "{account_count} accounts, {name}, µs a transfer: \
+             execute {execute:.2}, merge {merge:.2}, hash {hash:.2}, free {free:.2}"
+        );
     }
 }

@@ -12,7 +12,7 @@ use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::{
     Address, Allocation, Amount, FormatVersion, Genesis, Member, MusigKey, Parameters, Role, decode,
 };
-use tovana_state::Tree;
+use tovana_state::{Overlay, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 pub const NETWORK_FILE_NAME: &str = "network.toml";
@@ -173,7 +173,7 @@ pub fn read_balances(
 /// Builds the ledger's first state, with the initial balances of `balances_file`.
 pub(crate) fn load_genesis_state(genesis: &Genesis, balances_file: &Path) -> anyhow::Result<Tree> {
     let balances = read_balances(balances_file, &genesis.allocation)?;
-    let mut state = Tree::default();
+    let mut state = Overlay::new(Tree::default());
     tovana_ledger::write_genesis_state(&mut state, genesis, &balances)?;
-    Ok(state)
+    Ok(state.into_tree())
 }

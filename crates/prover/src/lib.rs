@@ -14,6 +14,7 @@ mod prover;
 mod snapshots;
 mod state;
 mod state_cache;
+mod thread_pool;
 
 pub use archive::{Archive, ArchivedSegment, BlockOutline};
 pub use error::HistoryError;

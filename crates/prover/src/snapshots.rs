@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use tovana_protocol::BaseHeight;
 use tovana_storage::{FileAccess, write_file_atomically};
 
+use crate::thread_pool::run_on_pool;
 use crate::{Position, State};
 
 /// The newest snapshots are all kept.
@@ -44,7 +45,9 @@ impl Snapshots {
         Ok(usable.find_map(|(_, path)| {
             File::open(&path)
                 .and_then(|file| {
-                    State::read_snapshot(BufReader::with_capacity(READ_BUFFER_BYTES, file))
+                    run_on_pool(|| {
+                        State::read_snapshot(BufReader::with_capacity(READ_BUFFER_BYTES, file))
+                    })
                 })
                 .inspect_err(
                     |error| tracing::warn!(?path, %error, "skipping a settlement snapshot"),

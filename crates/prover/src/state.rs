@@ -4,10 +4,11 @@ use std::io::{self, Read, Write};
 
 use tovana_ledger::Queries;
 use tovana_protocol::{BaseHeight, Digest, FormatVersion, Genesis};
-use tovana_settlement::{Settlement, StateHeader};
-use tovana_state::Tree;
+use tovana_settlement::{Cursor, Settlement, StateHeader};
+use tovana_state::{Overlay, Tree};
 
 use crate::archive::ArchiveSource;
+use crate::thread_pool::run_on_pool;
 use crate::{Archive, HistoryError};
 
 /// The point after `step_count` steps of a height. Any count past the last step means its end.
@@ -18,6 +19,13 @@ pub struct Position {
 }
 
 impl Position {
+    fn new(cursor: &Cursor, step_count: u64) -> Self {
+        match cursor.is_finished() {
+            true => Self::at_end(cursor.get_height()),
+            false => Self { height: cursor.get_height(), step_count },
+        }
+    }
+
     pub fn at_end(height: BaseHeight) -> Self {
         Self { height, step_count: u64::MAX }
     }
@@ -52,11 +60,7 @@ impl State {
     }
 
     pub fn get_position(&self) -> Position {
-        let height = self.get_height();
-        match self.settlement.cursor.is_finished() {
-            true => Position::at_end(height),
-            false => Position { height, step_count: self.step_count },
-        }
+        Position::new(&self.settlement.cursor, self.step_count)
     }
 
     pub fn compute_header(&self) -> StateHeader {
@@ -72,25 +76,32 @@ impl State {
         self.compute_header().compute_digest()
     }
 
-    /// Runs steps until the state is at `target`, whose `step_count` is at least 1.
-    pub fn advance_to(
-        mut self,
-        archive: &dyn Archive,
-        target: Position,
-    ) -> Result<Self, HistoryError> {
-        let mut source =
-            ArchiveSource::new(archive, self.settlement.ledger.get_config().network_id);
-        while self.get_position() < target {
-            if self.settlement.cursor.is_finished() {
-                let block = archive.get_finality(self.get_height().next())?;
-                self.settlement.begin_verified_height(&block)?;
-                self.step_count = 1;
+    /// Runs steps until the state is at `target`, whose `step_count` is at least 1, and
+    /// hashes the result.
+    pub fn advance_to(self, archive: &dyn Archive, target: Position) -> Result<Self, HistoryError> {
+        run_on_pool(|| self.run_steps(archive, target))
+    }
+
+    fn run_steps(self, archive: &dyn Archive, target: Position) -> Result<Self, HistoryError> {
+        let Self { settlement: Settlement { ledger, records, cursor }, mut step_count } = self;
+        let mut source = ArchiveSource::new(archive, ledger.get_config().network_id);
+        let mut settlement =
+            Settlement { ledger: Overlay::new(ledger), records: Overlay::new(records), cursor };
+        while Position::new(&settlement.cursor, step_count) < target {
+            if settlement.cursor.is_finished() {
+                let block = archive.get_finality(settlement.cursor.get_height().next())?;
+                settlement.begin_verified_height(&block)?;
+                step_count = 1;
             }
-            let end = if self.get_height() == target.height { target.step_count } else { u64::MAX };
-            self.step_count +=
-                self.settlement.run_steps(&mut source, end.saturating_sub(self.step_count))?;
+            let is_last_height = settlement.cursor.get_height() == target.height;
+            let end = if is_last_height { target.step_count } else { u64::MAX };
+            step_count += settlement.run_steps(&mut source, end.saturating_sub(step_count))?;
         }
-        Ok(self)
+        let Settlement { ledger, records, cursor } = settlement;
+        let (ledger, records) = (ledger.into_tree(), records.into_tree());
+        let state = Self { settlement: Settlement { ledger, records, cursor }, step_count };
+        state.compute_header();
+        Ok(state)
     }
 
     /// Writes the version, step count and state header, then the ledger and the records.

@@ -29,7 +29,7 @@ pub use preimage::{Oracle, PreimageMap};
 pub use proof::{Proof, ProofError};
 pub use tovana_protocol::game::Preimage;
 #[cfg(feature = "std")]
-pub use tree::{Entry, MAX_VALUE_BYTES, SnapshotError, Tree};
+pub use tree::{Entry, MAX_VALUE_BYTES, Overlay, SnapshotError, Tree};
 
 /// Keys are digests, so that the tree stays balanced.
 pub type Key = Digest;

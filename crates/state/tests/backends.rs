@@ -7,7 +7,9 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tovana_protocol::{Digest, Domain, decode, encode};
-use tovana_state::{Entry, Key, Oracle, PartialTree, PreimageMap, Proof, ReadStore, Store, Tree};
+use tovana_state::{
+    Entry, Key, Oracle, Overlay, PartialTree, PreimageMap, Proof, ReadStore, Store, Tree,
+};
 
 type Write = (Key, Option<Vec<u8>>);
 
@@ -82,6 +84,21 @@ proptest! {
     }
 
     #[test]
+    fn overlay_agrees_with_tree(first in generate_writes(), second in generate_writes()) {
+        let original = build_tree(&first);
+        let (mut expected, mut overlay) = (original.clone(), Overlay::new(original.clone()));
+        for write in second.chunks(1) {
+            overlay.prefetch(&[write[0].0]);
+            prop_assert_eq!(copy_value(&overlay, &write[0].0), copy_value(&expected, &write[0].0));
+            apply_writes(&mut expected, write);
+            apply_writes(&mut overlay, write);
+        }
+        let merged = overlay.into_tree();
+        prop_assert_eq!((merged.compute_root(), merged.len()), (expected.compute_root(), expected.len()));
+        prop_assert!(original.iter().eq(build_tree(&first).iter()), "a merge changed the original");
+    }
+
+    #[test]
     fn corrupted_proof_never_gives_another_value(
         writes in generate_writes(), key in generate_key(), index: Index, mask in 1..=255u8,
     ) {
@@ -124,4 +141,31 @@ fn parallel_hashing_agrees_with_partial_tree() {
     let mut partial = PartialTree::new(PreimageMap::default(), Digest::ZERO);
     keys().for_each(|key| partial.set(key, &key.0[..16]));
     assert_eq!(tree.compute_root(), partial.compute_root());
+}
+
+#[test]
+fn parallel_merges_agree_with_a_bulk_build() {
+    let derive_key = |index: u32| Digest::hash_value(Domain::StateKey, &index);
+    let (mut tree, mut model) = (Tree::default(), BTreeMap::new());
+    // The first round outgrows the write set, and the last one leaves few entries.
+    for (write_count, removal_percent) in [(150_000, 0), (5_000, 30), (150_000, 99)] {
+        let (parent, parent_root) = (tree.clone(), tree.compute_root());
+        let mut overlay = Overlay::new(tree);
+        for index in 0..write_count {
+            let key = derive_key(index);
+            if index % 100 < removal_percent {
+                overlay.remove(&key);
+                model.remove(&key);
+            } else {
+                let value = vec![removal_percent as u8; index as usize % 40];
+                overlay.set(key, &value);
+                model.insert(key, Entry::new(key, &value));
+            }
+        }
+        tree = overlay.into_tree();
+        let expected = Tree::from_entries(model.values().cloned().collect());
+        assert_eq!((tree.compute_root(), tree.len()), (expected.compute_root(), expected.len()));
+        let parent_entries = parent.iter().map(|(key, value)| Entry::new(*key, value));
+        assert_eq!(Tree::from_entries(parent_entries.collect()).compute_root(), parent_root);
+    }
 }

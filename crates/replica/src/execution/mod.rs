@@ -7,6 +7,7 @@
 mod host;
 mod resumption;
 mod state;
+mod thread;
 
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -18,10 +19,11 @@ use tovana_ledger::{
     Ledger, LedgerError, Origin, PREFETCH_BATCH_LENGTH, Queries, prefetch_accounts, schedule,
 };
 use tovana_protocol::{BaseHeight, Operation, Segment};
-use tovana_state::Tree;
+use tovana_state::{Overlay, Store, Tree};
 
 use self::host::{Host, SignatureCache};
 pub use self::state::{ChainState, LogState};
+use self::thread::ExecutionThread;
 use crate::segment::CheckedSegment;
 use crate::store::Log;
 use crate::{SettledLedger, StoreError, run_blocking};
@@ -53,8 +55,7 @@ pub struct Executor {
     log: Arc<Log>,
     directory: PathBuf,
     signatures: SignatureCache,
-    /// One thread builds all states, so their nodes share its caches and its allocator heap.
-    thread: rayon::ThreadPool,
+    thread: ExecutionThread,
 }
 
 impl Violation {
@@ -77,24 +78,14 @@ impl Executor {
         log: Arc<Log>,
         directory: PathBuf,
     ) -> std::io::Result<Self> {
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(1);
-        // A panic drops the job's result sender, which the caller reports.
-        let builder = builder.thread_name(|_| "execution".to_owned()).panic_handler(drop);
-        let thread = builder.build().map_err(std::io::Error::other)?;
+        let thread = ExecutionThread::spawn()?;
         let (settled_ledger, signatures) = Default::default();
         Ok(Self { config, base, settled_ledger, log, directory, signatures, thread })
     }
 
     /// Runs `work` on the execution thread.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.thread.spawn_fifo(move || {
-            // Consensus cancels the work for a view that it has left.
-            if !sender.is_closed() {
-                sender.send(work()).ok();
-            }
-        });
-        receiver.await.expect("execution panicked")
+        self.thread.run(work).await
     }
 
     /// Appends `segments` to `state`. Waits for the base blocks that they import.
@@ -121,14 +112,14 @@ impl Executor {
         Ok(execution)
     }
 
-    /// Passes `run` a function that executes one verified operation on `tree`.
+    /// Passes `run` a function that executes one verified operation on `store`.
     pub fn execute_operations<T>(
         &self,
-        tree: &mut Tree,
+        store: &mut impl Store,
         run: impl FnOnce(&mut dyn FnMut(u64, &Operation) -> Result<(), LedgerError>) -> T,
     ) -> Result<T, StoreError> {
         let mut host = Host::new(&self.base, &self.signatures);
-        let mut ledger = Ledger::new(&self.config, tree, &mut host);
+        let mut ledger = Ledger::new(&self.config, store, &mut host);
         let result = run(&mut |segment_index, operation| {
             ledger.execute_operation(Origin::Segment(segment_index), operation)
         });
@@ -173,27 +164,31 @@ impl Executor {
     /// Stops after an import that ends forced progress, and returns the schedule at that point.
     fn apply_until_resumption(
         &self,
-        mut execution: Execution,
+        execution: Execution,
         segments: &[Arc<CheckedSegment>],
     ) -> Result<(Execution, Option<schedule::Progress>), StoreError> {
+        let Execution { state: ChainState { tree, mut log }, violation: mut first_violation } =
+            execution;
+        let (mut overlay, mut resumption) = (Overlay::new(tree), None);
         for checked in segments {
-            let ChainState { tree, log } = &mut execution.state;
-            let violation = self.apply_segment(tree, log.get_segment_count(), checked)?;
+            let violation = self.apply_segment(&mut overlay, log.get_segment_count(), checked)?;
             log.append(&checked.hashed);
             if let (Segment::Import(height), None) = (&checked.hashed.segment, &violation) {
-                let progress = schedule::get_progress(tree);
+                let progress = schedule::get_progress(&overlay);
                 if progress.resumed_at == Some(*height) {
-                    return Ok((execution, Some(progress)));
+                    resumption = Some(progress);
+                    break;
                 }
             }
-            execution.violation = execution.violation.or(violation);
+            first_violation = first_violation.or(violation);
         }
-        Ok((execution, None))
+        let state = ChainState { tree: overlay.into_tree(), log };
+        Ok((Execution { state, violation: first_violation }, resumption))
     }
 
     fn apply_segment(
         &self,
-        tree: &mut Tree,
+        store: &mut Overlay,
         segment_index: u64,
         checked: &CheckedSegment,
     ) -> Result<Option<Violation>, StoreError> {
@@ -202,12 +197,12 @@ impl Executor {
         let describe = |error| Violation::Ledger { segment_index, error };
         let mut violation = None;
         if let Segment::Import(height) = checked.hashed.segment {
-            let mut ledger = Ledger::new(&self.config, tree, &mut host);
+            let mut ledger = Ledger::new(&self.config, store, &mut host);
             violation = ledger.import_block(origin, height).err().map(describe);
         }
         for batch in checked.operations.chunks(PREFETCH_BATCH_LENGTH) {
-            prefetch_accounts(tree, batch.iter().flatten());
-            let mut ledger = Ledger::new(&self.config, tree, &mut host);
+            prefetch_accounts(store, batch.iter().flatten());
+            let mut ledger = Ledger::new(&self.config, store, &mut host);
             for operation in batch {
                 let result = match operation {
                     Some(operation) => ledger.execute_logged(origin, operation).map_err(describe),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tovana_ledger::schedule::Progress;
 use tovana_protocol::BaseHeight;
-use tovana_state::Tree;
+use tovana_state::{Overlay, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::Executor;
@@ -42,16 +42,17 @@ impl Executor {
 
     async fn reapply(
         self: &Arc<Self>,
-        mut tree: Tree,
+        tree: Tree,
         first_index: u64,
         segments: Vec<Arc<CheckedSegment>>,
     ) -> Result<Tree, StoreError> {
         let executor = Arc::clone(self);
         self.run(move || {
+            let mut overlay = Overlay::new(tree);
             for (index, checked) in (first_index..).zip(&segments) {
-                executor.apply_segment(&mut tree, index, checked)?;
+                executor.apply_segment(&mut overlay, index, checked)?;
             }
-            Ok(tree)
+            Ok(overlay.into_tree())
         })
         .await
     }

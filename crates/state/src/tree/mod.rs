@@ -1,6 +1,9 @@
 //! The native backend: the whole tree in memory, with structural sharing and lazy hashing.
 
 mod entry;
+mod hashing;
+mod merge;
+mod overlay;
 mod prefetch;
 mod snapshot;
 mod subtree;
@@ -14,28 +17,28 @@ use rayon::prelude::*;
 use tovana_protocol::{Digest, Domain};
 
 pub use self::entry::Entry;
+use self::entry::Value;
+use self::hashing::{NodeKind, NodeRef};
+use self::merge::{Hashing, Write};
+pub use self::overlay::Overlay;
 pub use self::snapshot::{MAX_VALUE_BYTES, SnapshotError};
-use self::subtree::{Content, NodeKind, Subtree};
+use self::subtree::{Content, Subtree};
 use crate::node::get_side;
 use crate::proof::Leaf;
 use crate::{Key, MAX_INLINE_BYTES, PreimageMap, Proof, ReadStore, Store};
 
-/// Subtrees at this depth are the unit of parallel hashing.
-const PARALLEL_HASH_DEPTH: usize = 10;
-/// With fewer changed subtrees, waking the thread pool costs more than it saves.
-const MIN_PARALLEL_HASH_SUBTREES: usize = 768;
-
-/// Cloning takes constant time. A write then copies only the nodes on its path.
+/// Cloning takes constant time. A write then copies only the nodes on its path. Many writes are
+/// cheaper through an [`Overlay`].
 #[derive(Clone)]
 pub struct Tree {
-    root: Arc<Subtree>,
+    root: Subtree,
     entry_count: u64,
 }
 
 impl Tree {
     /// Of entries with equal keys, the last one is kept.
     pub fn from_entries(mut entries: Vec<Entry>) -> Self {
-        entries.par_sort_by(|left, right| left.key.cmp(&right.key));
+        entries.par_sort_by_key(|entry| to_sort_key(&entry.key));
         entries.dedup_by(|later, earlier| {
             let is_duplicate = later.key == earlier.key;
             if is_duplicate {
@@ -69,34 +72,27 @@ impl Tree {
         let buckets = iter::from_fn(move || {
             loop {
                 match &stack.pop()?.content {
-                    Content::Bucket(entries) => return Some(entries),
-                    Content::Branch([left, right]) => stack.extend([right, left]),
+                    Content::Bucket(entries) => return Some(&**entries),
+                    Content::Branch(children) => stack.extend(children.iter().rev()),
                 }
             }
         });
-        buckets.flatten().map(|entry| (&entry.key, entry.get_value()))
+        buckets.flatten().map(|entry| (&entry.key, entry.value.as_bytes()))
     }
 
     /// Hashes the nodes that changed. Every clone that shares a node shares its digest.
     pub fn compute_root(&self) -> Digest {
-        let mut changed = Vec::new();
-        collect_changed_subtrees(&self.root, 0, &mut changed);
-        if changed.len() >= MIN_PARALLEL_HASH_SUBTREES {
-            changed.par_iter().for_each(|subtree| {
-                subtree.as_node(PARALLEL_HASH_DEPTH).compute_digest();
-            });
-        }
-        self.root.as_node(0).compute_digest()
+        hashing::compute_root(&self.root)
     }
 
     pub fn prove(&self, key: &Key) -> Proof {
         self.compute_root();
-        let (mut node, mut siblings) = (self.root.as_node(0), Vec::new());
+        let (mut node, mut siblings) = (NodeRef::new(&self.root, 0), Vec::new());
         loop {
             match node.get_kind() {
                 NodeKind::Empty => return Proof { siblings, leaf: None },
                 NodeKind::Leaf(entry) => {
-                    let leaf = Leaf { key: entry.key, value: entry.get_value().to_vec() };
+                    let leaf = Leaf { key: entry.key, value: entry.value.as_bytes().to_vec() };
                     return Proof { siblings, leaf: Some(leaf) };
                 }
                 NodeKind::Branch(children) => {
@@ -112,7 +108,7 @@ impl Tree {
     /// path, the value, and each sibling, which a removal may move up.
     pub fn collect_preimages(&self, key: &Key, preimages: &mut PreimageMap) {
         self.compute_root();
-        let mut node = self.root.as_node(0);
+        let mut node = NodeRef::new(&self.root, 0);
         let mut nodes = vec![node];
         while let NodeKind::Branch(children) = node.get_kind() {
             nodes.extend(children);
@@ -127,28 +123,32 @@ impl Tree {
             }
         });
     }
+
+    fn apply_write(&mut self, write: Write) {
+        let change = merge::merge_serially(&mut self.root, &[write], 0);
+        self.entry_count = self.entry_count.strict_add_signed(change);
+    }
+
+    fn apply_writes(&mut self, mut writes: Vec<Write>, hashing: Hashing) {
+        writes.par_sort_unstable_by_key(|(key, _)| to_sort_key(key));
+        let change = merge::merge_writes(&mut self.root, &writes, 0, hashing);
+        self.entry_count = self.entry_count.strict_add_signed(change);
+    }
+
+    fn prefetch_paths<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        prefetch::prefetch_paths(&self.root, 0, keys, |_| ());
+    }
 }
 
-fn collect_changed_subtrees<'a>(
-    subtree: &'a Subtree,
-    depth: usize,
-    changed: &mut Vec<&'a Subtree>,
-) {
-    if subtree.is_hashed() {
-        return;
-    }
-    if depth == PARALLEL_HASH_DEPTH {
-        changed.push(subtree);
-    } else if let Content::Branch(children) = &subtree.content {
-        for child in children {
-            collect_changed_subtrees(child, depth + 1, changed);
-        }
-    }
+/// Has the order of `key`, and compares without a call to `memcmp`.
+fn to_sort_key(key: &Key) -> (u128, u128) {
+    let halves = key.0.as_chunks().0;
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }
 
 impl ReadStore for Tree {
     fn prefetch(&self, keys: &[Key]) {
-        prefetch::prefetch_paths(&self.root, keys);
+        self.prefetch_paths(keys.iter());
     }
 
     fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
@@ -159,7 +159,7 @@ impl ReadStore for Tree {
                 // A linear scan lets the processor fetch the bucket's cache lines concurrently.
                 Content::Bucket(entries) => {
                     let entry = entries.iter().find(|entry| entry.key == *key)?;
-                    return Some(read(entry.get_value()));
+                    return Some(read(entry.value.as_bytes()));
                 }
             }
             depth += 1;
@@ -169,13 +169,23 @@ impl ReadStore for Tree {
 
 impl Store for Tree {
     fn set(&mut self, key: Key, value: &[u8]) {
-        self.entry_count += u64::from(self.root.insert(Entry::new(key, value), 0));
+        self.apply_write((key, Some(Value::new(value))));
     }
 
     fn remove(&mut self, key: &Key) {
         if self.contains(key) {
-            self.root.remove(key, 0);
-            self.entry_count -= 1;
+            self.apply_write((*key, None));
+        }
+    }
+}
+
+impl Drop for Tree {
+    fn drop(&mut self) {
+        let content = mem::replace(&mut self.root.content, Content::Bucket(Arc::default()));
+        if let Content::Branch(children) = content
+            && let Some(children) = Arc::into_inner(children)
+        {
+            prefetch::release_nodes(children);
         }
     }
 }

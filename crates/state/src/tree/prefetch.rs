@@ -1,9 +1,10 @@
-//! Loads the paths of many keys into the processor's cache at once.
+//! Walks that overlap their cache misses.
 //!
-//! One lookup is a chain of dependent cache misses. Descending one level at a time for a whole
-//! batch makes the misses of each level independent, so the processor overlaps them.
+//! One path is a chain of dependent misses. Descending one level at a time for many paths makes
+//! the misses of each level independent, so the processor overlaps them.
 
 use alloc::sync::Arc;
+use alloc::vec;
 use alloc::vec::Vec;
 use core::hint::black_box;
 
@@ -11,30 +12,61 @@ use super::subtree::{Content, Subtree};
 use crate::Key;
 use crate::node::get_side;
 
-pub(super) fn prefetch_paths(root: &Arc<Subtree>, keys: &[Key]) {
-    let mut paths: Vec<_> = keys.iter().map(|key| (key, root)).collect();
-    let mut buckets = Vec::with_capacity(keys.len());
-    let mut checksum = 0;
-    for depth in 0.. {
-        if paths.is_empty() {
-            break;
-        }
+/// The children of this many branches fit in a core's first-level cache together.
+const BRANCHES_PER_RELEASE: usize = 32;
+
+/// Loads the paths of `keys` below `subtree`, and calls `visit_sibling` beside each level.
+pub(super) fn prefetch_paths<'a>(
+    subtree: &Subtree,
+    mut depth: usize,
+    keys: impl Iterator<Item = &'a Key>,
+    visit_sibling: impl Fn(&Subtree),
+) {
+    let mut paths: Vec<_> = keys.map(|key| (key, subtree)).collect();
+    let mut buckets = Vec::with_capacity(paths.len());
+    while !paths.is_empty() {
         paths.retain_mut(|(key, subtree)| match &subtree.content {
             Content::Branch(children) => {
-                // Copying a branch also writes the reference count of the other child.
-                checksum ^= children.iter().map(Arc::strong_count).sum::<usize>();
-                *subtree = &children[get_side(key, depth)];
-                checksum ^= usize::from(subtree.is_hashed());
+                let side = get_side(key, depth);
+                visit_sibling(&children[1 - side]);
+                *subtree = &children[side];
                 true
             }
             Content::Bucket(entries) => {
-                buckets.push(entries.as_slice());
+                buckets.push(&**entries);
                 false
             }
         });
+        depth += 1;
     }
-    for entry in buckets.into_iter().flatten() {
-        checksum ^= usize::from(entry.key.0[0]);
+    black_box(buckets.into_iter().flatten().fold(0, |checksum, entry| checksum ^ entry.key.0[0]));
+}
+
+/// An atomic update waits for its cache line alone, but plain loads overlap.
+#[inline]
+pub(super) fn prefetch_reference_count(subtree: &Subtree) {
+    black_box(match &subtree.content {
+        Content::Bucket(entries) => Arc::strong_count(entries),
+        Content::Branch(children) => Arc::strong_count(children),
+    });
+}
+
+/// Drops `children`, and frees the nodes below them that no other tree shares.
+pub(super) fn release_nodes(children: [Subtree; 2]) {
+    let (mut stack, mut batch) = (vec![children], Vec::new());
+    while !stack.is_empty() {
+        batch.extend(stack.drain(stack.len().saturating_sub(BRANCHES_PER_RELEASE)..).flatten());
+        batch.iter().for_each(prefetch_reference_count);
+        for subtree in &batch {
+            if let Content::Bucket(entries) = &subtree.content
+                && Arc::strong_count(entries) == 1
+            {
+                black_box(entries.iter().fold(0, |checksum, entry| checksum ^ entry.key.0[0]));
+            }
+        }
+        stack.extend(batch.drain(..).filter_map(|subtree| match subtree.content {
+            Content::Bucket(_) => None,
+            Content::Branch(children) => Arc::into_inner(children),
+        }));
     }
-    black_box(checksum);
 }

@@ -1,0 +1,25 @@
+//! The threads that execute, hash and load settled states.
+//!
+//! One such job can fill a pool for seconds, and `rayon` has no priorities. On the global pool it
+//! would hold up the signatures and the state root of every block meanwhile.
+
+use std::sync::LazyLock;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// More gain little, because the rules run on one thread.
+const MAX_THREAD_COUNT: usize = 8;
+
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    ThreadPoolBuilder::new()
+        .num_threads(core_count.min(MAX_THREAD_COUNT))
+        .thread_name(|_| "settlement".to_owned())
+        .build()
+        .expect("cannot start the threads of settlement")
+});
+
+/// Blocks until `work` returns. It must take no lock that is held around another such call.
+pub(crate) fn run_on_pool<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    POOL.install(work)
+}

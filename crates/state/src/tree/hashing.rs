@@ -1,0 +1,110 @@
+//! The Merkle nodes of a subtree, and their digests.
+
+use alloc::vec::Vec;
+
+use rayon::prelude::*;
+use tovana_protocol::Digest;
+
+use super::Entry;
+use super::subtree::{Content, Subtree, split_by_side};
+use crate::{Preimage, node};
+
+/// Subtrees at this depth are the unit of parallel hashing.
+const PARALLEL_HASH_DEPTH: usize = 8;
+/// With fewer changed subtrees, waking the thread pool costs more than it saves.
+const MIN_PARALLEL_HASH_SUBTREES: usize = 224;
+
+/// A job never waits for another one: a worker that steals while it initializes a digest could
+/// take a job that needs the same digest, and deadlock.
+pub(super) fn compute_root(root: &Subtree) -> Digest {
+    let mut changed = Vec::new();
+    collect_changed_subtrees(root, 0, &mut changed);
+    if changed.len() >= MIN_PARALLEL_HASH_SUBTREES {
+        changed.par_iter().for_each(|subtree| {
+            NodeRef::new(subtree, PARALLEL_HASH_DEPTH).compute_digest();
+        });
+    }
+    NodeRef::new(root, 0).compute_digest()
+}
+
+fn collect_changed_subtrees<'a>(
+    subtree: &'a Subtree,
+    depth: usize,
+    changed: &mut Vec<&'a Subtree>,
+) {
+    if subtree.is_hashed() {
+        return;
+    }
+    if depth == PARALLEL_HASH_DEPTH {
+        changed.push(subtree);
+    } else if let Content::Branch(children) = &subtree.content {
+        for child in children.iter() {
+            collect_changed_subtrees(child, depth + 1, changed);
+        }
+    }
+}
+
+/// A node of the Merkle tree, whether it is materialized or inside a bucket.
+#[derive(Clone, Copy)]
+pub(super) struct NodeRef<'a> {
+    pub depth: usize,
+    target: Target<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Target<'a> {
+    Subtree(&'a Subtree),
+    Entries(&'a [Entry]),
+}
+
+pub(super) enum NodeKind<'a> {
+    Empty,
+    Leaf(&'a Entry),
+    Branch([NodeRef<'a>; 2]),
+}
+
+impl<'a> NodeRef<'a> {
+    pub fn new(subtree: &'a Subtree, depth: usize) -> Self {
+        Self { depth, target: Target::Subtree(subtree) }
+    }
+
+    pub fn get_kind(self) -> NodeKind<'a> {
+        let depth = self.depth + 1;
+        let entries = match self.target {
+            Target::Entries(entries) => entries,
+            Target::Subtree(subtree) => match &subtree.content {
+                Content::Bucket(entries) => entries,
+                Content::Branch(children) => {
+                    return NodeKind::Branch(children.each_ref().map(|it| Self::new(it, depth)));
+                }
+            },
+        };
+        match entries {
+            [] => NodeKind::Empty,
+            [entry] => NodeKind::Leaf(entry),
+            _ => NodeKind::Branch(
+                split_by_side(entries, self.depth, |entry| &entry.key)
+                    .map(|half| Self { depth, target: Target::Entries(half) }),
+            ),
+        }
+    }
+
+    /// Returns `None` for an empty subtree.
+    pub fn compute_preimage(self) -> Option<Preimage> {
+        match self.get_kind() {
+            NodeKind::Empty => None,
+            NodeKind::Leaf(entry) => Some(entry.encode_leaf()),
+            NodeKind::Branch([left, right]) => {
+                Some(node::encode_branch(&[left.compute_digest(), right.compute_digest()]))
+            }
+        }
+    }
+
+    pub fn compute_digest(self) -> Digest {
+        let hash_node = || self.compute_preimage().map_or(Digest::ZERO, |node| node.compress());
+        match self.target {
+            Target::Subtree(subtree) => *subtree.digest.get_or_init(hash_node),
+            Target::Entries(_) => hash_node(),
+        }
+    }
+}
