@@ -46,6 +46,8 @@ enum Command {
     Bench(commands::bench::Arguments),
     /// Print a completion script for a shell.
     Completions { shell: clap_complete::Shell },
+    /// Print the OpenAPI document of the nodes' HTTP API.
+    Openapi,
     /// Show the state of a running operator or watcher.
     Status(commands::status::Arguments),
     /// Run a named scenario on real processes, and check the promises.
@@ -73,6 +75,7 @@ impl Command {
             Self::Wallet(arguments) => commands::wallet::run(arguments).await,
             Self::Bench(arguments) => commands::bench::run(arguments).await,
             Self::Completions { shell } => commands::completions::run(shell, Arguments::command()),
+            Self::Openapi => commands::openapi::run(),
             Self::Base(arguments) => commands::base::run(arguments).await,
             Self::Operator(arguments) => commands::node::run(NodeKind::Operator, arguments).await,
             Self::Watcher(arguments) => commands::node::run(NodeKind::Watcher, arguments).await,

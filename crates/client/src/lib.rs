@@ -25,5 +25,6 @@ pub use payments::Payment;
 pub use submission::{Inclusion, Resolution, Submission};
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
-    DepositProgress, PayrollEntry, PendingDeposit, PendingWithdrawal, Wallet, WithdrawalProgress,
+    DepositProgress, PayrollEntry, PendingDeposit, PendingWithdrawal, SpareConnector, Wallet,
+    WithdrawalProgress,
 };

@@ -9,6 +9,7 @@ use tovana_chain::Keys;
 use tovana_protocol::{
     Address, Amount, Digest, Domain, FormatVersion, Genesis, GenesisError, Role, SecretKey,
 };
+use tovana_storage::{FileAccess, write_file_atomically};
 
 /// Only `genesis` is trusted. The URLs say where to ask, and the answers are verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +66,10 @@ impl Network {
         Ok(network)
     }
 
-    /// Renames a temporary file, so that a script that waits for `path` never reads a part of it.
+    /// Neither a crash nor a script that waits for `path` sees a part of the file.
     pub fn save(&self, path: &Path) -> Result<(), NetworkError> {
-        let temporary_path = path.with_added_extension("tmp");
-        std::fs::write(&temporary_path, toml::to_string(self)?)
-            .and_then(|()| std::fs::rename(&temporary_path, path))
+        let text = toml::to_string(self)?;
+        write_file_atomically(path, FileAccess::Public, |file| file.write_all(text.as_bytes()))
             .map_err(|source| NetworkError::Io { path: path.into(), source })
     }
 

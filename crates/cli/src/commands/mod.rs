@@ -11,6 +11,7 @@ pub mod devnet;
 pub mod genesis;
 pub mod member;
 pub mod node;
+pub mod openapi;
 pub mod scenario;
 pub mod status;
 pub mod wallet;

@@ -12,6 +12,8 @@ mod hostile_peer;
 mod membership;
 mod payout_races;
 mod remittance;
+mod spare_connector;
 mod support;
 mod upgrade;
 mod wallet;
+mod wallet_user;

@@ -1,85 +1,18 @@
 //! `tovana wallet`, run as a user runs it.
 
 use std::os::unix::fs::PermissionsExt as _;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt as _, AsyncWriteExt as _, BufReader};
-use tokio::process::Command;
 use tovana_client::Client;
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
-use tovana_harness::wait::wait_until;
 use tovana_protocol::{Address, Amount};
 
-use crate::support::{EXECUTABLE, Fixture};
-
-const TIMEOUT: Duration = Duration::from_secs(300);
-
-struct User {
-    directory: PathBuf,
-}
-
-impl User {
-    async fn create(devnet: &Devnet, name: &str, options: &[&str]) -> (Self, Value) {
-        let user = Self { directory: devnet.config.directory.join(name) };
-        let network_path = devnet.config.directory.join("network.toml");
-        let arguments = [&["new", "--network", network_path.to_str().unwrap()], options].concat();
-        let created = user.run_wallet(&arguments).await;
-        (user, created)
-    }
-
-    fn build_command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(EXECUTABLE);
-        command.args(["wallet", "--json", "--wallet"]).arg(&self.directory).args(arguments);
-        command.env("TOVANA_PASSPHRASE", "passphrase").env_remove("TOVANA_NETWORK");
-        command
-            .stdin(Stdio::null())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .kill_on_drop(true);
-        command
-    }
-
-    async fn run_wallet(&self, arguments: &[&str]) -> Value {
-        let output = self.build_command(arguments).output();
-        let output = tokio::time::timeout(TIMEOUT, output).await.unwrap().unwrap();
-        assert!(
-            output.status.success(),
-            "{arguments:?}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        serde_json::from_slice(&output.stdout).unwrap()
-    }
-
-    async fn expect_error(&self, arguments: &[&str], expected: &str) {
-        let output = self.build_command(arguments).output().await.unwrap();
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && message.contains(expected), "{arguments:?}: {message}");
-    }
-
-    async fn kill_at_event(&self, arguments: &[&str], event: &str) {
-        let mut child = self.build_command(arguments).spawn().unwrap();
-        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
-        while !lines
-            .next_line()
-            .await
-            .unwrap()
-            .expect(event)
-            .contains(&format!(r#""event":"{event}""#))
-        {}
-        child.kill().await.unwrap();
-    }
-
-    /// A node that has just acknowledged an operation may be ahead of the ones that are read.
-    async fn wait_for_balance(&self, field: &str, expected: u64) {
-        let has_balance = async || Ok(self.run_wallet(&["balance"]).await[field] == expected);
-        wait_until(&format!("{field} is {expected}"), Duration::from_secs(30), has_balance)
-            .await
-            .unwrap();
-    }
-}
+use crate::support::Fixture;
+use crate::wallet_user::User;
 
 async fn start_devnet(fixture: &Fixture) -> Devnet {
     let block_interval = Some(Duration::from_millis(200));

@@ -17,6 +17,13 @@ pub struct ConnectorRequest {
     pub signature: Signature,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SpareConnectorRequest {
+    /// The key that will own the connector.
+    pub key: OutputKey,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RelayResponse {
     /// The base transaction that carries the operation.

@@ -104,6 +104,8 @@ routes! {
 
     /// Creates a base output for the user to withdraw with.
     REQUEST_CONNECTOR: Post "/v1/connectors" (ConnectorRequest) -> Connector;
+    /// Queues a connector for a later withdrawal. The wallet finds it on the base ledger by its key.
+    REQUEST_SPARE_CONNECTOR: Post "/v1/connectors/spare" (SpareConnectorRequest) -> ();
     /// Posts a withdrawal on the base ledger, at the node's expense.
     RELAY_EXIT: Post "/v1/exits" (Operation) -> RelayResponse;
 

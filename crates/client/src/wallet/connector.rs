@@ -1,16 +1,18 @@
 //! Obtaining a withdrawal connector.
 //!
 //! The wallet signs only against a final one. Until then a reorg lets the supplier replace it, if
-//! only to raise the fee, which would lock the withdrawal until its deadline.
+//! only to raise the fee, which would lock the withdrawal until its deadline. A spare connector,
+//! requested in advance, is final by the time that it is needed.
 
 use std::time::Duration;
 
-use tovana_chain::{BaseKey, ToBitcoin as _, ToProtocol as _};
+use serde::{Deserialize, Serialize};
+use tovana_chain::{BaseKey, Coin, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutputKey, TxOut};
-use tovana_protocol::{Amount, BaseHeight, Connector};
+use tovana_protocol::{Amount, BaseHeight, Connector, Digest};
 
 use super::Wallet;
-use crate::api::{ConnectorRequest, route};
+use crate::api::{ConnectorRequest, SpareConnectorRequest, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::poll::Poll;
 use crate::{Client, ClientError, NodeClient};
@@ -18,24 +20,70 @@ use crate::{Client, ClientError, NodeClient};
 /// How long a supplier has before another is asked.
 const SUPPLIER_BLOCKS: u32 = 3;
 
+/// Names the connector of a future withdrawal. It is no secret, and losing it costs only time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SpareConnector {
+    /// With the wallet's seed, it gives the connector's key.
+    salt: Digest,
+    /// The only account nonce at which the spare is used. Two withdrawals that share a connector
+    /// can both be debited for one payment, and this rules that out even for a copied wallet.
+    nonce: u64,
+}
+
+impl SpareConnector {
+    /// `nonce` is the account's next.
+    pub fn generate(nonce: u64) -> Self {
+        Self { salt: Digest(rand::random()), nonce }
+    }
+
+    /// Keeps the spare usable after its holder has itself executed `transfer_count` transfers.
+    #[must_use]
+    pub fn skip_transfers(self, transfer_count: u64) -> Self {
+        Self { nonce: self.nonce.saturating_add(transfer_count), ..self }
+    }
+
+    pub fn is_usable_at(&self, nonce: u64) -> bool {
+        self.nonce == nonce
+    }
+}
+
 impl Wallet {
-    /// Returns a final connector, and its key, which is new and signs only once.
+    /// Asks a node to create the connector, unless the base ledger has it. It is final about 6
+    /// blocks later. If the node does nothing, the withdrawal asks again, and waits.
+    pub async fn request_spare_connector(&self, spare: &SpareConnector) -> Result<(), ClientError> {
+        let request = SpareConnectorRequest { key: self.derive_key(spare).get_output_key() };
+        if !self.list_connector_coins(request.key).await?.is_empty() {
+            return Ok(());
+        }
+        let ask = |node: NodeClient| async move {
+            node.call(&route::REQUEST_SPARE_CONNECTOR, &[], &request).await
+        };
+        self.client.ask_once(ask).await
+    }
+
+    /// Whether the spare is final, so that a withdrawal can be signed at once.
+    pub async fn is_spare_final(&self, spare: &SpareConnector) -> Result<bool, ClientError> {
+        let found = self.find_connector(self.derive_key(spare).get_output_key()).await?;
+        Ok(matches!(found, ConnectorState::Final(_)))
+    }
+
+    /// Returns a final connector, and its key, which signs only this withdrawal.
     pub(super) async fn obtain_connector(
         &self,
-        nonce: u64,
+        spare: &SpareConnector,
     ) -> Result<(Connector, BaseKey), ClientError> {
-        let key = BaseKey::from_secret(
-            &self.keys.derive_secret("connector", &rand::random::<[u8; 32]>()),
-        );
+        let key = self.derive_key(spare);
         let request = ConnectorRequest::sign(
             self.client.get_network_id(),
             &self.keys.identity,
-            nonce,
+            spare.nonce,
             key.get_output_key(),
         );
         let mut next_request_height = self.client.get_base_tip().await?.add_blocks(SUPPLIER_BLOCKS);
         // Operators that censor this account refuse too.
-        if let Err(error) = request_connector(&self.client, &request).await
+        if self.list_connector_coins(request.key).await?.is_empty()
+            && let Err(error) = request_connector(&self.client, &request).await
             && self.ask_watchers(&request).await.is_err()
         {
             self.fund_connector(request.key).await.map_err(|_| error)?;
@@ -49,31 +97,48 @@ impl Wallet {
         }
     }
 
-    /// Looks the key up on the base ledger, so it does not matter what any supplier answered.
     async fn poll_connector(
         &self,
         request: &ConnectorRequest,
         next_request_height: &mut BaseHeight,
     ) -> Result<Option<Connector>, ClientError> {
-        let script = TxOut::to_key(request.key, Amount::ZERO).to_bitcoin().script_pubkey;
-        // In this order, a reorg in between cannot overstate the confirmations.
-        let tip = self.client.get_base_tip().await?;
-        let coins = self.client.get_base_client().list_coins(&script).await?;
-        let confirmed = coins.iter().filter_map(|coin| Some((coin.height?, coin)));
-        if let Some((height, coin)) = confirmed.min_by_key(|(height, _)| *height) {
-            let is_final =
-                count_confirmations(height, tip) >= self.client.get_parameters().confirmations;
-            let (outpoint, amount) = (coin.outpoint.to_protocol(), coin.amount.to_protocol());
-            return Ok(is_final.then_some(Connector { outpoint, key: request.key, amount }));
-        }
-        if tip >= *next_request_height {
-            *next_request_height = tip.add_blocks(SUPPLIER_BLOCKS);
-            // The first supplier may have been a lying operator, and so may all the others.
-            if self.ask_watchers(request).await.is_err() {
-                let _ = request_connector(&self.client, request).await;
+        match self.find_connector(request.key).await? {
+            ConnectorState::Final(connector) => return Ok(Some(connector)),
+            ConnectorState::Unconfirmed { tip } if tip >= *next_request_height => {
+                *next_request_height = tip.add_blocks(SUPPLIER_BLOCKS);
+                // The first supplier may have been a lying operator, and so may all the others.
+                if self.ask_watchers(request).await.is_err() {
+                    let _ = request_connector(&self.client, request).await;
+                }
             }
+            ConnectorState::Unconfirmed { .. } | ConnectorState::Confirmed => {}
         }
         Ok(None)
+    }
+
+    /// Looks the key up on the base ledger, so it does not matter what any supplier answered.
+    async fn find_connector(&self, key: OutputKey) -> Result<ConnectorState, ClientError> {
+        // In this order, a reorg in between cannot overstate the confirmations.
+        let tip = self.client.get_base_tip().await?;
+        let coins = self.list_connector_coins(key).await?;
+        let confirmed = coins.iter().filter_map(|coin| Some((coin.height?, coin)));
+        let Some((height, coin)) = confirmed.min_by_key(|(height, _)| *height) else {
+            return Ok(ConnectorState::Unconfirmed { tip });
+        };
+        if count_confirmations(height, tip) < self.client.get_parameters().confirmations {
+            return Ok(ConnectorState::Confirmed);
+        }
+        let (outpoint, amount) = (coin.outpoint.to_protocol(), coin.amount.to_protocol());
+        Ok(ConnectorState::Final(Connector { outpoint, key, amount }))
+    }
+
+    async fn list_connector_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
+        let script = TxOut::to_key(key, Amount::ZERO).to_bitcoin().script_pubkey;
+        self.client.retry_base_request(|| self.client.get_base_client().list_coins(&script)).await
+    }
+
+    fn derive_key(&self, spare: &SpareConnector) -> BaseKey {
+        BaseKey::from_secret(&self.keys.derive_secret("connector", &spare.salt.0))
     }
 
     async fn ask_watchers(&self, request: &ConnectorRequest) -> Result<Connector, ClientError> {
@@ -87,6 +152,12 @@ impl Wallet {
     async fn fund_connector(&self, key: OutputKey) -> Result<(), ClientError> {
         self.post_output(TxOut::to_key(key, Amount::ZERO)).await.map(drop)
     }
+}
+
+enum ConnectorState {
+    Unconfirmed { tip: BaseHeight },
+    Confirmed,
+    Final(Connector),
 }
 
 async fn request_connector(

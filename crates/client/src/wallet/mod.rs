@@ -13,6 +13,7 @@ mod withdrawal;
 use tovana_chain::Keys;
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};
 
+pub use self::connector::SpareConnector;
 pub use self::deposit::{DepositProgress, PendingDeposit};
 pub use self::payroll::PayrollEntry;
 pub use self::withdrawal::{PendingWithdrawal, WithdrawalProgress};

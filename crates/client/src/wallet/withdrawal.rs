@@ -13,8 +13,8 @@ use tovana_protocol::{
     Action, Amount, BaseHeight, Operation, Receipt, Signature, SignedAction, Withdrawal,
 };
 
-use super::Wallet;
 use super::posting::Posting;
+use super::{SpareConnector, Wallet};
 use crate::api::{ApiError, ErrorCode, WithdrawalState, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::{ClientError, NodeClient, NodeError};
@@ -84,12 +84,23 @@ impl Wallet {
         Ok(txid)
     }
 
-    /// Checks the balance, waits for a final connector, and signs. Nothing is debited yet.
+    /// Checks the balance, waits 6 blocks for a new connector, and signs. Nothing is debited yet.
     pub async fn prepare_withdrawal(
         &mut self,
         destination: OutputKey,
         amount: Amount,
         fee: Amount,
+    ) -> Result<PendingWithdrawal, ClientError> {
+        self.prepare_withdrawal_with_spare(destination, amount, fee, None).await
+    }
+
+    /// Like [`Self::prepare_withdrawal`], but does not wait if `spare` is usable and final.
+    pub async fn prepare_withdrawal_with_spare(
+        &mut self,
+        destination: OutputKey,
+        amount: Amount,
+        fee: Amount,
+        spare: Option<SpareConnector>,
     ) -> Result<PendingWithdrawal, ClientError> {
         let required = amount.checked_add(fee).filter(|_| amount > Amount::ZERO);
         let required = required.ok_or(ClientError::InvalidAmount(amount))?;
@@ -101,7 +112,9 @@ impl Wallet {
         if account.balance < required {
             return Err(ClientError::InsufficientBalance { balance: account.balance, required });
         }
-        let (connector, key) = self.obtain_connector(account.nonce).await?;
+        let spare = spare.filter(|spare| spare.is_usable_at(account.nonce));
+        let spare = spare.unwrap_or_else(|| SpareConnector::generate(account.nonce));
+        let (connector, key) = self.obtain_connector(&spare).await?;
         let signed_height = self.client.get_base_tip().await?;
         // A forced exit executes up to `inclusion_timeout` later, and must not have expired.
         let lifetime = self.client.get_parameters().inclusion_timeout.saturating_mul(2);
@@ -224,9 +237,11 @@ impl WithdrawalTracker<'_> {
             {
                 (self.on_progress)(WithdrawalProgress::Paid { txid, confirmation_count });
             }
-            // The connector's key has signed nothing else, so any spend is the payment.
+            if confirmation_count == required_count {
+                return self.check_payment(txid).await;
+            }
             if confirmation_count > 0 {
-                return Ok((confirmation_count == required_count).then_some(txid));
+                return Ok(None);
             }
         }
         let fronting_timeout = client.get_parameters().fronting_timeout;
@@ -235,6 +250,26 @@ impl WithdrawalTracker<'_> {
             self.force_exit(tip).await?;
         }
         Ok(None)
+    }
+
+    /// A copy of the wallet may have signed the same spare, under the same nonce, into another
+    /// payment. Only one of the two withdrawals executes.
+    async fn check_payment(&self, txid: Txid) -> Result<Option<Txid>, ClientError> {
+        let base = self.wallet.client.get_base_client();
+        let Some(payout) = base.get_transaction(txid.to_bitcoin()).await? else { return Ok(None) };
+        let (payout, withdrawal) = (payout.to_protocol(), &self.pending.withdrawal);
+        let mut payments = payout.inputs.iter().zip(&payout.outputs);
+        let payment =
+            payments.find(|(input, _)| input.previous_output == withdrawal.connector.outpoint);
+        if payment.map(|(_, output)| output) != withdrawal.build_payment().as_ref() {
+            return Err(self.report_superseded());
+        }
+        Ok(Some(txid))
+    }
+
+    fn report_superseded(&self) -> ClientError {
+        let message = format_args!("another operation has used nonce {}", self.pending.nonce);
+        ClientError::Refused(ApiError::new(ErrorCode::NonceUsed, message))
     }
 
     async fn force_exit(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
@@ -252,10 +287,7 @@ impl WithdrawalTracker<'_> {
             tip.add_blocks(self.wallet.client.get_parameters().fronting_timeout);
         let nonce = self.pending.nonce;
         match self.wallet.read_standing(self.pending).await {
-            Ok(Standing::Superseded) => Err(ClientError::Refused(ApiError::new(
-                ErrorCode::NonceUsed,
-                format_args!("another operation has used nonce {nonce}"),
-            ))),
+            Ok(Standing::Superseded) => Err(self.report_superseded()),
             Ok(Standing::Refunded) => Err(ClientError::Refunded { nonce }),
             _ => Ok(()),
         }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::routing::post;
-use tovana_chain::{Post, ToBitcoin, ToProtocol};
+use tovana_chain::{Post, ToProtocol};
 use tovana_client::api::server::{ApiResult, Json};
 use tovana_client::api::{ApiError, ConnectorRequest, ErrorCode, RelayResponse, route};
 use tovana_ledger::{Host, Ledger, Origin, Queries, WithdrawalId};
-use tovana_protocol::base::{OutPoint, OutputKey, Tag, Transaction, TransactionPosition, TxOut};
+use tovana_protocol::base::{OutPoint, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, Connector, MAX_OPERATION_BYTES, Operation, SignedAction,
     encode,
@@ -19,6 +19,7 @@ use tovana_protocol::{
 use tovana_state::Tree;
 
 use super::batcher::{Batcher, Request};
+use super::spare_connectors::build_connectors;
 use crate::{Context, Service};
 
 /// How far a relayed withdrawal's nonce may be ahead of its account's.
@@ -33,9 +34,7 @@ impl Request for ConnectorKey {
     }
 
     fn build_post(batch: Vec<Self>) -> Post {
-        Post::from_outputs(
-            batch.iter().map(|key| TxOut::to_key(key.0, Amount::ZERO).to_bitcoin()).collect(),
-        )
+        build_connectors(batch.iter().map(|key| key.0))
     }
 }
 

@@ -11,6 +11,7 @@ mod pacer;
 mod payer;
 mod proofs;
 mod selection;
+mod spare_connectors;
 mod transaction;
 mod turns;
 
@@ -23,6 +24,7 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
         payer::build_service(context),
         exit_routes::build_connector_service(context),
         exit_routes::build_relay_service(context),
+        spare_connectors::build_service(),
         Service::from_task("connector-proofs", proofs::prove_connectors),
     ]
 }

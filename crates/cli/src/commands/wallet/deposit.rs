@@ -12,6 +12,7 @@ use tovana_spreadsheet::parse_amount;
 
 use super::history::{TransactionKind, record_transaction};
 use super::session::Session;
+use super::spare::stock_spare;
 use super::store::{DEPOSITS, Store};
 
 #[derive(clap::Args)]
@@ -72,7 +73,8 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
     session
         .console
         .print_progress(&json!({ "event": "registered", "signer_count": signer_count }), text);
-    finish_deposit(session, &wallet, &store, &deposit).await
+    let finish = finish_deposit(session, &wallet, &store, &deposit);
+    tokio::join!(finish, stock_spare(&wallet, &store)).0
 }
 
 pub async fn resume_deposits(

@@ -11,6 +11,7 @@ mod receipts;
 mod send;
 mod session;
 mod setup;
+mod spare;
 mod store;
 mod withdraw;
 
@@ -91,7 +92,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> {
     match command {
-        Command::New(arguments) => setup::create_wallet(session, &arguments),
+        Command::New(arguments) => setup::create_wallet(session, &arguments).await,
         Command::Address => setup::show_addresses(session),
         Command::Backup => setup::show_mnemonic(session),
         Command::Refresh => setup::refresh_nodes(session).await,

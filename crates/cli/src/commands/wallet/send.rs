@@ -12,6 +12,7 @@ use tovana_spreadsheet::parse_amount;
 use super::payroll::{Payroll, read_payroll_file};
 use super::receipts::save_receipt;
 use super::session::Session;
+use super::spare::{load_spare, save_spare};
 use super::store::{PAYROLLS, RECEIPTS, Store};
 use super::withdraw::refresh_free_nonce;
 
@@ -133,7 +134,12 @@ async fn pay_payroll(
         store.save(PAYROLLS, &file_name, &saved).map_err(io::Error::other)
     };
     match wallet.pay_payroll(&mut payroll.entries, save).await {
-        Ok(()) => store.advance_nonce(wallet.get_next_nonce().await?)?,
+        Ok(()) => {
+            store.advance_nonce(wallet.get_next_nonce().await?)?;
+            if let Some(spare) = load_spare(store)? {
+                save_spare(store, &spare.skip_transfers(unpaid_count as u64))?;
+            }
+        }
         // The next operation takes the refused transfer's nonce, which cancels it.
         Err(error @ (ClientError::Refused(_) | ClientError::InsufficientBalance { .. }))
             if name.is_none() =>

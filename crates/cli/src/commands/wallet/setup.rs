@@ -7,11 +7,14 @@ use std::io::{self, IsTerminal as _};
 use anyhow::{Context as _, anyhow, ensure};
 use bip39::Mnemonic;
 use serde_json::json;
+use tovana_chain::Keys;
+use tovana_client::{Client, Wallet};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::base_address::format_base_address;
 use super::key_file::KeyFile;
 use super::session::{Session, prompt_secret};
+use super::spare::stock_spare;
 use super::store::write_json;
 
 const MNEMONIC_WORD_COUNT: usize = 24;
@@ -29,7 +32,7 @@ pub struct NewArguments {
     no_passphrase: bool,
 }
 
-pub fn create_wallet(session: &Session, arguments: &NewArguments) -> anyhow::Result<()> {
+pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyhow::Result<()> {
     let key_path = session.get_key_path();
     ensure!(!key_path.exists(), "{} already exists; pass another --wallet DIR", key_path.display());
     let network = session.load_given_network()?;
@@ -48,7 +51,7 @@ pub fn create_wallet(session: &Session, arguments: &NewArguments) -> anyhow::Res
         if arguments.no_passphrase { String::new() } else { choose_passphrase(session)? };
     let key_file = KeyFile::encrypt_seed(seed, &passphrase)?;
     write_json(&key_path, &key_file)?;
-    if let Some(network) = network {
+    if let Some(network) = &network {
         network.save(&session.directory.join(NETWORK_FILE_NAME))?;
     }
     let (mut value, mut text) = describe_addresses(&key_file);
@@ -60,7 +63,12 @@ pub fn create_wallet(session: &Session, arguments: &NewArguments) -> anyhow::Res
         );
         value["mnemonic"] = mnemonic.to_string().into();
     }
-    session.console.print_result(&value, text)
+    session.console.print_result(&value, text)?;
+    if let Some(network) = network {
+        let wallet = Wallet::new(Client::new(network)?, Keys::from_seed(seed));
+        stock_spare(&wallet, &session.open_store(wallet.get_client())).await;
+    }
+    Ok(())
 }
 
 pub fn show_addresses(session: &Session) -> anyhow::Result<()> {

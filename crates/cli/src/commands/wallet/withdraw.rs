@@ -4,15 +4,15 @@ use anyhow::{Context as _, ensure};
 use futures::future::join_all;
 use serde_json::json;
 use tovana_client::api::Account;
-use tovana_client::{ClientError, PendingWithdrawal, Wallet, WithdrawalProgress};
+use tovana_client::{ClientError, PendingWithdrawal, SpareConnector, Wallet, WithdrawalProgress};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, Parameters};
 use tovana_spreadsheet::parse_amount;
 
 use super::base_address::{format_base_address, parse_base_address};
-
 use super::history::{TransactionKind, record_transaction};
 use super::session::Session;
+use super::spare::{load_spare, save_spare, stock_spare};
 use super::store::{Store, WITHDRAWALS};
 
 #[derive(clap::Args)]
@@ -43,39 +43,31 @@ struct Terms {
     fee: Option<Amount>,
 }
 
+struct Order {
+    /// `None` for the whole balance.
+    amount: Option<Amount>,
+    terms: Terms,
+    is_forced: bool,
+}
+
 pub async fn start_withdrawal(
     session: &Session,
     arguments: WithdrawArguments,
 ) -> anyhow::Result<()> {
-    let (mut wallet, store) = session.open_wallet()?;
-    let pending = prepare_withdrawal(
-        session,
-        &mut wallet,
-        &store,
-        Some(arguments.amount),
-        &arguments.terms,
-        false,
-    )
-    .await?;
-    finish_withdrawal(session, &wallet, &store, &pending).await
+    let (wallet, store) = session.open_wallet()?;
+    let WithdrawArguments { amount, terms } = arguments;
+    let order = Order { amount: Some(amount), terms, is_forced: false };
+    make_withdrawal(session, wallet, &store, &order).await
 }
 
 pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::Result<()> {
     let (wallet, store) = session.open_wallet()?;
-    let mut wallet =
+    let wallet =
         Wallet::new(wallet.get_client().restrict_to_watchers()?, wallet.get_keys().clone());
     let unfinished = store.list::<PendingWithdrawal>(WITHDRAWALS)?;
     if arguments.amount.is_some() || unfinished.is_empty() {
-        let pending = prepare_withdrawal(
-            session,
-            &mut wallet,
-            &store,
-            arguments.amount,
-            &arguments.terms,
-            true,
-        )
-        .await?;
-        return finish_withdrawal(session, &wallet, &store, &pending).await;
+        let order = Order { amount: arguments.amount, terms: arguments.terms, is_forced: true };
+        return make_withdrawal(session, wallet, &store, &order).await;
     }
     for pending in unfinished {
         store.save(
@@ -113,17 +105,25 @@ pub async fn refresh_free_nonce(wallet: &mut Wallet, store: &Store) -> anyhow::R
     Ok(account)
 }
 
-/// Withdraws the whole balance if `amount` is `None`.
+async fn make_withdrawal(
+    session: &Session,
+    mut wallet: Wallet,
+    store: &Store,
+    order: &Order,
+) -> anyhow::Result<()> {
+    let pending = prepare_withdrawal(session, &mut wallet, store, order).await?;
+    let finish = finish_withdrawal(session, &wallet, store, &pending);
+    tokio::join!(finish, stock_spare(&wallet, store)).0
+}
+
 async fn prepare_withdrawal(
     session: &Session,
     wallet: &mut Wallet,
     store: &Store,
-    amount: Option<Amount>,
-    terms: &Terms,
-    is_forced: bool,
+    Order { amount, terms, is_forced }: &Order,
 ) -> anyhow::Result<PendingWithdrawal> {
     let _lock = store.lock().await?;
-    let balance = refresh_free_nonce(wallet, store).await?.balance;
+    let Account { balance, nonce, .. } = refresh_free_nonce(wallet, store).await?;
     let fee = terms.fee.unwrap_or(wallet.get_client().get_parameters().min_withdrawal_fee);
     let amount = amount.unwrap_or(balance.saturating_sub(fee));
     let required = amount.max(Amount(1)).saturating_add(fee);
@@ -135,13 +135,18 @@ async fn prepare_withdrawal(
         .console
         .confirm_payment(&json!({ "amount": amount, "fee": fee, "destination": address }), text)?;
 
-    let text = "Waiting 6 base blocks for the withdrawal connector to be final.";
-    session.console.print_progress(&json!({ "event": "requesting_connector" }), text);
-    let pending = wallet.prepare_withdrawal(destination, amount, fee).await;
+    let spare = load_spare(store)?.filter(|spare| spare.is_usable_at(nonce));
+    let spare = spare.unwrap_or_else(|| SpareConnector::generate(nonce));
+    if !wallet.is_spare_final(&spare).await? {
+        let text = "Waiting up to 6 base blocks for the withdrawal connector to be final.";
+        session.console.print_progress(&json!({ "event": "requesting_connector" }), text);
+    }
+    let pending = wallet.prepare_withdrawal_with_spare(destination, amount, fee, Some(spare)).await;
     let pending = PendingWithdrawal {
-        is_forced,
+        is_forced: *is_forced,
         ..pending.context("the withdrawal was not made, and no money has moved")?
     };
+    save_spare(store, &SpareConnector::generate(pending.nonce.saturating_add(1)))?;
     store.save(WITHDRAWALS, &pending.nonce.to_string(), &pending)?;
     let text = "Signed. If interrupted, run `tovana wallet resume`.";
     session.console.print_progress(&json!({ "event": "signed", "nonce": pending.nonce }), text);

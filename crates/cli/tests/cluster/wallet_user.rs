@@ -1,0 +1,99 @@
+//! A user of `tovana wallet --json`, with a wallet directory of its own.
+
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt as _, BufReader, Lines};
+use tokio::process::{Child, ChildStderr, Command};
+use tovana_harness::devnet::Devnet;
+use tovana_harness::wait::wait_until;
+
+use crate::support::EXECUTABLE;
+
+pub const TIMEOUT: Duration = Duration::from_secs(300);
+
+pub struct User {
+    pub directory: PathBuf,
+}
+
+impl User {
+    pub async fn create(devnet: &Devnet, name: &str, options: &[&str]) -> (Self, Value) {
+        let user = Self { directory: devnet.config.directory.join(name) };
+        let network_path = devnet.config.directory.join("network.toml");
+        let arguments = [&["new", "--network", network_path.to_str().unwrap()], options].concat();
+        let created = user.run_wallet(&arguments).await;
+        (user, created)
+    }
+
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["wallet", "--json", "--wallet"]).arg(&self.directory).args(arguments);
+        command.env("TOVANA_PASSPHRASE", "passphrase").env_remove("TOVANA_NETWORK");
+        command
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true);
+        command
+    }
+
+    pub async fn run_wallet(&self, arguments: &[&str]) -> Value {
+        let output = self.build_command(arguments).output();
+        let output = tokio::time::timeout(TIMEOUT, output).await.unwrap().unwrap();
+        assert!(
+            output.status.success(),
+            "{arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    pub async fn expect_error(&self, arguments: &[&str], expected: &str) {
+        let output = self.build_command(arguments).output().await.unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected), "{arguments:?}: {message}");
+    }
+
+    pub fn start_command(&self, arguments: &[&str]) -> RunningCommand {
+        let mut child = self.build_command(arguments).spawn().unwrap();
+        let lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        RunningCommand { child, lines }
+    }
+
+    pub async fn kill_at_event(&self, arguments: &[&str], event: &str) {
+        let mut command = self.start_command(arguments);
+        command.wait_for_event(event).await;
+        command.child.kill().await.unwrap();
+    }
+
+    /// A node that has just acknowledged an operation may be ahead of the ones that are read.
+    pub async fn wait_for_balance(&self, field: &str, expected: u64) {
+        let has_balance = async || Ok(self.run_wallet(&["balance"]).await[field] == expected);
+        wait_until(&format!("{field} is {expected}"), Duration::from_secs(30), has_balance)
+            .await
+            .unwrap();
+    }
+}
+
+pub struct RunningCommand {
+    pub child: Child,
+    lines: Lines<BufReader<ChildStderr>>,
+}
+
+impl RunningCommand {
+    /// Returns the names of the progress events before `event`.
+    pub async fn wait_for_event(&mut self, event: &str) -> Vec<String> {
+        let mut earlier = Vec::new();
+        loop {
+            let line = tokio::time::timeout(TIMEOUT, self.lines.next_line()).await.expect(event);
+            let progress: Value =
+                serde_json::from_str(&line.unwrap().expect(event)).unwrap_or_default();
+            match progress["event"].as_str() {
+                Some(name) if name == event => return earlier,
+                name => earlier.extend(name.map(str::to_owned)),
+            }
+        }
+    }
+}
