@@ -14,13 +14,16 @@ const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and text.
 const FILES: &[(&str, &str, &str)] = &[
-    ("/", "text/html; charset=utf-8", include_str!("index.html")),
-    ("/explorer/style.css", "text/css; charset=utf-8", include_str!("style.css")),
-    ("/explorer/main.js", JAVASCRIPT, include_str!("main.js")),
-    ("/explorer/common.js", JAVASCRIPT, include_str!("common.js")),
-    ("/explorer/overview.js", JAVASCRIPT, include_str!("overview.js")),
-    ("/explorer/disputes.js", JAVASCRIPT, include_str!("disputes.js")),
-    ("/explorer/search.js", JAVASCRIPT, include_str!("search.js")),
+    ("/", "text/html; charset=utf-8", include_str!("../explorer/index.html")),
+    ("/explorer/style.css", "text/css; charset=utf-8", include_str!("../explorer/style.css")),
+    ("/explorer/main.js", JAVASCRIPT, include_str!("../explorer/main.js")),
+    ("/explorer/dom.js", JAVASCRIPT, include_str!("../explorer/dom.js")),
+    ("/explorer/overview.js", JAVASCRIPT, include_str!("../explorer/overview.js")),
+    ("/explorer/claims.js", JAVASCRIPT, include_str!("../explorer/claims.js")),
+    ("/explorer/members.js", JAVASCRIPT, include_str!("../explorer/members.js")),
+    ("/explorer/api.js", JAVASCRIPT, include_str!("../explorer/api.js")),
+    ("/explorer/disputes.js", JAVASCRIPT, include_str!("../explorer/disputes.js")),
+    ("/explorer/search.js", JAVASCRIPT, include_str!("../explorer/search.js")),
 ];
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {

@@ -1,0 +1,53 @@
+// Open repayment claims, with their countdowns.
+
+/** @import { Schemas } from "./api.js" */
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createTable,
+  formatCount,
+  formatNumber,
+} from "./dom.js";
+
+const MAX_LISTED_CLAIMS = 20;
+
+/**
+ * @param {Schemas["ClaimStatus"]} claim
+ * @param {number} tip
+ */
+function createRow(claim, tip) {
+  const remainingBlocks = Math.max(0, claim.repay_height - tip);
+  const max = claim.repay_height - claim.height;
+  const progress = Object.assign(createElement("progress"), { max, value: max - remainingBlocks });
+  return [
+    formatNumber(claim.vault_index),
+    createLink(claim.claimant),
+    claim.is_true ? createBadge("good", "True") : createBadge("bad", "False"),
+    formatNumber(claim.height),
+    [progress, remainingBlocks > 0 ? `${formatCount(remainingBlocks, "block")} left` : "expired"],
+  ];
+}
+
+/**
+ * @param {Schemas["ClaimStatus"][]} claims
+ * @param {number} tip
+ */
+export function renderClaims(claims, tip) {
+  const title = createElement("h2", "Repayment claims");
+  if (claims.length === 0) return [title, createElement("p.muted", "No claim is open.")];
+  const rows = claims
+    .toSorted((a, b) => Number(a.is_true) - Number(b.is_true) || a.repay_height - b.repay_height)
+    .slice(0, MAX_LISTED_CLAIMS)
+    .map((claim) => createRow(claim, tip));
+  const falseCount = claims.filter((claim) => !claim.is_true).length;
+  return [
+    title,
+    createElement(
+      "p.muted",
+      `${formatNumber(claims.length)} open, ${formatNumber(falseCount)} of them false.`,
+      rows.length < claims.length && ` The ${rows.length} most urgent are shown.`,
+    ),
+    createTable(["Vault", "Claimant", "Verdict", "Base block", "Claim timeout"], rows),
+  ];
+}

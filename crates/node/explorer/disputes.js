@@ -1,0 +1,130 @@
+// A dispute, drawn from its Challenge through each stage of the bisection to its outcome.
+
+/** @import { Schemas } from "./api.js" */
+/** @import { Content, Tone } from "./dom.js" */
+import { createBadge, createElement, createLink, formatCount, formatNumber } from "./dom.js";
+
+const MAX_DRAWN_DISPUTES = 3;
+/** A stage belongs to the first phase whose pattern matches its name. */
+const PHASES = [
+  { pattern: /heights?$/, title: "Base blocks", question: "Which block is settled wrongly?" },
+  { pattern: /steps?$/, title: "Settlement steps", question: "Which step of that block?" },
+  { pattern: /instructions?$/, title: "Instructions", question: "Which instruction of that step?" },
+  { pattern: /^/, title: "Circuits", question: "Which part of that instruction?" },
+];
+
+/**
+ * @param {string} tone A `Tone`, and any other classes.
+ * @param {string} title
+ * @param {string} detail
+ */
+function createStep(tone, title, detail) {
+  return createElement(
+    `li.${tone}`,
+    createElement("strong", title),
+    createElement("small", detail),
+  );
+}
+
+/**
+ * @param {string} title
+ * @param {string} question
+ * @param {Content[]} steps
+ */
+function createPhase(title, question, steps) {
+  return createElement(
+    steps.length > 0 ? "li.reached" : "li",
+    createElement("div", createElement("h4", title), createElement("small", question)),
+    createElement("ol.stages", steps),
+  );
+}
+
+/** @param {Schemas["DisputeRound"]} round */
+function createRound({ stage_name: name, assert, select }) {
+  // The phase's title names the unit of a span, such as "512 heights".
+  const span = /^(\d*) ?(?:height|step|instruction)s?$/.exec(name);
+  const title = span ? formatNumber(BigInt(span[1] || 1)) : name;
+  const heights = [assert, select].flatMap((move) => (move ? formatNumber(move.height) : []));
+  const step = createStep("accent", title, heights.join(" → "));
+  return Object.assign(step, { title: `${name}\nAssert ${assert.txid}` });
+}
+
+/**
+ * @param {Tone} tone
+ * @param {string} title
+ * @param {Schemas["DisputeMove"] | null | undefined} move
+ */
+function createMove(tone, title, move) {
+  return move ? [createStep(tone, title, formatNumber(move.height))] : [];
+}
+
+/**
+ * @param {Schemas["Dispute"]} dispute
+ * @param {number} tip
+ */
+function createOutcome({ rounds, disprove, dismiss, forfeit, forfeit_height }, tip) {
+  if (dismiss) return createMove("good", "Dismiss: the claims stand", dismiss);
+  if (forfeit) return createMove("bad", "Forfeit: the claims can be rejected", forfeit);
+  /** @type {(title: string, timeout: string, height: number) => HTMLElement[]} */
+  const createCountdown = (title, timeout, height) => {
+    const remaining = height > tip ? `in ${formatCount(height - tip, "block")}` : "is due";
+    return [createStep("warning.pending", title, `${timeout} ${remaining}`)];
+  };
+  const lastRound = rounds.at(-1);
+  if (lastRound && !lastRound.select && !disprove) {
+    return createCountdown("Challenger to move", "Dismiss", lastRound.dismiss_height);
+  }
+  return createCountdown(disprove ? "Waiting" : "Claimant to move", "Forfeit", forfeit_height);
+}
+
+/** @param {Schemas["Dispute"]} dispute */
+function createTitle({ challenge, dismiss, forfeit, disprove }) {
+  let state = createBadge("warning", "In progress");
+  if (dismiss) state = createBadge("good", "Claimant won");
+  else if (forfeit || disprove) state = createBadge("bad", "Claimant defeated");
+  return createElement("h3", "Challenge ", createLink(challenge.txid), " ", state);
+}
+
+/**
+ * @param {Schemas["Dispute"]} dispute
+ * @param {number} tip
+ */
+export function renderDispute(dispute, tip) {
+  const claimant = dispute.claimant ? createLink(dispute.claimant) : "an unknown claimant";
+  const phases = PHASES.map((phase) => {
+    const rounds = dispute.rounds.filter(
+      (round) => PHASES.find(({ pattern }) => pattern.test(round.stage_name)) === phase,
+    );
+    return createPhase(phase.title, phase.question, rounds.map(createRound));
+  });
+  const gate = createMove("bad", "Disprove: one gate is wrong", dispute.disprove);
+  const height = formatNumber(dispute.challenge.height);
+  return createElement(
+    "article",
+    createTitle(dispute),
+    createElement(
+      "p.muted",
+      [createLink(dispute.challenger), " challenged ", claimant, ` in base block ${height}. `],
+      "Each stage shows what is still in dispute, and the blocks of its Assert and Select.",
+    ),
+    createElement(
+      "ol.phases",
+      phases,
+      createPhase("Gate", "Hash locks check it.", gate),
+      createPhase("Outcome", "", createOutcome(dispute, tip)),
+    ),
+  );
+}
+
+/**
+ * @param {Schemas["Dispute"][]} disputes
+ * @param {number} tip
+ */
+export function renderDisputes(disputes, tip) {
+  return [
+    createElement("h2", "Disputes"),
+    disputes.length === 0 && createElement("p.muted", "No claim has been challenged."),
+    disputes.slice(0, MAX_DRAWN_DISPUTES).map((dispute) => renderDispute(dispute, tip)),
+    disputes.slice(MAX_DRAWN_DISPUTES).map((it) => createElement("article", createTitle(it))),
+  ];
+}

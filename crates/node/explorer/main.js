@@ -1,0 +1,81 @@
+// Refreshes each section on its own, so that one failing route does not stop the others.
+
+/** @import { Content } from "./dom.js" */
+import { fetchResource, findResource } from "./api.js";
+import { renderClaims } from "./claims.js";
+import { renderDisputes } from "./disputes.js";
+import { createBadge, createElement, getElement, replaceContent } from "./dom.js";
+import { renderMembers } from "./members.js";
+import { renderActivity, renderFunds, renderSettlement } from "./overview.js";
+import { renderSearchResult } from "./search.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+
+/** @type {Record<string, (tip: number) => Promise<Content>>} */
+const SECTIONS = {
+  funds: async () => renderFunds(await fetchResource("/v1/totals")),
+  settlement: async (tip) => renderSettlement(await fetchResource("/v1/settlement"), tip),
+  disputes: async (tip) => renderDisputes((await findResource("/v1/disputes")) ?? [], tip),
+  claims: async (tip) => renderClaims(await fetchResource("/v1/claims"), tip),
+  members: async (tip) => renderMembers(await fetchResource("/v1/members"), tip),
+};
+
+function getQuery() {
+  // Unlike `decodeURIComponent`, this accepts any text.
+  return new URLSearchParams(`query=${location.hash.slice(1)}`).get("query")?.trim() ?? "";
+}
+
+/**
+ * @param {string} id
+ * @param {Promise<Content>} content
+ */
+function explainFailure(id, content) {
+  return content.catch((error) =>
+    createElement("p.bad", `Cannot load the ${id}: ${error.message}`),
+  );
+}
+
+/** @param {number} tip */
+async function refreshResult(tip) {
+  const query = getQuery();
+  const content = query && (await explainFailure("result", renderSearchResult(query, tip)));
+  // A slow answer must not replace the result of a later search.
+  if (query !== getQuery()) return;
+  replaceContent("result", content);
+  getElement("result").hidden = !query;
+}
+
+async function refreshPage() {
+  const requests = Promise.all([fetchResource("/v1/status"), fetchResource("/v1/base-status")]);
+  const [status, base] = await requests.catch(() => []);
+  if (!status || !base) {
+    replaceContent("connection", createBadge("bad", "Node unreachable"));
+    return;
+  }
+  replaceContent(
+    "connection",
+    status.is_synced ? createBadge("good", "Live") : createBadge("warning", "Catching up"),
+  );
+  replaceContent("activity", renderActivity(status, base.tip));
+  const sections = Object.entries(SECTIONS).map(async ([id, render]) => {
+    replaceContent(id, await explainFailure(id, render(base.tip)));
+  });
+  await Promise.all([refreshResult(base.tip), ...sections]);
+}
+
+const queryInput = /** @type {HTMLInputElement} */ (getElement("query"));
+queryInput.value = getQuery();
+getElement("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = encodeURIComponent(queryInput.value.trim());
+});
+addEventListener("hashchange", () => {
+  queryInput.value = getQuery();
+  scrollTo(0, 0);
+  refreshPage();
+});
+
+while (true) {
+  if (!document.hidden) await refreshPage();
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+}
