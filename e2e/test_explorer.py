@@ -12,6 +12,7 @@ import pytest
 from conftest import TARGET_DIRECTORY, Devnet
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
+PHONE_WIDTH = 375
 MARKUP = '<img src="x" onerror="alert(1)">'
 
 
@@ -42,6 +43,11 @@ def submit_search(page: Page, query: str) -> None:
     page.get_by_role("button", name="Search").click()
 
 
+def check_fits_a_phone(page: Page) -> None:
+    page.set_viewport_size({"width": PHONE_WIDTH, "height": 800})
+    assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH
+
+
 def replace_response(page: Page, path: str, body: Any) -> None:
     """Makes a route answer with `body`, which must match the route's schema."""
     with urllib.request.urlopen(f"{page.url}v1/openapi.json") as response:
@@ -58,6 +64,7 @@ def test_overview_shows_backing_and_members(page: Page) -> None:
     expect(page.locator("#funds")).to_contain_text("Fully backed")
     expect(page.locator("#members")).to_contain_text("Operators (4)")
     expect(page.locator("#members")).to_contain_text("blocks left")
+    expect(page.locator("#settlement")).to_contain_text("Pending checkpoints")
     expect(page.locator(".chart span").first).to_be_attached()
     expect(page.locator("main")).not_to_contain_text("Cannot load")
 
@@ -71,6 +78,7 @@ def test_search_finds_a_payment_its_sender_and_a_withdrawal(
     expect(result).to_contain_text("1,234")
     result.get_by_role("link", name=activity["address"]).click()
     expect(result).to_contain_text(f"{devnet.run_wallet('balance')['balance']:,}")
+    check_fits_a_phone(page)
     submit_search(page, activity["withdrawal"]["id"])
     expect(result).to_contain_text("Withdrawal paid")
 
@@ -120,15 +128,15 @@ def test_claims_count_down_and_a_dispute_is_drawn_to_its_gate(page: Page, devnet
     replace_response(page, "/v1/disputes", [{"dismiss": None, "forfeit": None} | dispute])
     replace_response(page, "/v1/claims", [claim])
     expect(page.locator("#claims")).to_contain_text("2,340 blocks left")
-    titles = ["Challenge", "4,096 heights", MARKUP, "SHA-256 round", "Disprove", "Waiting"]
+    titles = ["4,096", MARKUP, "SHA-256 round", "Disprove: one gate is wrong", "Waiting"]
     expect(page.locator(".stages strong")).to_have_text(titles)
     expect(page.locator("#disputes")).to_contain_text("Forfeit in 910 blocks")
+    check_fits_a_phone(page)
 
 
 def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
-    page.set_viewport_size({"width": 375, "height": 800})
     page.emulate_media(color_scheme="dark")
     expect(page.locator("#members")).to_contain_text("Operators")
-    assert page.evaluate("document.documentElement.scrollWidth") <= 375
+    check_fits_a_phone(page)
     page.route("**/v1/**", lambda route: route.abort())
     expect(page.locator("#connection")).to_have_text("Node unreachable")

@@ -81,6 +81,7 @@ def test_writes_match_their_schemas(document: Any, api_url: str, activity: Any) 
     for path, body in {
         "/v1/operations": receipt["operation"],
         "/v1/accounts": [activity["address"]],
+        "/v1/connectors/spare": {"key": "cd" * 32},
     }.items():
         operation = document["paths"][path]["post"]
         schema = operation["requestBody"]["content"]["application/json"]["schema"]

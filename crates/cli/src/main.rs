@@ -1,5 +1,6 @@
 //! The `tovana` command: argument parsing and output.
 
+mod base_address;
 mod commands;
 mod process;
 

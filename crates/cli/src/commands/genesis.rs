@@ -12,6 +12,8 @@ use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, Parameters, Role};
 use tovana_storage::{FileAccess, write_file_atomically};
 
+use crate::base_address::parse_base_address;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Generate the base ledger's finality key, and print its public key.
@@ -31,7 +33,7 @@ pub struct NewMember {
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
     /// Where others reach the node's API, such as http://operator.example:8080.
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     api_url: String,
     /// Where other operators reach the node's consensus port.
     #[arg(long, value_name = "IP:PORT", required_unless_present = "watcher")]
@@ -49,7 +51,7 @@ pub struct Assemble {
     /// The public files of all operators and cosigning watchers, in any order.
     #[arg(required = true, value_name = "MEMBER_FILE")]
     members: Vec<PathBuf>,
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     base_url: String,
     /// What `new-base-key` printed.
     #[arg(long, value_name = "HEX")]
@@ -60,7 +62,7 @@ pub struct Assemble {
     /// Each member's base coins, for its stake, payouts and fees.
     #[arg(long, value_name = "AMOUNT", default_value = "100000000000")]
     capital: Amount,
-    /// Give base coins to another key, such as a wallet's. May be repeated.
+    /// Give base coins to a wallet's base address, bcrt1p…, or to a key in hex. May be repeated.
     #[arg(long, value_name = "KEY=AMOUNT", value_parser = parse_coin)]
     coin: Vec<TxOut>,
     /// Receives network.toml, balances.bin and base-genesis.hex.
@@ -126,5 +128,12 @@ fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 
 fn parse_coin(text: &str) -> anyhow::Result<TxOut> {
     let (key, amount) = text.split_once('=').context("expected KEY=AMOUNT")?;
-    Ok(TxOut::to_key(key.parse()?, amount.parse()?))
+    let key = key.parse().or_else(|_| parse_base_address(key))?;
+    Ok(TxOut::to_key(key, amount.parse()?))
+}
+
+fn parse_http_url(text: &str) -> anyhow::Result<String> {
+    let is_http = reqwest::Url::parse(text).is_ok_and(|url| url.scheme() == "http");
+    ensure!(is_http, "expected http://HOST:PORT; nodes speak plain HTTP");
+    Ok(text.to_owned())
 }

@@ -12,9 +12,9 @@ use tovana_protocol::base::Txid;
 use tovana_protocol::{Action, Address, Amount, Operation};
 
 use super::account::resolve_address;
-use super::base_address::format_base_address;
 use super::session::Session;
 use super::store::{Store, TRANSACTIONS};
+use crate::base_address::format_base_address;
 
 #[derive(clap::Args)]
 pub struct HistoryArguments {

@@ -1,7 +1,6 @@
 //! `tovana wallet`: the user's side.
 
 mod account;
-mod base_address;
 mod console;
 mod deposit;
 mod history;

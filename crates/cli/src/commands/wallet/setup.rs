@@ -11,11 +11,11 @@ use tovana_chain::Keys;
 use tovana_client::{Client, Wallet};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
-use super::base_address::format_base_address;
 use super::key_file::KeyFile;
 use super::session::{Session, prompt_secret};
 use super::spare::stock_spare;
 use super::store::write_json;
+use crate::base_address::format_base_address;
 
 const MNEMONIC_WORD_COUNT: usize = 24;
 

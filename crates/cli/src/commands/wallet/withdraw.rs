@@ -9,11 +9,11 @@ use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, Parameters};
 use tovana_spreadsheet::parse_amount;
 
-use super::base_address::{format_base_address, parse_base_address};
 use super::history::{TransactionKind, record_transaction};
 use super::session::Session;
 use super::spare::{load_spare, save_spare, stock_spare};
 use super::store::{Store, WITHDRAWALS};
+use crate::base_address::{format_base_address, parse_base_address};
 
 #[derive(clap::Args)]
 pub struct WithdrawArguments {
