@@ -6,6 +6,7 @@ import subprocess
 import time
 import tomllib
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -27,20 +28,21 @@ class Devnet:
     def list_nodes(self, role: str) -> list[dict[str, str]]:
         return [node for node in self.network["nodes"] if node["role"] == role]
 
+    def build_wallet_command(self, *arguments: str) -> list[str]:
+        options = ["--wallet", str(self.directory / "wallet"), "--json"]
+        return [EXECUTABLE, "wallet", *options, *arguments]
+
     def run_wallet(self, *arguments: str) -> Any:
         """Runs `tovana wallet` as devnet account 0, and returns its result."""
-        options = ["--wallet", str(self.directory / "wallet"), "--json"]
-        command = [EXECUTABLE, "wallet", *options, *arguments]
+        command = self.build_wallet_command(*arguments)
         return json.loads(
             subprocess.check_output(command, stdin=subprocess.DEVNULL, timeout=TIMEOUT_SECONDS)
         )
 
 
-@pytest.fixture(scope="session")
-def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    directory = tmp_path_factory.mktemp("devnet")
+@contextmanager
+def start_devnet(directory: Path, options: str) -> Iterator[Devnet]:
     network_path = directory / "network.toml"
-    options = f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval 300ms"
     with subprocess.Popen(
         [EXECUTABLE, "devnet", "--data-dir", directory, *options.split()]
     ) as process:
@@ -58,6 +60,13 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
             yield devnet
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="session")
+def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    options = f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval 300ms"
+    with start_devnet(tmp_path_factory.mktemp("devnet"), options) as devnet:
+        yield devnet
 
 
 @pytest.fixture(scope="session")
