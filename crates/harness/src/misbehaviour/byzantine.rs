@@ -61,8 +61,8 @@ impl Interceptor for Byzantine {
         tokio::time::sleep(Duration::from_millis(delay_ms)).map(|()| proposal).boxed()
     }
 
-    fn edit_verdict(&self, _: &Block, _: bool) -> bool {
-        true
+    fn edit_verdict(&self, _: &Block, _: bool) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(true))
     }
 }
 

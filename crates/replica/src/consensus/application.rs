@@ -174,10 +174,16 @@ impl Application {
         (self.chain.genesis.parameters.availability_window / 8).max(MIN_LAG_LIMIT)
     }
 
+    /// Whether `block` may get a notarize vote. The answer changes with time, so it must not decide
+    /// certification: operators that have certified a block can no longer vote to skip it, and the
+    /// chain would halt for good if the others refused it after a long outage.
+    pub fn is_fresh(&self, block: &Block) -> bool {
+        !has_operations(block) || self.count_lag(block.header.base_height) <= self.get_max_lag()
+    }
+
     /// Returns `None` to abstain, because a verdict is permanent and must be the same everywhere.
     pub async fn judge_block(&self, id: BlockId) -> Result<Option<bool>, StoreError> {
         let block = self.speculation.blocks.fetch_block(id).await;
-        let lag = self.count_lag(block.header.base_height);
         let Some(executed) = self.speculation.execute_ancestry(id).await? else {
             return Ok(None);
         };
@@ -185,8 +191,6 @@ impl Application {
             let Header { leader, view, .. } = block.header;
             tracing::warn!(%leader, view, %violation, "refusing a proposal");
             self.chain.metrics.refused_blocks.inc();
-        } else if has_operations(&block) && lag > self.get_max_lag() {
-            return Ok(None);
         } else {
             let latest_ms = get_unix_time_ms() + MAX_CLOCK_SKEW_MS;
             let early_ms = block.header.timestamp_ms.saturating_sub(latest_ms);
@@ -194,7 +198,7 @@ impl Application {
                 tokio::time::sleep(Duration::from_millis(early_ms)).await;
             }
         }
-        Ok(Some(self.interceptor.edit_verdict(&block, executed.violation.is_none())))
+        Ok(Some(self.interceptor.edit_verdict(&block, executed.violation.is_none()).await))
     }
 }
 

@@ -1,7 +1,8 @@
 //! Answers the engine, which knows blocks only by their digest.
 //!
-//! A notarize vote says that this operator has the block, and that its header names the right
-//! view, leader and parent. Execution runs while those votes travel, and decides the finalize vote.
+//! A notarize vote says that this operator has the block, that its header names the right view,
+//! leader and parent, and that its imports are recent. Execution runs while those votes travel, and
+//! decides the finalize vote.
 
 use std::sync::Arc;
 
@@ -58,7 +59,11 @@ impl Automaton {
     }
 
     async fn check_proposal(self, context: ConsensusContext, id: BlockId) -> Option<bool> {
-        let is_valid = self.blocks.receive_block(id).await.get_context() == context;
+        let block = self.blocks.receive_block(id).await;
+        if !self.application.is_fresh(&block) {
+            return None;
+        }
+        let is_valid = block.get_context() == context;
         tracing::debug!(view = id.view, is_valid, "received a block");
         if is_valid {
             tokio::spawn(async move {

@@ -21,9 +21,9 @@ pub trait Interceptor: Send + Sync {
         Box::pin(std::future::ready(Some(block)))
     }
 
-    /// Decides the vote on another leader's proposal.
-    fn edit_verdict(&self, _block: &Block, is_valid: bool) -> bool {
-        is_valid
+    /// Delays or replaces the verdict on another leader's proposal.
+    fn edit_verdict(&self, _block: &Block, is_valid: bool) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(is_valid))
     }
 }
 

@@ -38,8 +38,8 @@ impl Interceptor for InvalidLeader {
         Box::pin(std::future::ready(edited))
     }
 
-    fn edit_verdict(&self, _: &Block, is_valid: bool) -> bool {
-        is_valid || self.votes_for_anything
+    fn edit_verdict(&self, _: &Block, is_valid: bool) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(is_valid || self.votes_for_anything))
     }
 }
 
@@ -152,8 +152,8 @@ impl Interceptor for Colluder {
         Box::pin(std::future::ready(Some(block.replace_segments(log, segments))))
     }
 
-    fn edit_verdict(&self, _: &Block, _: bool) -> bool {
-        true
+    fn edit_verdict(&self, _: &Block, _: bool) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(true))
     }
 }
 

@@ -3,5 +3,6 @@
 mod api;
 mod byzantine;
 mod cluster;
+mod outage;
 mod recovery;
 mod rotation;
