@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, anyhow};
 use tokio::sync::Mutex;
 use tovana_chain::{BaseClient, Broadcaster, Follower, Keys};
 use tovana_client::Network;
@@ -102,6 +102,18 @@ impl Context {
             settlement,
             nonce_lock: Mutex::default(),
         })))
+    }
+
+    /// Completes when a store has failed. Only a restart opens it again, and a node that carried
+    /// on would look healthy while it missed Claims and moves.
+    pub(crate) async fn wait_for_failure(&self) -> anyhow::Error {
+        tokio::select! {
+            failure = self.replica.wait_for_failure() => failure.into(),
+            error = self.base.wait_for_failure() => anyhow!("{error}"),
+            error = self.broadcaster.wait_for_failure() => anyhow!("broadcast store: {error}"),
+            error = self.graphs.wait_for_failure() => anyhow!("graph store: {error}"),
+            error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
+        }
     }
 
     /// Signs `action` with the node's own account, and waits for its receipt. After a timeout it

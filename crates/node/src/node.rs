@@ -73,7 +73,7 @@ impl Node {
         let result = tokio::select! {
             never = serve_router(self.api_listener, finish_router(api_router)) => match never {},
             never = serve_admin => match never {},
-            failure = context.replica.wait_for_failure() => Err(failure.into()),
+            error = context.wait_for_failure() => Err(error),
             () = shutdown => Ok(()),
         };
         tasks.shutdown().await;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use tokio::sync::SetOnce;
 use tovana_protocol::{DecodeError, FormatVersion, decode, encode};
 
 /// The default of 1 GiB would be a node's whole memory budget.
@@ -67,7 +68,10 @@ impl<K, V> Copy for Table<K, V> {}
 
 /// Calls block, so async callers run large ones on a blocking thread.
 #[derive(Clone)]
-pub struct Database(Arc<redb::Database>);
+pub struct Database {
+    file: Arc<redb::Database>,
+    failure: Arc<SetOnce<String>>,
+}
 
 /// Changes that commit together, with one sync.
 pub struct Batch(redb::WriteTransaction);
@@ -76,9 +80,14 @@ impl Database {
     /// Opens or creates the file, and locks it against other processes.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
         match redb::Database::builder().set_cache_size(CACHE_BYTES).create(path) {
-            Ok(database) => Ok(Self(Arc::new(database))),
+            Ok(file) => Ok(Self { file: Arc::new(file), failure: Arc::default() }),
             Err(cause) => Err(StorageError::Open { path: path.to_owned(), cause }),
         }
+    }
+
+    /// Returns the first I/O error. Every later write fails too, until the file is opened again.
+    pub async fn wait_for_failure(&self) -> &str {
+        self.failure.wait().await
     }
 
     pub fn get<K: BorshSerialize, V: BorshDeserialize>(
@@ -86,9 +95,11 @@ impl Database {
         table: Table<K, V>,
         key: &K,
     ) -> Result<Option<V>, StorageError> {
-        let Some(rows) = self.open_for_reading(table)? else { return Ok(None) };
-        let value = rows.get(encode(key).as_slice())?;
-        value.map(|value| table.decode_value(value.value())).transpose()
+        self.record_failure(|| {
+            let Some(rows) = self.open_for_reading(table)? else { return Ok(None) };
+            let value = rows.get(encode(key).as_slice())?;
+            value.map(|value| table.decode_value(value.value())).transpose()
+        })
     }
 
     pub fn list<K: BorshDeserialize, V: BorshDeserialize>(
@@ -105,15 +116,17 @@ impl Database {
         start: &impl BorshSerialize,
         limit: usize,
     ) -> Result<Vec<(K, V)>, StorageError> {
-        let Some(rows) = self.open_for_reading(table)? else { return Ok(Vec::new()) };
-        let start = encode(start);
-        rows.range(start.as_slice()..)?
-            .take(limit)
-            .map(|row| {
-                let (key, value) = row?;
-                Ok((table.decode(key.value())?, table.decode_value(value.value())?))
-            })
-            .collect()
+        self.record_failure(|| {
+            let Some(rows) = self.open_for_reading(table)? else { return Ok(Vec::new()) };
+            let start = encode(start);
+            rows.range(start.as_slice()..)?
+                .take(limit)
+                .map(|row| {
+                    let (key, value) = row?;
+                    Ok((table.decode(key.value())?, table.decode_value(value.value())?))
+                })
+                .collect()
+        })
     }
 
     pub fn put<K: BorshSerialize, V: BorshSerialize>(
@@ -138,17 +151,30 @@ impl Database {
         &self,
         change: impl FnOnce(&mut Batch) -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {
-        let mut batch = Batch(self.0.begin_write()?);
-        let result = change(&mut batch)?;
-        batch.0.commit()?;
-        Ok(result)
+        self.record_failure(|| {
+            let mut batch = Batch(self.file.begin_write()?);
+            let result = change(&mut batch)?;
+            batch.0.commit()?;
+            Ok(result)
+        })
+    }
+
+    fn record_failure<T>(
+        &self,
+        access: impl FnOnce() -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        access().inspect_err(|error| {
+            if let StorageError::Database(redb::Error::Io(_) | redb::Error::PreviousIo) = error {
+                self.failure.set(error.to_string()).ok();
+            }
+        })
     }
 
     fn open_for_reading<K, V>(
         &self,
         table: Table<K, V>,
     ) -> Result<Option<ReadOnlyTable<Bytes, Bytes>>, StorageError> {
-        match self.0.begin_read()?.open_table(table.get_definition()) {
+        match self.file.begin_read()?.open_table(table.get_definition()) {
             Err(TableError::TableDoesNotExist(_)) => Ok(None),
             result => Ok(Some(result?)),
         }

@@ -73,6 +73,11 @@ impl Broadcaster {
         Ok(Self { follower, registry, requests, status, _task: task })
     }
 
+    /// Completes when the store has failed. The broadcaster then accepts no more transactions.
+    pub async fn wait_for_failure(&self) -> &str {
+        self.registry.database.wait_for_failure().await
+    }
+
     /// Returns once `broadcasts` are on disk. Each is sent when its parents and timelocks allow.
     /// A txid that is pending or final is ignored, so the first submission sets its deadline.
     ///

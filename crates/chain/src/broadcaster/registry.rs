@@ -18,7 +18,7 @@ use crate::{StoreError, ToBitcoin, ToProtocol};
 const BROADCASTS: Table<base::Txid, Record> = Table::new("broadcasts");
 
 pub(super) struct Registry {
-    database: Database,
+    pub database: Database,
     outcomes: Mutex<HashMap<Txid, watch::Sender<Outcome>>>,
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tovana_protocol::base::{self, OutputKey, TransactionPosition};
 use tovana_protocol::{BaseHeight, Genesis};
 
@@ -76,11 +76,17 @@ impl Follower {
             view: RwLock::new(view),
             heights: watch::Sender::new(heights),
             is_synced: watch::Sender::new(false),
+            failure: SetOnce::new(),
         });
         let task = TaskGuard::spawn(Arc::clone(&state).run(unindexed_height));
         let follower = Self { state, _task: Arc::new(task) };
         if stored_heights.is_none() {
-            follower.wait_for_tip(BaseHeight(1)).await;
+            tokio::select! {
+                () = follower.wait_for_tip(BaseHeight(1)) => {}
+                error = follower.wait_for_failure() => {
+                    return Err(std::io::Error::other(error.to_string()).into());
+                }
+            }
         }
         Ok(follower)
     }
@@ -180,6 +186,11 @@ impl Follower {
         let block =
             self.get_block(position.height)?.filter(|block| block.txids.get(index) == Some(txid));
         Ok(block.and_then(|block| read(&block.block.txdata[index])))
+    }
+
+    /// Completes when a write has failed. The follower then sees no more blocks.
+    pub async fn wait_for_failure(&self) -> &StoreError {
+        self.state.failure.wait().await
     }
 
     pub async fn wait_until_synced(&self) {

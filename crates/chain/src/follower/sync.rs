@@ -6,7 +6,7 @@ use std::time::Duration;
 use bitcoin::BlockHash;
 use bytes::BytesMut;
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tovana_base::MAX_REORG_DEPTH;
 use tovana_base::stream::{Frame, FrameError};
 use tovana_keys::key_path::verify_signature;
@@ -53,15 +53,26 @@ pub(super) struct State {
     pub heights: watch::Sender<Heights>,
     /// Whether the stream is connected and has reached the base ledger's tip.
     pub is_synced: watch::Sender<bool>,
+    /// The store refuses every write after its first failed one.
+    pub failure: SetOnce<StoreError>,
 }
 
 impl State {
     pub async fn run(self: Arc<Self>, unindexed_height: BaseHeight) {
-        tokio::join!(self.follow_forever(), self.store_index_forever(unindexed_height));
+        let error = tokio::select! {
+            error = self.follow_streams() => error,
+            Err(error) = self.store_indexes(unindexed_height) => error,
+        };
+        tracing::error!(%error, "the base follower has stopped");
+        self.is_synced.send_replace(false);
+        self.failure.set(error).ok();
     }
 
     /// Runs beside the stream, so that a slow disk does not delay blocks.
-    async fn store_index_forever(self: &Arc<Self>, mut unindexed_height: BaseHeight) {
+    async fn store_indexes(
+        self: &Arc<Self>,
+        mut unindexed_height: BaseHeight,
+    ) -> Result<(), StoreError> {
         let mut heights = self.heights.subscribe();
         while heights.changed().await.is_ok() {
             let last_height = heights.borrow().finalized;
@@ -73,10 +84,9 @@ impl State {
             }
             unindexed_height = last_height;
             let state = Arc::clone(self);
-            if let Err(error) = run_blocking(move || state.store_index(last_height)).await {
-                tracing::error!(%error, "cannot store the base transaction index");
-            }
+            run_blocking(move || state.store_index(last_height)).await?;
         }
+        Ok(())
     }
 
     fn store_index(&self, last_height: BaseHeight) -> Result<(), StoreError> {
@@ -86,10 +96,14 @@ impl State {
         Ok(())
     }
 
-    async fn follow_forever(self: &Arc<Self>) {
+    /// Reconnects after any error but one of the store.
+    async fn follow_streams(self: &Arc<Self>) -> StoreError {
         let mut delay = MIN_RETRY_DELAY;
         loop {
             let Err(error) = self.follow_stream().await;
+            if let SyncError::Store(error) = error {
+                return error;
+            }
             if self.is_synced.send_replace(false) {
                 delay = MIN_RETRY_DELAY;
             }

@@ -32,6 +32,10 @@ impl GraphStore {
         Ok(Self { database, ranges: RwLock::new(ranges), last_graph: Mutex::default() })
     }
 
+    pub(crate) async fn wait_for_failure(&self) -> &str {
+        self.database.wait_for_failure().await
+    }
+
     /// Returns the MuSig2 signature of the vault input of `claimant`'s Repay.
     pub fn get_repay_signature(
         &self,
