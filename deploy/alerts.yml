@@ -31,6 +31,11 @@ groups:
         for: 30m
         labels: { severity: page }
         annotations: { summary: "{{ $value }} claimants have no unused dispute channel" }
+      - alert: TovanaMissingGraphs
+        expr: tovana_missing_graphs > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The node has lost the presigned transactions of {{ $value }} vaults" }
       - alert: TovanaForcedProgress
         expr: tovana_forced_progress == 1
         labels: { severity: page }

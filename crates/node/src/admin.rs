@@ -86,6 +86,13 @@ fn build_status_gauges(status: &NodeStatus) -> Registry {
             "The fewest blocks left when a transaction confirmed",
             status.min_deadline_margin_blocks.map(|blocks| blocks as f64),
         ),
+        ("node_signing", "1 if the node signs vaults", to_gauge(status.is_signing.into())),
+        ("node_mirrored", "1 if the node has a mirror_dir", to_gauge(status.is_mirrored.into())),
+        (
+            "missing_graphs",
+            "Live vaults that the node signed and has no graph of",
+            to_gauge(status.missing_graph_count as u64),
+        ),
     ];
     let mut registry = Registry::with_prefix(crate::metrics::PREFIX);
     for (name, help, value) in gauges {

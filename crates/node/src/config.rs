@@ -20,6 +20,8 @@ pub struct Config {
     pub network: Network,
     pub keys: Keys,
     pub data_directory: PathBuf,
+    /// Gets a second copy of the data that cannot be recomputed. Keep it on another device.
+    pub mirror_directory: Option<PathBuf>,
     /// The initial balances that genesis commits to. Unused if there are none.
     pub balances_file: PathBuf,
     /// Serves clients and peers.

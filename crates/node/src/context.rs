@@ -15,6 +15,7 @@ use tovana_storage::{Database, Table};
 
 use crate::dispute::Channels;
 use crate::genesis::load_genesis_state;
+use crate::mirror::Mirror;
 use crate::peer::Peers;
 use crate::presign::{GraphStore, Presigning};
 use crate::settlement::SettlementHandle;
@@ -35,6 +36,7 @@ pub struct Shared {
     pub data_directory: PathBuf,
     /// Each service defines its own tables.
     pub database: Database,
+    pub(crate) mirror: Mirror,
     pub base: Follower,
     /// Spends the coins of `keys.payout`. Nothing else may.
     pub broadcaster: Broadcaster,
@@ -56,6 +58,8 @@ impl Context {
         genesis.validate()?;
         let network_id = genesis.compute_network_id();
         let database = open_database(config, network_id)?;
+        let owner = (network_id, keys.get_address());
+        let mirror = Mirror::open(config.mirror_directory.as_deref(), data_directory, owner)?;
 
         let peers = Peers::new(network_id, keys.identity.clone())?;
         for node in &network.nodes {
@@ -90,9 +94,10 @@ impl Context {
             network_id,
             keys: keys.clone(),
             data_directory: data_directory.clone(),
-            channels: Channels::open(&database, data_directory)?,
+            channels: Channels::open(&database, data_directory, &mirror)?,
             database,
-            graphs: GraphStore::open(data_directory)?,
+            graphs: GraphStore::open(data_directory, &mirror)?,
+            mirror,
             presigning: Presigning::new()?,
             base,
             broadcaster,

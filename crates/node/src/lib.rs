@@ -14,6 +14,7 @@ mod lease;
 mod ledgers;
 pub mod membership;
 mod metrics;
+mod mirror;
 mod node;
 pub mod payout;
 pub mod peer;

@@ -34,6 +34,15 @@ pub struct NodeStatus {
     pub pending_transaction_count: usize,
     /// The fewest blocks that were left when one of the node's transactions confirmed.
     pub min_deadline_margin_blocks: Option<i64>,
+    /// The node takes part in presigning.
+    #[serde(default)]
+    pub is_signing: bool,
+    /// The node has a `mirror_dir`.
+    #[serde(default)]
+    pub is_mirrored: bool,
+    /// Live vaults that this node signed, and whose presigned transactions it cannot recover.
+    #[serde(default)]
+    pub missing_graph_count: usize,
 }
 
 impl Context {
@@ -69,6 +78,9 @@ impl Context {
             required_fee_reserve: coins.required_fee_reserve.to_protocol(),
             pending_transaction_count: coins.pending_count,
             min_deadline_margin_blocks: coins.min_deadline_margin_blocks,
+            is_signing: self.get_signer().is_some(),
+            is_mirrored: self.mirror.is_enabled(),
+            missing_graph_count: self.count_missing_graphs(),
         }
     }
 }

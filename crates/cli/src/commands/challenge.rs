@@ -38,6 +38,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         network: Network::load(&arguments.network)?,
         keys: read_key_file(&arguments.key_file)?,
         data_directory: arguments.data_dir,
+        mirror_directory: None,
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),
         api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
         p2p_listen: None,

@@ -36,6 +36,10 @@ struct Options {
     key_file: Option<PathBuf>,
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// An existing directory on another device, for a second copy of presigned transactions and
+    /// dispute channels. A sole watcher needs one.
+    #[arg(long, value_name = "DIR")]
+    mirror_dir: Option<PathBuf>,
     /// Where to serve clients and peers.
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -73,6 +77,7 @@ impl Options {
             network: self.network.or(resolve(file.network)),
             key_file: self.key_file.or(resolve(file.key_file)),
             data_dir: self.data_dir.or(resolve(file.data_dir)),
+            mirror_dir: self.mirror_dir.or(resolve(file.mirror_dir)),
             listen: self.listen.or(file.listen),
             p2p_listen: self.p2p_listen.or(file.p2p_listen),
             admin_listen: self.admin_listen.or(file.admin_listen),
@@ -87,6 +92,7 @@ impl Options {
             network: Network::load(&network_file)?,
             keys: read_key_file(&require_option(self.key_file, "key_file")?)?,
             data_directory: require_option(self.data_dir, "data_dir")?,
+            mirror_directory: self.mirror_dir,
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),
             api_listen: require_option(self.listen, "listen")?,
             p2p_listen: match kind {

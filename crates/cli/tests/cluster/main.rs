@@ -17,3 +17,4 @@ mod support;
 mod upgrade;
 mod wallet;
 mod wallet_user;
+mod watcher_disk_loss;

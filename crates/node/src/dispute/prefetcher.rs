@@ -4,6 +4,7 @@
 //! time. That covers the vaults that are older than the channel, and the channels that take no
 //! part in presigning. Pages are stored in order, so the first missing one is the next to fetch.
 
+use anyhow::Context as _;
 use tovana_ledger::Queries;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
@@ -15,6 +16,7 @@ use super::chain_view::ChainView;
 use super::messages::RejectPage;
 use super::records::HeldChannel;
 use super::tasks::{TaskSet, retry_with_backoff, run_blocking};
+use crate::mirror::MirrorTable;
 use crate::{Context, Service};
 
 /// By reject root.
@@ -23,6 +25,8 @@ const PAGES: Table<(OutPoint, RejectPage), Vec<Signature>> = Table::new("dispute
 const PAGE_COUNTS: Table<OutPoint, u32> = Table::new("dispute_reject_page_counts");
 /// By reject root: the signature that came with a borrowed channel.
 const SINGLES: Table<(OutPoint, VaultIndex), Signature> = Table::new("dispute_reject_singles");
+const MIRRORED_PAGES: MirrorTable<(OutPoint, RejectPage), Vec<Signature>> =
+    MirrorTable::new("reject-pages");
 
 /// Signatures reach this far past the newest vault.
 const LOOKAHEAD_INDEXES: u32 = 128;
@@ -68,6 +72,7 @@ pub fn is_prefetched(context: &Context, held: &HeldChannel) -> anyhow::Result<bo
 }
 
 async fn watch_channels(context: Context) -> anyhow::Result<()> {
+    run_blocking(&context, synchronize_mirror).await?;
     let mut tasks = TaskSet::new();
     let mut changes = context.channels.subscribe();
     loop {
@@ -96,14 +101,36 @@ async fn prefetch_pages(context: &Context, held: &HeldChannel) -> anyhow::Result
         }
         let signatures = request_rejects(context, held.claimant, trees, page).await?;
         run_blocking(context, move |context| {
-            Ok(context.database.write(|batch| {
-                batch.put(PAGES, &(reject_root, page), &signatures)?;
-                batch.put(PAGE_COUNTS, &reject_root, &(page.0 + 1))
-            })?)
+            context.mirror.put(&MIRRORED_PAGES, &(reject_root, page), &signatures)?;
+            store_page(context, &(reject_root, page), signatures)
         })
         .await?;
     }
     Ok(())
+}
+
+fn synchronize_mirror(context: &Context) -> anyhow::Result<()> {
+    let page_counts = context.database.list(PAGE_COUNTS)?.into_iter();
+    context.mirror.synchronize(
+        &MIRRORED_PAGES,
+        page_counts.flat_map(|(root, count)| (0..count).map(move |page| (root, RejectPage(page)))),
+        |key| context.database.get(PAGES, key)?.context("a counted page is not stored"),
+        |key, signatures| store_page(context, key, signatures),
+    )
+}
+
+/// A page after a gap is stored but not counted, so that the gap is fetched again.
+fn store_page(
+    context: &Context,
+    key @ (reject_root, page): &(OutPoint, RejectPage),
+    signatures: Vec<Signature>,
+) -> anyhow::Result<()> {
+    Ok(context.database.write(|batch| {
+        if batch.get(PAGE_COUNTS, reject_root)?.unwrap_or(0) == page.0 {
+            batch.put(PAGE_COUNTS, reject_root, &(page.0 + 1))?;
+        }
+        batch.put(PAGES, key, &signatures)
+    })?)
 }
 
 fn count_pages(context: &Context, held: &HeldChannel) -> anyhow::Result<u32> {

@@ -13,16 +13,22 @@ use tovana_storage::{Database, FileAccess, Table, write_file_atomically};
 
 use super::records::{AcceptedChannel, ChannelReceipt, HeldChannel};
 use super::relay::Refusal;
+use crate::mirror::{Mirror, MirrorTable};
 
 const ACCEPTED: Table<ChannelId, AcceptedChannel> = Table::new("dispute_accepted_channels");
 const HELD: Table<ChannelId, HeldChannel> = Table::new("dispute_held_channels");
 /// The newest channel of each standing watcher, by claimant and watcher.
 const ANNOUNCED: Table<(Address, Address), ChannelReceipt> = Table::new("dispute_announcements");
+const MIRRORED_ACCEPTED: MirrorTable<ChannelId, AcceptedChannel> =
+    MirrorTable::new("accepted-channels");
+const MIRRORED_HELD: MirrorTable<ChannelId, (HeldChannel, Acceptance)> =
+    MirrorTable::new("held-channels");
 
 /// Every change is on disk before it is visible. Changes block, and reads do not.
 pub struct Channels {
     database: Database,
     directory: PathBuf,
+    mirror: Mirror,
     accepted: RwLock<BTreeMap<ChannelId, Arc<AcceptedChannel>>>,
     held: RwLock<BTreeMap<ChannelId, Arc<HeldChannel>>>,
     announced: RwLock<BTreeMap<(Address, Address), ChannelReceipt>>,
@@ -33,23 +39,43 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub(crate) fn open(database: &Database, data_directory: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn open(database: &Database, data_directory: &Path, mirror: &Mirror) -> anyhow::Result<Self> {
         fn share<V>(rows: Vec<(ChannelId, V)>) -> RwLock<BTreeMap<ChannelId, Arc<V>>> {
             RwLock::new(rows.into_iter().map(|(id, record)| (id, Arc::new(record))).collect())
         }
         let directory = data_directory.join("channels");
         std::fs::create_dir_all(&directory)
             .with_context(|| format!("cannot create directory {}", directory.display()))?;
-        Ok(Self {
+        let channels = Self {
             database: database.clone(),
             directory,
+            mirror: mirror.clone(),
             accepted: share(database.list(ACCEPTED)?),
             held: share(database.list(HELD)?),
             announced: RwLock::new(database.list(ANNOUNCED)?.into_iter().collect()),
             refusals: RwLock::default(),
             changes: watch::Sender::default(),
             is_recovered: watch::Sender::default(),
-        })
+        };
+        channels.synchronize_mirror()?;
+        Ok(channels)
+    }
+
+    fn synchronize_mirror(&self) -> anyhow::Result<()> {
+        let accepted = self.accepted.read().clone();
+        self.mirror.synchronize(
+            &MIRRORED_ACCEPTED,
+            accepted.keys().copied(),
+            |id| Ok(accepted[id].as_ref().clone()),
+            |_, accepted| self.insert_accepted(accepted),
+        )?;
+        let held = self.held.read().clone();
+        self.mirror.synchronize(
+            &MIRRORED_HELD,
+            held.keys().copied(),
+            |id| Ok((held[id].as_ref().clone(), self.read_acceptance(id)?)),
+            |_, (held, acceptance)| self.insert_held(held, &acceptance),
+        )
     }
 
     /// Fires when a channel is added.
@@ -66,6 +92,7 @@ impl Channels {
     }
 
     pub(super) fn insert_accepted(&self, accepted: AcceptedChannel) -> anyhow::Result<()> {
+        self.mirror.put(&MIRRORED_ACCEPTED, &accepted.channel.id, &accepted)?;
         self.database.put(ACCEPTED, &accepted.channel.id, &accepted)?;
         self.accepted.write().insert(accepted.channel.id, Arc::new(accepted));
         self.changes.send_replace(());
@@ -85,6 +112,9 @@ impl Channels {
         held: HeldChannel,
         acceptance: &Acceptance,
     ) -> anyhow::Result<()> {
+        if self.mirror.is_enabled() {
+            self.mirror.put(&MIRRORED_HELD, &held.channel.id, &(held.clone(), acceptance.clone()))?;
+        }
         let path = self.get_acceptance_path(&held.channel.id);
         let bytes = encode(&(FormatVersion::V1, acceptance));
         write_file_atomically(&path, FileAccess::Public, |file| file.write_all(&bytes))

@@ -5,10 +5,12 @@
 //! 2. It then fetches the graph of every live vault that it signed and does not have.
 //!
 //! Peers are not trusted for either: a reservation has its allocator's signature, and a graph has
-//! this node's own.
+//! this node's own. But they can withhold both. So a watcher also checks its disk against the
+//! ledger's vaults, and signs nothing while it lacks the graph of one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -21,6 +23,7 @@ use tokio::time::sleep;
 use tovana_bridge::presign::{BatchGraph, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, VaultIndex};
+use tovana_state::Tree;
 
 use super::build_config;
 use super::environment::get_roster;
@@ -64,13 +67,35 @@ pub(super) fn build_routes(context: &Context) -> Router {
 
 pub(super) async fn start_signer(context: Context) -> anyhow::Result<()> {
     context.base.wait_until_synced().await;
-    // A watcher must sign however far it lags, or its absence would stop deposits.
-    if context.kind == NodeKind::Operator {
-        context.replica.wait_until_synced().await;
+    match context.kind {
+        NodeKind::Operator => context.replica.wait_until_synced().await,
+        NodeKind::Watcher => check_watcher_disk(&context).await?,
     }
     let highest = recover_highest_reservation(&context).await?;
     let signer = Signer::new(build_config(&context), context.keys.clone(), highest);
     context.presigning.signer.set(signer).map_err(|_| anyhow!("the signer started twice"))
+}
+
+/// A watcher that has a reservation on disk signs however far it lags, or its absence would stop
+/// deposits. One that has none may have lost its disk, and the operators may hide what it signed.
+/// It first executes settlement, which they cannot falsify, and skips every registered index.
+async fn check_watcher_disk(context: &Context) -> anyhow::Result<()> {
+    if !context.mirror.is_enabled() {
+        tracing::warn!("mirror_dir is not set, so only peers can restore lost Reject signatures");
+    }
+    if context.graphs.get_highest_reservation()?.is_some() {
+        return recover_graphs(context).await;
+    }
+    context.settlement.wait_for_height(context.base.get_finalized_height()).await;
+    context.replica.wait_until_synced().await;
+    recover_graphs(context).await?;
+    let next_indexes = list_ledgers(context).map(|ledger| ledger.get_next_vault_index().0);
+    if let Some(last_index) = next_indexes.into_iter().max().and_then(|next| next.checked_sub(1)) {
+        let (key, address) = (&context.keys.identity, context.keys.get_address());
+        let floor = Reservation::sign(&context.network_id, key, address, VaultIndex(last_index), 1);
+        context.graphs.write_record(&Record::Reservation(floor))?;
+    }
+    Ok(())
 }
 
 /// Needs no quorum, so a watcher recovers from another with all operators gone. It never ends,
@@ -130,7 +155,13 @@ fn has_enough_answers(context: &Context, answered: &BTreeSet<Address>) -> bool {
 
 async fn recover_graphs(context: &Context) -> anyhow::Result<()> {
     let scan_context = context.clone();
-    let missing = tokio::task::spawn_blocking(move || list_missing_vaults(&scan_context)).await?;
+    let missing = tokio::task::spawn_blocking(move || {
+        let ledgers = list_ledgers(&scan_context);
+        BTreeSet::from_iter(ledgers.iter().flat_map(|it| list_missing_vaults(&scan_context, it)))
+    })
+    .await?;
+    // Peers that stall can make the fetches take arbitrarily long.
+    context.presigning.missing_graph_count.store(missing.len(), Ordering::Relaxed);
     let mut peers = context.peers.list_addresses();
     peers.shuffle(&mut rand::rng());
     let mut unavailable_count = 0;
@@ -139,14 +170,19 @@ async fn recover_graphs(context: &Context) -> anyhow::Result<()> {
             unavailable_count += 1;
         }
     }
+    context.presigning.missing_graph_count.store(unavailable_count, Ordering::Relaxed);
     if unavailable_count > 0 {
-        tracing::warn!(unavailable_count, "no peer has the graphs of vaults that this node signed");
+        tracing::error!(unavailable_count, "no peer has the graphs of vaults that this node signed");
     }
     Ok(())
 }
 
-fn list_missing_vaults(context: &Context) -> BTreeSet<VaultIndex> {
-    let state = &context.replica.get_view().state;
+/// The replica's ledger is the newer one, but a colluding quorum can feed it a fork.
+fn list_ledgers(context: &Context) -> [Tree; 2] {
+    [context.replica.get_view().state.clone(), context.settlement.get_view().ledger.clone()]
+}
+
+fn list_missing_vaults(context: &Context, state: &Tree) -> Vec<VaultIndex> {
     let mut is_signer_by_set = BTreeMap::new();
     (state.list_registered_vaults().chain(state.list_free_vaults()))
         .chain(state.list_assigned_vaults())

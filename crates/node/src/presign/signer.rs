@@ -49,15 +49,14 @@ pub async fn answer_call(
     let permit = permit.context("the coordinator has too many open calls")?;
     let job = move |context: &Context| {
         let _permit = permit;
-        // Without the base tip, the node cannot tell whether a claim tree leaf is spent.
-        let Some(signer) = context.presigning.signer.get().filter(|_| context.base.is_synced())
+        let Some(signer) = context.get_signer()
         else {
             return Ok(Response::Refused(Refusal::NotReady));
         };
         let (response, record) = signer.handle_request(context, coordinator, request);
         if let Some(record) = record {
             context.graphs.write_record(&record).inspect_err(|error| {
-                tracing::error!("cannot store a presigning record: {error}");
+                tracing::error!("cannot store a presigning record: {error:#}");
             })?;
         }
         Ok(response)

@@ -4,32 +4,48 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use tovana_bridge::presign::{BatchGraph, Record, Reservation};
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, Signature, VaultIndex};
 use tovana_storage::{Database, StorageError, Table};
 
+use crate::mirror::{Mirror, MirrorTable};
+
 /// Keyed by first vault index, big-endian so that new batches append.
 const GRAPHS: Table<[u8; 4], BatchGraph> = Table::new("graphs");
 /// The end of each batch's index range, so that opening the store reads no graph.
 const RANGES: Table<[u8; 4], u32> = Table::new("ranges");
 const HIGHEST_RESERVATION: Table<(), Reservation> = Table::new("highest_reservation");
+const MIRRORED_GRAPHS: MirrorTable<[u8; 4], BatchGraph> = MirrorTable::new("graphs");
+const MIRRORED_RESERVATION: MirrorTable<(), Reservation> = MirrorTable::new("reservation");
 
 /// Has its own file, so that a large write does not hold up other services.
 pub struct GraphStore {
     database: Database,
+    mirror: Mirror,
+    /// Held while a reservation is written, so that a lower one never replaces a higher.
+    reservation_lock: Mutex<()>,
     ranges: RwLock<BTreeMap<u32, u32>>,
     /// Lookups come in runs of neighbouring indexes.
     last_graph: Mutex<Option<Arc<BatchGraph>>>,
 }
 
 impl GraphStore {
-    pub(crate) fn open(data_directory: &Path) -> Result<Self, StorageError> {
+    pub(crate) fn open(data_directory: &Path, mirror: &Mirror) -> anyhow::Result<Self> {
         let database = Database::open(&data_directory.join("graphs.redb"))?;
         let rows = database.list(RANGES)?.into_iter();
         let ranges = rows.map(|(start, end)| (u32::from_be_bytes(start), end)).collect();
-        Ok(Self { database, ranges: RwLock::new(ranges), last_graph: Mutex::default() })
+        let store = Self {
+            database,
+            mirror: mirror.clone(),
+            reservation_lock: Mutex::default(),
+            ranges: RwLock::new(ranges),
+            last_graph: Mutex::default(),
+        };
+        store.synchronize_mirror()?;
+        Ok(store)
     }
 
     pub(crate) async fn wait_for_failure(&self) -> &str {
@@ -81,25 +97,41 @@ impl GraphStore {
         self.database.get(HIGHEST_RESERVATION, &())
     }
 
-    /// Returns once the record is on disk.
-    pub(super) fn write_record(&self, record: &Record) -> Result<(), StorageError> {
+    /// Returns once the record is on disk, and in the mirror.
+    pub(super) fn write_record(&self, record: &Record) -> anyhow::Result<()> {
         match record {
             Record::Reservation(reservation) => self.raise_reservation(reservation),
-            Record::Graph(graph) => self.insert_graph(graph),
+            Record::Graph(graph) => {
+                let key = graph.get_indexes().start.to_be_bytes();
+                self.mirror.put(&MIRRORED_GRAPHS, &key, graph)?;
+                Ok(self.insert_graph(graph)?)
+            }
         }
     }
 
-    fn raise_reservation(&self, reservation: &Reservation) -> Result<(), StorageError> {
-        // Readers see only synced commits, so a higher reservation makes the sync unnecessary.
-        if !reservation.raise(&mut self.get_highest_reservation()?) {
-            return Ok(());
+    fn synchronize_mirror(&self) -> anyhow::Result<()> {
+        if let Some(reservation) = self.mirror.get(&MIRRORED_RESERVATION, &())? {
+            self.raise_reservation(&reservation)?;
         }
-        self.database.write(|batch| {
-            if reservation.raise(&mut batch.get(HIGHEST_RESERVATION, &())?) {
-                batch.put(HIGHEST_RESERVATION, &(), reservation)?;
-            }
-            Ok(())
-        })
+        if let Some(reservation) = self.get_highest_reservation()? {
+            self.mirror.put(&MIRRORED_RESERVATION, &(), &reservation)?;
+        }
+        let keys: Vec<_> = self.ranges.read().keys().map(|start| start.to_be_bytes()).collect();
+        self.mirror.synchronize(
+            &MIRRORED_GRAPHS,
+            keys,
+            |key| self.database.get(GRAPHS, key)?.context("a stored index range has no graph"),
+            |_, graph| Ok(self.insert_graph(&graph)?),
+        )
+    }
+
+    fn raise_reservation(&self, reservation: &Reservation) -> anyhow::Result<()> {
+        let _guard = self.reservation_lock.lock();
+        if reservation.raise(&mut self.get_highest_reservation()?) {
+            self.mirror.put(&MIRRORED_RESERVATION, &(), reservation)?;
+            self.database.put(HIGHEST_RESERVATION, &(), reservation)?;
+        }
+        Ok(())
     }
 
     fn insert_graph(&self, graph: &BatchGraph) -> Result<(), StorageError> {

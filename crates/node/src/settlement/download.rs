@@ -8,6 +8,8 @@ use futures::StreamExt;
 use tovana_ledger::schedule::CheckpointRecord;
 use tovana_protocol::merkle;
 
+use super::execution::run_blocking;
+use super::mirror::{restore_checkpoint, save_checkpoint};
 use crate::Context;
 
 const CONCURRENT_DOWNLOADS: usize = 8;
@@ -46,10 +48,14 @@ pub(super) async fn fetch_checkpoint(
 ) -> anyhow::Result<()> {
     wait_for_replica(context, checkpoint).await;
     let (segments, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
+    let (worker, record) = (context.clone(), checkpoint.clone());
+    run_blocking(move || restore_checkpoint(&worker, &record)).await?;
     context
         .replica
         .fetch_segments(checkpoint.log_root, segments.end, segments.start, weight)
         .await?;
+    let (worker, record) = (context.clone(), checkpoint.clone());
+    run_blocking(move || save_checkpoint(&worker, &record)).await?;
     context.settlement.stored_checkpoints.lock().insert(checkpoint.index);
     Ok(())
 }

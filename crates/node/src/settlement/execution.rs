@@ -7,7 +7,8 @@ use tovana_protocol::base::{PostedSegments, Tag};
 use tovana_prover::HistoryError;
 use tovana_state::Tree;
 
-use super::download::fetch_checkpoint;
+use super::download::{fetch_checkpoint, is_stored};
+use super::mirror::save_checkpoint;
 use crate::Context;
 
 pub(super) async fn run(context: Context) -> anyhow::Result<()> {
@@ -37,7 +38,22 @@ pub(super) async fn run_blocking<T: Send + 'static, E: Into<anyhow::Error> + Sen
 fn settle_next_height(context: &Context) -> anyhow::Result<()> {
     // The last block's posts are stored now, so that a restart from its snapshot stores them too.
     store_posted_segments(context)?;
+    // A mirror that fails must not keep the node from judging Claims.
+    if let Err(error) = mirror_next_checkpoint(context) {
+        tracing::error!("cannot mirror the data of a checkpoint: {error:#}");
+    }
     context.settlement.publish_state(context.settlement.history.settle_next_height()?);
+    Ok(())
+}
+
+/// While settlement catches up, a checkpoint can settle before the download service sees it.
+fn mirror_next_checkpoint(context: &Context) -> anyhow::Result<()> {
+    if context.mirror.is_enabled()
+        && let Some(checkpoint) = context.settlement.get_view().list_pending_checkpoints().next()
+        && is_stored(context, &checkpoint)?
+    {
+        save_checkpoint(context, &checkpoint)?;
+    }
     Ok(())
 }
 

@@ -16,6 +16,7 @@ mod download;
 mod duty;
 mod execution;
 mod handle;
+mod mirror;
 mod posting;
 mod routes;
 

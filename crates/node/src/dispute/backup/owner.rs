@@ -1,12 +1,13 @@
 //! Exchanges backups with each peer: fetches those that this disk lacks, and sends those that
 //! the peer lacks. So an empty disk, a stale disk and a new channel are all the same case.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
+use tokio::task::{AbortHandle, JoinSet};
 use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, decode, encode};
 
@@ -14,7 +15,7 @@ use super::{Backup, FetchBackup, ListBackups};
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use crate::dispute::records::{AcceptedChannel, ChannelKind, HeldChannel};
 use crate::dispute::roles::{find_role, list_signers};
-use crate::dispute::tasks::{TaskSet, retry_with_backoff, run_blocking};
+use crate::dispute::tasks::{retry_with_backoff, run_blocking};
 use crate::{Context, NodeKind};
 
 const HELD_COPY_COUNT: usize = 3;
@@ -34,20 +35,41 @@ pub async fn synchronize_backups(context: Context) -> anyhow::Result<()> {
     join_all(signers.iter().map(|peer| fetch_backups(&context, peer.address))).await;
     context.channels.mark_recovered();
 
-    let mut tasks = TaskSet::new();
+    let mut tasks = PeerTasks::default();
     let mut heights = context.base.subscribe();
     loop {
         if find_role(&context, &context.keys.get_address()).is_some() {
-            for peer in list_signers(&context) {
-                tasks.start(peer.address, follow_changes(context.clone(), peer.address));
-            }
+            let peers = list_signers(&context).iter().map(|signer| signer.address).collect();
+            tasks.set_peers(&peers, |peer| follow_changes(context.clone(), peer));
         }
         tokio::time::sleep(BATCH_DELAY).await;
         heights.changed().await?;
     }
 }
 
-async fn follow_changes(context: Context, peer: Address) -> anyhow::Result<()> {
+/// One task for each current peer. A member that has left may never answer again.
+#[derive(Default)]
+struct PeerTasks {
+    tasks: JoinSet<()>,
+    handles: HashMap<Address, AbortHandle>,
+}
+
+impl PeerTasks {
+    fn set_peers<F>(&mut self, peers: &HashSet<Address>, run: impl Fn(Address) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        while self.tasks.try_join_next().is_some() {}
+        let is_obsolete =
+            |peer: &Address, task: &mut AbortHandle| !peers.contains(peer) || task.is_finished();
+        self.handles.extract_if(is_obsolete).for_each(|(_, task)| task.abort());
+        for &peer in peers {
+            self.handles.entry(peer).or_insert_with(|| self.tasks.spawn(run(peer)));
+        }
+    }
+}
+
+async fn follow_changes(context: Context, peer: Address) {
     let mut changes = context.channels.subscribe();
     loop {
         changes.mark_unchanged();
@@ -136,4 +158,27 @@ fn restore_backup(context: &Context, backup: &Backup) -> anyhow::Result<()> {
 
 fn compute_digest(context: &Context, id: ChannelId, record: &[u8]) -> Digest {
     Digest::hash_parts(Domain::ChannelBackup, &[&context.network_id.0, &id.0.0, record])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_task_of_a_departed_peer_stops_and_that_of_a_returning_one_starts() {
+        let (mut tasks, token) = (PeerTasks::default(), Arc::new(()));
+        for peers in [&[1, 2][..], &[2], &[1, 2, 3], &[]] {
+            tasks.set_peers(&peers.iter().map(|byte| Address([*byte; 32])).collect(), |_| {
+                let token = token.clone();
+                async move {
+                    let _token = token;
+                    std::future::pending().await
+                }
+            });
+            tokio::task::yield_now().await;
+            assert_eq!(Arc::strong_count(&token) - 1, peers.len());
+        }
+    }
 }

@@ -1,0 +1,159 @@
+//! The only watcher loses its disk, and no operator helps it to recover.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bitcoin::{OutPoint, Txid};
+use tovana_bridge::compute_claim_txid;
+use tovana_chain::{BaseClient, ToBitcoin};
+use tovana_client::Client;
+use tovana_client::api::route;
+use tovana_dispute::graph::challenge::VERDICT_VOUT;
+use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::history::HistoryWriter;
+use tovana_harness::load::Users;
+use tovana_harness::misbehaviour::FileFalseClaims;
+use tovana_harness::scenarios::build_short_parameters;
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::peer::Peers;
+use tovana_node::presign::GetHighestReservation;
+use tovana_node::{NodeStatus, STATUS_PATH};
+use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
+use tovana_protocol::{Amount, Vault};
+
+use crate::support::{EXECUTABLE, Fixture};
+
+const CHEATER: NodeId = NodeId::Operator(0);
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
+    Devnet::start(DevnetConfig {
+        account_count: 1,
+        block_interval: Some(Duration::from_millis(100)),
+        parameters: build_short_parameters(),
+        misbehaviours: [(CHEATER, "false-claims".into())].into(),
+        ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)
+    })
+    .await
+}
+
+/// Returns a new vault that the cheater signed.
+async fn deposit_vault(devnet: &Devnet) -> anyhow::Result<Vault> {
+    let client = Client::new(devnet.network.clone())?;
+    let users = Users::new(&client, &HistoryWriter::create(&devnet.config.directory)?)?;
+    wait_for("the cheater signs a deposit", TIMEOUT, async || {
+        let mut record = users.deposit(0, Amount(1_000_000)).await?;
+        ensure!(record.error.is_none(), "{record:?}");
+        Ok(record.vaults.pop().filter(|_| record.signers.contains(&devnet.get_address(CHEATER))))
+    })
+    .await
+}
+
+async fn wait_for_watcher_status(
+    devnet: &Devnet,
+    description: &str,
+    condition: impl Fn(&NodeStatus) -> bool,
+) -> anyhow::Result<NodeStatus> {
+    let url = format!("http://{}{STATUS_PATH}", devnet.get_listen_addresses(WATCHER).admin);
+    let poll = async || Ok(Some(reqwest::get(&url).await?.json().await?).filter(&condition));
+    wait_for(description, TIMEOUT, poll).await
+}
+
+async fn wait_for_broadcast(devnet: &Devnet, txid: Txid) -> anyhow::Result<()> {
+    let base = BaseClient::new(&devnet.network.base_url);
+    let is_known = async || Ok(base.get_transaction(txid).await?.is_some());
+    wait_until(&format!("{txid} is broadcast"), TIMEOUT, is_known).await
+}
+
+/// Waits until `outpoint` has a spender, and makes that final.
+async fn finalize_spend(devnet: &Devnet, outpoint: OutPoint) -> anyhow::Result<()> {
+    let base = BaseClient::new(&devnet.network.base_url);
+    let is_spent = async || Ok(base.get_spend(outpoint).await?.is_some());
+    wait_until(&format!("{outpoint} is spent"), TIMEOUT, is_spent).await?;
+    devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.confirmations).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await?;
+    let directory = devnet.config.get_node_directory(WATCHER);
+    fs::create_dir(directory.join("mirror"))?;
+    let config = fs::read_to_string(directory.join("node.toml"))?;
+    fs::write(directory.join("node.toml"), format!("mirror_dir = \"mirror\"\n{config}"))?;
+    devnet.kill_nodes(&[WATCHER]);
+    fs::remove_dir_all(devnet.config.get_data_directory(WATCHER).join("settlement"))?;
+    devnet.start_node(WATCHER)?;
+    wait_for_watcher_status(&devnet, "the watcher signs", |it| it.is_signing && it.is_mirrored)
+        .await?;
+
+    let vault = deposit_vault(&devnet).await?;
+    let watcher = devnet.connect_node(WATCHER)?;
+    wait_until("a checkpoint has settled", TIMEOUT, async || {
+        Ok(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count > 0)
+    })
+    .await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    devnet.kill_nodes(&[WATCHER]);
+    devnet.erase_data(WATCHER)?;
+
+    let cheater = devnet.get_address(CHEATER);
+    let mut members = devnet.network.genesis.members.iter();
+    let claim_tree = members.find(|member| member.address == cheater).unwrap().get_claim_tree();
+    let claim_txid = compute_claim_txid(&claim_tree, vault.index).unwrap().to_bitcoin();
+    devnet.call_node(CHEATER, &FileFalseClaims(vec![vault]), TIMEOUT).await?;
+    wait_for_broadcast(&devnet, claim_txid).await?;
+    devnet.kill_nodes(&devnet.list_operators());
+    devnet.base_admin.mine_blocks(10).await?;
+
+    devnet.start_node(WATCHER)?;
+    let channel = wait_for("the watcher has its channel", TIMEOUT, async || {
+        let mut channels = watcher.call(&route::LIST_CHANNELS, &[], &()).await?.into_iter();
+        Ok(channels.find(|channel| channel.claimant == cheater && !channel.is_spare))
+    })
+    .await?;
+    let challenge_txid = channel.challenge_txid.to_bitcoin();
+    wait_for_broadcast(&devnet, challenge_txid).await?;
+    devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.game_timeout + 1).await?;
+    finalize_spend(&devnet, OutPoint::new(challenge_txid, VERDICT_VOUT)).await?;
+    finalize_spend(&devnet, OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_index()
+-> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await?;
+    let vault = deposit_vault(&devnet).await?;
+
+    // Operators without this file answer as those do that hide their reservations and graphs.
+    let get_graph_file = |node| devnet.config.get_data_directory(node).join("graphs.redb");
+    let members = devnet.config.list_members();
+    devnet.kill_nodes(&members);
+    devnet.erase_data(WATCHER)?;
+    for operator in devnet.list_operators() {
+        fs::rename(get_graph_file(operator), get_graph_file(operator).with_extension("hidden"))?;
+    }
+    members.iter().try_for_each(|node| devnet.start_node(*node))?;
+
+    let peer_key = devnet.config.derive_keys(CHEATER).identity;
+    let peers = Peers::new(devnet.network.genesis.compute_network_id(), peer_key)?;
+    let watcher = devnet.get_address(WATCHER);
+    peers.insert(watcher, &format!("http://{}", devnet.get_listen_addresses(WATCHER).api), None);
+    let get_reservation =
+        async || Ok(peers.call(&watcher, &GetHighestReservation, TIMEOUT).await?);
+    let reservation = wait_for("the watcher has an index floor", TIMEOUT, get_reservation).await?;
+    assert!(reservation.get_indexes().end > vault.index.0, "{reservation:?}");
+    let status = wait_for_watcher_status(&devnet, "the watcher answers", |_| true).await?;
+    assert!(status.missing_graph_count > 0 && !status.is_signing, "{status:?}");
+
+    devnet.kill_nodes(&[CHEATER]);
+    fs::rename(get_graph_file(CHEATER).with_extension("hidden"), get_graph_file(CHEATER))?;
+    devnet.start_node(CHEATER)?;
+    wait_for_watcher_status(&devnet, "the watcher signs again", |it| it.is_signing).await?;
+    assert!(deposit_vault(&devnet).await?.index > vault.index);
+    Ok(())
+}
