@@ -105,8 +105,8 @@ impl Mirror {
             result => result.with_context(describe)?,
         };
         let parts = bytes.split_first_chunk();
-        let Some((_, payload)) =
-            parts.filter(|(checksum, payload)| sha256::Hash::hash(payload).as_byte_array() == *checksum)
+        let Some((_, payload)) = parts
+            .filter(|(checksum, payload)| sha256::Hash::hash(payload).as_byte_array() == *checksum)
         else {
             tracing::error!(path = %path.display(), "ignoring a mirror record with a wrong checksum");
             return Ok(None);
@@ -143,7 +143,11 @@ impl Mirror {
             }
         }
         if record_count > 0 {
-            tracing::warn!(table = table.name, record_count, "restored lost records from the mirror");
+            tracing::warn!(
+                table = table.name,
+                record_count,
+                "restored lost records from the mirror"
+            );
         }
         Ok(())
     }

@@ -26,6 +26,7 @@ pub fn build_service(context: &Context) -> Service {
 async fn watch_verdicts(context: Context, channels_in_use: Gauge) -> anyhow::Result<()> {
     let mut games = TaskSet::new();
     let mut settled_views = context.settlement.watch_view();
+    let mut channel_changes = context.channels.subscribe();
     loop {
         channels_in_use.set(games.reap_tasks("a dispute") as i64);
         let view = settled_views.borrow_and_update().clone();
@@ -37,7 +38,11 @@ async fn watch_verdicts(context: Context, channels_in_use: Gauge) -> anyhow::Res
                 games.start(held.channel.id, defeat_claimant(context.clone(), held, height));
             }
         }
-        settled_views.changed().await?;
+        // A channel that a peer restores may be in the middle of a game.
+        tokio::select! {
+            result = settled_views.changed() => result?,
+            result = channel_changes.changed() => result?,
+        }
     }
 }
 

@@ -24,6 +24,7 @@ async fn watch_channels<A: Asserter + Send + 'static>(
 ) -> anyhow::Result<()> {
     let mut games = TaskSet::new();
     let mut heights = context.base.subscribe();
+    let mut channel_changes = context.channels.subscribe();
     loop {
         games.reap_tasks("the defence of a channel");
         let chain = ChainView::new(&context);
@@ -34,7 +35,10 @@ async fn watch_channels<A: Asserter + Send + 'static>(
                 games.start(channel.id, defend_channel(context.clone(), accepted, asserter));
             }
         }
-        heights.changed().await?;
+        tokio::select! {
+            result = heights.changed() => result?,
+            result = channel_changes.changed() => result?,
+        }
     }
 }
 

@@ -129,6 +129,11 @@ impl HeldChannel {
         }
     }
 
+    /// A lost spare must stay lost: without the record of its loan, it could be lent twice.
+    pub fn is_irreplaceable(&self) -> bool {
+        self.channel.kind == ChannelKind::Primary
+    }
+
     pub fn is_borrowed(&self) -> bool {
         matches!(self.seed_source, SeedSource::Borrowed(_))
     }

@@ -39,7 +39,11 @@ pub struct Channels {
 }
 
 impl Channels {
-    pub(crate) fn open(database: &Database, data_directory: &Path, mirror: &Mirror) -> anyhow::Result<Self> {
+    pub(crate) fn open(
+        database: &Database,
+        data_directory: &Path,
+        mirror: &Mirror,
+    ) -> anyhow::Result<Self> {
         fn share<V>(rows: Vec<(ChannelId, V)>) -> RwLock<BTreeMap<ChannelId, Arc<V>>> {
             RwLock::new(rows.into_iter().map(|(id, record)| (id, Arc::new(record))).collect())
         }
@@ -69,7 +73,8 @@ impl Channels {
             |id| Ok(accepted[id].as_ref().clone()),
             |_, accepted| self.insert_accepted(accepted),
         )?;
-        let held = self.held.read().clone();
+        let mut held = self.held.read().clone();
+        held.retain(|_, held| held.is_irreplaceable());
         self.mirror.synchronize(
             &MIRRORED_HELD,
             held.keys().copied(),
@@ -112,8 +117,12 @@ impl Channels {
         held: HeldChannel,
         acceptance: &Acceptance,
     ) -> anyhow::Result<()> {
-        if self.mirror.is_enabled() {
-            self.mirror.put(&MIRRORED_HELD, &held.channel.id, &(held.clone(), acceptance.clone()))?;
+        if self.mirror.is_enabled() && held.is_irreplaceable() {
+            self.mirror.put(
+                &MIRRORED_HELD,
+                &held.channel.id,
+                &(held.clone(), acceptance.clone()),
+            )?;
         }
         let path = self.get_acceptance_path(&held.channel.id);
         let bytes = encode(&(FormatVersion::V1, acceptance));

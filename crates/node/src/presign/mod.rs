@@ -21,7 +21,7 @@ mod workers;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use funding::deposit_funds;
-pub use recovery::{GetGraph, GetHighestReservation};
+pub use recovery::GetGraph;
 pub use signer::{PresignCall, SIGNER_SERVICE, answer_call};
 pub use store::GraphStore;
 use tokio::sync::SetOnce;

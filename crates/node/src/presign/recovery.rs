@@ -172,7 +172,10 @@ async fn recover_graphs(context: &Context) -> anyhow::Result<()> {
     }
     context.presigning.missing_graph_count.store(unavailable_count, Ordering::Relaxed);
     if unavailable_count > 0 {
-        tracing::error!(unavailable_count, "no peer has the graphs of vaults that this node signed");
+        tracing::error!(
+            unavailable_count,
+            "no peer has the graphs of vaults that this node signed"
+        );
     }
     Ok(())
 }

@@ -49,8 +49,7 @@ pub async fn answer_call(
     let permit = permit.context("the coordinator has too many open calls")?;
     let job = move |context: &Context| {
         let _permit = permit;
-        let Some(signer) = context.get_signer()
-        else {
+        let Some(signer) = context.get_signer() else {
             return Ok(Response::Refused(Refusal::NotReady));
         };
         let (response, record) = signer.handle_request(context, coordinator, request);

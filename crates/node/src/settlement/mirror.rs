@@ -30,8 +30,9 @@ pub(super) fn save_checkpoint(
     }
     let (mut page, mut page_start, mut byte_count) = (Vec::new(), range.start, 0);
     for index in range.clone() {
-        let (segment, proof) = (context.replica.get_checkpoint_segment(log_root, range.end, index)?)
-            .with_context(|| format!("segment {index} of log {log_root} is not stored"))?;
+        let (segment, proof) =
+            (context.replica.get_checkpoint_segment(log_root, range.end, index)?)
+                .with_context(|| format!("segment {index} of log {log_root} is not stored"))?;
         byte_count += segment.count_bytes() + size_of::<Digest>() * proof.siblings.len();
         page.push((segment, proof));
         if byte_count >= PAGE_BYTES || index + 1 == range.end {

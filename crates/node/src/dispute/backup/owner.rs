@@ -13,7 +13,7 @@ use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, decode, enco
 
 use super::{Backup, FetchBackup, ListBackups};
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
-use crate::dispute::records::{AcceptedChannel, ChannelKind, HeldChannel};
+use crate::dispute::records::{AcceptedChannel, HeldChannel};
 use crate::dispute::roles::{find_role, list_signers};
 use crate::dispute::tasks::{retry_with_backoff, run_blocking};
 use crate::{Context, NodeKind};
@@ -117,7 +117,7 @@ fn list_assigned_ids(context: &Context, peer: &Address) -> Vec<ChannelId> {
             (signer.role == Role::Operator, rank)
         });
         let holders = signers.iter().filter(|signer| signer.address != held.claimant);
-        if held.channel.kind == ChannelKind::Primary
+        if held.is_irreplaceable()
             && holders.take(HELD_COPY_COUNT).any(|holder| holder.address == *peer)
         {
             ids.push(held.channel.id);
