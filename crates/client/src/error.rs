@@ -102,3 +102,12 @@ fn describe_transport_error(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
     causes.last().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"))
 }
+
+impl From<crate::BodyError> for NodeError {
+    fn from(error: crate::BodyError) -> Self {
+        match error {
+            crate::BodyError::Transport(error) => Self::Transport(error),
+            crate::BodyError::TooLarge(_) => Self::from_invalid(error),
+        }
+    }
+}

@@ -5,6 +5,7 @@
 
 pub mod api;
 mod base_ledger;
+mod body;
 mod client;
 mod directory;
 mod error;
@@ -17,6 +18,7 @@ mod task_counter;
 mod verifier;
 mod wallet;
 
+pub use body::{BodyError, read_body};
 pub use client::{Client, DEFAULT_TIMEOUT};
 pub use error::{ClientError, NodeError};
 pub use network::{Devnet, Network, NetworkError, NodeEntry};

@@ -156,12 +156,8 @@ async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
     })
 }
 
-async fn read_json<Body: DeserializeOwned>(mut response: Response) -> Result<Body, NodeError> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        body.extend_from_slice(&chunk);
-        check_response_size(body.len())?;
-    }
+async fn read_json<Body: DeserializeOwned>(response: Response) -> Result<Body, NodeError> {
+    let body = crate::read_body(response, MAX_RESPONSE_BYTES).await?;
     serde_json::from_slice(&body).map_err(NodeError::from_invalid)
 }
 

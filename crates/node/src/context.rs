@@ -14,7 +14,7 @@ use tovana_replica::{ConsensusConfig, Replica, SubmitError};
 use tovana_storage::{Database, Table};
 
 use crate::dispute::Channels;
-use crate::genesis::load_genesis_state;
+use crate::genesis::GenesisState;
 use crate::mirror::Mirror;
 use crate::peer::Peers;
 use crate::presign::{GraphStore, Presigning};
@@ -65,14 +65,15 @@ impl Context {
         for node in &network.nodes {
             peers.insert(node.address, &node.api_url, node.p2p_address);
         }
-        let genesis_state =
-            tokio::task::block_in_place(|| load_genesis_state(&genesis, &config.balances_file))?;
+        let genesis_state = tokio::task::block_in_place(|| {
+            GenesisState::open(genesis.clone(), config.balances_file.clone())
+        })?;
         let base =
             Follower::start(BaseClient::new(&network.base_url), &genesis, data_directory).await?;
         let broadcaster = Broadcaster::start(base.clone(), keys.payout, data_directory)?;
         let replica_config = tovana_replica::Config {
             genesis: genesis.clone(),
-            genesis_state: genesis_state.clone(),
+            load_genesis_state: genesis_state.load.clone(),
             data_directory: data_directory.join("replica"),
             peers: peers.watch_directory(),
             consensus: config.p2p_listen.map(|listen_address| ConsensusConfig {
@@ -84,7 +85,7 @@ impl Context {
         };
         let replica = Replica::start(replica_config, base.clone()).await?;
         let settlement = tokio::task::block_in_place(|| {
-            SettlementHandle::open(config, genesis_state, &base, &replica)
+            SettlementHandle::open(config, genesis_state.load.clone(), &base, &replica)
         })?;
 
         Ok(Self(Arc::new(Shared {

@@ -1,7 +1,10 @@
 //! Builds the genesis of both ledgers from public keys alone, and reads its files.
 
+use std::fs::File;
+use std::io::{self, BufReader};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context as _, ensure};
 use bitcoin::consensus::encode::serialize_hex;
@@ -10,8 +13,9 @@ use tovana_chain::{Keys, ToBitcoin, ToProtocol};
 use tovana_client::{Network, NodeEntry};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::{
-    Address, Allocation, Amount, FormatVersion, Genesis, Member, MusigKey, Parameters, Role, decode,
+    Address, Allocation, Amount, FormatVersion, Genesis, Member, MusigKey, Parameters, Role,
 };
+use tovana_replica::GenesisLoader;
 use tovana_state::{Overlay, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
@@ -160,8 +164,9 @@ pub fn read_balances(
         return Ok(Vec::new());
     }
     let describe = || format!("cannot read balances file {}", path.display());
-    let bytes = std::fs::read(path).with_context(describe)?;
-    let (FormatVersion::V1, balances): (_, Vec<_>) = decode(&bytes).with_context(describe)?;
+    let mut reader = BufReader::new(File::open(path).with_context(describe)?);
+    let (FormatVersion::V1, balances): (_, Vec<_>) =
+        borsh::from_reader(&mut reader).with_context(describe)?;
     ensure!(
         Allocation::from_balances(&balances)? == *allocation,
         "balances file {} belongs to another genesis",
@@ -170,8 +175,32 @@ pub fn read_balances(
     Ok(balances)
 }
 
-/// Builds the ledger's first state, with the initial balances of `balances_file`.
-pub(crate) fn load_genesis_state(genesis: &Genesis, balances_file: &Path) -> anyhow::Result<Tree> {
+/// Builds the ledger's first state on demand. While this value lives, all callers share one copy.
+pub(crate) struct GenesisState {
+    pub load: GenesisLoader,
+    _shared: Arc<OnceLock<Tree>>,
+}
+
+impl GenesisState {
+    /// Checks `balances_file` now, because a dispute about the first heights may need it later.
+    pub fn open(genesis: Arc<Genesis>, balances_file: PathBuf) -> anyhow::Result<Self> {
+        read_balances(&balances_file, &genesis.allocation)?;
+        let shared = Arc::<OnceLock<Tree>>::default();
+        let weak = Arc::downgrade(&shared);
+        let load = move || {
+            let shared = weak.upgrade().unwrap_or_default();
+            if let Some(state) = shared.get() {
+                return Ok(state.clone());
+            }
+            let state = build_state(&genesis, &balances_file)
+                .map_err(|error| io::Error::other(format!("{error:#}")))?;
+            Ok(shared.get_or_init(|| state).clone())
+        };
+        Ok(Self { load: Arc::new(load), _shared: shared })
+    }
+}
+
+fn build_state(genesis: &Genesis, balances_file: &Path) -> anyhow::Result<Tree> {
     let balances = read_balances(balances_file, &genesis.allocation)?;
     let mut state = Overlay::new(Tree::default());
     tovana_ledger::write_genesis_state(&mut state, genesis, &balances)?;

@@ -76,13 +76,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     addresses.iter().for_each(|address| ledger.set(get_account_key(address), &account));
     let archive = Arc::new(TestArchive::new(&network, true));
     let genesis_state = State::from_genesis(&archive.bind_genesis(&network.genesis), ledger);
-    let (directory, state) = (tempfile::tempdir()?, genesis_state.clone());
-    let history = History::open(
-        directory.path(),
-        archive,
-        state,
-        Box::new(move || Ok(genesis_state.clone())),
-    )?;
+    let (directory, load_genesis) =
+        (tempfile::tempdir()?, Box::new(move || Ok(genesis_state.clone())));
+    let history = History::open(directory.path(), archive, load_genesis, &Tree::default())?;
 
     let tip = network.get_height();
     let label = format!("settling {} transfers", checkpoint_count * CHECKPOINT_TRANSFERS);

@@ -6,14 +6,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use tovana_protocol::{BaseHeight, Digest};
+use tovana_state::Tree;
 
 use crate::height_file::{HeightFile, HeightResult};
 use crate::snapshots::Snapshots;
 use crate::state_cache::StateCache;
 use crate::{Archive, HistoryError, Position, State};
 
-/// The steps between two snapshots, which bound a replay.
-const DEFAULT_SNAPSHOT_INTERVAL: u64 = 1 << 19;
+/// The least number of steps between two snapshots, which bound a replay.
+const MIN_SNAPSHOT_INTERVAL: u64 = 1 << 19;
 /// Reading a base block costs about as much as this many steps.
 const STEPS_PER_HEIGHT: u64 = 32;
 /// Three unrelated states of 2,000,000 accounts.
@@ -28,7 +29,7 @@ pub struct History {
     archive: Arc<dyn Archive>,
     load_genesis: GenesisLoader,
     snapshots: Snapshots,
-    snapshot_interval: u64,
+    snapshot_interval: Option<u64>,
     results: HeightFile,
     /// The state after the last finished height.
     head: Mutex<State>,
@@ -42,12 +43,13 @@ pub struct History {
 }
 
 impl History {
-    /// Resumes from the newest snapshot of a finished height, or else from `genesis_state`.
+    /// Resumes from the newest snapshot of a finished height, or else from genesis. The snapshot
+    /// shares the memory of every subtree that `related_ledger` has too.
     pub fn open(
         directory: &Path,
         archive: Arc<dyn Archive>,
-        genesis_state: State,
         load_genesis: GenesisLoader,
+        related_ledger: &Tree,
     ) -> Result<Self, HistoryError> {
         let snapshots = Snapshots::open(directory.join("snapshots"))?;
         let results = HeightFile::open(&directory.join("heights"))?;
@@ -56,14 +58,15 @@ impl History {
                 .read_result(state.get_height())
                 .is_ok_and(|result| result == HeightResult::from_state(state))
         };
-        let head = snapshots.load_newest(|position| position.is_end())?.filter(has_result);
-        let head = head.unwrap_or(genesis_state);
+        let head =
+            snapshots.load_newest(related_ledger, |position| position.is_end())?.filter(has_result);
+        let head = head.map_or_else(&load_genesis, Ok)?;
         results.write_result(&head)?;
         Ok(Self {
             archive,
             load_genesis,
             snapshots,
-            snapshot_interval: DEFAULT_SNAPSHOT_INTERVAL,
+            snapshot_interval: None,
             results,
             head: Mutex::new(head),
             unsaved_step_count: Mutex::new(0),
@@ -77,7 +80,7 @@ impl History {
     /// A shorter interval makes a replay faster and takes more disk.
     #[must_use]
     pub fn with_snapshot_interval(self, step_count: u64) -> Self {
-        Self { snapshot_interval: step_count.max(1), ..self }
+        Self { snapshot_interval: Some(step_count.max(1)), ..self }
     }
 
     pub fn get_archive(&self) -> &dyn Archive {
@@ -92,9 +95,12 @@ impl History {
     pub fn settle_next_height(&self) -> Result<State, HistoryError> {
         let mut unsaved_step_count = self.unsaved_step_count.lock();
         let mut state = self.get_head();
+        // A snapshot costs in proportion to the state, so its cost for each step stays constant.
+        let scaled_interval = MIN_SNAPSHOT_INTERVAL.max(state.settlement.ledger.len() / 2);
+        let snapshot_interval = self.snapshot_interval.unwrap_or(scaled_interval);
         let mut target = Position { height: state.get_height().next(), step_count: 0 };
         loop {
-            target.step_count += self.snapshot_interval;
+            target.step_count += snapshot_interval;
             state = state.advance_to(&*self.archive, target)?;
             if state.get_position().is_end() {
                 break;
@@ -103,7 +109,7 @@ impl History {
         }
         self.results.write_result(&state)?;
         *unsaved_step_count += STEPS_PER_HEIGHT + state.get_step_count();
-        if *unsaved_step_count >= self.snapshot_interval {
+        if *unsaved_step_count >= snapshot_interval {
             self.results.sync()?;
             self.snapshots.save(&state)?;
             *unsaved_step_count = 0;
@@ -158,7 +164,10 @@ impl History {
         let nearest = self.find_in_memory(target);
         let nearest_position = nearest.as_ref().map(State::get_position);
         let is_nearer = |position| position <= target && Some(position) > nearest_position;
-        let loaded = match (self.snapshots.load_newest(is_nearer)?, nearest) {
+        let loaded = match (
+            self.snapshots.load_newest(&self.get_head().settlement.ledger, is_nearer)?,
+            nearest,
+        ) {
             (Some(snapshot), _) => snapshot,
             (None, Some(nearest)) => return Ok(nearest),
             (None, None) => (self.load_genesis)()?,

@@ -7,6 +7,7 @@ use std::io::{self, BufReader};
 use std::path::PathBuf;
 
 use tovana_protocol::BaseHeight;
+use tovana_state::Tree;
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use crate::thread_pool::run_on_pool;
@@ -39,14 +40,21 @@ impl Snapshots {
     }
 
     /// Returns the newest readable snapshot whose position passes `is_usable`.
-    pub fn load_newest(&self, is_usable: impl Fn(Position) -> bool) -> io::Result<Option<State>> {
+    pub fn load_newest(
+        &self,
+        related_ledger: &Tree,
+        is_usable: impl Fn(Position) -> bool,
+    ) -> io::Result<Option<State>> {
         let mut usable =
             self.list_files()?.into_iter().rev().filter(|(position, _)| is_usable(*position));
         Ok(usable.find_map(|(_, path)| {
             File::open(&path)
                 .and_then(|file| {
                     run_on_pool(|| {
-                        State::read_snapshot(BufReader::with_capacity(READ_BUFFER_BYTES, file))
+                        State::read_snapshot(
+                            BufReader::with_capacity(READ_BUFFER_BYTES, file),
+                            related_ledger,
+                        )
                     })
                 })
                 .inspect_err(

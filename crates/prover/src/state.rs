@@ -115,11 +115,11 @@ impl State {
         self.settlement.records.write_snapshot(writer)
     }
 
-    pub(crate) fn read_snapshot(mut reader: impl Read) -> io::Result<Self> {
+    pub(crate) fn read_snapshot(mut reader: impl Read, related_ledger: &Tree) -> io::Result<Self> {
         let (FormatVersion::V1, step_count, header, expected): (_, _, StateHeader, Digest) =
             borsh::BorshDeserialize::deserialize_reader(&mut reader)?;
-        let mut read_tree = || Tree::read_snapshot(&mut reader).map_err(io::Error::other);
-        let (ledger, records) = (read_tree()?, read_tree()?);
+        let ledger = related_ledger.read_related_snapshot(&mut reader).map_err(io::Error::other)?;
+        let records = Tree::read_snapshot(reader).map_err(io::Error::other)?;
         let state =
             Self { settlement: Settlement { ledger, records, cursor: header.cursor }, step_count };
         match state.compute_digest() {

@@ -21,5 +21,10 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
 
 /// Blocks until `work` returns. It must take no lock that is held around another such call.
 pub(crate) fn run_on_pool<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    POOL.install(work)
+    if rayon::current_thread_index().is_none() {
+        return POOL.install(work);
+    }
+    // A worker of another pool would run that pool's jobs meanwhile, under its caller's locks.
+    std::thread::scope(|scope| scope.spawn(|| POOL.install(work)).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -3,9 +3,10 @@
 //! A commit writes the log, publishes the next [`View`], and only then wakes the clients that wait
 //! in the mempool, so a client that holds a receipt reads its effect.
 
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -50,6 +51,8 @@ pub struct Chain {
     pub requested_count: watch::Sender<u64>,
     /// The snapshot that waits to be written.
     pub next_snapshot: watch::Sender<Option<Arc<Snapshot>>>,
+    /// No snapshot starts before this time. `None` while one is being written.
+    pub next_snapshot_time: Mutex<Option<Instant>>,
     view: watch::Sender<Arc<View>>,
     committee_changes: RwLock<Vec<CommitteeChange>>,
     start_time_ms: u64,
@@ -60,7 +63,7 @@ pub struct Chain {
 
 impl Chain {
     /// Loads the newest snapshot, and replays the log after it.
-    pub async fn open(config: &mut Config, base: Follower) -> Result<Arc<Self>, StoreError> {
+    pub async fn open(config: &Config, base: Follower) -> Result<Arc<Self>, StoreError> {
         let directory = config.data_directory.clone();
         std::fs::create_dir_all(&directory)?;
         let log = Arc::new(Log::open(&directory.join("log"))?);
@@ -71,14 +74,10 @@ impl Chain {
         let snapshot_path = directory.join("snapshot");
         let executor = Arc::new(Executor::new(ledger_config, base, Arc::clone(&log), directory)?);
 
-        let genesis_state = std::mem::take(&mut config.genesis_state);
-        let mut state = load_state(snapshot_path.clone(), genesis_state, segment_count).await;
+        let (path, load_genesis) = (snapshot_path.clone(), Arc::clone(&config.load_genesis_state));
+        let state = run_blocking(move || load_state(&path, &*load_genesis, segment_count)).await?;
         let snapshot_weight = Mutex::new(weigh_log(&state.log));
-        while state.log.get_segment_count() < segment_count {
-            let start = state.log.get_segment_count();
-            let range = start..segment_count.min(start + SEGMENTS_PER_REPLAY);
-            state = executor.execute(state, &executor.load_segments(range).await?).await?.state;
-        }
+        let state = replay_log(&executor, state, segment_count).await?;
 
         let committee_changes = log.list_committee_changes()?;
         let view = View::new(&config.genesis, head, state, committee_changes.len() as u64);
@@ -92,6 +91,7 @@ impl Chain {
             indexed_count: watch::Sender::new(index.get_segment_count()?),
             requested_count: watch::Sender::new(0),
             next_snapshot: watch::Sender::new(None),
+            next_snapshot_time: Mutex::new(Some(Instant::now())),
             view: watch::Sender::new(Arc::new(view)),
             committee_changes: RwLock::new(committee_changes),
             start_time_ms: get_unix_time_ms(),
@@ -224,7 +224,10 @@ impl Chain {
         let interval = self.tuning.snapshot_interval_operations.max(previous.state.len() / 2);
         let weight = weigh_log(&previous.log);
         let is_proved = next.parent_state.segment_count == previous.header.segment_count;
-        if is_proved && weight >= *last_weight + interval {
+        if is_proved
+            && weight >= *last_weight + interval
+            && self.next_snapshot_time.lock().take_if(|time| *time <= Instant::now()).is_some()
+        {
             *last_weight = weight;
             let snapshot = Snapshot { proof: next.clone(), state: previous.get_chain_state() };
             self.next_snapshot.send_replace(Some(Arc::new(snapshot)));
@@ -237,14 +240,36 @@ fn weigh_log(log: &LogState) -> u64 {
 }
 
 /// A snapshot only saves time, so one that is damaged or ahead of the log is ignored.
-async fn load_state(path: PathBuf, genesis_state: Tree, segment_count: u64) -> ChainState {
-    match run_blocking(move || Snapshot::load(&path)).await {
+fn load_state(
+    path: &Path,
+    load_genesis: &dyn Fn() -> io::Result<Tree>,
+    segment_count: u64,
+) -> io::Result<ChainState> {
+    match Snapshot::load(path) {
         Ok(snapshot) if snapshot.state.log.get_segment_count() <= segment_count => {
-            return snapshot.state;
+            return Ok(snapshot.state);
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(error) => tracing::warn!(%error, "ignoring an unreadable snapshot"),
         Ok(_) => tracing::warn!(segment_count, "ignoring a snapshot that is ahead of the log"),
     }
-    ChainState { tree: genesis_state, log: LogState::default() }
+    Ok(ChainState { tree: load_genesis()?, log: LogState::default() })
+}
+
+/// Executes the stored segments up to `segment_count`, and reads each range during the one before.
+async fn replay_log(
+    executor: &Arc<Executor>,
+    mut state: ChainState,
+    segment_count: u64,
+) -> Result<ChainState, StoreError> {
+    let (mut start, mut segments) = (state.log.get_segment_count(), Vec::new());
+    while state.log.get_segment_count() < segment_count {
+        let end = segment_count.min(start + SEGMENTS_PER_REPLAY);
+        let (execution, next_segments) = tokio::try_join!(
+            executor.execute(state, &segments),
+            executor.load_segments(start..end)
+        )?;
+        (state, segments, start) = (execution.state, next_segments, end);
+    }
+    Ok(state)
 }

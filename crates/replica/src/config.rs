@@ -16,10 +16,13 @@ use crate::Interceptor;
 /// Returns settlement's ledger state after a base height at which forced progress ended.
 pub type SettledLedger = Arc<dyn Fn(BaseHeight) -> BoxFuture<'static, Tree> + Send + Sync>;
 
+/// Builds the state that `write_genesis_state` produces. It may block.
+pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
+
 pub struct Config {
     pub genesis: Arc<Genesis>,
-    /// The state that `write_genesis_state` produces. A snapshot on disk takes precedence.
-    pub genesis_state: Tree,
+    /// Called only if there is no usable snapshot on disk.
+    pub load_genesis_state: GenesisLoader,
     pub data_directory: PathBuf,
     /// Operators and candidates for a seat.
     pub peers: watch::Receiver<Vec<Peer>>,

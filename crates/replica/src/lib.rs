@@ -27,7 +27,7 @@ mod sync;
 mod view;
 
 pub use api::{LedgerWithoutQuorum, build_router};
-pub use config::{Config, ConsensusConfig, Peer, SettledLedger, Tuning};
+pub use config::{Config, ConsensusConfig, GenesisLoader, Peer, SettledLedger, Tuning};
 pub use consensus::{Block, Interceptor};
 pub use error::{Failure, FetchError, StoreError, SubmitError};
 pub use replica::Replica;

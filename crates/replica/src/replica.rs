@@ -53,8 +53,8 @@ impl FailureSignal {
 
 impl Replica {
     /// Recovers from `config.data_directory`, and starts to follow or vote.
-    pub async fn start(mut config: Config, base: Follower) -> Result<Self, Failure> {
-        let chain = Chain::open(&mut config, base).await?;
+    pub async fn start(config: Config, base: Follower) -> Result<Self, Failure> {
+        let chain = Chain::open(&config, base).await?;
         let own_address = config.consensus.as_ref().map(|consensus| consensus.key.get_address());
         let peers = Peers::new(config.peers, own_address)
             .map_err(|error| Failure::Task { task: "HTTP client", reason: error.to_string() })?;

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::time::Instant;
 
 use tovana_protocol::{Digest, Domain};
-use tovana_state::{Entry, Key, Store, Tree};
+use tovana_state::{Entry, Key, Overlay, Store, Tree};
 
 fn derive_key(index: u64) -> Key {
     Digest::hash_parts(Domain::StateKey, &[&index.to_le_bytes()])
@@ -34,7 +34,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     for write_count in [600, 100_000, account_count] {
         let keys: Vec<_> = (0..write_count).map(derive_key).collect();
         measure_time(&format!("{write_count} writes"), || {
-            keys.iter().for_each(|key| tree.set(*key, &[1; 16]));
+            let mut overlay = Overlay::new(std::mem::take(&mut tree));
+            keys.iter().for_each(|key| overlay.set(*key, &[1; 16]));
+            tree = overlay.into_tree();
         });
         measure_time("root", || tree.compute_root());
     }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tovana_client::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, NetworkId, SecretKey, decode, encode};
 use tovana_replica::Peer;
 
@@ -96,13 +97,11 @@ impl Peers {
     }
 }
 
-async fn read_body(mut response: reqwest::Response, limit: usize) -> Result<Vec<u8>, PeerError> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > limit {
-            return Err(PeerError::Oversized(limit));
+impl From<BodyError> for PeerError {
+    fn from(error: BodyError) -> Self {
+        match error {
+            BodyError::Transport(error) => Self::Unreachable(error),
+            BodyError::TooLarge(limit) => Self::Oversized(limit),
         }
-        body.extend_from_slice(&chunk);
     }
-    Ok(body)
 }

@@ -12,7 +12,7 @@ use tovana_protocol::base::OutPoint;
 use tovana_protocol::game::compute_verdict_key;
 use tovana_protocol::{BaseHeight, Digest, VaultIndex};
 use tovana_prover::{History, HistoryError, Position, Prover, State};
-use tovana_replica::Replica;
+use tovana_replica::{GenesisLoader, Replica};
 use tovana_settlement::{ChallengeRecord, Records, Settlement};
 use tovana_state::Tree;
 
@@ -75,23 +75,20 @@ pub struct SettlementHandle {
 }
 
 impl SettlementHandle {
-    /// Loads the newest snapshot, which blocks. `genesis_ledger` shares its nodes with the replica.
+    /// Loads the newest snapshot, which blocks.
     pub(crate) fn open(
         config: &Config,
-        genesis_ledger: Tree,
+        load_genesis_ledger: GenesisLoader,
         base: &Follower,
         replica: &Replica,
     ) -> Result<Self, HistoryError> {
-        let (genesis, balances_file) =
-            (config.network.genesis.clone(), config.balances_file.clone());
-        let genesis_state = State::from_genesis(&genesis, genesis_ledger);
-        let load_genesis = Box::new(move || {
-            let ledger = crate::genesis::load_genesis_state(&genesis, &balances_file);
-            Ok(State::from_genesis(&genesis, ledger.map_err(HistoryError::from_archive)?))
-        });
+        let genesis = config.network.genesis.clone();
+        let load_genesis =
+            Box::new(move || Ok(State::from_genesis(&genesis, load_genesis_ledger()?)));
         let archive = Arc::new(NodeArchive { base: base.clone(), replica: replica.clone() });
         let directory = config.data_directory.join("settlement");
-        let history = Arc::new(History::open(&directory, archive, genesis_state, load_genesis)?);
+        let related = replica.get_view().state.clone();
+        let history = Arc::new(History::open(&directory, archive, load_genesis, &related)?);
         let handle = Self {
             view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
             history,

@@ -40,8 +40,9 @@ impl Fixture {
     pub fn open_history(&self) -> History {
         let state = self.genesis_state.clone();
         let load_genesis = Box::new(move || Ok(state.clone()));
-        let (archive, state) = (self.archive.clone(), self.genesis_state.clone());
-        History::open(self.directory.path(), archive, state, load_genesis).unwrap()
+        let related_ledger = &self.genesis_state.settlement.ledger;
+        History::open(self.directory.path(), self.archive.clone(), load_genesis, related_ledger)
+            .unwrap()
     }
 
     pub fn settle_to(&self, height: BaseHeight) -> State {

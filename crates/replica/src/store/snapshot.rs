@@ -8,16 +8,25 @@ use std::io::{self, BufReader, Read};
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_protocol::FormatVersion;
+use tovana_protocol::{Digest, FormatVersion, StateCommitment};
 use tovana_state::Tree;
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::HeaderRecord;
 use crate::execution::{ChainState, LogState};
 
+/// Several times a certificate of the largest committee and the peaks of the longest log.
+const MAX_PREAMBLE_BYTES: u64 = 64 * 1024;
+
 pub struct Snapshot {
     pub proof: HeaderRecord,
     pub state: ChainState,
+}
+
+/// All of a snapshot but the tree, which follows it.
+pub struct Preamble {
+    pub proof: HeaderRecord,
+    pub log: LogState,
 }
 
 impl Snapshot {
@@ -28,28 +37,47 @@ impl Snapshot {
         })
     }
 
-    pub fn load(path: &Path) -> io::Result<Self> {
-        Self::read(BufReader::with_capacity(1 << 20, File::open(path)?))
-    }
-
-    /// Reads only the header that proves the state.
-    pub fn read_proof(mut reader: impl Read) -> io::Result<HeaderRecord> {
-        Ok(<(FormatVersion, HeaderRecord)>::deserialize_reader(&mut reader)?.1)
-    }
-
     /// Checks the state against the header, but not the header's certificate.
-    fn read(mut reader: impl Read) -> io::Result<Self> {
-        let proof = Self::read_proof(&mut reader)?;
-        let log = LogState::deserialize_reader(&mut reader)?;
+    pub fn load(path: &Path) -> io::Result<Self> {
+        let mut reader = BufReader::with_capacity(1 << 20, File::open(path)?);
+        let preamble = Preamble::read(&mut reader)?;
+        let tree = Tree::read_snapshot(reader).map_err(io::Error::other)?;
+        preamble.check_tree_root(tree.compute_root())?;
+        Ok(preamble.attach_tree(tree))
+    }
+}
+
+impl Preamble {
+    /// Checks the log summary and the tree's root against the header, but not its certificate.
+    pub fn read(reader: impl Read) -> io::Result<Self> {
+        let (FormatVersion::V1, proof, log): (_, HeaderRecord, LogState) =
+            BorshDeserialize::deserialize_reader(&mut reader.take(MAX_PREAMBLE_BYTES))?;
         if log.accumulator.list_peaks().is_none() || log.operation_count > log.byte_count {
             return Err(io::Error::other("snapshot has an inconsistent log summary"));
         }
-        let tree = Tree::read_snapshot(reader).map_err(io::Error::other)?;
-        let state = ChainState { tree, log };
-        let expected = proof.certified.header.parent_state_root;
-        if state.compute_commitment().compute_root() != expected {
-            return Err(io::Error::other(format!("snapshot does not have state root {expected}")));
+        let preamble = Self { proof, log };
+        preamble.check_tree_root(preamble.proof.parent_state.tree_root).map(|()| preamble)
+    }
+
+    /// Verifies each chunk of a peer's tree as it arrives.
+    pub fn receive_tree(self, reader: impl Read) -> io::Result<Snapshot> {
+        let tree = Tree::receive_snapshot(reader, self.proof.parent_state.tree_root);
+        Ok(self.attach_tree(tree.map_err(io::Error::other)?))
+    }
+
+    fn check_tree_root(&self, tree_root: Digest) -> io::Result<()> {
+        let (log_root, segment_count) =
+            (self.log.accumulator.compute_root(), self.log.get_segment_count());
+        let expected = self.proof.certified.header.parent_state_root;
+        match (StateCommitment { tree_root, log_root, segment_count }).compute_root() {
+            actual if actual == expected => Ok(()),
+            actual => Err(io::Error::other(format!(
+                "snapshot has state root {actual}; its header says {expected}"
+            ))),
         }
-        Ok(Self { proof, state })
+    }
+
+    fn attach_tree(self, tree: Tree) -> Snapshot {
+        Snapshot { proof: self.proof, state: ChainState { tree, log: self.log } }
     }
 }

@@ -1,14 +1,15 @@
 //! The HTTP client for other replicas.
 
-use std::path::Path;
+use std::io::{self, Read};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
+use bytes::{Buf, Bytes};
 use rand::seq::SliceRandom;
 use serde::Serialize;
-use tokio::io::AsyncWriteExt;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tovana_client::api::route::SUBMIT_BATCH_PATH;
+use tovana_client::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, decode};
 
 use super::messages::{MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
@@ -20,7 +21,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// About 70,000,000 accounts.
-const MAX_FILE_BYTES: usize = 4_000_000_000;
+const MAX_STREAM_BYTES: usize = 4_000_000_000;
+const MAX_QUEUED_CHUNKS: usize = 16;
 const MIN_BYTES_PER_SECOND: usize = 1_000_000;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -28,12 +30,10 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum RequestError {
     #[error(transparent)]
     Http(#[from] reqwest::Error),
-    #[error("the response exceeds {0} bytes")]
-    TooLarge(usize),
+    #[error(transparent)]
+    Body(#[from] BodyError),
     #[error("the download is slower than {MIN_BYTES_PER_SECOND} bytes a second")]
     TooSlow,
-    #[error("cannot store the download: {0}")]
-    Io(#[from] std::io::Error),
     #[error(transparent)]
     Decode(#[from] DecodeError),
 }
@@ -83,42 +83,26 @@ impl Peers {
         query: &impl Serialize,
     ) -> Result<T, RequestError> {
         let request = self.client.get(build_url(peer, path)).query(query).timeout(REQUEST_TIMEOUT);
-        let mut response = request.send().await?.error_for_status()?;
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await? {
-            if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
-                return Err(RequestError::TooLarge(MAX_RESPONSE_BYTES));
-            }
-            body.extend_from_slice(&chunk);
-        }
+        let body = read_body(request.send().await?.error_for_status()?, MAX_RESPONSE_BYTES).await?;
         Ok(run_blocking(move || decode(&body)).await?)
     }
 
-    /// Writes a response to `destination`, and returns its length.
-    pub async fn download(
+    /// Runs `read` on a blocking thread, with the response as it arrives. The download stops when
+    /// `read` returns.
+    pub async fn stream<T: Send + 'static>(
         &self,
         peer: &Peer,
         path: &str,
         query: &impl Serialize,
-        destination: &Path,
-    ) -> Result<usize, RequestError> {
+        read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
+    ) -> Result<T, RequestError> {
         let request = self.client.get(build_url(peer, path)).query(query);
-        let mut response = request.send().await?.error_for_status()?;
-        let mut file = tokio::fs::File::create(destination).await?;
-        let (start, mut byte_count) = (Instant::now(), 0);
-        while let Some(chunk) = response.chunk().await? {
-            byte_count += chunk.len();
-            if byte_count > MAX_FILE_BYTES {
-                return Err(RequestError::TooLarge(MAX_FILE_BYTES));
-            }
-            let allowance = Duration::from_secs((byte_count / MIN_BYTES_PER_SECOND) as u64);
-            if start.elapsed() > READ_TIMEOUT + allowance {
-                return Err(RequestError::TooSlow);
-            }
-            file.write_all(&chunk).await?;
-        }
-        file.flush().await?;
-        Ok(byte_count)
+        let response = request.send().await?.error_for_status()?;
+        let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
+        let consume =
+            run_blocking(move || read(&mut ChunkReader { chunks, current: Bytes::new() }));
+        let (download, output) = tokio::join!(forward_chunks(response, sender), consume);
+        download.map(|()| output)
     }
 
     /// Returns the reports of those of `addresses` that answer in time.
@@ -145,6 +129,45 @@ impl Peers {
         let request = self.client.post(build_url(peer, SUBMIT_BATCH_PATH)).body(batch);
         request.send().await?.error_for_status()?;
         Ok(())
+    }
+}
+
+/// Returns when the response ends, or when the receiver drops.
+async fn forward_chunks(
+    mut response: reqwest::Response,
+    sender: mpsc::Sender<Bytes>,
+) -> Result<(), RequestError> {
+    let (start, mut byte_count) = (Instant::now(), 0);
+    while let Some(chunk) = response.chunk().await? {
+        byte_count += chunk.len();
+        if byte_count > MAX_STREAM_BYTES {
+            return Err(BodyError::TooLarge(MAX_STREAM_BYTES).into());
+        }
+        let allowance = Duration::from_secs((byte_count / MIN_BYTES_PER_SECOND) as u64);
+        if start.elapsed() > READ_TIMEOUT + allowance {
+            return Err(RequestError::TooSlow);
+        }
+        if sender.send(chunk).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Ends when the sender drops, so a cancelled download also frees the thread that reads it.
+struct ChunkReader {
+    chunks: mpsc::Receiver<Bytes>,
+    current: Bytes,
+}
+
+impl Read for ChunkReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.current.is_empty()
+            && let Some(chunk) = self.chunks.blocking_recv()
+        {
+            self.current = chunk;
+        }
+        (&mut self.current).reader().read(buffer)
     }
 }
 

@@ -17,7 +17,7 @@ use tovana_protocol::{Segment, encode, merkle};
 
 use super::messages::*;
 use crate::chain::Chain;
-use crate::store::snapshot::Snapshot;
+use crate::store::snapshot::Preamble;
 use crate::{Replica, StoreError, run_blocking};
 
 const NEW_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -123,7 +123,7 @@ async fn list_epochs(State(replica): State<Replica>, Query(query): Query<EpochQu
 async fn send_snapshot(State(replica): State<Replica>, Query(query): Query<SnapshotQuery>) -> Body {
     let open = move || {
         let mut file = File::open(&replica.chain.snapshot_path).ok()?;
-        let header = Snapshot::read_proof(BufReader::new(&file)).ok()?.certified.header;
+        let header = Preamble::read(BufReader::new(&file)).ok()?.proof.certified.header;
         file.rewind().ok()?;
         (header.byte_count >= query.min_byte_count).then_some(file)
     };

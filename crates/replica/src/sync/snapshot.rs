@@ -4,8 +4,7 @@
 //! state root, and continues from there. That leaves a gap in its log, which it fills afterwards,
 //! because settlement and history queries need every segment.
 
-use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
 use tovana_client::api::CommitteeChange;
@@ -17,7 +16,7 @@ use super::{Peers, RETRY_DELAY};
 use crate::chain::{Chain, Jump};
 use crate::execution::Violation;
 use crate::signatures::verify_certificate;
-use crate::store::snapshot::Snapshot;
+use crate::store::snapshot::Preamble;
 use crate::store::{Cursor, Gap, LogBatch};
 use crate::{Peer, StoreError, run_blocking};
 
@@ -64,27 +63,34 @@ async fn download_snapshot(
     let min_distance =
         chain.tuning.snapshot_interval_operations.saturating_mul(BYTES_PER_OPERATION);
     let query = SnapshotQuery { min_byte_count: head.log.byte_count.saturating_add(min_distance) };
-    let path = tempfile::TempPath::try_from_path(chain.snapshot_path.with_extension("download"));
-    let path = path.map_err(StoreError::from)?;
-    if peers.download(peer, SNAPSHOT_PATH, &query, &path).await? == 0 {
-        return Ok(None);
-    }
     let changes = peers.fetch(peer, EPOCHS_PATH, &EpochQuery { start: head.epoch }).await?;
     let (chain, head) = (Arc::clone(chain), head.clone());
-    run_blocking(move || {
-        let file = BufReader::new(File::open(&path).map_err(StoreError::from)?);
-        let certified = Snapshot::read_proof(file).map_err(SyncError::Snapshot)?.certified;
-        let mut cursor = head.clone();
-        let committee_changes =
-            follow_changes(&chain, &mut cursor, changes, certified.header.epoch)?;
-        verify_certificate(&certified, &chain.network_id, &cursor.committee)?;
-        let snapshot = Snapshot::load(&path).map_err(SyncError::Snapshot)?;
-        cursor.height = SideHeight(certified.header.height.0.saturating_sub(1));
-        cursor.log = snapshot.state.log.clone();
-        let is_ahead = cursor.log.get_segment_count() > head.log.get_segment_count();
-        Ok(is_ahead.then_some(Jump { snapshot, cursor, committee_changes }))
-    })
-    .await
+    let read = move |response: &mut dyn Read| read_snapshot(&chain, head, changes, response);
+    peers.stream(peer, SNAPSHOT_PATH, &query, read).await?
+}
+
+/// Verifies the certificate before it reads the tree, so only certified data takes up memory.
+fn read_snapshot(
+    chain: &Chain,
+    mut cursor: Cursor,
+    changes: Vec<CommitteeChange>,
+    response: &mut dyn Read,
+) -> Result<Option<Jump>, SyncError> {
+    let mut reader = BufReader::new(response);
+    if reader.fill_buf().map_err(SyncError::Snapshot)?.is_empty() {
+        return Ok(None);
+    }
+    let preamble = Preamble::read(&mut reader).map_err(SyncError::Snapshot)?;
+    if preamble.log.get_segment_count() <= cursor.log.get_segment_count() {
+        return Ok(None);
+    }
+    let certified = &preamble.proof.certified;
+    let committee_changes = follow_changes(chain, &mut cursor, changes, certified.header.epoch)?;
+    verify_certificate(certified, &chain.network_id, &cursor.committee)?;
+    cursor.height = SideHeight(certified.header.height.0.saturating_sub(1));
+    cursor.log = preamble.log.clone();
+    let snapshot = preamble.receive_tree(reader).map_err(SyncError::Snapshot)?;
+    Ok(Some(Jump { snapshot, cursor, committee_changes }))
 }
 
 /// Moves `cursor` to `epoch`, and returns the changes that it passed.

@@ -120,9 +120,10 @@ impl Cluster {
 
     pub async fn start_node(&mut self, index: usize) {
         let (node, directory) = (&self.nodes[index], self.get_directory(index));
+        let genesis_state = self.ledger.state.clone();
         let config = Config {
             genesis: Arc::new(self.ledger.genesis.clone()),
-            genesis_state: self.ledger.state.clone(),
+            load_genesis_state: Arc::new(move || Ok(genesis_state.clone())),
             data_directory: directory.clone(),
             peers: self.peers.subscribe(),
             consensus: node.p2p_address.map(|listen_address| ConsensusConfig {

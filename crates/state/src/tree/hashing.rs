@@ -89,6 +89,25 @@ impl<'a> NodeRef<'a> {
         }
     }
 
+    /// Lists the entries below this node, in ascending order of key.
+    pub fn list_entries(self) -> impl Iterator<Item = &'a Entry> {
+        let mut stack = alloc::vec![self.target];
+        let buckets = core::iter::from_fn(move || {
+            loop {
+                match stack.pop()? {
+                    Target::Entries(entries) => return Some(entries),
+                    Target::Subtree(subtree) => match &subtree.content {
+                        Content::Bucket(entries) => return Some(entries),
+                        Content::Branch(children) => {
+                            stack.extend(children.iter().rev().map(Target::Subtree));
+                        }
+                    },
+                }
+            }
+        });
+        buckets.flatten()
+    }
+
     /// Returns `None` for an empty subtree.
     pub fn compute_preimage(self) -> Option<Preimage> {
         match self.get_kind() {

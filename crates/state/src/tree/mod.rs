@@ -11,7 +11,7 @@ mod subtree;
 use alloc::sync::Arc;
 use alloc::vec;
 use alloc::vec::Vec;
-use core::{fmt, iter, mem};
+use core::{fmt, mem};
 
 use rayon::prelude::*;
 use tovana_protocol::{Digest, Domain};
@@ -68,16 +68,7 @@ impl Tree {
 
     /// Iterates in ascending order of key.
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &[u8])> {
-        let mut stack = vec![&self.root];
-        let buckets = iter::from_fn(move || {
-            loop {
-                match &stack.pop()?.content {
-                    Content::Bucket(entries) => return Some(&**entries),
-                    Content::Branch(children) => stack.extend(children.iter().rev()),
-                }
-            }
-        });
-        buckets.flatten().map(|entry| (&entry.key, entry.value.as_bytes()))
+        NodeRef::new(&self.root, 0).list_entries().map(|entry| (&entry.key, entry.value.as_bytes()))
     }
 
     /// Hashes the nodes that changed. Every clone that shares a node shares its digest.

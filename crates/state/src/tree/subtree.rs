@@ -79,6 +79,19 @@ impl Subtree {
         ALLOCATION_HEADER_BYTES + content_bytes
     }
 
+    /// Replaces each hashed subtree with the one at the same position in `other`, if it is equal.
+    pub fn share_nodes(&mut self, other: &Self) {
+        if self.is_hashed() && self.digest == other.digest {
+            self.content = other.content.clone();
+        } else if let (Content::Branch(children), Content::Branch(other_children)) =
+            (&mut self.content, &other.content)
+        {
+            for (child, other) in Arc::make_mut(children).iter_mut().zip(&**other_children) {
+                child.share_nodes(other);
+            }
+        }
+    }
+
     pub fn get_child(&self, side: usize) -> Option<&Self> {
         match &self.content {
             Content::Bucket(_) => None,
