@@ -13,6 +13,9 @@ use crate::moves::compute_deadline;
 use crate::setup::{Acceptance, ChannelSeed};
 use crate::{FinalizedChain, GameError, Inclusion, Move, MoveKind, Round, Transcript};
 
+/// A reorg of 5 blocks can confirm an Assert of the last block this much earlier.
+const MAX_ADVANCE_BLOCKS: u32 = 4;
+
 /// Chooses the call to dispute in the last of the assertions in `history`.
 pub trait Selector {
     /// Must return the same call for the same history: a claimant that learns two selection
@@ -134,7 +137,7 @@ impl<S: Selector> Challenger<S> {
     /// An error is left for when the Assert is final, since a reorg may yet remove it.
     fn examine_observed_assert(&mut self) -> Option<Move> {
         let (assertion, height) = self.observed.take()?;
-        let disprove = self.build_disprove(height);
+        let disprove = self.build_disprove(BaseHeight(height.0.saturating_sub(MAX_ADVANCE_BLOCKS)));
         if disprove.is_none() && self.history.last().is_none_or(|it| it.stage.0 < assertion.stage.0)
         {
             let history = [self.history.as_slice(), std::slice::from_ref(&assertion)].concat();

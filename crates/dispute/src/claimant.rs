@@ -98,20 +98,23 @@ impl<A: Asserter> Claimant<A> {
             transaction: self.graph.sign_dismiss(stage, signatures, &self.key),
             anchor_vout: SOLE_ANCHOR_VOUT,
             anchor_key: self.key,
-            deadline: self.compute_game_deadline(transcript),
+            deadline: self.compute_dismiss_deadline(transcript),
         })
     }
 
-    fn compute_game_deadline(&self, transcript: &Transcript) -> BaseHeight {
-        compute_deadline(transcript.challenge.height, self.graph.get_terms().game_timeout.into())
+    /// A Select is valid until Dismiss confirms. So Dismiss, too, must leave time for the longest
+    /// rest of the game, with every Select as late as possible.
+    fn compute_dismiss_deadline(&self, transcript: &Transcript) -> BaseHeight {
+        let terms = self.graph.get_terms();
+        let round_blocks = u32::from(terms.select_timeout) + ASSERT_DELAY_BLOCKS;
+        let remaining_rounds = MAX_STAGE_COUNT.saturating_sub(transcript.rounds.len() as u32);
+        let game_deadline =
+            compute_deadline(transcript.challenge.height, terms.game_timeout.into());
+        BaseHeight(game_deadline.0.saturating_sub(remaining_rounds * round_blocks))
     }
 
-    /// Leaves time for the longest rest of the game, with every Select as late as possible.
+    /// Allows for a Select that confirmed at the deadline of the Dismiss that it raced.
     fn compute_assert_deadline(&self, transcript: &Transcript) -> BaseHeight {
-        let round_blocks = u32::from(self.graph.get_terms().select_timeout) + ASSERT_DELAY_BLOCKS;
-        let remaining_rounds = MAX_STAGE_COUNT.saturating_sub(transcript.rounds.len() as u32);
-        let remaining_blocks =
-            (remaining_rounds * round_blocks).saturating_sub(ASSERT_DELAY_BLOCKS);
-        BaseHeight(self.compute_game_deadline(transcript).0.saturating_sub(remaining_blocks))
+        self.compute_dismiss_deadline(transcript).add_blocks(ASSERT_DELAY_BLOCKS)
     }
 }

@@ -9,6 +9,7 @@ mod move_order;
 mod racing_watchers;
 mod reorg;
 mod restart;
+mod schedules;
 mod stall;
 mod support;
 mod timeout_boundary;

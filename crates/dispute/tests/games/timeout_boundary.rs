@@ -3,6 +3,7 @@
 use tovana_circuit::StageId;
 use tovana_circuit::testing::Lie;
 use tovana_dispute::{Move, MoveKind};
+use tovana_protocol::MAX_STAGE_COUNT;
 
 use crate::support::{Fixture, PARAMETERS, Party, Simulation, sign_repay};
 
@@ -47,13 +48,17 @@ fn dismiss_is_valid_from_the_block_after_the_deadline_of_select() {
 }
 
 #[test]
-fn forfeit_is_valid_from_the_block_after_the_deadline_of_dismiss() {
+fn forfeit_is_valid_from_the_block_after_the_deadline_of_the_last_dismiss() {
     let mut simulation = Simulation::new();
     let (cheater, watcher) = start_game(&mut simulation);
     let challenge = get_move(&watcher, MoveKind::Challenge);
     let height = simulation.find_height(&challenge.transaction).unwrap() + PARAMETERS.game_timeout;
 
-    assert_eq!(get_move(&cheater, MoveKind::Dismiss(StageId::FIRST)).deadline.0, height - 1);
+    // A Select can replace this Dismiss, and every later stage then needs its time.
+    let later_blocks =
+        (MAX_STAGE_COUNT - 1) * (PARAMETERS.select_timeout + PARAMETERS.confirmations);
+    let dismiss = get_move(&cheater, MoveKind::Dismiss(StageId::FIRST));
+    assert_eq!(dismiss.deadline.0 + later_blocks, height - 1);
     let forfeit = get_move(&watcher, MoveKind::Forfeit);
     check_first_valid_height(&mut simulation, &forfeit.transaction, height);
 }

@@ -1,0 +1,117 @@
+//! Runs a deterministic simulation on many seeds, and names those that fail.
+//!
+//! | Variable | Effect |
+//! |---|---|
+//! | `TOVANA_SEED` | Runs only this seed |
+//! | `TOVANA_SCHEDULES` | Runs this many seeds, from 0 |
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::{env, thread};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+/// The default schedule count follows the core count within these bounds, so that a run takes
+/// about as long on any machine.
+const MIN_CORE_COUNT: usize = 2;
+const MAX_CORE_COUNT: usize = 32;
+const MAX_FAILURE_COUNT: usize = 8;
+
+/// A schedule's only source of choice.
+pub type Random = ChaCha8Rng;
+
+/// Counts the situations that schedules reached, so that a simulation cannot pass by reaching none.
+#[derive(Debug, Default)]
+pub struct Coverage(Mutex<BTreeMap<&'static str, u64>>);
+
+impl Coverage {
+    pub fn record_case(&self, name: &'static str) {
+        *self.0.lock().expect("no panic holds the lock").entry(name).or_default() += 1;
+    }
+
+    pub fn record_case_if(&self, condition: bool, name: &'static str) {
+        if condition {
+            self.record_case(name);
+        }
+    }
+}
+
+/// Runs `schedules_per_core` schedules for each core. A schedule fails by a panic.
+///
+/// # Panics
+/// If a schedule fails, or if none records one of `required_cases`.
+pub fn run_schedules(
+    schedules_per_core: u64,
+    required_cases: &[&str],
+    run_schedule: impl Fn(Random, &Coverage) + Sync,
+) {
+    let coverage = Coverage::default();
+    if let Some(seed) = read_variable("TOVANA_SEED") {
+        run_schedule(Random::seed_from_u64(seed), &coverage);
+        return println!("seed {seed} reached {coverage:?}");
+    }
+    let default_count =
+        schedules_per_core * count_cores().clamp(MIN_CORE_COUNT, MAX_CORE_COUNT) as u64;
+    let schedule_count = read_variable("TOVANA_SCHEDULES").unwrap_or(default_count);
+    let failed_seeds = list_failed_seeds(0..schedule_count, &coverage, run_schedule);
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} fail; repeat one with TOVANA_SEED");
+
+    let counts = coverage.0.into_inner().expect("no panic holds the lock");
+    println!("{schedule_count} schedules reached {counts:#?}");
+    for case in required_cases {
+        assert!(counts.contains_key(case), "none of {schedule_count} schedules reached {case:?}");
+    }
+}
+
+/// Shows that a simulation's checks can fail. `run_schedule` has a planted bug.
+///
+/// # Panics
+/// If all of the first `max_schedule_count` schedules pass.
+pub fn expect_failure(max_schedule_count: u64, run_schedule: impl Fn(Random, &Coverage)) {
+    let has_failed = |seed| !is_passing(seed, &Coverage::default(), &run_schedule);
+    assert!((0..max_schedule_count).any(has_failed), "{max_schedule_count} schedules miss the bug");
+}
+
+fn list_failed_seeds(
+    seeds: Range<u64>,
+    coverage: &Coverage,
+    run_schedule: impl Fn(Random, &Coverage) + Sync,
+) -> Vec<u64> {
+    let progress = Mutex::new((seeds, Vec::new()));
+    let lock_progress = || progress.lock().expect("no panic holds the lock");
+    let take_seed = || {
+        let (seeds, failed_seeds) = &mut *lock_progress();
+        seeds.next().filter(|_| failed_seeds.len() < MAX_FAILURE_COUNT)
+    };
+    thread::scope(|scope| {
+        for _ in 0..count_cores() {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    if !is_passing(seed, coverage, &run_schedule) {
+                        lock_progress().1.push(seed);
+                    }
+                }
+            });
+        }
+    });
+    let mut failed_seeds = std::mem::take(&mut lock_progress().1);
+    failed_seeds.sort_unstable();
+    failed_seeds
+}
+
+fn is_passing(seed: u64, coverage: &Coverage, run_schedule: impl Fn(Random, &Coverage)) -> bool {
+    catch_unwind(AssertUnwindSafe(|| run_schedule(Random::seed_from_u64(seed), coverage))).is_ok()
+}
+
+fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn read_variable(name: &str) -> Option<u64> {
+    let text = env::var(name).ok()?;
+    Some(text.parse().unwrap_or_else(|_| panic!("{name} is {text:?}; expected an integer")))
+}
