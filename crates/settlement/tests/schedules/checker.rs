@@ -1,0 +1,179 @@
+//! The invariants. They read the chain and both ledgers, and change nothing.
+
+use std::collections::{BTreeMap, HashSet};
+
+use tovana_ledger::schedule::{self, Mode, Progress};
+use tovana_ledger::testkit::{Actor, USER_COUNT};
+use tovana_ledger::{Queries, VaultStatus};
+use tovana_protocol::base::{OutPoint, Tag, Transaction};
+use tovana_protocol::game::{Verdict, compute_verdict_key};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest, VaultIndex};
+use tovana_settlement::Records;
+use tovana_simulation::Coverage;
+use tovana_state::Tree;
+
+use crate::quorum::{LedgerVersion, Operators};
+use crate::schedule_model::ScheduleModel;
+use crate::source::settle_height;
+use crate::world::{OPERATOR_COUNT, World};
+
+/// Forced imports clear 64 blocks a height, and the backlog is at most 4 inclusion timeouts.
+const MAX_BACKLOG_HEIGHTS: u32 = 5;
+
+#[derive(Default)]
+pub struct Checker {
+    model: ScheduleModel,
+    posted_heights: Vec<BaseHeight>,
+    guilty_roots: HashSet<OutPoint>,
+    settled_roots: BTreeMap<LedgerVersion, Digest>,
+}
+
+impl Checker {
+    pub fn check_height(&mut self, world: &World, operators: &Operators, coverage: &Coverage) {
+        let (settlement, height) = (world.get_settlement(), world.get_height());
+        let progress = schedule::get_progress(&settlement.records);
+        if progress.mode == (Mode::Forced { since: height }) {
+            coverage.record_case("forced progress");
+            self.check_receipts_settled(world, operators);
+        }
+        let previous_count = self.model.settled_count;
+        self.model.begin_height(world.get_parameters(), height, coverage);
+        assert_eq!(progress.segment_count, self.model.settled_count, "at height {height}");
+        if progress.mode == Mode::Normal && progress.segment_count > previous_count {
+            let version = (progress.resumed_at, progress.segment_count);
+            self.settled_roots.insert(version, settlement.ledger.compute_root());
+        }
+        for transaction in &world.network.chain.blocks[height.0 as usize] {
+            self.check_transaction(world, transaction, coverage);
+        }
+        self.check_inclusion(world);
+        assert!(settlement.ledger.get_totals().is_balanced(), "at height {height}");
+        check_ledger_verdicts(world, &settlement.ledger);
+        if is_in_step(world, operators, &progress) {
+            check_ledger_verdicts(world, &world.network.state);
+        }
+    }
+
+    pub fn check_end(&self, world: &World, operators: &Operators, coverage: &Coverage) {
+        check_totals(&world.get_settlement().ledger);
+        check_totals(&world.network.state);
+        check_single_steps(world);
+        for (version, root) in self.settled_roots.iter().filter(|_| !operators.has_false_headers) {
+            if let Some(replica_root) = operators.roots.get(version) {
+                assert_eq!(replica_root, root, "the ledgers differ at {version:?}");
+                coverage.record_case("equal ledgers");
+                coverage.record_case_if(version.0.is_some(), "equal ledgers after a resumption");
+            }
+        }
+    }
+
+    fn check_transaction(&mut self, world: &World, transaction: &Transaction, coverage: &Coverage) {
+        let (height, records) = (world.get_height(), &world.get_settlement().records);
+        match Tag::from_transaction(transaction) {
+            None => {}
+            Some(Tag::Operations(_)) => self.posted_heights.push(height),
+            Some(Tag::Claim { claim_root, vault_index }) => {
+                let is_true = check_claim(world, claim_root, vault_index, coverage);
+                self.guilty_roots.extend((!is_true).then_some(claim_root));
+            }
+            Some(Tag::Challenge { claim_root, .. }) => {
+                let key = compute_verdict_key(&transaction.inputs[0].previous_output, &claim_root);
+                let is_guilty = records.get_challenge(&key).unwrap().verdict == Verdict::Guilty;
+                assert_eq!(is_guilty, self.guilty_roots.contains(&claim_root));
+                coverage.record_case(if is_guilty { "guilty verdict" } else { "innocent verdict" });
+            }
+            Some(tag) => {
+                let log = &world.network.quorum.segments;
+                self.model.observe_tag(world.get_parameters(), height, log, &tag);
+            }
+        }
+    }
+
+    /// P4: the settled ledger imports a posted operation in time, whatever the quorum does.
+    fn check_inclusion(&mut self, world: &World) {
+        let imported_height = world.get_settlement().ledger.get_imported_height();
+        self.posted_heights.retain(|height| *height > imported_height);
+        let limit = world.get_parameters().inclusion_timeout + MAX_BACKLOG_HEIGHTS;
+        if let Some(&oldest) = self.posted_heights.first() {
+            assert!(world.get_height().count_blocks_since(oldest) < limit, "{oldest} is censored");
+        }
+    }
+
+    /// P2: forced progress never overtakes a receipt that was checkpointed in time.
+    fn check_receipts_settled(&self, world: &World, operators: &Operators) {
+        let limit = world.get_parameters().availability_window / 4;
+        for checkpoint in self.model.pending.iter().filter(|_| !operators.has_false_headers) {
+            for (index, height) in operators.receipts.range(checkpoint.segments.clone()) {
+                let delay_blocks = checkpoint.height.count_blocks_since(*height);
+                assert!(delay_blocks >= limit, "forced progress overtook segment {index}");
+            }
+        }
+    }
+}
+
+/// Replicas may differ from settlement only from the start of forced progress to its end.
+fn is_in_step(world: &World, operators: &Operators, settled: &Progress) -> bool {
+    let replicated = schedule::get_progress(&world.network.state);
+    !operators.has_false_headers
+        && [settled.mode, replicated.mode] == [Mode::Normal; 2]
+        && settled.resumed_at == replicated.resumed_at
+}
+
+/// P3: a Claim is true exactly if the settled ledger has assigned the vault to its claimant.
+fn check_claim(world: &World, root: OutPoint, index: VaultIndex, coverage: &Coverage) -> bool {
+    let is_assigned = |ledger: &Tree| {
+        let status = ledger.get_vault(index).map(|record| record.status);
+        status.and_then(|status: VaultStatus| status.get_assignee()) == ledger.find_claimant(&root)
+    };
+    let (ledger, records) = (&world.get_settlement().ledger, &world.get_settlement().records);
+    let is_true = records.get_claim_verdict(&root, index).unwrap();
+    assert_eq!(is_true, is_assigned(ledger), "the Claim of vault {index}");
+
+    let is_replicated = is_assigned(&world.network.state);
+    coverage.record_case(if is_true { "true Claim" } else { "false Claim" });
+    coverage.record_case_if(is_true && !is_replicated, "true Claim that the replicas would refuse");
+    coverage.record_case_if(!is_true && is_replicated, "false Claim that the replicas would allow");
+    is_true
+}
+
+/// A ledger judges each Claim when it imports it, and must agree with settlement.
+fn check_ledger_verdicts(world: &World, ledger: &Tree) {
+    let records = &world.get_settlement().records;
+    for claim in ledger.list_open_claims() {
+        let root = ledger.get_member(&claim.claimant).unwrap().member.claim_root;
+        assert_eq!(records.get_claim_verdict(&root, claim.vault_index), Some(claim.is_true));
+    }
+    for root in world.network.genesis.members.iter().map(|member| member.claim_root) {
+        let first_height = records.get_first_false_claim(&root);
+        let is_guilty = first_height.is_some_and(|height| height <= ledger.get_imported_height());
+        assert_eq!(ledger.has_false_claim(&root), is_guilty);
+    }
+}
+
+/// Recomputes from the records the totals that the balance invariant relates.
+fn check_totals(ledger: &Tree) {
+    let (totals, sum) = (ledger.get_totals(), |all: Vec<_>| Amount::checked_sum(all).unwrap());
+    if !ledger.is_open() {
+        return;
+    }
+    let actors = (0..USER_COUNT).map(Actor::User).chain((0..OPERATOR_COUNT).map(Actor::Operator));
+    let addresses = actors.chain([Actor::Watcher(0)]).map(Actor::get_address);
+    let balances = addresses.chain([Address([0; 32])]).map(|it| ledger.get_account(&it).balance);
+    assert_eq!(totals.balances, sum(balances.collect()));
+    assert_eq!(totals.stakes, sum(ledger.list_members().map(|record| record.stake).collect()));
+    let pending = ledger.list_pending_withdrawals().map(|pending| pending.get_total());
+    assert_eq!(totals.pending_withdrawals, sum(pending.collect()));
+    let live = ledger.list_free_vaults().chain(ledger.list_assigned_vaults());
+    assert_eq!(totals.vaults, sum(live.map(|record| record.vault.amount).collect()));
+}
+
+/// A dispute runs one step at a time, and must reach the state of a node that runs all at once.
+fn check_single_steps(world: &World) {
+    let mut settlement = world.settlements[world.settlements.len() * 3 / 4].clone();
+    while settlement.cursor.get_height() < world.get_height() {
+        settle_height(&mut settlement, &world.network, 1);
+    }
+    let expected = world.get_settlement();
+    assert_eq!(settlement.ledger.compute_root(), expected.ledger.compute_root());
+    assert_eq!(settlement.records.compute_root(), expected.records.compute_root());
+}

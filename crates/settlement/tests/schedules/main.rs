@@ -1,0 +1,69 @@
+//! Seeded schedules of settlement against the ledger: a quorum that works, stops, withholds and
+//! forges in turn, while users post operations and claimants claim.
+
+mod checker;
+mod quorum;
+mod schedule_model;
+mod source;
+mod users;
+mod world;
+
+use rand::RngExt;
+use tovana_simulation::{Coverage, Random, expect_failure, run_schedules};
+
+use crate::checker::Checker;
+use crate::quorum::Operators;
+use crate::users::Users;
+use crate::world::World;
+
+const HEIGHT_COUNT: u32 = 320;
+
+fn run_schedule(mut world: World, mut operators: Operators, coverage: &Coverage) {
+    let (mut users, mut checker) = (Users::default(), Checker::default());
+    for _ in 0..HEIGHT_COUNT {
+        for _ in 0..world.random.random_range(0..3) {
+            users.act(&mut world);
+        }
+        operators.act(&mut world, coverage);
+        world.mine_block();
+        checker.check_height(&world, &operators, coverage);
+    }
+    checker.check_end(&world, &operators, coverage);
+}
+
+fn create_world(random: Random) -> (World, Operators) {
+    let mut world = World::new(random);
+    let operators = Operators::new(&mut world);
+    (world, operators)
+}
+
+#[test]
+fn settlement_and_the_ledger_agree_under_every_schedule() {
+    let cases = [
+        "void checkpoint",
+        "posted data settles",
+        "forced progress",
+        "equal ledgers",
+        "equal ledgers after a resumption",
+        "operation that fails after a rollback",
+        "true Claim",
+        "false Claim",
+        "false Claim that the replicas would allow",
+        "true Claim that the replicas would refuse",
+        "guilty verdict",
+        "innocent verdict",
+    ];
+    run_schedules(100, &cases, |random, coverage| {
+        let (world, operators) = create_world(random);
+        run_schedule(world, operators, coverage);
+    });
+}
+
+#[test]
+fn replicas_that_skip_the_rollback_diverge_from_settlement() {
+    expect_failure(50, |random, coverage| {
+        let (world, mut operators) = create_world(random);
+        operators.skips_rollback = true;
+        run_schedule(world, operators, coverage);
+    });
+}
