@@ -26,8 +26,8 @@ pub enum Role {
 
 /// Everything that a crash loses.
 enum Memory {
-    Watcher { challenger: Challenger<Player<ToyTrace>>, has_planned_rejects: bool },
-    Claimant(Claimant<Player<ToyTrace>>),
+    Watcher { challenger: Box<Challenger<Player<ToyTrace>>>, has_planned_rejects: bool },
+    Claimant(Box<Claimant<Player<ToyTrace>>>),
 }
 
 pub struct HonestNode {
@@ -108,10 +108,10 @@ impl HonestNode {
         let (fixture, player) = (self.fixture, self.fixture.build_player());
         match self.role {
             Role::Watcher => Memory::Watcher {
-                challenger: fixture.build_challenger(player),
+                challenger: fixture.build_challenger(player).into(),
                 has_planned_rejects: false,
             },
-            Role::Claimant => Memory::Claimant(fixture.build_claimant(player)),
+            Role::Claimant => Memory::Claimant(fixture.build_claimant(player).into()),
         }
     }
 
