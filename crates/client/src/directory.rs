@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tovana_protocol::Role;
+use tovana_protocol::{Role, SideHeight};
 
 use crate::NodeClient;
 
@@ -17,6 +17,9 @@ const NEARBY_MARGIN: Duration = Duration::from_millis(30);
 const INITIAL_LATENCY: Duration = Duration::from_millis(500);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// An older receipt says nothing about a node's present state.
+const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
+const MAX_LAG_BLOCKS: u64 = 3;
 
 pub(crate) struct Directory {
     /// Operators first.
@@ -25,6 +28,8 @@ pub(crate) struct Directory {
     /// For each suspended node, when its next trial is due.
     trial_times: Mutex<Vec<Option<Instant>>>,
     average_latency: Mutex<Duration>,
+    /// For each node, the height of its newest receipt and when that came.
+    last_receipts: Mutex<Vec<Option<(SideHeight, Instant)>>>,
     /// The operators that are asked first. Empty until they are measured.
     nearby_indexes: Mutex<Vec<usize>>,
 }
@@ -50,6 +55,7 @@ impl Directory {
             operator_count: nodes.partition_point(is_operator),
             trial_times: Mutex::new(vec![None; nodes.len()]),
             average_latency: Mutex::new(INITIAL_LATENCY),
+            last_receipts: Mutex::new(vec![None; nodes.len()]),
             nearby_indexes: Mutex::default(),
             nodes,
         }
@@ -114,6 +120,25 @@ impl Directory {
         self.trial_times.lock()[index] = None;
     }
 
+    pub fn record_receipt(&self, index: usize, height: SideHeight) {
+        let last = &mut self.last_receipts.lock()[index];
+        *last = Some((height, Instant::now())).max(*last);
+        self.restore_node(index);
+    }
+
+    /// Whether the node's receipts are as new as those of the others. A delay is then the whole
+    /// chain's, and asking another node would only add to its load.
+    pub fn is_up_to_date(&self, index: usize) -> bool {
+        let receipts = self.last_receipts.lock();
+        let get_height = |index: usize| {
+            let (height, time) = receipts[index]?;
+            (time.elapsed() < MAX_RECEIPT_AGE).then_some(height.0)
+        };
+        let others = (0..receipts.len()).filter(|other| *other != index);
+        let heights = get_height(index).zip(others.filter_map(get_height).max());
+        heights.is_some_and(|(own, newest)| newest.saturating_sub(own) <= MAX_LAG_BLOCKS)
+    }
+
     /// Records the time from a submission to its first receipt.
     pub fn record_latency(&self, latency: Duration) {
         let mut average = self.average_latency.lock();
@@ -134,4 +159,11 @@ pub(crate) fn compute_retry_delay(failure_count: u32) -> Duration {
         Some(exponent) => Duration::from_millis(15 << exponent.min(6)),
         None => Duration::ZERO,
     }
+}
+
+/// The delay after `overload_count` refusals for lack of room. It is random, so that the clients
+/// of one node do not all return together.
+pub(crate) fn compute_overload_delay(overload_count: u32) -> Duration {
+    let max_ms = 100 << overload_count.min(5);
+    Duration::from_millis(rand::random_range(max_ms / 2..max_ms))
 }

@@ -78,7 +78,7 @@ impl Default for Tuning {
             operation_timeout_ms: 450,
             max_block_operations: 16_384,
             min_coded_block_bytes: 96 * 1024,
-            max_pending_operations: 32_768,
+            max_pending_operations: 65_536,
             consensus_threads: NonZeroUsize::new(2).expect("2 is not zero"),
             snapshot_interval_operations: 1_000_000,
         }

@@ -17,11 +17,20 @@ const MIN_SEGMENTS_PER_JOB: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(pub u64);
 
+/// An operation's index in a batch that went to all operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchPosition {
+    pub batch_digest: Digest,
+    pub index: u16,
+}
+
 #[derive(Debug)]
 pub struct HashedSegment {
     pub segment: Segment,
     pub operation_ids: Vec<OperationId>,
     pub digest: Digest,
+    /// Where the other operators already have each operation. Only its leader knows this.
+    pub batch_positions: Vec<Option<BatchPosition>>,
     tree: OnceLock<merkle::Tree>,
 }
 
@@ -50,10 +59,10 @@ impl HashedSegment {
     pub fn new(segment: Segment) -> Arc<Self> {
         let operations = segment.get_operations().iter();
         let operation_ids = operations.map(|bytes| OperationId::from_encoded(bytes)).collect();
-        Self::from_ids(segment, operation_ids)
+        Arc::new(Self::from_ids(segment, operation_ids))
     }
 
-    pub fn from_ids(segment: Segment, operation_ids: Vec<OperationId>) -> Arc<Self> {
+    pub fn from_ids(segment: Segment, operation_ids: Vec<OperationId>) -> Self {
         let leaves: Vec<Digest> = operation_ids.iter().map(|&id| id.into()).collect();
         let summary = match segment {
             Segment::Import(height) => SegmentSummary::Import(height),
@@ -63,7 +72,7 @@ impl HashedSegment {
             },
         };
         let digest = summary.compute_digest();
-        Arc::new(Self { segment, operation_ids, digest, tree: OnceLock::new() })
+        Self { segment, operation_ids, digest, batch_positions: Vec::new(), tree: OnceLock::new() }
     }
 
     /// Hashes segments from a peer, and refuses any that is over the limits.
@@ -80,20 +89,19 @@ impl HashedSegment {
 }
 
 impl CheckedSegment {
-    /// Decodes the operations, and verifies the signatures of those that `is_verified` denies.
+    /// Decodes the operations and verifies their signatures. `list_verified` tells which ones of a
+    /// decoded segment are known to be valid; its list may be short.
     pub fn check_all(
         network_id: &NetworkId,
         segments: &[Arc<HashedSegment>],
-        is_verified: impl Fn(&OperationId, &Operation) -> bool + Sync,
+        list_verified: impl Fn(&Self) -> Vec<bool> + Sync,
     ) -> Vec<Arc<Self>> {
         let check_chunk = |chunk: &[Arc<HashedSegment>]| {
             let mut checked: Vec<Self> = chunk.iter().map(Self::decode).collect();
-            let slots = checked.iter_mut().flat_map(|segment| {
-                segment.hashed.operation_ids.iter().zip(&mut segment.operations)
+            let unverified = checked.iter_mut().flat_map(|segment| {
+                let mut verified = list_verified(segment).into_iter();
+                segment.operations.iter_mut().filter(move |_| verified.next() != Some(true))
             });
-            let unverified = slots
-                .filter(|(id, slot)| slot.as_ref().is_some_and(|value| !is_verified(id, value)))
-                .map(|(_, slot)| slot);
             clear_invalid_actions(network_id, unverified.collect());
             checked.into_iter().map(Arc::new).collect::<Vec<_>>()
         };

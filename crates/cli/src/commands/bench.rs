@@ -58,6 +58,9 @@ pub struct Arguments {
     /// How long a due transfer may wait for others to share its request.
     #[arg(long, value_name = "D", value_parser = parse_duration, default_value = "5ms")]
     batch_interval: Duration,
+    /// Retry a transfer for which a node has no room, as wallets do, instead of recording a refusal.
+    #[arg(long)]
+    retry_overloaded: bool,
     /// The number of processes that share the load. Give all of them the same other options.
     #[arg(long, value_name = "N", default_value = "1")]
     instance_count: NonZeroU64,
@@ -148,6 +151,7 @@ impl Arguments {
             transfer_timeout: self.timeout,
             bridge_timeout: self.bridge_timeout,
             batch_interval: self.batch_interval,
+            retries_overloaded: self.retry_overloaded,
             start_time: self.start_time,
         };
         eprintln!("Deriving keys and reading nonces.");

@@ -1,7 +1,6 @@
 //! The keys and nonces of the accounts that a schedule uses.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context as _, ensure};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
@@ -10,6 +9,7 @@ use tovana_client::api::MAX_LISTED_ACCOUNTS;
 use tovana_client::{Client, Devnet};
 use tovana_protocol::{Action, Address, Amount, NetworkId, SecretKey, SignedAction};
 
+use super::nonces::Nonces;
 use super::{Request, RequestKind};
 
 /// Deriving a key costs as much as signing, and keeping one costs 300 bytes.
@@ -21,7 +21,7 @@ pub(super) struct Accounts {
     devnet: Devnet,
     network_id: NetworkId,
     addresses: Vec<Address>,
-    next_nonces: Vec<AtomicU64>,
+    pub nonces: Nonces,
     keys: HashMap<u64, SecretKey>,
 }
 
@@ -61,7 +61,7 @@ impl Accounts {
             devnet,
             network_id,
             addresses: usage.par_iter().enumerate().map(derive_address).collect(),
-            next_nonces: usage.iter().map(|_| AtomicU64::new(0)).collect(),
+            nonces: Nonces::new(usage.len()),
             keys: busy_indexes.map(|index| (index as u64, derive_key(index))).collect(),
         }
     }
@@ -71,27 +71,13 @@ impl Accounts {
         let nonces =
             client.list_nonces(&addresses).await.context("cannot read the senders' nonces")?;
         for (&index, nonce) in indexes.iter().zip(nonces) {
-            self.next_nonces[index].store(nonce, Ordering::Relaxed);
+            self.nonces.set_next(index as u64, nonce);
         }
         Ok(())
     }
 
     pub fn get_address(&self, index: u64) -> Address {
         self.addresses[index as usize]
-    }
-
-    pub fn get_next_nonce(&self, index: u64) -> u64 {
-        self.next_nonces[index as usize].load(Ordering::Relaxed)
-    }
-
-    pub fn take_nonce(&self, index: u64) -> u64 {
-        self.next_nonces[index as usize].fetch_add(1, Ordering::Relaxed)
-    }
-
-    /// Makes an unused nonce the next one again. Returns `false` if a higher one is taken.
-    pub fn return_nonce(&self, index: u64, nonce: u64) -> bool {
-        let next_nonce = &self.next_nonces[index as usize];
-        next_nonce.compare_exchange(nonce + 1, nonce, Ordering::Relaxed, Ordering::Relaxed).is_ok()
     }
 
     pub fn sign_action(&self, index: u64, nonce: u64, action: Action) -> SignedAction {

@@ -6,6 +6,7 @@
 
 mod accounts;
 mod bridge_workload;
+mod nonces;
 mod trace;
 mod transfers;
 mod users;
@@ -58,6 +59,8 @@ pub struct LoadOptions {
     pub bridge_timeout: Duration,
     /// How long a due transfer may wait for others to share its request.
     pub batch_interval: Duration,
+    /// Whether a transfer for which a node has no room is retried, or recorded as refused.
+    pub retries_overloaded: bool,
     /// The time of offset 0. By default it is as soon as the accounts are ready.
     pub start_time: Option<SystemTime>,
 }
@@ -84,6 +87,7 @@ impl Default for LoadOptions {
             transfer_timeout: Duration::from_secs(10),
             bridge_timeout: Duration::from_secs(3_600),
             batch_interval: Duration::from_millis(5),
+            retries_overloaded: true,
             start_time: None,
         }
     }

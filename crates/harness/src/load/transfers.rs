@@ -1,7 +1,8 @@
 //! Signing, submitting and recording the load's transfers.
 //!
 //! A sender's later nonces wait for its earlier ones, so no nonce may stay unused. A transfer that
-//! timed out is therefore still retried, and a refused one is replaced by a minimal transfer.
+//! timed out is therefore still retried, and a refused one's nonce goes to the sender's next
+//! transfer, or to a minimal one if none comes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +11,8 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
-use tovana_client::api::{ApiError, ErrorCode};
-use tovana_client::{Client, Inclusion, Submission};
+use tovana_client::api::ErrorCode;
+use tovana_client::{Client, Resolution, Submission};
 use tovana_protocol::{Action, Amount, Operation, OperationId, encode};
 
 use super::LoadOptions;
@@ -22,6 +23,8 @@ use crate::history::{
 
 /// Bounds the generator's memory when the network is overloaded or down.
 const MAX_UNRESOLVED_TRANSFERS: usize = 1 << 20;
+/// Long enough for the refusals of the later nonces in flight, after which no gap is left.
+const FILLER_DELAY: Duration = Duration::from_millis(250);
 const FILLER_AMOUNT: Amount = Amount(1);
 
 pub(super) struct Transfer {
@@ -40,6 +43,7 @@ pub(super) struct TransferSender {
     client: Client,
     history: HistoryWriter,
     timeout_us: u64,
+    retries_overloaded: bool,
     permits: Arc<Semaphore>,
     retries: CancellationToken,
 }
@@ -56,6 +60,7 @@ impl TransferSender {
             client: client.clone(),
             history: history.clone(),
             timeout_us: options.transfer_timeout.as_micros() as u64,
+            retries_overloaded: options.retries_overloaded,
             permits: Arc::new(Semaphore::new(MAX_UNRESOLVED_TRANSFERS)),
             retries: CancellationToken::new(),
         }
@@ -76,8 +81,8 @@ impl TransferSender {
     ) -> Transfer {
         let permit = self.permits.clone().try_acquire_owned().ok();
         let nonce = match permit {
-            Some(_) => self.accounts.take_nonce(sender),
-            None => self.accounts.get_next_nonce(sender),
+            Some(_) => self.accounts.nonces.take_lowest(sender),
+            None => self.accounts.nonces.get_lowest(sender),
         };
         Transfer { scheduled_us, sender, nonce, recipient, amount, is_filler: false, permit }
     }
@@ -103,6 +108,9 @@ impl TransferSender {
         let deadline_us = last.scheduled_us + self.timeout_us;
         let operations = transfers.iter().map(|transfer| self.sign_transfer(transfer)).collect();
         let mut submission = self.client.start_submission(operations, affinity);
+        if !self.retries_overloaded && !last.is_filler {
+            submission = submission.report_overload();
+        }
 
         let timeout = Duration::from_micros(deadline_us.saturating_sub(get_unix_time_us()));
         let recording = self.record_resolutions(&mut submission, &transfers);
@@ -128,8 +136,8 @@ impl TransferSender {
         while let Some(resolutions) = submission.receive_resolutions().await {
             let completed_us = get_unix_time_us();
             let mut records = Vec::with_capacity(resolutions.len());
+            self.recover_from_refusals(transfers, &resolutions);
             for (index, resolution) in resolutions {
-                self.recover_from_refusal(&transfers[index], &resolution);
                 let outcome = resolution.map_or_else(Outcome::Refused, |inclusion| {
                     Outcome::Acknowledged(Acknowledgement::new(
                         &inclusion.certified_header.header,
@@ -154,30 +162,39 @@ impl TransferSender {
         transfers: Vec<Transfer>,
     ) {
         while let Some(resolutions) = submission.receive_resolutions().await {
-            for (index, resolution) in resolutions {
-                self.recover_from_refusal(&transfers[index], &resolution);
-            }
+            self.recover_from_refusals(&transfers, &resolutions);
         }
     }
 
-    fn recover_from_refusal(
-        self: &Arc<Self>,
-        transfer: &Transfer,
-        resolution: &Result<Inclusion, ApiError>,
-    ) {
+    fn recover_from_refusals(self: &Arc<Self>, transfers: &[Transfer], resolutions: &[Resolution]) {
+        let refused = (resolutions.iter())
+            .filter(|(_, result)| {
+                result.as_ref().is_err_and(|error| error.code != ErrorCode::NonceUsed)
+            })
+            .map(|(index, _)| &transfers[*index]);
         // A refused filler means that the account is empty, so the later transfers fail anyway.
-        if !transfer.is_filler
-            && resolution.as_ref().is_err_and(|error| error.code != ErrorCode::NonceUsed)
-        {
-            self.release_nonce(transfer.sender, transfer.nonce);
-        }
+        let refused = refused.filter(|transfer| !transfer.is_filler);
+        self.release_nonces(refused.map(|transfer| (transfer.sender, transfer.nonce)).collect());
     }
 
-    /// Unblocks the nonces above one whose operation was refused.
-    pub fn release_nonce(self: &Arc<Self>, sender: u64, nonce: u64) {
-        if self.accounts.return_nonce(sender, nonce) {
+    /// Takes the senders and nonces of refused operations, and unblocks the nonces above them.
+    pub fn release_nonces(self: &Arc<Self>, refused: Vec<(u64, u64)>) {
+        if refused.is_empty() {
             return;
         }
+        refused.iter().for_each(|&(sender, nonce)| self.accounts.nonces.release(sender, nonce));
+        let this = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(FILLER_DELAY).await;
+            for (sender, nonce) in refused {
+                if this.accounts.nonces.take_gap(sender, nonce) {
+                    this.send_filler(sender, nonce);
+                }
+            }
+        });
+    }
+
+    fn send_filler(self: &Arc<Self>, sender: u64, nonce: u64) {
         let filler = Transfer {
             scheduled_us: get_unix_time_us(),
             sender,

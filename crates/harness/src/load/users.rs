@@ -167,7 +167,7 @@ impl Users {
             let result = wallet.complete_withdrawal(&pending, record_progress).await;
             if let Err(ClientError::Refused(_)) = result {
                 self.wallets.lock().remove(&account_index);
-                load.inspect(|load| load.release_nonce(account_index, pending.nonce));
+                load.inspect(|load| load.release_nonces(vec![(account_index, pending.nonce)]));
             }
             result.map(drop)
         };
@@ -187,13 +187,13 @@ impl Users {
         let wallet = self.wallets.lock().entry(account_index).or_insert_with(create_wallet).clone();
         let mut wallet = wallet.lock().await;
         if let Some(load) = load {
-            wallet.advance_nonce(load.accounts.get_next_nonce(account_index));
+            wallet.advance_nonce(load.accounts.nonces.get_lowest(account_index));
         }
         let destination = wallet.get_keys().payout.get_output_key();
         let fee = self.client.get_parameters().min_withdrawal_fee;
         let mut pending = wallet.prepare_withdrawal(destination, amount, fee).await?;
         if let Some(load) = load {
-            pending.nonce = load.accounts.take_nonce(account_index);
+            pending.nonce = load.accounts.nonces.take_lowest(account_index);
         }
         wallet.advance_nonce(pending.nonce + 1);
         Ok(pending)

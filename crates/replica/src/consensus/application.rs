@@ -128,12 +128,13 @@ impl Application {
             return Ok((state, segments));
         }
         let (chain, interceptor) = (Arc::clone(&self.chain), Arc::clone(&self.interceptor));
+        let views = self.speculation.list_ancestor_views(&parent.header);
         self.chain
             .executor
             .run(move || {
                 let admits = |operation: &_| interceptor.admits(operation);
                 let max_bytes = MAX_OPERATION_BYTES_PER_BLOCK;
-                segments.extend(select_operations(&chain, &mut state, max_bytes, admits)?);
+                segments.extend(select_operations(&chain, &mut state, &views, max_bytes, admits)?);
                 Ok((state, segments))
             })
             .await

@@ -75,6 +75,14 @@ pub async fn receive_operations(chain: Arc<Chain>, mut receiver: lookup::Receive
             }
         }
         let chain = Arc::clone(&chain);
-        jobs.spawn(run_blocking(move || admit_forwarded(&chain, operations)));
+        jobs.spawn(run_blocking(move || {
+            admit_forwarded(
+                &chain,
+                operations
+                    .iter()
+                    .map(|(peer, bytes): &(_, Vec<u8>)| (*peer, bytes.as_slice(), None)),
+                std::time::Instant::now(),
+            )
+        }));
     }
 }

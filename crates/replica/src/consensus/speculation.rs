@@ -188,7 +188,20 @@ impl Speculation {
 
     /// Records the result of this leader's own proposal.
     pub fn insert(&self, block: &Block, executed: Executed) {
+        for segment in &executed.segments {
+            self.chain.mempool.mark_proposed(block.header.view, segment);
+        }
         self.get_slot(block).executed.set(share(executed)).ok();
+    }
+
+    /// Lists the views of `block` and of its executed ancestors, back to the finalized head.
+    pub fn list_ancestor_views(&self, block: &Header) -> Vec<u64> {
+        let slots = self.slots.lock();
+        let get_parent = |child: &&Header| {
+            let height = SideHeight(child.height.0.checked_sub(1)?);
+            Some(&slots.get(&(height, child.parent))?.executed.get()?.header)
+        };
+        std::iter::successors(Some(block), get_parent).map(|header| header.view).collect()
     }
 
     pub fn remove_below(&self, height: SideHeight, view: u64) {
@@ -210,9 +223,10 @@ impl Speculation {
     ) -> &'a [Arc<CheckedSegment>] {
         let check = || {
             let (chain, segments) = (Arc::clone(&self.chain), block.segments.clone());
+            let view = block.header.view;
             run_blocking(move || {
-                CheckedSegment::check_all(&chain.network_id, &segments, |id, operation| {
-                    chain.mempool.contains(id, operation)
+                CheckedSegment::check_all(&chain.network_id, &segments, |segment| {
+                    chain.mempool.mark_proposed(view, segment)
                 })
             })
         };

@@ -139,7 +139,9 @@ impl Executor {
                 is_verified &= !log.has_invalid_signature(index)?;
                 hashed.push(log.read_hashed_segment(index)?);
             }
-            Ok(CheckedSegment::check_all(&network_id, &hashed, |_, _| is_verified))
+            let list_verified =
+                |segment: &CheckedSegment| vec![is_verified; segment.operations.len()];
+            Ok(CheckedSegment::check_all(&network_id, &hashed, list_verified))
         })
         .await
     }

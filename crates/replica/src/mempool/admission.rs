@@ -1,34 +1,38 @@
-//! Decides what enters the mempool and what leaves it without a block.
+//! Decides what enters the mempool.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tovana_ledger::{Account, LedgerError, Queries, schedule};
-use tovana_protocol::{Address, Operation, OperationId};
+use tovana_protocol::{Address, Operation, OperationId, SignedAction};
+use tovana_state::Overlay;
 
 use super::{Outcome, Pending, Waiter};
 use crate::chain::Chain;
+use crate::segment::BatchPosition;
 use crate::signatures::verify_actions;
-use crate::{StoreError, SubmitError, View, run_blocking, run_unless_small};
+use crate::{SubmitError, View, run_unless_small};
 
 /// How far an operation's nonce may be ahead of its account's.
 const MAX_NONCE_GAP: u64 = 65_536;
 /// About ten transfers, and less than any vault certificate of a large committee.
 const MAX_INLINE_BYTES: usize = 1_500;
 const MAX_DEADLINE_CHECKS: usize = 16;
-const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
-/// An operation that is still waiting after this time is checked again.
-const RECHECK_AGE: Duration = Duration::from_secs(1);
-const FORWARDED_LIFETIME: Duration = Duration::from_secs(4);
-const OWNED_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Readiness {
+pub enum Readiness {
     Executable,
     /// The operation waits for earlier nonces.
     Ahead,
+}
+
+/// A client's operation that passed every check but that for room.
+pub struct Candidate {
+    pub pending: Pending,
+    pub waiter: Waiter,
+    pub readiness: Readiness,
 }
 
 /// Operations from one request. Dropping it leaves them in the mempool.
@@ -97,84 +101,66 @@ fn admit_owned(
     operations: Vec<Vec<u8>>,
     outcomes: &mpsc::UnboundedSender<Outcome>,
 ) -> Vec<OperationId> {
-    let view = chain.get_view();
+    let (view, arrival) = (chain.get_view(), Instant::now());
     let availability = check_availability(chain, &view);
-    // Refusing the excess before verification keeps overload cheap.
-    let (free_weight, is_congested) = chain.mempool.get_capacity();
-    let mut ids = Vec::with_capacity(operations.len());
-    let mut candidates = Vec::new();
+    let ids: Vec<_> = operations.iter().map(|bytes| OperationId::from_encoded(bytes)).collect();
+    let mut decoded = Vec::with_capacity(operations.len());
     for (index, encoded) in operations.into_iter().enumerate() {
         let waiter = Waiter { index: index as u32, outcomes: outcomes.clone() };
-        ids.push(OperationId::from_encoded(&encoded));
-        if index >= free_weight {
-            chain.metrics.overloaded_operations.inc();
-            waiter.notify(Err(SubmitError::Overloaded));
-            continue;
-        }
-        match availability.clone().and_then(|()| decode_pending(ids[index], encoded)) {
-            Ok(pending) => candidates.push((pending, waiter)),
+        let decode =
+            |()| Pending::decode(ids[index], encoded, arrival).map_err(SubmitError::Malformed);
+        match availability.clone().and_then(decode) {
+            Ok(pending) => decoded.push((pending, waiter)),
             Err(error) => waiter.notify(Err(error)),
         }
     }
-    let operations = candidates.iter().map(|(pending, _)| &pending.operation);
+    let mut refused_count = chain.mempool.screen_owned(&mut decoded);
+    let operations = decoded.iter().map(|(pending, _)| &pending.operation);
     let verdicts = verify_actions(&chain.network_id, operations);
-    let mut admitted = Vec::with_capacity(candidates.len());
-    for ((pending, waiter), is_valid) in candidates.into_iter().zip(verdicts) {
+    let mut candidates = Vec::with_capacity(decoded.len());
+    for ((pending, waiter), is_valid) in decoded.into_iter().zip(verdicts) {
         let result = match &pending.operation {
-            Operation::Signed(action) if !is_valid => {
-                let (actual, expected) = (action.network_prefix, chain.network_id.get_prefix());
-                Err(SubmitError::Rejected(if actual == expected {
-                    LedgerError::InvalidSignature(action.sender)
-                } else {
-                    LedgerError::WrongNetwork { actual, expected }
-                }))
-            }
+            Operation::Signed(action) if !is_valid => Err(describe_forgery(chain, action)),
             operation => check_operation(chain, &view, operation),
         };
         match result {
-            // After a refusal, the sender's later operations would only take up room.
-            Ok(readiness) => {
-                admitted.push((pending, waiter, is_congested && readiness == Readiness::Ahead))
-            }
+            Ok(readiness) => candidates.push(Candidate { pending, waiter, readiness }),
             Err(error) => waiter.notify(Err(error)),
         }
     }
-    chain.mempool.insert_owned(admitted);
+    refused_count += chain.mempool.insert_owned(candidates);
+    chain.metrics.overloaded_operations.inc_by(refused_count as u64);
     ids
 }
 
-/// Verifies and keeps the operations that peers sent to this leader. Blocks the thread.
-pub fn admit_forwarded(chain: &Chain, operations: Vec<(Address, Vec<u8>)>) {
-    let decode = |(peer, encoded): (Address, Vec<u8>)| {
-        Some((peer, decode_pending(OperationId::from_encoded(&encoded), encoded).ok()?))
-    };
-    let (known, unknown): (Vec<_>, Vec<_>) = (operations.into_iter().filter_map(decode))
-        .partition(|(_, pending)| chain.mempool.contains(&pending.id, &pending.operation));
-    let operations = unknown.iter().map(|(_, pending)| &pending.operation);
-    let verdicts = verify_actions(&chain.network_id, operations);
-    let valid = unknown.into_iter().zip(verdicts).filter(|(_, is_valid)| *is_valid);
-    chain.mempool.insert_forwarded(valid.map(|(operation, _)| operation).chain(known));
+fn describe_forgery(chain: &Chain, action: &SignedAction) -> SubmitError {
+    let (actual, expected) = (action.network_prefix, chain.network_id.get_prefix());
+    SubmitError::Rejected(if actual == expected {
+        LedgerError::InvalidSignature(action.sender)
+    } else {
+        LedgerError::WrongNetwork { actual, expected }
+    })
 }
 
-/// Never returns.
-pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
-    loop {
-        tokio::time::sleep(EVICTION_INTERVAL).await;
-        let stale = chain.mempool.list_older_than(RECHECK_AGE);
-        if stale.is_empty() {
-            continue;
-        }
-        let chain = Arc::clone(&chain);
-        run_blocking(move || {
-            let view = chain.get_view();
-            for (pending, age, is_owned) in stale {
-                if let Some(error) = find_eviction_reason(&chain, &view, &pending, age, is_owned) {
-                    chain.mempool.evict(&pending, error);
-                }
-            }
-        })
-        .await;
-    }
+/// Verifies and keeps the operations that peers sent. Blocks the thread.
+pub fn admit_forwarded<'a>(
+    chain: &Chain,
+    operations: impl Iterator<Item = (Address, &'a [u8], Option<BatchPosition>)>,
+    arrival: Instant,
+) {
+    let decode = |(peer, encoded, batch_position): (_, &[u8], Option<_>)| {
+        let pending =
+            Pending::decode(OperationId::from_encoded(encoded), encoded.to_vec(), arrival);
+        let batch_position = batch_position.map(OnceLock::from).unwrap_or_default();
+        Some((peer, Pending { batch_position, ..pending.ok()? }))
+    };
+    let mut decoded = operations.filter_map(decode).collect();
+    chain.mempool.screen_forwarded(&mut decoded);
+    let operations = decoded.iter().map(|(_, pending)| &pending.operation);
+    let verdicts = verify_actions(&chain.network_id, operations);
+    let valid = decoded.into_iter().zip(verdicts).filter(|(_, is_valid)| *is_valid);
+    let valid = valid.map(|((peer, pending), _)| (peer, Arc::new(pending)));
+    chain.mempool.insert_forwarded(valid.collect());
 }
 
 /// Returns the arrival of the oldest of this node's operations that a leader could include now.
@@ -188,28 +174,6 @@ pub fn find_oldest_executable(chain: &Chain) -> Option<Instant> {
     owned.iter().take(MAX_DEADLINE_CHECKS).find(is_executable).map(|pending| pending.arrival)
 }
 
-fn find_eviction_reason(
-    chain: &Chain,
-    view: &View,
-    pending: &Pending,
-    age: Duration,
-    is_owned: bool,
-) -> Option<SubmitError> {
-    if age >= if is_owned { OWNED_LIFETIME } else { FORWARDED_LIFETIME } {
-        return Some(SubmitError::Timeout);
-    }
-    match is_owned.then(|| check_operation(chain, view, &pending.operation).err())?? {
-        error @ SubmitError::Rejected(LedgerError::NonceUsed { .. }) => Some(error),
-        SubmitError::Rejected(error) => Some(SubmitError::Evicted(error)),
-        error => Some(error),
-    }
-}
-
-fn decode_pending(id: OperationId, encoded: Vec<u8>) -> Result<Pending, SubmitError> {
-    let operation = Operation::decode(&encoded).map_err(SubmitError::Malformed)?;
-    Ok(Pending { id, encoded, operation, arrival: Instant::now() })
-}
-
 fn check_availability(chain: &Chain, view: &View) -> Result<(), SubmitError> {
     if !chain.is_synced(view) {
         return Err(SubmitError::NotSynced);
@@ -219,7 +183,7 @@ fn check_availability(chain: &Chain, view: &View) -> Result<(), SubmitError> {
 }
 
 /// Executes the operation on a copy of the finalized state, unless it waits for earlier nonces.
-fn check_operation(
+pub fn check_operation(
     chain: &Chain,
     view: &View,
     operation: &Operation,
@@ -243,6 +207,6 @@ fn check_operation(
 fn execute_on_copy(chain: &Chain, view: &View, operation: &Operation) -> Result<(), SubmitError> {
     let segment_index = view.header.segment_count;
     (chain.executor)
-        .execute_operations(&mut view.state.clone(), |execute| execute(segment_index, operation))?
+        .execute_operations(&mut Overlay::new(view.state.clone()), |execute| execute(segment_index, operation))?
         .map_err(SubmitError::Rejected)
 }

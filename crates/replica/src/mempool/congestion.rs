@@ -1,53 +1,91 @@
 //! Refuses the excess when clients offer more than the chain executes.
 //!
-//! A fixed limit would either refuse bursts or let a queue of many seconds build up, which every
-//! node would then send to each new leader. So the limit applies only while even the fastest
-//! operation waited too long, and it admits what the chain executes in that time.
+//! A fixed limit would either refuse bursts or let a queue of many seconds build up. So the limit
+//! is high until this node's operations are late in block after block. It then falls to what the
+//! chain executes of them in [`TARGET_DELAY`], and stays there while anything is refused.
+//!
+//! Senders share the limit by dynamic thresholds (Choudhury and Hahne, 1998): the less room is
+//! left, the fewer operations one sender may queue. So the busiest senders are refused first.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-const TARGET_DELAY: Duration = Duration::from_millis(1_000);
+const TARGET_DELAY: Duration = Duration::from_millis(700);
+/// The backlog of one failed leader drains sooner than this.
+const MIN_LATE_TIME: Duration = Duration::from_millis(300);
+const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// The limit stays for this long after the last sign of congestion, so that it does not oscillate.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 /// Covers the operations that arrive during a change of leader.
 const MIN_LIMIT: usize = 1_024;
+/// A sender may queue this many times the room that is left.
+const SENDER_FACTOR: usize = 16;
 
-#[derive(Default)]
 pub struct Congestion {
-    /// The time of each recent commit, its count of owned operations, and their shortest delay.
-    commits: VecDeque<(Instant, usize, Duration)>,
-    last_congestion: Option<Instant>,
+    max_weight: usize,
+    /// The time of each recent commit, and the weight of its owned operations.
+    commits: VecDeque<(Instant, usize)>,
+    /// The first of the late commits that came in a row.
+    late_since: Option<Instant>,
+    congested_until: Option<Instant>,
+    refusing_until: Option<Instant>,
+}
+
+/// The most weight of owned operations that may wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limit {
+    shared: usize,
+    /// For a sender with nothing else in the mempool.
+    first_operation: usize,
+}
+
+impl Limit {
+    /// Whether an operation may enter behind `predecessor_count` others of its sender.
+    pub fn has_room(self, owned_weight: usize, predecessor_count: usize) -> bool {
+        match predecessor_count {
+            0 => owned_weight < self.first_operation,
+            count => count < SENDER_FACTOR * self.shared.saturating_sub(owned_weight),
+        }
+    }
 }
 
 impl Congestion {
-    pub fn record_execution(&mut self, arrival: Instant, now: Instant) {
-        let delay = now.saturating_duration_since(arrival);
-        match self.commits.back_mut() {
-            Some((time, count, min_delay)) if *time == now => {
-                (*count, *min_delay) = (*count + 1, delay.min(*min_delay));
-            }
-            _ => {
-                self.remove_expired(now);
-                self.commits.push_back((now, 1, delay));
-            }
+    pub fn new(max_weight: usize) -> Self {
+        let (commits, late_since, congested_until, refusing_until) = Default::default();
+        Self { max_weight, commits, late_since, congested_until, refusing_until }
+    }
+
+    /// Records a commit whose owned operations had `weight`, and waited `mean_delay`.
+    pub fn record_commit(&mut self, weight: usize, mean_delay: Duration, now: Instant) {
+        while self.commits.pop_front_if(|(time, _)| now >= *time + RATE_WINDOW).is_some() {}
+        self.commits.push_back((now, weight));
+        self.late_since = (mean_delay > TARGET_DELAY).then(|| self.late_since.unwrap_or(now));
+        if self.late_since.is_some_and(|start| now >= start + MIN_LATE_TIME) {
+            self.congested_until = Some(now + HOLD_TIME);
         }
     }
 
-    /// Returns the most owned operations that may wait, or `None` without congestion.
-    pub fn get_limit(&mut self, now: Instant) -> Option<usize> {
-        self.remove_expired(now);
-        if self.commits.iter().map(|(_, _, delay)| *delay).min() > Some(TARGET_DELAY) {
-            self.last_congestion = Some(now);
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.refusing_until = Some(now + HOLD_TIME);
+        if self.congested_until > Some(now) {
+            self.congested_until = self.refusing_until;
         }
-        if self.last_congestion.is_none_or(|time| now >= time + HOLD_TIME) {
-            return None;
-        }
-        Some(MIN_LIMIT.max(self.commits.iter().map(|(_, count, _)| count).sum()))
     }
 
-    fn remove_expired(&mut self, now: Instant) {
-        while self.commits.pop_front_if(|(time, ..)| now >= *time + TARGET_DELAY).is_some() {}
+    /// Whether a gap in a sender's nonces is probably a refused operation.
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.refusing_until > Some(now)
+    }
+
+    pub fn get_limit(&self, now: Instant) -> Limit {
+        let mut shared = self.max_weight;
+        if self.congested_until > Some(now) {
+            let recent = self.commits.iter().filter(|(time, _)| now < *time + RATE_WINDOW);
+            let weight: usize = recent.map(|(_, weight)| weight).sum();
+            let drainable = weight as f64 * TARGET_DELAY.div_duration_f64(RATE_WINDOW);
+            shared = shared.min(MIN_LIMIT.max(drainable as usize));
+        }
+        Limit { shared, first_operation: self.max_weight.min(shared + shared / 2) }
     }
 }
 
@@ -55,16 +93,28 @@ impl Congestion {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_limit_applies_only_while_every_operation_is_late() {
-        let (start, mut congestion) = (Instant::now(), Congestion::default());
-        let late = start + 2 * TARGET_DELAY;
-        (0..2_000).for_each(|_| congestion.record_execution(start, late));
-        assert_eq!(congestion.get_limit(late), Some(2_000));
+    const MAX_WEIGHT: usize = 65_536;
 
-        let recovered = late + HOLD_TIME;
-        congestion.record_execution(start, recovered);
-        congestion.record_execution(recovered, recovered);
-        assert_eq!(congestion.get_limit(recovered), None);
+    #[test]
+    fn the_limit_falls_only_after_several_late_commits_and_holds_while_it_refuses() {
+        let (mut now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
+        congestion.record_commit(5_000, 2 * TARGET_DELAY, now);
+        assert_eq!(congestion.get_limit(now).shared, MAX_WEIGHT);
+        now += MIN_LATE_TIME;
+        congestion.record_commit(5_000, 2 * TARGET_DELAY, now);
+        assert_eq!(congestion.get_limit(now).shared, 7_000);
+
+        congestion.record_refusal(now + HOLD_TIME / 2);
+        assert_eq!(congestion.get_limit(now + HOLD_TIME).shared, MIN_LIMIT);
+        assert_eq!(congestion.get_limit(now + 2 * HOLD_TIME).shared, MAX_WEIGHT);
+    }
+
+    #[test]
+    fn the_busiest_senders_are_refused_first() {
+        let limit = Limit { shared: 1_000, first_operation: 1_500 };
+        assert!(limit.has_room(900, 900));
+        assert!(!limit.has_room(950, 950) && limit.has_room(950, 10));
+        assert!(!limit.has_room(1_200, 1) && limit.has_room(1_200, 0));
+        assert!(!limit.has_room(1_500, 0));
     }
 }

@@ -1,181 +1,137 @@
 //! Verified operations that wait for a block.
 //!
-//! The node that a client reaches *owns* the operation: it sends it to the coming leaders until it
-//! executes, and tells the client the outcome. A leader keeps a forwarded copy only for a few
-//! seconds. So an operation reaches two or three nodes before its block, not all of them.
+//! The node that a client reaches *owns* the operation: it sends it on until it executes, and
+//! tells the client the outcome. Other operators keep a forwarded copy only for a few seconds.
+//!
+//! Every method takes the lock once for a whole message or segment.
 
 mod admission;
 mod congestion;
+mod eviction;
+mod pending;
+mod queues;
 mod selection;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
-use tovana_client::api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
+use tokio::sync::watch;
 use tovana_ledger::LedgerError;
-use tovana_protocol::{Address, Operation, OperationId, encode};
+use tovana_protocol::Address;
 
-pub use self::admission::{
-    Submission, admit_forwarded, evict_stale_operations, find_oldest_executable,
-};
-use self::congestion::Congestion;
+use self::admission::{Candidate, Readiness};
+pub use self::admission::{Submission, admit_forwarded, find_oldest_executable};
+use self::congestion::{Congestion, Limit};
+pub use self::eviction::evict_stale_operations;
+use self::pending::{Outcome, Slot, Waiter, get_slot};
+pub use self::pending::{Pending, encode_batches};
+use self::queues::{Entry, Queues};
 pub use self::selection::select_operations;
 use crate::SubmitError;
 use crate::segment::{CheckedSegment, Position};
 
 /// Forwarded copies from all peers together.
-const MAX_FORWARDED_WEIGHT: usize = 131_072;
+const MAX_FORWARDED_WEIGHT: usize = 262_144;
 /// What each peer may still forward when the others have used up the shared limit.
 const RESERVED_FORWARDED_WEIGHT: usize = 2_048;
-/// An operation counts against the limits once for each this many bytes.
-const BYTES_PER_WEIGHT: usize = 256;
 const MAX_WAITERS_PER_OPERATION: usize = 16;
 
-/// The index of an operation in its submission, and where it executed.
-type Outcome = (u32, Result<Position, SubmitError>);
-
-/// One sender's operations, in nonce order.
-type Queue = VecDeque<Arc<Pending>>;
-
-/// An operation whose signature is valid.
-#[derive(Debug)]
-pub struct Pending {
-    pub id: OperationId,
-    pub encoded: Vec<u8>,
-    pub operation: Operation,
-    /// When this node first saw it.
-    pub arrival: Instant,
-}
-
-struct Waiter {
-    index: u32,
-    outcomes: mpsc::UnboundedSender<Outcome>,
-}
-
-/// `None` is this node's own clients.
-type Source = Option<Address>;
-
-struct Entry {
-    pending: Arc<Pending>,
-    source: Source,
-    refreshed: Instant,
-    waiters: Vec<Waiter>,
-}
-
-#[derive(Default)]
-struct Queues {
-    /// By sender and nonce. An operation without a sender has a queue of its own.
-    entries: HashMap<Address, BTreeMap<u64, Entry>>,
-    weights: HashMap<Source, usize>,
-    total_weight: usize,
+struct Contents {
+    queues: Queues,
+    congestion: Congestion,
     /// Owned operations that were not forwarded yet.
     unsent: Vec<Arc<Pending>>,
-    congestion: Congestion,
 }
 
 pub struct Mempool {
-    queues: Mutex<Queues>,
+    contents: Mutex<Contents>,
     max_owned_weight: usize,
     insertions: watch::Sender<()>,
-}
-
-/// Returns the queue of an operation, and its index in that queue.
-fn get_slot(id: &OperationId, operation: &Operation) -> (Address, u64) {
-    match operation {
-        Operation::Signed(action) => (action.sender, action.nonce),
-        _ => (Address(id.0), 0),
-    }
-}
-
-impl Pending {
-    fn get_slot(&self) -> (Address, u64) {
-        get_slot(&self.id, &self.operation)
-    }
-
-    fn get_weight(&self) -> usize {
-        self.encoded.len().div_ceil(BYTES_PER_WEIGHT)
-    }
-}
-
-impl Waiter {
-    fn notify(self, result: Result<Position, SubmitError>) {
-        // The client may have left.
-        self.outcomes.send((self.index, result)).ok();
-    }
 }
 
 impl Entry {
     fn finish(self, result: &Result<Position, SubmitError>) {
         self.waiters.into_iter().for_each(|waiter| waiter.notify(result.clone()));
     }
+
+    fn add_waiter(&mut self, waiter: Waiter) {
+        self.waiters.retain(|waiter| !waiter.outcomes.is_closed());
+        if self.waiters.len() < MAX_WAITERS_PER_OPERATION {
+            self.waiters.push(waiter);
+        } else {
+            waiter.notify(Err(SubmitError::Timeout));
+        }
+    }
 }
 
-impl Queues {
-    fn get_weight(&self, source: Source) -> usize {
-        self.weights.get(&source).copied().unwrap_or(0)
+impl Contents {
+    fn has_room(&self, limit: Limit, slot: Slot) -> bool {
+        limit.has_room(self.queues.get_weight(None), self.queues.count_predecessors(slot))
     }
 
-    fn get_mut(&mut self, (sender, nonce): (Address, u64)) -> Option<&mut Entry> {
-        self.entries.get_mut(&sender)?.get_mut(&nonce)
-    }
-
-    fn insert(&mut self, pending: Arc<Pending>, source: Source, waiters: Vec<Waiter>) {
-        let (sender, nonce) = pending.get_slot();
-        self.remove((sender, nonce));
-        *self.weights.entry(source).or_default() += pending.get_weight();
-        self.total_weight += pending.get_weight();
-        let entry = Entry { pending, source, refreshed: Instant::now(), waiters };
-        self.entries.entry(sender).or_default().insert(nonce, entry);
-    }
-
-    fn remove(&mut self, (sender, nonce): (Address, u64)) -> Option<Entry> {
-        let queue = self.entries.get_mut(&sender)?;
-        let entry = queue.remove(&nonce)?;
-        if queue.is_empty() {
-            self.entries.remove(&sender);
-        }
-        *self.weights.entry(entry.source).or_default() -= entry.pending.get_weight();
-        self.total_weight -= entry.pending.get_weight();
-        Some(entry)
-    }
-
-    fn list_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().flat_map(BTreeMap::values)
+    fn get_owned(&mut self, slot: Slot) -> Option<&mut Entry> {
+        self.queues.get_mut(slot).filter(|entry| entry.source.is_none())
     }
 }
 
 impl Mempool {
     pub fn new(max_owned_weight: usize) -> Self {
-        Self { queues: Mutex::default(), max_owned_weight, insertions: watch::Sender::new(()) }
+        let congestion = Congestion::new(max_owned_weight);
+        let contents = Contents { queues: Queues::default(), congestion, unsent: Vec::new() };
+        Self { contents: contents.into(), max_owned_weight, insertions: watch::Sender::new(()) }
     }
 
     /// Counts large operations several times.
     pub fn count_operations(&self) -> usize {
-        self.queues.lock().total_weight
+        self.contents.lock().queues.get_total_weight()
     }
 
     pub fn watch_insertions(&self) -> watch::Receiver<()> {
         self.insertions.subscribe()
     }
 
-    pub fn contains(&self, id: &OperationId, operation: &Operation) -> bool {
-        let mut queues = self.queues.lock();
-        queues.get_mut(get_slot(id, operation)).is_some_and(|entry| entry.pending.id == *id)
+    /// Notes that the proposal of `view` holds the operations of `segment`. Returns for each
+    /// whether it is in the mempool, and so has a valid signature.
+    pub fn mark_proposed(&self, view: u64, segment: &CheckedSegment) -> Vec<bool> {
+        let queues = &mut self.contents.lock().queues;
+        let mark = |(id, operation): (_, &Option<_>)| {
+            let entry = queues.get_mut(get_slot(id, operation.as_ref()?))?;
+            (entry.pending.id == *id).then(|| entry.proposed_view = Some(view))
+        };
+        let operations = segment.hashed.operation_ids.iter().zip(&segment.operations);
+        operations.map(mark).map(|marked| marked.is_some()).collect()
     }
 
     /// Returns the owned operations that arrived since the last call.
     pub fn take_unsent(&self) -> Vec<Arc<Pending>> {
-        std::mem::take(&mut self.queues.lock().unsent)
+        std::mem::take(&mut self.contents.lock().unsent)
     }
 
     /// Lists owned operations, each sender's in nonce order.
     pub fn list_owned(&self) -> Vec<Arc<Pending>> {
-        let queues = self.queues.lock();
-        let owned = queues.list_entries().filter(|entry| entry.source.is_none());
-        owned.map(|entry| Arc::clone(&entry.pending)).collect()
+        self.list_where(|entry| entry.source.is_none())
+    }
+
+    /// Lists the owned operations that no proposal has held, each sender's in nonce order.
+    #[expect(dead_code)]
+    pub fn list_unproposed(&self) -> Vec<Arc<Pending>> {
+        self.list_where(|entry| entry.source.is_none() && entry.proposed_view.is_none())
+    }
+
+    fn list_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {
+        let contents = self.contents.lock();
+        let entries = contents.queues.list_entries().filter(predicate);
+        entries.map(|entry| Arc::clone(&entry.pending)).collect()
+    }
+
+    /// Lists what a child of the proposals of `ancestor_views` may hold, the most urgent first.
+    fn list_candidates(&self, ancestor_views: &[u64]) -> Vec<Arc<Pending>> {
+        let mut candidates = self.contents.lock().queues.rank_candidates(ancestor_views);
+        candidates.sort_by_key(|(rank, _)| *rank);
+        candidates.into_iter().map(|(_, pending)| pending).collect()
     }
 
     /// Removes the operations of finalized segments, and those whose nonces they took.
@@ -185,124 +141,114 @@ impl Mempool {
         segments: impl Iterator<Item = &'a Arc<CheckedSegment>>,
     ) {
         let now = Instant::now();
+        let (mut owned_weight, mut total_delay) = (0, Duration::ZERO);
         for (segment_index, checked) in (first_index..).zip(segments) {
-            let mut queues = self.queues.lock();
-            let operations = checked.hashed.operation_ids.iter().zip(&checked.operations);
-            for (index, (id, operation)) in operations.enumerate() {
-                let Some(slot) = operation.as_ref().map(|value| get_slot(id, value)) else {
-                    continue;
-                };
-                let Some(entry) = queues.remove(slot) else { continue };
+            for (index, entry) in self.remove_segment(checked) {
+                let Pending { id, arrival, .. } = *entry.pending;
                 if entry.source.is_none() {
-                    queues.congestion.record_execution(entry.pending.arrival, now);
+                    let weight = entry.pending.get_weight() as u32;
+                    owned_weight += weight;
+                    total_delay += now.saturating_duration_since(arrival) * weight;
                 }
-                let used =
-                    LedgerError::NonceUsed { nonce: slot.1, expected: slot.1.saturating_add(1) };
-                let is_same = entry.pending.id == *id;
+                let nonce = entry.pending.get_slot().1;
+                let used = LedgerError::NonceUsed { nonce, expected: nonce.saturating_add(1) };
+                let is_same = id == checked.hashed.operation_ids[index];
                 let position = is_same.then(|| Position::new(segment_index, index));
                 entry.finish(&position.ok_or(SubmitError::Rejected(used)));
             }
         }
+        if let Some(mean_delay) = total_delay.checked_div(owned_weight) {
+            self.contents.lock().congestion.record_commit(owned_weight as usize, mean_delay, now);
+        }
     }
 
-    /// Returns how much more this node may own, and whether the chain is congested.
-    fn get_capacity(&self) -> (usize, bool) {
-        let mut queues = self.queues.lock();
-        let congestion_limit = queues.congestion.get_limit(Instant::now());
-        let limit = self.max_owned_weight.min(congestion_limit.unwrap_or(usize::MAX));
-        (limit.saturating_sub(queues.get_weight(None)), congestion_limit.is_some())
+    /// Returns the entries with their indexes in `segment`, so that they are freed without the lock.
+    fn remove_segment(&self, segment: &CheckedSegment) -> Vec<(usize, Entry)> {
+        let queues = &mut self.contents.lock().queues;
+        let operations = segment.hashed.operation_ids.iter().zip(&segment.operations);
+        let remove = |(index, (id, operation)): (_, (_, &Option<_>))| {
+            Some((index, queues.remove(get_slot(id, operation.as_ref()?))?))
+        };
+        operations.enumerate().filter_map(remove).collect()
     }
 
-    /// An operation whose flag is set enters only after the one with the previous nonce.
-    fn insert_owned(&self, operations: Vec<(Pending, Waiter, bool)>) {
-        let mut queues = self.queues.lock();
-        for (pending, waiter, needs_predecessor) in operations {
+    /// Refuses what has no room before it is verified, which keeps overload cheap. Returns the
+    /// number of refusals.
+    fn screen_owned(&self, operations: &mut Vec<(Pending, Waiter)>) -> usize {
+        let (mut contents, now) = (self.contents.lock(), Instant::now());
+        let limit = contents.congestion.get_limit(now);
+        let is_refused = |(pending, _): &mut (Pending, Waiter)| {
             let slot = pending.get_slot();
-            let is_full = queues.get_weight(None) >= self.max_owned_weight
-                || needs_predecessor && queues.get_mut((slot.0, slot.1 - 1)).is_none();
-            match queues.get_mut(slot).filter(|entry| entry.source.is_none()) {
-                Some(entry) if entry.pending.id != pending.id => {
-                    waiter.notify(Err(SubmitError::NoncePending { nonce: slot.1 }));
-                }
-                Some(entry) => {
-                    entry.waiters.retain(|waiter| !waiter.outcomes.is_closed());
-                    if entry.waiters.len() < MAX_WAITERS_PER_OPERATION {
-                        entry.waiters.push(waiter);
-                    } else {
-                        waiter.notify(Err(SubmitError::Overloaded));
+            !contents.has_room(limit, slot) && contents.get_owned(slot).is_none()
+        };
+        let refused = operations.extract_if(.., is_refused);
+        let count = refused.map(|(_, waiter)| waiter.notify(Err(SubmitError::Overloaded))).count();
+        if count > 0 {
+            contents.congestion.record_refusal(now);
+        }
+        count
+    }
+
+    /// Returns the number of operations that had no room.
+    fn insert_owned(&self, candidates: Vec<Candidate>) -> usize {
+        let (mut contents, now) = (self.contents.lock(), Instant::now());
+        let (limit, mut refused_count) = (contents.congestion.get_limit(now), 0);
+        for Candidate { pending, waiter, readiness } in candidates {
+            let slot @ (sender, nonce) = pending.get_slot();
+            // After a refusal, the sender's later operations would only take up room.
+            let follows_refusal = readiness == Readiness::Ahead
+                && contents.congestion.is_refusing(now)
+                && contents.queues.get_mut((sender, nonce - 1)).is_none();
+            let has_room = contents.has_room(limit, slot);
+            match contents.get_owned(slot) {
+                Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),
+                Some(_) => waiter.notify(Err(SubmitError::NoncePending { nonce })),
+                None if follows_refusal || !has_room => {
+                    if !has_room {
+                        contents.congestion.record_refusal(now);
                     }
+                    refused_count += 1;
+                    waiter.notify(Err(SubmitError::Overloaded));
                 }
-                None if is_full => waiter.notify(Err(SubmitError::Overloaded)),
                 None => {
                     let pending = Arc::new(pending);
-                    if queues.unsent.len() < self.max_owned_weight {
-                        queues.unsent.push(Arc::clone(&pending));
+                    if contents.unsent.len() < self.max_owned_weight {
+                        contents.unsent.push(Arc::clone(&pending));
                     }
-                    queues.insert(pending, None, vec![waiter]);
+                    contents.queues.remove(slot);
+                    contents.queues.insert(pending, None, vec![waiter]);
                 }
             }
         }
         self.insertions.send_replace(());
+        refused_count
     }
 
-    fn insert_forwarded(&self, operations: impl Iterator<Item = (Address, Pending)>) {
-        let mut queues = self.queues.lock();
+    /// Keeps only the operations that are new and have room, and renews the copies of the others.
+    fn screen_forwarded(&self, operations: &mut Vec<(Address, Pending)>) {
+        let queues = &mut self.contents.lock().queues;
+        operations.retain(|(peer, pending)| match queues.get_mut(pending.get_slot()) {
+            Some(entry) if entry.source.is_some() && entry.pending.id == pending.id => {
+                entry.refreshed = pending.arrival;
+                false
+            }
+            Some(_) => false,
+            None => has_forwarding_room(queues, *peer),
+        });
+    }
+
+    fn insert_forwarded(&self, operations: Vec<(Address, Arc<Pending>)>) {
+        let queues = &mut self.contents.lock().queues;
         for (peer, pending) in operations {
-            let has_room = queues.total_weight < MAX_FORWARDED_WEIGHT
-                || queues.get_weight(Some(peer)) < RESERVED_FORWARDED_WEIGHT;
-            match queues.get_mut(pending.get_slot()) {
-                Some(entry) if entry.source.is_some() && entry.pending.id == pending.id => {
-                    entry.refreshed = Instant::now();
-                }
-                None if has_room => queues.insert(Arc::new(pending), Some(peer), Vec::new()),
-                _ => {}
+            if has_forwarding_room(queues, peer) && queues.get_mut(pending.get_slot()).is_none() {
+                queues.insert(pending, Some(peer), Vec::new());
             }
         }
         self.insertions.send_replace(());
-    }
-
-    /// Lists the senders' queues, the one that has waited longest first.
-    fn list_queues(&self) -> VecDeque<Queue> {
-        let list_queue = |queue: &BTreeMap<u64, Entry>| {
-            queue.values().map(|entry| Arc::clone(&entry.pending)).collect()
-        };
-        let mut queues: Vec<Queue> = self.queues.lock().entries.values().map(list_queue).collect();
-        queues.sort_by_cached_key(|queue| queue[0].arrival);
-        queues.into()
-    }
-
-    /// Lists the operations that came at least `min_age` ago, and whether each is owned.
-    fn list_older_than(&self, min_age: Duration) -> Vec<(Arc<Pending>, Duration, bool)> {
-        let now = Instant::now();
-        let queues = self.queues.lock();
-        let aged = queues.list_entries().map(|entry| (entry, now.duration_since(entry.refreshed)));
-        aged.filter(|(_, age)| *age >= min_age)
-            .map(|(entry, age)| (Arc::clone(&entry.pending), age, entry.source.is_none()))
-            .collect()
-    }
-
-    fn evict(&self, pending: &Arc<Pending>, error: SubmitError) {
-        let mut queues = self.queues.lock();
-        let slot = pending.get_slot();
-        if queues.get_mut(slot).is_some_and(|entry| Arc::ptr_eq(&entry.pending, pending))
-            && let Some(entry) = queues.remove(slot)
-        {
-            entry.finish(&Err(error));
-        }
     }
 }
 
-/// Encodes operations as the requests of the batch route.
-pub fn encode_batches(mut operations: &[Arc<Pending>]) -> impl Iterator<Item = Vec<u8>> {
-    std::iter::from_fn(move || {
-        let mut byte_count = size_of::<u32>();
-        let fits = |pending: &&Arc<Pending>| {
-            byte_count += size_of::<u32>() + pending.encoded.len();
-            byte_count <= MAX_BATCH_BYTES
-        };
-        let fitting = operations.iter().take(MAX_BATCH_OPERATIONS).take_while(fits);
-        let batch: Vec<&Vec<u8>> = fitting.map(|pending| &pending.encoded).collect();
-        operations = &operations[batch.len()..];
-        (!batch.is_empty()).then(|| encode(&batch))
-    })
+fn has_forwarding_room(queues: &Queues, peer: Address) -> bool {
+    queues.get_total_weight() < MAX_FORWARDED_WEIGHT
+        || queues.get_weight(Some(peer)) < RESERVED_FORWARDED_WEIGHT
 }

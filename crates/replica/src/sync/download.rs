@@ -86,7 +86,7 @@ fn verify_commits(
     let hashed: Vec<_> = response.into_par_iter().map(hash).collect::<Result<_, _>>()?;
     hashed.iter().try_for_each(|(record, segments)| cursor.advance(record, segments))?;
     let segments: Vec<_> = hashed.iter().flat_map(|(_, segments)| segments).cloned().collect();
-    let mut checked = CheckedSegment::check_all(network_id, &segments, |_, _| false).into_iter();
+    let mut checked = CheckedSegment::check_all(network_id, &segments, |_| Vec::new()).into_iter();
     let commits = hashed.into_iter().map(|(record, segments)| Commit {
         record,
         segments: checked.by_ref().take(segments.len()).collect(),

@@ -102,6 +102,11 @@ async fn history_pages_and_the_payment_stream_list_each_transfer_once() {
     let streamed: Vec<Receipt> = wait_for(payments.unwrap().take(74).try_collect()).await.unwrap();
     assert!(streamed.iter().map(|receipt| &receipt.operation).eq(&expected[1..]));
 
+    // Any two operators may answer, and they commit a block at different times.
+    for index in 0..4 {
+        let replica = cluster.get_replica(index);
+        wait_for(replica.wait_for_view(|view| view.state.get_account(&sender).nonce == 75)).await;
+    }
     for address in [sender, recipient] {
         let (mut listed, mut query) = (Vec::new(), HistoryQuery { before: None, limit: Some(25) });
         loop {

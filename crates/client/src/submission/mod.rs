@@ -2,6 +2,11 @@
 //!
 //! An operation executes at most once, so the same bytes go to another node whenever one fails
 //! or is slow. Earlier requests stay open, and the first valid proof counts.
+//!
+//! Neither rule may feed an overload. A node that is only as slow as the chain is not replaced,
+//! and one that has no room is asked again after a growing delay.
+
+mod attempt;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +16,18 @@ use futures::{StreamExt as _, TryStreamExt as _};
 use tokio::time::{Instant, timeout_at};
 use tovana_protocol::{CertifiedHeader, InclusionProof, OperationId, encode};
 
-use crate::api::batch::{BatchEvent, BlockReceipts};
+use self::attempt::Attempt;
 use crate::api::{ApiError, ErrorCode};
-use crate::directory::{Rotation, compute_retry_delay};
-use crate::{Client, ClientError, NodeClient, NodeError, VerificationError};
+use crate::directory::{Rotation, compute_overload_delay, compute_retry_delay};
+use crate::{Client, ClientError, NodeError};
 
 /// The hedge delay doubles this many times, so a stalled network gets few repeated requests.
 const MAX_HEDGE_DOUBLINGS: u32 = 3;
+/// How long a node that is up to date may leave operations unanswered, in case it censors them.
+const MAX_HEDGE_DEFERRAL: Duration = Duration::from_millis(1_500);
+const DEFERRAL_STEP: Duration = Duration::from_millis(50);
+/// One node is asked this often before the next, because it holds the sender's earlier nonces.
+const MAX_OVERLOADS_AT_FIRST_NODE: u32 = 3;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A verified receipt, without the operation.
@@ -30,8 +40,8 @@ pub struct Inclusion {
 /// The index of an operation in its [`Submission`], and what became of it.
 pub type Resolution = (usize, Result<Inclusion, ApiError>);
 
-/// The index of a node, and its verified answers. `None` ends the attempt.
-type AttemptItem = (usize, Option<Result<Vec<Resolution>, NodeError>>);
+/// The index of a node, the number of the attempt, and its verified answers. `None` ends it.
+type AttemptItem = (usize, u32, Option<Result<Vec<Resolution>, NodeError>>);
 
 /// Up to [`MAX_BATCH_OPERATIONS`](crate::api::batch::MAX_BATCH_OPERATIONS) operations in flight.
 /// It makes progress only while [`Self::receive_resolutions`] is awaited.
@@ -44,9 +54,14 @@ pub struct Submission {
     attempts: SelectAll<BoxStream<'static, AttemptItem>>,
     /// The node of the newest attempt and its start, until that node sends a receipt or fails.
     silent_node: Option<(usize, Instant)>,
+    /// The same, until that node fails or refuses.
+    awaited_node: Option<(usize, Instant)>,
     next_attempt_time: Instant,
+    attempt_count: u32,
     hedge_count: u32,
     failure_count: u32,
+    overload_count: u32,
+    reports_overload: bool,
     last_error: String,
 }
 
@@ -76,15 +91,27 @@ impl Client {
             rotation: self.directory.start_rotation(affinity),
             attempts: SelectAll::new(),
             silent_node: None,
+            awaited_node: None,
             next_attempt_time: Instant::now(),
+            attempt_count: 0,
             hedge_count: 0,
             failure_count: 0,
+            overload_count: 0,
+            reports_overload: false,
             last_error: "no node has answered".to_owned(),
         }
     }
 }
 
 impl Submission {
+    /// Resolves an operation as [`ErrorCode::Overloaded`] if the only node that was asked has no
+    /// room for it, instead of retrying. It is for callers that shed load. That node may lie, so
+    /// such an operation can still execute until another one takes its nonce.
+    #[must_use]
+    pub fn report_overload(self) -> Self {
+        Self { reports_overload: true, ..self }
+    }
+
     pub fn get_id(&self, index: usize) -> OperationId {
         self.entries[index].id
     }
@@ -98,10 +125,10 @@ impl Submission {
     pub async fn receive_resolutions(&mut self) -> Option<Vec<Resolution>> {
         while self.unresolved_count > 0 {
             while self.next_attempt_time <= Instant::now() {
-                self.start_attempt();
+                self.start_due_attempt();
             }
             match timeout_at(self.next_attempt_time, self.attempts.next()).await {
-                Ok(Some((node_index, Some(Ok(answers))))) => {
+                Ok(Some((node_index, _, Some(Ok(answers))))) => {
                     let resolutions = self.accept_answers(node_index, answers);
                     if self.unresolved_count == 0 {
                         self.drain_attempts();
@@ -110,13 +137,13 @@ impl Submission {
                         return Some(resolutions);
                     }
                 }
-                Ok(Some((node_index, Some(Err(error))))) => {
+                Ok(Some((node_index, _, Some(Err(error))))) => {
                     self.client.directory.suspend_node(node_index);
                     self.last_error = error.to_string();
                 }
-                Ok(Some((node_index, None))) => self.finish_attempt(node_index),
+                Ok(Some((_, number, None))) => self.finish_attempt(number),
                 Ok(None) => tokio::time::sleep_until(self.next_attempt_time).await,
-                Err(_) => self.hedge_silent_node(),
+                Err(_) => {}
             }
         }
         None
@@ -131,6 +158,22 @@ impl Submission {
             timeout,
             last_error: self.last_error.clone(),
         })
+    }
+
+    fn start_due_attempt(&mut self) {
+        let directory = &self.client.directory;
+        if let Some((node_index, start)) = self.awaited_node {
+            if start.elapsed() < MAX_HEDGE_DEFERRAL && directory.is_up_to_date(node_index) {
+                self.next_attempt_time = Instant::now() + DEFERRAL_STEP;
+                return;
+            }
+            self.hedge_count += 1;
+            self.awaited_node = None;
+        }
+        if let Some((node_index, _)) = self.silent_node.take() {
+            directory.suspend_node(node_index);
+        }
+        self.start_attempt();
     }
 
     fn start_attempt(&mut self) {
@@ -153,12 +196,15 @@ impl Submission {
             async move { attempt.verify_event(event).await }
         });
         let items = answers.map(Some).chain(stream::iter([None]));
-        self.attempts.push(items.map(move |item| (selection.index, item)).boxed());
+        self.attempt_count += 1;
+        let number = self.attempt_count;
+        self.attempts.push(items.map(move |item| (selection.index, number, item)).boxed());
         if !selection.is_trial {
             let now = Instant::now();
             let factor = 1 << self.hedge_count.min(MAX_HEDGE_DOUBLINGS);
             self.next_attempt_time = now + directory.get_hedge_delay() * factor;
             self.silent_node = Some((selection.index, now));
+            self.awaited_node = self.silent_node;
         }
     }
 
@@ -169,20 +215,26 @@ impl Submission {
         tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, attempts.count()));
     }
 
-    fn hedge_silent_node(&mut self) {
-        self.hedge_count += 1;
-        if let Some((node_index, _)) = self.silent_node.take() {
-            self.client.directory.suspend_node(node_index);
-        }
+    /// Stops waiting for the newest attempt, which stays open.
+    fn schedule_attempt(&mut self, delay: Duration) {
+        (self.silent_node, self.awaited_node) = (None, None);
+        self.next_attempt_time = Instant::now() + delay;
     }
 
     /// A failed attempt is replaced only if it was the newest, so attempts do not multiply.
-    fn finish_attempt(&mut self, node_index: usize) {
-        let was_newest = self.silent_node.take_if(|(index, _)| *index == node_index).is_some();
-        if was_newest || self.attempts.len() <= 1 {
+    fn finish_attempt(&mut self, number: u32) {
+        if number == self.attempt_count && self.awaited_node.is_some() {
             self.failure_count += 1;
-            self.next_attempt_time = Instant::now() + compute_retry_delay(self.failure_count);
+            self.schedule_attempt(compute_retry_delay(self.failure_count));
         }
+    }
+
+    fn back_off(&mut self) {
+        self.overload_count += 1;
+        if self.overload_count < MAX_OVERLOADS_AT_FIRST_NODE {
+            self.rotation = self.client.directory.start_rotation(self.affinity);
+        }
+        self.schedule_attempt(compute_overload_delay(self.overload_count));
     }
 
     fn accept_answers(
@@ -190,8 +242,9 @@ impl Submission {
         node_index: usize,
         mut answers: Vec<Resolution>,
     ) -> Vec<Resolution> {
-        if answers.iter().any(|(_, answer)| answer.is_ok()) {
-            self.client.directory.restore_node(node_index);
+        if let Some(inclusion) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
+            let height = inclusion.certified_header.header.height;
+            self.client.directory.record_receipt(node_index, height);
             if let Some((_, start)) = self.silent_node.take_if(|(index, _)| *index == node_index) {
                 self.client.directory.record_latency(start.elapsed());
             }
@@ -215,6 +268,14 @@ impl Submission {
         if error.code == ErrorCode::Unavailable {
             self.client.directory.suspend_node(node_index);
         }
+        if error.code == ErrorCode::Overloaded {
+            if self.reports_overload && self.attempt_count == 1 {
+                return true;
+            }
+            if self.awaited_node.is_some_and(|(index, _)| index == node_index) {
+                self.back_off();
+            }
+        }
         if error.code.is_transient() {
             return false;
         }
@@ -224,54 +285,10 @@ impl Submission {
             return self.client.directory.is_watcher(node_index);
         }
         refusals.push((node_index, error.code));
-        // The next node is asked at once. This request may stay open for the sender's later nonces.
-        (self.failure_count, self.next_attempt_time, self.silent_node) = (0, Instant::now(), None);
         let equal_count = refusals.iter().filter(|(_, code)| *code == error.code).count();
+        // The next node is asked at once. This request may stay open for the sender's later nonces.
+        self.failure_count = 0;
+        self.schedule_attempt(Duration::ZERO);
         equal_count >= self.client.get_honest_threshold()
-    }
-}
-
-/// One request to one node.
-struct Attempt {
-    client: Client,
-    node: NodeClient,
-    /// For each operation of the request, its index in the submission and its identifier.
-    requested: Vec<(usize, OperationId)>,
-}
-
-impl Attempt {
-    async fn verify_event(&self, event: BatchEvent) -> Result<Vec<Resolution>, NodeError> {
-        match event {
-            BatchEvent::Included(receipts) => self.verify_receipts(*receipts).await,
-            BatchEvent::Refused(refusals) => refusals
-                .into_iter()
-                .map(|(index, error)| Ok((self.find_requested(index)?.0, Err(error))))
-                .collect(),
-        }
-    }
-
-    async fn verify_receipts(&self, receipts: BlockReceipts) -> Result<Vec<Resolution>, NodeError> {
-        let certified = self.client.verify_header(&self.node, &receipts.certified_header).await?;
-        let header = &certified.header;
-        let mut resolutions = Vec::new();
-        for segment in receipts.segments {
-            for (request_index, operation_proof) in segment.operation_proofs {
-                let (index, id) = self.find_requested(request_index)?;
-                let segment_proof = segment.segment_proof.clone();
-                let proof = InclusionProof { operation_proof, segment_proof };
-                proof
-                    .verify(id, header.log_root, header.segment_count)
-                    .map_err(VerificationError::from)?;
-                resolutions
-                    .push((index, Ok(Inclusion { certified_header: certified.clone(), proof })));
-            }
-        }
-        Ok(resolutions)
-    }
-
-    fn find_requested(&self, request_index: u32) -> Result<(usize, OperationId), NodeError> {
-        self.requested.get(request_index as usize).copied().ok_or_else(|| {
-            NodeError::from_invalid(format_args!("the request has no index {request_index}"))
-        })
     }
 }

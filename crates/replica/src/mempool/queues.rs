@@ -1,0 +1,132 @@
+//! Each sender's waiting operations, in nonce order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ahash::HashMap;
+use tovana_protocol::Address;
+
+use super::{Pending, Slot, Waiter};
+
+/// A sender's operations rank this much later for each `OPERATIONS_PER_TURN` ahead of them. So a
+/// busy sender yields to the others, but gets more of each block the longer it has waited.
+const TURN_DELAY: Duration = Duration::from_millis(16);
+const OPERATIONS_PER_TURN: usize = 64;
+
+/// The peer that sent an operation. `None` is this node's own clients.
+pub type Source = Option<Address>;
+
+/// Lower ranks enter a block first. The number keeps the operations of one message in order.
+pub type Rank = (Instant, u64);
+
+pub struct Entry {
+    pub pending: Arc<Pending>,
+    pub source: Source,
+    pub refreshed: Instant,
+    /// The view of the last proposal that held the operation.
+    pub proposed_view: Option<u64>,
+    pub waiters: Vec<Waiter>,
+    nonce: u64,
+    rank: Rank,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    /// An operation without a sender has a queue of its own. No queue is empty.
+    entries: HashMap<Address, VecDeque<Entry>>,
+    weights: HashMap<Source, usize>,
+    total_weight: usize,
+    insertion_count: u64,
+}
+
+/// Returns the index of `nonce`, or the index at which it belongs.
+fn find_nonce(queue: &VecDeque<Entry>, nonce: u64) -> Result<usize, usize> {
+    // Nonces are nearly always consecutive.
+    let offset = queue.front().and_then(|first| nonce.checked_sub(first.nonce));
+    match offset.and_then(|offset| usize::try_from(offset).ok()) {
+        Some(index) if queue.get(index).is_some_and(|entry| entry.nonce == nonce) => Ok(index),
+        _ if queue.back().is_some_and(|last| last.nonce < nonce) => Err(queue.len()),
+        _ => queue.binary_search_by_key(&nonce, |entry| entry.nonce),
+    }
+}
+
+impl Queues {
+    pub fn get_weight(&self, source: Source) -> usize {
+        self.weights.get(&source).copied().unwrap_or(0)
+    }
+
+    pub fn get_total_weight(&self) -> usize {
+        self.total_weight
+    }
+
+    pub fn get_mut(&mut self, (sender, nonce): Slot) -> Option<&mut Entry> {
+        let queue = self.entries.get_mut(&sender)?;
+        queue.get_mut(find_nonce(queue, nonce).ok()?)
+    }
+
+    /// Counts the sender's operations with lower nonces.
+    pub fn count_predecessors(&self, (sender, nonce): Slot) -> usize {
+        let queue = self.entries.get(&sender);
+        queue.map_or(0, |queue| find_nonce(queue, nonce).unwrap_or_else(|index| index))
+    }
+
+    /// The slot of `pending` must be free.
+    pub fn insert(&mut self, pending: Arc<Pending>, source: Source, waiters: Vec<Waiter>) {
+        let ((sender, nonce), arrival) = (pending.get_slot(), pending.arrival);
+        *self.weights.entry(source).or_default() += pending.get_weight();
+        self.total_weight += pending.get_weight();
+        self.insertion_count += 1;
+        let rank = (arrival, self.insertion_count);
+        let entry = Entry {
+            pending,
+            source,
+            refreshed: arrival,
+            proposed_view: None,
+            waiters,
+            nonce,
+            rank,
+        };
+        let queue = self.entries.entry(sender).or_insert_with(|| VecDeque::with_capacity(1));
+        queue.insert(find_nonce(queue, nonce).unwrap_or_else(|index| index), entry);
+    }
+
+    pub fn remove(&mut self, (sender, nonce): Slot) -> Option<Entry> {
+        let queue = self.entries.get_mut(&sender)?;
+        let entry = queue.remove(find_nonce(queue, nonce).ok()?)?;
+        if queue.is_empty() {
+            self.entries.remove(&sender);
+        }
+        *self.weights.entry(entry.source).or_default() -= entry.pending.get_weight();
+        self.total_weight -= entry.pending.get_weight();
+        Some(entry)
+    }
+
+    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().flatten()
+    }
+
+    /// Ranks the operations that no proposal of `ancestor_views` holds. A sender's ranks never
+    /// fall, so a stable sort keeps its nonces in order.
+    pub fn rank_candidates(&self, ancestor_views: &[u64]) -> Vec<(Rank, Arc<Pending>)> {
+        let is_candidate =
+            |entry: &&Entry| entry.proposed_view.is_none_or(|view| !ancestor_views.contains(&view));
+        let mut candidates = Vec::with_capacity(self.total_weight);
+        for queue in self.entries.values() {
+            let mut latest = queue[0].rank;
+            for (index, entry) in queue.iter().filter(is_candidate).enumerate() {
+                latest = latest.max(entry.rank);
+                let delay = TURN_DELAY * (index / OPERATIONS_PER_TURN) as u32;
+                candidates.push(((latest.0 + delay, latest.1), Arc::clone(&entry.pending)));
+            }
+        }
+        candidates
+    }
+
+    /// Gives back the memory of a past burst, which would also slow every scan.
+    pub fn shrink_if_sparse(&mut self) {
+        if self.entries.capacity() > 16 * self.entries.len() {
+            self.entries.shrink_to(4 * self.entries.len());
+        }
+    }
+}

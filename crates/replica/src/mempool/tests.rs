@@ -1,0 +1,73 @@
+use std::ops::Range;
+
+use tokio::sync::mpsc;
+use tovana_protocol::{
+    Action, FormatVersion, Operation, OperationId, Signature, SignedAction, encode,
+};
+
+use super::selection::build_segment;
+use super::*;
+
+fn build_pending(sender: u8, nonce: u64, arrival: Instant) -> Pending {
+    let encoded = encode(&Operation::from(SignedAction {
+        version: FormatVersion::V1,
+        network_prefix: [0; 4],
+        sender: Address([sender; 32]),
+        nonce,
+        action: Action::Leave,
+        signature: Signature([0; 64]),
+    }));
+    Pending::decode(OperationId::from_encoded(&encoded), encoded, arrival).unwrap()
+}
+
+/// Submits the nonces of an account whose own nonce is 0. Returns the number of refusals.
+fn submit(mempool: &Mempool, sender: u8, nonces: Range<u64>, arrival: Instant) -> usize {
+    let build_candidate = |nonce| Candidate {
+        pending: build_pending(sender, nonce, arrival),
+        waiter: Waiter { index: 0, outcomes: mpsc::unbounded_channel().0 },
+        readiness: if nonce == 0 { Readiness::Executable } else { Readiness::Ahead },
+    };
+    mempool.insert_owned(nonces.map(build_candidate).collect())
+}
+
+fn list_slots(mempool: &Mempool, ancestor_views: &[u64]) -> Vec<(u8, u64)> {
+    let candidates = mempool.list_candidates(ancestor_views);
+    candidates.iter().map(|each| each.get_slot()).map(|(key, nonce)| (key.0[0], nonce)).collect()
+}
+
+#[test]
+fn a_later_sender_overtakes_a_burst_and_nonces_stay_in_order() {
+    let (mempool, start) = (Mempool::new(10_000), Instant::now());
+    submit(&mempool, 1, 500..1_000, start);
+    submit(&mempool, 1, 0..500, start + Duration::from_millis(1));
+    submit(&mempool, 2, 0..1, start + Duration::from_millis(2));
+    let mut slots = list_slots(&mempool, &[]);
+    assert_eq!(slots.remove(64), (2, 0));
+    assert!(slots.into_iter().eq((0..1_000).map(|nonce| (1, nonce))));
+}
+
+#[test]
+fn a_proposed_operation_is_a_candidate_only_on_another_branch() {
+    let mempool = Mempool::new(10_000);
+    submit(&mempool, 1, 0..3, Instant::now());
+    let mut proposed = mempool.list_candidates(&[]);
+    proposed[2] = Arc::new(build_pending(9, 0, Instant::now()));
+    let segment = build_segment(&proposed);
+    assert_eq!(mempool.mark_proposed(7, &segment), [true, true, false]);
+    assert_eq!(list_slots(&mempool, &[7, 6]), [(1, 2)]);
+    assert_eq!(list_slots(&mempool, &[6]), [(1, 0), (1, 1), (1, 2)]);
+
+    mempool.remove_executed(0, [segment].iter());
+    assert_eq!((list_slots(&mempool, &[]), mempool.count_operations()), (vec![(1, 2)], 1));
+}
+
+#[test]
+fn a_sender_that_fills_the_mempool_leaves_room_for_others_and_no_nonce_gap() {
+    let (mempool, now) = (Mempool::new(850), Instant::now());
+    assert_eq!(submit(&mempool, 1, 0..2_000, now), 1_200);
+    assert_eq!(submit(&mempool, 2, 0..40, now), 0);
+    assert_eq!(submit(&mempool, 1, 0..800, now), 0, "a repeated operation needs no room");
+    mempool.remove_executed(0, [build_segment(&mempool.list_candidates(&[])[..200])].iter());
+    assert_eq!(submit(&mempool, 1, 801..810, now), 9);
+    assert_eq!(submit(&mempool, 1, 800..810, now), 0);
+}
