@@ -61,6 +61,9 @@ pub struct Tuning {
     pub max_block_operations: usize,
     /// A block of this size goes out in erasure-coded shards, which adds a network hop.
     pub min_coded_block_bytes: usize,
+    /// While the log grows this fast, operators spread their operations to all others in advance,
+    /// and proposals only name them. See journal/batch-spreading.md.
+    pub min_spread_bytes_per_second: u64,
     /// The most operations from this node's own clients that wait for a block.
     pub max_pending_operations: usize,
     /// Threads of the consensus runtime.
@@ -78,6 +81,7 @@ impl Default for Tuning {
             operation_timeout_ms: 450,
             max_block_operations: 16_384,
             min_coded_block_bytes: 96 * 1024,
+            min_spread_bytes_per_second: 1_500_000,
             max_pending_operations: 65_536,
             consensus_threads: NonZeroUsize::new(2).expect("2 is not zero"),
             snapshot_interval_operations: 1_000_000,

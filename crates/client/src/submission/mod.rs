@@ -26,8 +26,10 @@ const MAX_HEDGE_DOUBLINGS: u32 = 3;
 /// How long a node that is up to date may leave operations unanswered, in case it censors them.
 const MAX_HEDGE_DEFERRAL: Duration = Duration::from_millis(1_500);
 const DEFERRAL_STEP: Duration = Duration::from_millis(50);
-/// One node is asked this often before the next, because it holds the sender's earlier nonces.
-const MAX_OVERLOADS_AT_FIRST_NODE: u32 = 3;
+/// A full node holds the sender's earlier nonces, so it is asked again. It may lie, so another is
+/// asked after a few refusals, or after more while it answers this client's other requests.
+const MAX_OVERLOADS_AT_SILENT_NODE: u32 = 2;
+const MAX_OVERLOADS_AT_WORKING_NODE: u32 = 10;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A verified receipt, without the operation.
@@ -170,7 +172,9 @@ impl Submission {
             self.hedge_count += 1;
             self.awaited_node = None;
         }
-        if let Some((node_index, _)) = self.silent_node.take() {
+        if let Some((node_index, _)) = self.silent_node.take()
+            && !directory.is_up_to_date(node_index)
+        {
             directory.suspend_node(node_index);
         }
         self.start_attempt();
@@ -229,9 +233,13 @@ impl Submission {
         }
     }
 
-    fn back_off(&mut self) {
+    fn back_off(&mut self, node_index: usize) {
         self.overload_count += 1;
-        if self.overload_count < MAX_OVERLOADS_AT_FIRST_NODE {
+        let max_count = match self.client.directory.is_up_to_date(node_index) {
+            true => MAX_OVERLOADS_AT_WORKING_NODE,
+            false => MAX_OVERLOADS_AT_SILENT_NODE,
+        };
+        if self.overload_count <= max_count {
             self.rotation = self.client.directory.start_rotation(self.affinity);
         }
         self.schedule_attempt(compute_overload_delay(self.overload_count));
@@ -273,7 +281,7 @@ impl Submission {
                 return true;
             }
             if self.awaited_node.is_some_and(|(index, _)| index == node_index) {
-                self.back_off();
+                self.back_off(node_index);
             }
         }
         if error.code.is_transient() {

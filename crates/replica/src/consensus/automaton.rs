@@ -7,13 +7,11 @@
 use std::sync::Arc;
 
 use commonware_actor::Feedback;
-use commonware_consensus::marshal::core::Buffer;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::types::Round;
 use commonware_consensus::{CertifiableAutomaton, Handoff, Relay, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_cryptography::{Digested, sha256};
-use commonware_p2p::Recipients;
+use commonware_cryptography::sha256;
 use commonware_utils::channel::oneshot;
 
 use super::application::Application;
@@ -122,8 +120,7 @@ impl Relay for Automaton {
         if self.last_relayed.replace(id) != Some(id)
             && let Some(block) = self.blocks.get_block(id)
         {
-            let block = Digested::precomputed((*block).clone(), digest);
-            self.broadcaster.send(round, block, Recipients::All);
+            self.broadcaster.send_block(id.view, block);
         }
         Feedback::Ok
     }

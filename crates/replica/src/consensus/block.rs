@@ -9,9 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error as CodecError, RangeCfg, Read, Write};
 use commonware_consensus::simplex::types::Context;
-use commonware_consensus::types::{Epoch, Height, Round, View as ConsensusView};
-use commonware_consensus::{BoundedBlock, Heightable};
-use commonware_cryptography::{Digestible, ed25519, sha256};
+use commonware_consensus::types::{Epoch, Round, View as ConsensusView};
+use commonware_cryptography::{ed25519, sha256};
 use tovana_protocol::{Address, Digest, Domain, Header, Segment, decode, encode, merkle};
 
 use super::convert::{to_consensus_digest, to_public_key};
@@ -125,13 +124,22 @@ impl Block {
         self.digest
     }
 
+    /// Builds a peer's block from its parts, with the checks of decoding.
+    pub(super) fn assemble(
+        header: Header,
+        epoch_height: u64,
+        segments: Vec<Segment>,
+    ) -> Option<Self> {
+        let body_digest = header.body_digest;
+        let block = Self::new(header, epoch_height, hash_segments(segments).ok()?)?;
+        (block.header.body_digest == body_digest && block.encoded.len() <= MAX_BLOCK_BYTES)
+            .then_some(block)
+    }
+
     fn parse(encoded: Bytes) -> Result<Self, &'static str> {
         let EncodedBlock { header, epoch_height, segments } =
             decode(&encoded).map_err(|_| "malformed encoding")?;
-        if segments.len() > MAX_BLOCK_SEGMENTS {
-            return Err("too many segments");
-        }
-        let segments = HashedSegment::hash_all(segments).map_err(|_| "segment over a limit")?;
+        let segments = hash_segments(segments)?;
         if hash_body(epoch_height, &segments) != header.body_digest {
             return Err("body does not match body_digest");
         }
@@ -139,6 +147,13 @@ impl Block {
         let digest = header.compute_digest();
         Ok(Self { header, epoch_height, segments, digest, leader, encoded })
     }
+}
+
+fn hash_segments(segments: Vec<Segment>) -> Result<Vec<Arc<HashedSegment>>, &'static str> {
+    if segments.len() > MAX_BLOCK_SEGMENTS {
+        return Err("too many segments");
+    }
+    HashedSegment::hash_all(segments).map_err(|_| "segment over a limit")
 }
 
 fn hash_body(epoch_height: u64, segments: &[Arc<HashedSegment>]) -> Digest {
@@ -164,32 +179,6 @@ impl Read for Block {
     fn read_cfg(buffer: &mut impl Buf, (): &()) -> Result<Self, CodecError> {
         let encoded = Bytes::read_cfg(buffer, &RangeCfg::from(..=MAX_BLOCK_BYTES))?;
         Self::parse(encoded).map_err(|reason| CodecError::Invalid("Block", reason))
-    }
-}
-
-impl BoundedBlock for Block {
-    fn max_encode_size((): &()) -> usize {
-        MAX_BLOCK_BYTES + MAX_BLOCK_BYTES.encode_size()
-    }
-}
-
-impl Digestible for Block {
-    type Digest = sha256::Digest;
-
-    fn digest(&self) -> sha256::Digest {
-        to_consensus_digest(self.digest)
-    }
-}
-
-impl Heightable for Block {
-    fn height(&self) -> Height {
-        Height::new(self.epoch_height)
-    }
-}
-
-impl commonware_consensus::Block for Block {
-    fn parent(&self) -> sha256::Digest {
-        to_consensus_digest(self.header.parent)
     }
 }
 

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode};
-use commonware_consensus::marshal::core::Buffer;
 use commonware_consensus::types::View;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
@@ -22,7 +21,6 @@ use tovana_protocol::{Digest, Header, decode, encode};
 
 use super::Block;
 use super::broadcast::Broadcaster;
-use super::convert::to_consensus_digest;
 use super::journal::{Journal, Record, RecordKind};
 use super::network::Sender;
 use crate::run_blocking;
@@ -111,15 +109,12 @@ impl BlockStore {
     /// Waits for a block without requesting it, because its leader may have sent it to nobody.
     pub async fn receive_block(&self, id: BlockId) -> Arc<Block> {
         let entry = self.get_entry(id);
-        let receive = async {
-            self.broadcaster.subscribe_by_digest(to_consensus_digest(id.digest))?.await.ok()
-        };
         tokio::select! {
             biased;
             block = entry.block.wait() => Arc::clone(block),
-            Some(block) = receive => {
-                self.insert_block(id.view, block.inner_shared());
-                block.inner_shared()
+            block = self.broadcaster.wait_for_block(id.digest) => {
+                self.insert_block(id.view, Arc::clone(&block));
+                block
             }
         }
     }

@@ -1,52 +1,111 @@
-//! Sends each operation to the current leader and the next one, until it executes.
+//! Carries operations from the node that owns them to the leaders.
 //!
-//! The next leader verifies the signature ahead of its term, and has the operation at hand if the
-//! current one is dead or censors it.
+//! While blocks are small, an operation goes to the current leader and the next one. The next
+//! leader verifies the signature ahead of its term, and has the operation at hand if the current
+//! one is dead or censors it.
+//!
+//! While blocks are large, each operator *spreads* its operations to all others in batches. They
+//! verify the signatures before the proposal, which then only names the batches.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Receiver, Recipients, Sender as _};
 use futures::FutureExt;
+use tokio::time::{Instant, timeout_at};
 use tovana_client::api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
-use tovana_protocol::decode;
+use tovana_protocol::{Address, Digest, Header, decode, encode};
 
 use super::convert::to_address;
 use super::leaders::Leaders;
 use super::network::Sender;
 use crate::chain::Chain;
-use crate::mempool::{Pending, admit_forwarded, encode_batches};
+use crate::mempool::{Batch, Pending, admit_forwarded, split_batches};
 use crate::run_blocking;
+use crate::segment::BatchPosition;
 
 /// Bounds the message rate, and lets the leader verify in batches.
 const SEND_INTERVAL: Duration = Duration::from_millis(5);
+/// Longer, because each batch is a message to every operator.
+const SPREAD_INTERVAL: Duration = Duration::from_millis(20);
+const RATE_WINDOW: Duration = Duration::from_millis(250);
+/// Spreading goes on for this long after the rate has fallen, and so through a failed term.
+const SPREAD_HOLD_TIME: Duration = Duration::from_secs(2);
+/// A spread operation that still waits after this time goes to each new leader too.
+const RESEND_AGE: Duration = Duration::from_secs(1);
+/// Spread operations wait this long for others, because large batches verify twice as fast.
+const COLLECTION_TIME: Duration = Duration::from_millis(5);
+const OPERATIONS_PER_JOB: usize = 1_024;
 /// The most verification jobs at a time for forwarded operations.
 const MAX_ADMISSION_JOBS: usize = 4;
 
-pub async fn send_operations(chain: &Chain, schedule: &Leaders, mut sender: Sender) -> ! {
-    let mut send = |operations: &[Arc<Pending>], leaders: Vec<PublicKey>| {
-        for batch in encode_batches(operations) {
-            sender.send(Recipients::Some(leaders.clone()), batch, false);
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Message {
+    is_spread: bool,
+    operations: Vec<Vec<u8>>,
+}
+
+/// A peer's operations, and the digest of their batch if they were spread.
+type Received = (Address, Batch, Option<Digest>);
+
+/// Decides from the growth of the log whether to spread, so all operators decide alike.
+struct RateMeter {
+    min_bytes_per_second: u64,
+    window_start: (Instant, u64),
+    spread_until: Instant,
+}
+
+impl RateMeter {
+    fn should_spread(&mut self, head: &Header, now: Instant) -> bool {
+        let (start, start_bytes) = self.window_start;
+        if now >= start + RATE_WINDOW {
+            let rate =
+                head.byte_count.saturating_sub(start_bytes) as f64 / (now - start).as_secs_f64();
+            if rate >= self.min_bytes_per_second as f64 {
+                self.spread_until = now + SPREAD_HOLD_TIME;
+            }
+            self.window_start = (now, head.byte_count);
         }
-    };
+        now < self.spread_until || self.min_bytes_per_second == 0
+    }
+}
+
+impl Message {
+    fn new(operations: &[Arc<Pending>], is_spread: bool) -> Self {
+        let operations = operations.iter().map(|pending| pending.encoded.clone()).collect();
+        Self { is_spread, operations }
+    }
+}
+
+pub async fn send_operations(chain: &Chain, schedule: &Leaders, mut sender: Sender) -> ! {
     let mut insertions = chain.mempool.watch_insertions();
     let mut current_view = schedule.current_view.subscribe();
+    let mut meter = RateMeter {
+        min_bytes_per_second: chain.tuning.min_spread_bytes_per_second,
+        window_start: (Instant::now(), chain.get_view().header.byte_count),
+        spread_until: Instant::now(),
+    };
     let mut informed = Vec::new();
     loop {
         let leaders = schedule.list_upcoming();
         let (old, new): (Vec<_>, Vec<_>) =
             leaders.iter().cloned().partition(|leader| informed.contains(leader));
         let unsent = chain.mempool.take_unsent();
-        if !old.is_empty() {
-            send(&unsent, old);
+        let is_spreading = meter.should_spread(&chain.get_view().header, Instant::now());
+        if is_spreading {
+            spread_operations(chain, schedule, &mut sender, &unsent);
+        } else if !old.is_empty() {
+            forward_operations(&mut sender, &unsent, &old);
         }
         if !new.is_empty() {
-            send(&chain.mempool.list_owned(), new);
+            forward_operations(&mut sender, &chain.mempool.list_undelivered(RESEND_AGE), &new);
         }
         informed = leaders;
-        tokio::time::sleep(SEND_INTERVAL).await;
+        tokio::time::sleep(if is_spreading { SPREAD_INTERVAL } else { SEND_INTERVAL }).await;
         tokio::select! {
             Ok(()) = insertions.changed() => {}
             Ok(()) = current_view.changed() => {}
@@ -54,35 +113,78 @@ pub async fn send_operations(chain: &Chain, schedule: &Leaders, mut sender: Send
     }
 }
 
+fn forward_operations(sender: &mut Sender, operations: &[Arc<Pending>], leaders: &[PublicKey]) {
+    for batch in split_batches(operations) {
+        sender.send(Recipients::Some(leaders.to_vec()), encode(&Message::new(batch, false)), false);
+    }
+}
+
+fn spread_operations(
+    chain: &Chain,
+    schedule: &Leaders,
+    sender: &mut Sender,
+    operations: &[Arc<Pending>],
+) {
+    for batch in split_batches(operations) {
+        let message = Message::new(batch, true);
+        let (encoded, now) = (encode(&message), Instant::now().into_std());
+        let batch_digest =
+            chain.mempool.batches.insert(None, &encoded, message.operations.into(), now);
+        for (index, pending) in (0..).zip(batch) {
+            pending.batch_position.set(BatchPosition { batch_digest, index }).ok();
+        }
+        let operators = schedule.scheme.participants().iter().cloned().collect();
+        sender.send(Recipients::Some(operators), encoded, false);
+    }
+}
+
 pub async fn receive_operations(chain: Arc<Chain>, mut receiver: lookup::Receiver<PublicKey>) {
     let mut jobs = tokio::task::JoinSet::new();
-    while let Ok(first) = receiver.recv().await {
+    while let Ok((peer, bytes)) = receiver.recv().await {
+        let Some(first) = accept_message(&chain, &peer, bytes.as_ref()) else { continue };
+        let arrival = Instant::now();
+        let deadline = first.2.map(|_| arrival + COLLECTION_TIME);
         while jobs.try_join_next().is_some() {}
         if jobs.len() == MAX_ADMISSION_JOBS {
             jobs.join_next().await;
         }
-        let mut operations = Vec::new();
-        let mut next = Some(first);
-        while let Some((peer, message)) = next.take() {
-            let peer = to_address(&peer);
-            let message = Some(message.as_ref()).filter(|bytes| bytes.len() <= MAX_BATCH_BYTES);
-            let batch: Vec<Vec<u8>> =
-                message.and_then(|bytes| decode(bytes).ok()).unwrap_or_default();
-            operations
-                .extend(batch.into_iter().take(MAX_BATCH_OPERATIONS).map(|bytes| (peer, bytes)));
-            if operations.len() < MAX_BATCH_OPERATIONS / 4 {
-                next = receiver.recv().now_or_never().and_then(Result::ok);
-            }
+        let (mut operation_count, mut messages) = (first.1.len(), vec![first]);
+        while operation_count < OPERATIONS_PER_JOB {
+            let next = match deadline {
+                Some(deadline) => timeout_at(deadline, receiver.recv()).await.ok(),
+                None => receiver.recv().now_or_never(),
+            };
+            let Some(Ok((peer, bytes))) = next else { break };
+            let message = accept_message(&chain, &peer, bytes.as_ref());
+            operation_count += message.as_ref().map_or(0, |(_, batch, _)| batch.len()).max(1);
+            messages.extend(message);
         }
         let chain = Arc::clone(&chain);
         jobs.spawn(run_blocking(move || {
-            admit_forwarded(
-                &chain,
-                operations
-                    .iter()
-                    .map(|(peer, bytes): &(_, Vec<u8>)| (*peer, bytes.as_slice(), None)),
-                std::time::Instant::now(),
-            )
+            admit_forwarded(&chain, messages.iter().flat_map(list_operations), arrival.into_std());
         }));
     }
+}
+
+/// A spread batch enters the cache before it is verified, because a proposal may already name it.
+fn accept_message(chain: &Chain, peer: &PublicKey, bytes: &[u8]) -> Option<Received> {
+    let bytes = Some(bytes).filter(|bytes| bytes.len() <= size_of::<bool>() + MAX_BATCH_BYTES)?;
+    let Message { is_spread, operations } = decode(bytes).ok()?;
+    let (peer, operations, now) =
+        (to_address(peer), Batch::new(operations), Instant::now().into_std());
+    let cache = || chain.mempool.batches.insert(Some(peer), bytes, Arc::clone(&operations), now);
+    (operations.len() <= MAX_BATCH_OPERATIONS)
+        .then(|| (peer, Arc::clone(&operations), is_spread.then(cache)))
+}
+
+fn list_operations(
+    (peer, batch, digest): &Received,
+) -> impl Iterator<Item = (Address, &[u8], Option<BatchPosition>)> {
+    batch.iter().zip(0..).map(|(encoded, index)| {
+        (
+            *peer,
+            encoded.as_slice(),
+            digest.map(|batch_digest| BatchPosition { batch_digest, index }),
+        )
+    })
 }

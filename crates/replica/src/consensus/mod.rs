@@ -20,9 +20,11 @@ pub mod guard;
 mod interceptor;
 mod journal;
 mod leaders;
+mod manifest;
 mod network;
 mod pacemaker;
 mod session;
+mod shards;
 mod speculation;
 mod storage;
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use commonware_consensus::simplex::elector::{Config as _, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, TermLength, View as ConsensusView, ViewDelta};
+use commonware_cryptography::Sha256;
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
-use commonware_cryptography::{Digestible, Sha256};
 use commonware_parallel::Sequential;
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Spawner, Supervisor};
@@ -21,7 +21,7 @@ use super::automaton::Automaton;
 use super::blocks::BlockStore;
 use super::broadcast::Broadcaster;
 use super::clock::{EngineClock, EngineContext};
-use super::convert::{Finalization, to_finalization};
+use super::convert::{Finalization, to_consensus_digest, to_finalization};
 use super::delivery::{Delivery, MAX_QUEUED_FINALIZATIONS, RETAINED_VIEWS};
 use super::journal::{BUFFER_BYTES, Barrier, GatedSender, Sections, build_page_cache};
 use super::leaders::Leaders;
@@ -154,8 +154,7 @@ impl Session {
         (request_sender, request_receiver): Channel,
     ) -> Automaton {
         let Operator { chain, interceptor, failure, .. } = &*self.operator;
-        let broadcaster =
-            Broadcaster::new(Arc::clone(leaders), block_sender, chain.tuning.min_coded_block_bytes);
+        let broadcaster = Broadcaster::new(Arc::clone(chain), Arc::clone(leaders), block_sender);
         let receive_blocks = broadcaster.clone().receive_messages(block_receiver);
         context.child("broadcast").spawn(|_| receive_blocks);
 
@@ -204,10 +203,10 @@ impl Session {
             partition: Sections::PARTITION.to_owned(),
             mailbox_size: MAILBOX_SIZE,
             epoch: self.epoch,
-            floor: self
-                .floor
-                .clone()
-                .map_or(Floor::Genesis(self.anchor.digest()), Floor::Finalized),
+            floor: self.floor.clone().map_or(
+                Floor::Genesis(to_consensus_digest(self.anchor.get_digest())),
+                Floor::Finalized,
+            ),
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
             page_cache: build_page_cache(),
@@ -255,7 +254,7 @@ impl Session {
 
     /// Leaders take turns in a shuffled order, so that neighbouring keys do not fail in a row.
     fn build_elector(&self, timeouts: &Timeouts) -> RoundRobin<Sha256> {
-        RoundRobin::shuffled(&self.anchor.digest()).with_term(
+        RoundRobin::shuffled(&to_consensus_digest(self.anchor.get_digest())).with_term(
             TERM_LENGTH,
             timeouts.stall,
             OPTIMISTIC_VIEWS,

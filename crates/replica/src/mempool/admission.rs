@@ -25,7 +25,9 @@ const MAX_DEADLINE_CHECKS: usize = 16;
 pub enum Readiness {
     Executable,
     /// The operation waits for earlier nonces.
-    Ahead,
+    Ahead {
+        account_nonce: u64,
+    },
 }
 
 /// A client's operation that passed every check but that for room.
@@ -194,7 +196,9 @@ pub fn check_operation(
         // Keys are free, so a key without an account cannot queue anything.
         let max_gap = if account == Account::default() { 0 } else { MAX_NONCE_GAP };
         match nonce.cmp(&account_nonce) {
-            Ordering::Greater if nonce - account_nonce <= max_gap => return Ok(Readiness::Ahead),
+            Ordering::Greater if nonce - account_nonce <= max_gap => {
+                return Ok(Readiness::Ahead { account_nonce });
+            }
             Ordering::Greater => {
                 return Err(SubmitError::NonceTooFarAhead { nonce, account_nonce });
             }
@@ -207,6 +211,8 @@ pub fn check_operation(
 fn execute_on_copy(chain: &Chain, view: &View, operation: &Operation) -> Result<(), SubmitError> {
     let segment_index = view.header.segment_count;
     (chain.executor)
-        .execute_operations(&mut Overlay::new(view.state.clone()), |execute| execute(segment_index, operation))?
+        .execute_operations(&mut Overlay::new(view.state.clone()), |execute| {
+            execute(segment_index, operation)
+        })?
         .map_err(SubmitError::Rejected)
 }

@@ -77,6 +77,10 @@ impl Congestion {
         self.refusing_until > Some(now)
     }
 
+    pub fn get_max_limit(&self) -> Limit {
+        Limit { shared: self.max_weight, first_operation: self.max_weight }
+    }
+
     pub fn get_limit(&self, now: Instant) -> Limit {
         let mut shared = self.max_weight;
         if self.congested_until > Some(now) {
@@ -85,7 +89,7 @@ impl Congestion {
             let drainable = weight as f64 * TARGET_DELAY.div_duration_f64(RATE_WINDOW);
             shared = shared.min(MIN_LIMIT.max(drainable as usize));
         }
-        Limit { shared, first_operation: self.max_weight.min(shared + shared / 2) }
+        Limit { shared, first_operation: shared + shared / 2 }
     }
 }
 

@@ -13,6 +13,7 @@ use crate::{StoreError, SubmitError, View, run_blocking};
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// An owned operation that is still waiting after this time is checked again.
 const RECHECK_AGE: Duration = Duration::from_secs(1);
+const STALE_AGE: Duration = Duration::from_secs(2);
 const FORWARDED_LIFETIME: Duration = Duration::from_secs(4);
 const OWNED_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -23,7 +24,7 @@ pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
         let chain = Arc::clone(&chain);
         run_blocking(move || {
             let view = chain.get_view();
-            for (pending, is_expired) in chain.mempool.list_stale(Instant::now()) {
+            for (pending, is_expired) in chain.mempool.list_due(Instant::now()) {
                 let timeout = is_expired.then_some(SubmitError::Timeout);
                 if let Some(error) = timeout.or_else(|| recheck_operation(&chain, &view, &pending))
                 {
@@ -45,10 +46,11 @@ fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<Su
 
 impl Mempool {
     /// Lists the operations that are due for a check, and whether each is past its lifetime.
-    fn list_stale(&self, now: Instant) -> Vec<(Arc<Pending>, bool)> {
+    fn list_due(&self, now: Instant) -> Vec<(Arc<Pending>, bool)> {
         let queues = &mut self.contents.lock().queues;
         queues.shrink_if_sparse();
-        let stale = queues.list_entries().filter_map(|entry| {
+        queues.mark_stale(now - STALE_AGE);
+        let due = queues.list_entries().filter_map(|entry| {
             let (min_age, lifetime) = match entry.source {
                 None => (RECHECK_AGE, OWNED_LIFETIME),
                 Some(_) => (FORWARDED_LIFETIME, FORWARDED_LIFETIME),
@@ -56,7 +58,7 @@ impl Mempool {
             let age = now.saturating_duration_since(entry.refreshed);
             (age >= min_age).then(|| (Arc::clone(&entry.pending), age >= lifetime))
         });
-        stale.collect()
+        due.collect()
     }
 
     fn evict(&self, pending: &Arc<Pending>, error: SubmitError) {

@@ -6,6 +6,7 @@
 //! Every method takes the lock once for a whole message or segment.
 
 mod admission;
+mod batches;
 mod congestion;
 mod eviction;
 mod pending;
@@ -24,10 +25,12 @@ use tovana_protocol::Address;
 
 use self::admission::{Candidate, Readiness};
 pub use self::admission::{Submission, admit_forwarded, find_oldest_executable};
+pub use self::batches::Batch;
+use self::batches::BatchCache;
 use self::congestion::{Congestion, Limit};
 pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};
-pub use self::pending::{Pending, encode_batches};
+pub use self::pending::{Pending, encode_batches, split_batches};
 use self::queues::{Entry, Queues};
 pub use self::selection::select_operations;
 use crate::SubmitError;
@@ -47,6 +50,7 @@ struct Contents {
 }
 
 pub struct Mempool {
+    pub batches: BatchCache,
     contents: Mutex<Contents>,
     max_owned_weight: usize,
     insertions: watch::Sender<()>,
@@ -68,8 +72,13 @@ impl Entry {
 }
 
 impl Contents {
+    /// Stale operations do not count against the congestion limit. Otherwise they could keep out
+    /// the very operations that they wait for.
     fn has_room(&self, limit: Limit, slot: Slot) -> bool {
-        limit.has_room(self.queues.get_weight(None), self.queues.count_predecessors(slot))
+        let (owned_weight, count) =
+            (self.queues.get_weight(None), self.queues.count_predecessors(slot));
+        self.congestion.get_max_limit().has_room(owned_weight, count)
+            && limit.has_room(owned_weight - self.queues.get_stale_weight(), count)
     }
 
     fn get_owned(&mut self, slot: Slot) -> Option<&mut Entry> {
@@ -81,7 +90,12 @@ impl Mempool {
     pub fn new(max_owned_weight: usize) -> Self {
         let congestion = Congestion::new(max_owned_weight);
         let contents = Contents { queues: Queues::default(), congestion, unsent: Vec::new() };
-        Self { contents: contents.into(), max_owned_weight, insertions: watch::Sender::new(()) }
+        Self {
+            batches: BatchCache::default(),
+            contents: contents.into(),
+            max_owned_weight,
+            insertions: watch::Sender::new(()),
+        }
     }
 
     /// Counts large operations several times.
@@ -115,10 +129,14 @@ impl Mempool {
         self.list_where(|entry| entry.source.is_none())
     }
 
-    /// Lists the owned operations that no proposal has held, each sender's in nonce order.
-    #[expect(dead_code)]
-    pub fn list_unproposed(&self) -> Vec<Arc<Pending>> {
-        self.list_where(|entry| entry.source.is_none() && entry.proposed_view.is_none())
+    /// The same, without those that went to all operators and are younger than `min_spread_age`.
+    pub fn list_undelivered(&self, min_spread_age: Duration) -> Vec<Arc<Pending>> {
+        let now = Instant::now();
+        self.list_where(|entry| {
+            let Pending { arrival, batch_position, .. } = &*entry.pending;
+            entry.source.is_none()
+                && (batch_position.get().is_none() || now >= *arrival + min_spread_age)
+        })
     }
 
     fn list_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {
@@ -194,11 +212,10 @@ impl Mempool {
         let (mut contents, now) = (self.contents.lock(), Instant::now());
         let (limit, mut refused_count) = (contents.congestion.get_limit(now), 0);
         for Candidate { pending, waiter, readiness } in candidates {
-            let slot @ (sender, nonce) = pending.get_slot();
+            let slot @ (_, nonce) = pending.get_slot();
             // After a refusal, the sender's later operations would only take up room.
-            let follows_refusal = readiness == Readiness::Ahead
-                && contents.congestion.is_refusing(now)
-                && contents.queues.get_mut((sender, nonce - 1)).is_none();
+            let follows_refusal = contents.congestion.is_refusing(now)
+                && matches!(readiness, Readiness::Ahead { account_nonce } if contents.queues.has_gap(slot, account_nonce));
             let has_room = contents.has_room(limit, slot);
             match contents.get_owned(slot) {
                 Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),

@@ -27,6 +27,8 @@ pub struct Entry {
     /// The view of the last proposal that held the operation.
     pub proposed_view: Option<u64>,
     pub waiters: Vec<Waiter>,
+    /// It has waited so long that it is probably blocked by a gap in the nonces.
+    is_stale: bool,
     nonce: u64,
     rank: Rank,
 }
@@ -37,6 +39,7 @@ pub struct Queues {
     entries: HashMap<Address, VecDeque<Entry>>,
     weights: HashMap<Source, usize>,
     total_weight: usize,
+    stale_weight: usize,
     insertion_count: u64,
 }
 
@@ -60,6 +63,20 @@ impl Queues {
         self.total_weight
     }
 
+    /// Returns the weight of the owned operations that are stale.
+    pub fn get_stale_weight(&self) -> usize {
+        self.stale_weight
+    }
+
+    pub fn mark_stale(&mut self, max_arrival: Instant) {
+        for entry in self.entries.values_mut().flatten() {
+            if entry.source.is_none() && !entry.is_stale && entry.refreshed <= max_arrival {
+                entry.is_stale = true;
+                self.stale_weight += entry.pending.get_weight();
+            }
+        }
+    }
+
     pub fn get_mut(&mut self, (sender, nonce): Slot) -> Option<&mut Entry> {
         let queue = self.entries.get_mut(&sender)?;
         queue.get_mut(find_nonce(queue, nonce).ok()?)
@@ -69,6 +86,13 @@ impl Queues {
     pub fn count_predecessors(&self, (sender, nonce): Slot) -> usize {
         let queue = self.entries.get(&sender);
         queue.map_or(0, |queue| find_nonce(queue, nonce).unwrap_or_else(|index| index))
+    }
+
+    /// Whether a nonce is missing between the account's and that of the slot.
+    pub fn has_gap(&self, slot @ (sender, nonce): Slot, account_nonce: u64) -> bool {
+        let count =
+            self.count_predecessors(slot) - self.count_predecessors((sender, account_nonce));
+        (count as u64) < nonce - account_nonce
     }
 
     /// The slot of `pending` must be free.
@@ -84,6 +108,7 @@ impl Queues {
             refreshed: arrival,
             proposed_view: None,
             waiters,
+            is_stale: false,
             nonce,
             rank,
         };
@@ -99,6 +124,7 @@ impl Queues {
         }
         *self.weights.entry(entry.source).or_default() -= entry.pending.get_weight();
         self.total_weight -= entry.pending.get_weight();
+        self.stale_weight -= if entry.is_stale { entry.pending.get_weight() } else { 0 };
         Some(entry)
     }
 

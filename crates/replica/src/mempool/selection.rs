@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tovana_ledger::{PREFETCH_BATCH_LENGTH, prefetch_accounts};
+use ahash::HashSet;
+use tovana_ledger::{LedgerError, PREFETCH_BATCH_LENGTH, prefetch_accounts};
 use tovana_protocol::{MAX_SEGMENT_BYTES, MAX_SEGMENT_OPERATIONS, Operation, Segment};
 use tovana_state::Overlay;
 
@@ -67,20 +68,24 @@ pub fn select_operations(
     let first_index = state.log.get_segment_count();
     let mut selection = Selection::default();
     let mut overlay = Overlay::new(std::mem::take(&mut state.tree));
+    // A failure leaves a gap before the sender's later operations.
+    let mut blocked_senders = HashSet::default();
     for group in candidates.chunks(PREFETCH_BATCH_LENGTH) {
+        let is_open = |pending: &&Arc<Pending>| !blocked_senders.contains(&pending.get_slot().0);
+        let group: Vec<_> = group.iter().filter(is_open).collect();
         prefetch_accounts(&overlay, group.iter().map(|pending| &pending.operation));
         let has_room = chain.executor.execute_operations(&mut overlay, |execute| {
-            for pending in group {
+            for pending in group.into_iter().filter(|pending| admits(&pending.operation)) {
                 if selection.operation_count == chain.tuning.max_block_operations
                     || selection.byte_count + count_bytes(pending) > max_bytes
                 {
                     return false;
                 }
                 let offset = selection.get_next_offset(pending);
-                if admits(&pending.operation)
-                    && execute(first_index + offset as u64, &pending.operation).is_ok()
-                {
-                    selection.push(offset, Arc::clone(pending));
+                match execute(first_index + offset as u64, &pending.operation) {
+                    Ok(()) => selection.push(offset, Arc::clone(pending)),
+                    Err(LedgerError::NonceUsed { .. }) => {}
+                    Err(_) => blocked_senders.extend([pending.get_slot().0]),
                 }
             }
             true

@@ -20,12 +20,23 @@ fn build_pending(sender: u8, nonce: u64, arrival: Instant) -> Pending {
     Pending::decode(OperationId::from_encoded(&encoded), encoded, arrival).unwrap()
 }
 
-/// Submits the nonces of an account whose own nonce is 0. Returns the number of refusals.
+/// The account's own nonce is its lowest in the mempool, or 0. Returns the number of refusals.
 fn submit(mempool: &Mempool, sender: u8, nonces: Range<u64>, arrival: Instant) -> usize {
+    let account_nonce = list_slots(mempool, &[])
+        .iter()
+        .filter(|slot| slot.0 == sender)
+        .map(|slot| slot.1)
+        .min()
+        .unwrap_or(0)
+        .min(nonces.start);
     let build_candidate = |nonce| Candidate {
         pending: build_pending(sender, nonce, arrival),
         waiter: Waiter { index: 0, outcomes: mpsc::unbounded_channel().0 },
-        readiness: if nonce == 0 { Readiness::Executable } else { Readiness::Ahead },
+        readiness: if nonce == account_nonce {
+            Readiness::Executable
+        } else {
+            Readiness::Ahead { account_nonce }
+        },
     };
     mempool.insert_owned(nonces.map(build_candidate).collect())
 }

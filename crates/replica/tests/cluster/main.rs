@@ -6,3 +6,4 @@ mod cluster;
 mod outage;
 mod recovery;
 mod rotation;
+mod spreading;
