@@ -11,6 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context as _;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_client::api::ApiError;
 use tovana_protocol::base::Txid;
@@ -20,7 +21,7 @@ use tovana_protocol::{
 };
 
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
-const COPY_BATCH_RECORDS: usize = 1_024;
+const BATCH_RECORDS: usize = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -185,27 +186,29 @@ impl HistoryWriter {
 
     /// Appends the history in `directory`, without its audit.
     pub fn copy_requests(&self, directory: &Path) -> anyhow::Result<()> {
-        let mut batch = Vec::with_capacity(COPY_BATCH_RECORDS);
-        for record in read_history(directory)? {
-            batch.extend(Some(record?).filter(|record| !matches!(record, Record::Audit(_))));
-            if batch.len() == COPY_BATCH_RECORDS {
-                self.append_records(&batch)?;
-                batch.clear();
-            }
-        }
-        self.append_records(&batch)
+        read_history(directory)?.try_for_each(|batch| {
+            let mut records = batch?;
+            records.retain(|record| !matches!(record, Record::Audit(_)));
+            self.append_records(&records)
+        })
     }
 }
 
-/// Reads the history in `output_directory`, one record at a time.
+/// Reads the history in `output_directory`, in batches that are decoded on all cores.
 pub fn read_history(
     output_directory: &Path,
-) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Record>> + use<>> {
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Vec<Record>>> + use<>> {
     let path = output_directory.join(HISTORY_FILE_NAME);
     let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(BufReader::new(file).lines().zip(1u64..).map(move |(line, line_number)| {
-        serde_json::from_str(&line?)
-            .with_context(|| format!("invalid record on line {line_number} of {}", path.display()))
+    let mut lines = BufReader::with_capacity(1 << 20, file).lines().zip(1u64..);
+    Ok(std::iter::from_fn(move || {
+        let batch: Vec<_> = lines.by_ref().take(BATCH_RECORDS).collect();
+        let decode_line = |(line, line_number): (std::io::Result<String>, u64)| {
+            serde_json::from_str(&line?).with_context(|| {
+                format!("invalid record on line {line_number} of {}", path.display())
+            })
+        };
+        (!batch.is_empty()).then(|| batch.into_par_iter().map(decode_line).collect())
     }))
 }
 

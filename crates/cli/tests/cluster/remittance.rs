@@ -1,10 +1,11 @@
 //! The main job, and faults planted in its record that the checker must catch.
 
-use tovana_chain::ToBitcoin;
+use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_client::api::WithdrawalState;
 use tovana_harness::check::{Evidence, check_evidence};
 use tovana_harness::history::{Acknowledgement, Outcome};
-use tovana_protocol::base::Tag;
-use tovana_protocol::{Amount, Digest};
+use tovana_protocol::base::{Tag, TxOut};
+use tovana_protocol::{Amount, BaseHeight, Digest, Operation, encode};
 
 use crate::support::Fixture;
 
@@ -19,6 +20,9 @@ const FAULTS: &[(Fault, &str)] = &[
     (reorder_in_time, "was sent after the receipt"),
     (pay_withdrawal_twice, "a second time"),
     (drop_redemptions, "was repaid"),
+    (delay_redemptions, "was repaid"),
+    (post_failed_redemptions, "was repaid"),
+    (refund_valid_withdrawal, "although it could be paid"),
     (mint_balance, "the side ledger owes"),
 ];
 
@@ -83,6 +87,43 @@ fn pay_withdrawal_twice(evidence: &mut Evidence) {
 
 fn drop_redemptions(evidence: &mut Evidence) {
     evidence.ledger.as_mut().unwrap().member_actions.clear();
+}
+
+fn delay_redemptions(evidence: &mut Evidence) {
+    let segments = &mut evidence.ledger.as_mut().unwrap().action_segments;
+    let last_index =
+        evidence.chain.as_ref().unwrap().list_transactions().iter().rev().find_map(|it| {
+            let Some(Tag::Checkpoint(checkpoint)) = &it.tag else { return None };
+            Some(checkpoint.certified_header.header.segment_count - 1)
+        });
+    segments.values_mut().for_each(|index| *index = last_index.unwrap());
+}
+
+/// Moves the members' actions to the base ledger, where none of them takes its nonce.
+fn post_failed_redemptions(evidence: &mut Evidence) {
+    let ledger = evidence.ledger.as_mut().unwrap();
+    let operations = ledger.member_actions.drain(..).map(|signed| encode(&Operation::from(signed)));
+    let transaction = build_transaction(vec![Tag::Operations(operations.collect()).to_output()]);
+    evidence.chain.as_mut().unwrap().append_transaction(BaseHeight(1), transaction);
+    ledger.member_nonces.values_mut().for_each(|nonce| *nonce = 0);
+}
+
+fn refund_valid_withdrawal(evidence: &mut Evidence) {
+    let request = evidence.withdrawals[0].request.as_mut().unwrap();
+    let connector = &mut request.withdrawal.connector;
+    let transaction = build_transaction(vec![connector.to_output()]);
+    connector.outpoint = bitcoin::OutPoint::new(transaction.compute_txid(), 0).to_protocol();
+    evidence.chain.as_mut().unwrap().append_transaction(request.submitted_tip, transaction);
+    evidence.ledger.as_mut().unwrap().withdrawals.insert(request.id, WithdrawalState::Refunded);
+}
+
+fn build_transaction(outputs: Vec<TxOut>) -> bitcoin::Transaction {
+    bitcoin::Transaction {
+        version: bitcoin::transaction::Version::TWO,
+        lock_time: bitcoin::absolute::LockTime::ZERO,
+        input: Vec::new(),
+        output: outputs.iter().map(ToBitcoin::to_bitcoin).collect(),
+    }
 }
 
 fn mint_balance(evidence: &mut Evidence) {

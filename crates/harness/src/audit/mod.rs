@@ -17,7 +17,8 @@ use tovana_client::api::{
 };
 use tovana_client::{Client, NodeClient, NodeError};
 use tovana_protocol::{
-    Address, Amount, InclusionProof, Member, Operation, OperationId, Role, SideHeight, SignedAction,
+    Address, Amount, InclusionProof, MAX_SEGMENT_OPERATIONS, Member, Operation, OperationId, Role,
+    SideHeight, SignedAction,
 };
 
 pub(crate) use self::chain_recorder::ChainRecorder;
@@ -43,6 +44,12 @@ pub struct LedgerAudit {
     pub members: Vec<Member>,
     /// Every action of a member in the side log.
     pub member_actions: Vec<SignedAction>,
+    /// The index of the log segment that holds each of `member_actions`.
+    #[serde(default)]
+    pub action_segments: BTreeMap<OperationId, u64>,
+    /// The nonce of each member's next action, read after `totals`.
+    #[serde(default)]
+    pub member_nonces: BTreeMap<Address, u64>,
     /// The state of each recorded withdrawal that the ledger knows.
     pub withdrawals: BTreeMap<OperationId, WithdrawalState>,
     /// Acknowledged, but with no valid proof of that position against the newest state root.
@@ -105,15 +112,26 @@ impl<'a> Auditor<'a> {
         let members: Vec<_> = members.into_iter().map(|status| status.member).collect();
         let [unproven_operations, unacknowledged_operations, stranded_operations] =
             self.audit_operations(evidence).await?;
-        let member_actions = match self.map_requests(&members, list_actions).await {
+        let entries = match self.map_requests(&members, list_actions).await {
             // A watcher that restarted without a quorum serves no history. A missing Redeem can only make a
             // true claim look false.
             Err(_) if self.last_height.is_some() => Vec::new(),
             result => result?.concat(),
         };
+        let addresses = members.iter().map(|member| member.address).collect();
+        let accounts = node.call(&route::LIST_ACCOUNTS, &[], &addresses).await?;
+        let get_id = |signed: &SignedAction| Operation::from(signed.clone()).compute_id();
         let ledger = LedgerAudit {
             totals,
-            member_actions,
+            action_segments: entries
+                .iter()
+                .map(|(signed, index)| (get_id(signed), *index))
+                .collect(),
+            member_actions: entries.into_iter().map(|(signed, _)| signed).collect(),
+            member_nonces: accounts
+                .iter()
+                .map(|account| (account.address, account.nonce))
+                .collect(),
             members,
             withdrawals: self.audit_withdrawals(evidence).await?,
             unproven_operations,
@@ -238,13 +256,19 @@ async fn prove_position(
     Ok(is_valid.then(|| get_position(&proof.proof)))
 }
 
-async fn list_actions(node: &NodeClient, member: &Member) -> anyhow::Result<Vec<SignedAction>> {
+/// Returns each action of `member`, with the index of its segment.
+async fn list_actions(
+    node: &NodeClient,
+    member: &Member,
+) -> anyhow::Result<Vec<(SignedAction, u64)>> {
     let mut actions = Vec::new();
     let mut query = HistoryQuery { before: None, limit: Some(MAX_PAGE_ENTRIES) };
     loop {
         let page = node.call(&route::LIST_HISTORY, &[&member.address], &query).await?;
         actions.extend(page.entries.into_iter().filter_map(|entry| match entry.operation {
-            Operation::Signed(signed) if signed.sender == member.address => Some(signed),
+            Operation::Signed(signed) if signed.sender == member.address => {
+                Some((signed, entry.position / MAX_SEGMENT_OPERATIONS as u64))
+            }
             _ => None,
         }));
         query.before = page.next_before;

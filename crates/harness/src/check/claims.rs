@@ -1,12 +1,13 @@
 //! P3: a vault is released once, in full, and only to a claimant that redeemed it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use bitcoin::{OutPoint, Txid};
 use tovana_protocol::base::{self, MAX_BLOCK_TRANSACTIONS, Tag};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
-use tovana_protocol::{Action, Amount, BaseHeight, Operation, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, VaultIndex};
 
+use super::redemptions::Redemptions;
 use super::{Chain, ChainTransaction, Evidence, Report};
 use crate::audit::LedgerAudit;
 
@@ -70,10 +71,9 @@ pub(super) fn check_claims(evidence: &Evidence, report: &mut Report) {
     let Some(ledger) = &evidence.ledger else { return };
     check_invariant(chain, &vaults, ledger, report);
 
-    let redemptions = list_redemptions(chain, ledger);
-    let (true_claims, false_claims): (Vec<Claim>, Vec<Claim>) = claims
-        .iter()
-        .partition(|claim| redemptions.contains(&(claim.claim_root, claim.vault_index)));
+    let redemptions = Redemptions::collect(evidence, chain, ledger);
+    let (true_claims, false_claims): (Vec<Claim>, Vec<Claim>) =
+        claims.iter().partition(|claim| redemptions.is_true(claim));
     let is_repaid = |claim: &&Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
@@ -92,26 +92,6 @@ fn list_vaults(chain: &Chain) -> HashMap<OutPoint, VaultOutput> {
         }
     }
     vaults
-}
-
-/// The `(claim root, vault index)` of every Redeem, from the side log and from the base chain.
-fn list_redemptions(chain: &Chain, ledger: &LedgerAudit) -> HashSet<(base::OutPoint, VaultIndex)> {
-    let posted = chain.list_transactions().iter().flat_map(|transaction| match &transaction.tag {
-        Some(Tag::Operations(operations)) => operations.as_slice(),
-        _ => &[],
-    });
-    let posted = posted.filter_map(|bytes| match Operation::decode(bytes) {
-        Ok(Operation::Signed(signed)) => Some(signed),
-        _ => None,
-    });
-    let mut redemptions = HashSet::new();
-    for signed in posted.chain(ledger.member_actions.iter().cloned()) {
-        let member = ledger.members.iter().find(|member| member.address == signed.sender);
-        if let (Some(member), Action::Redeem { vault_indexes }) = (member, signed.action) {
-            redemptions.extend(vault_indexes.into_iter().map(|index| (member.claim_root, index)));
-        }
-    }
-    redemptions
 }
 
 fn check_vault_spends(

@@ -11,7 +11,7 @@ use super::{BASE_BLOCKS_FILE_NAME, Chain};
 use crate::audit::{AccountAudit, AuditRecord, LedgerAudit};
 use crate::history::{DepositRecord, Record, TransferRecord, WithdrawalRecord, read_history};
 
-/// A check is skipped if its input is absent: a benchmark has no chain and no audit.
+/// A check is skipped if its input is absent: an unaudited benchmark has only requests.
 #[derive(Clone, Default)]
 pub struct Evidence {
     pub network: Option<Network>,
@@ -36,18 +36,22 @@ impl Evidence {
 
     pub fn load_history(directory: &Path) -> anyhow::Result<Self> {
         let mut evidence = Self::default();
-        for record in read_history(directory)? {
-            match record? {
-                Record::Transfer(transfer) => evidence.transfers.push(transfer),
-                Record::Deposit(deposit) => evidence.deposits.push(deposit),
-                Record::Withdrawal(withdrawal) => evidence.withdrawals.push(*withdrawal),
-                Record::Audit(AuditRecord::Ledger(ledger)) => evidence.ledger = Some(*ledger),
-                Record::Audit(AuditRecord::Account(account)) => {
-                    evidence.accounts.insert(account.address, account);
-                }
-            }
+        for batch in read_history(directory)? {
+            batch?.into_iter().for_each(|record| evidence.add_record(record));
         }
         Ok(evidence)
+    }
+
+    fn add_record(&mut self, record: Record) {
+        match record {
+            Record::Transfer(transfer) => self.transfers.push(transfer),
+            Record::Deposit(deposit) => self.deposits.push(deposit),
+            Record::Withdrawal(withdrawal) => self.withdrawals.push(*withdrawal),
+            Record::Audit(AuditRecord::Ledger(ledger)) => self.ledger = Some(*ledger),
+            Record::Audit(AuditRecord::Account(account)) => {
+                self.accounts.insert(account.address, account);
+            }
+        }
     }
 
     pub fn get_parameters(&self) -> Parameters {

@@ -1,5 +1,7 @@
 //! Throughput and latency of the transfer load.
 
+use std::collections::HashMap;
+
 use super::Report;
 use super::report::get_percentile;
 use crate::history::{Outcome, TransferRecord};
@@ -14,7 +16,7 @@ pub(super) fn measure_transfers(transfers: &[TransferRecord], report: &mut Repor
     let (mut latencies_us, mut receipts) = (Vec::new(), Vec::new());
     for transfer in transfers {
         if !matches!(transfer.outcome, Outcome::Refused(_)) {
-            latencies_us.push(transfer.completed_us.saturating_sub(transfer.scheduled_us));
+            latencies_us.push(get_latency_us(transfer));
         }
         if matches!(transfer.outcome, Outcome::Acknowledged(_)) {
             receipts.push((transfer.completed_us, transfer.scheduled_us));
@@ -35,6 +37,48 @@ pub(super) fn measure_transfers(transfers: &[TransferRecord], report: &mut Repor
     report.latency_p99_ms = get_percentile(&latencies_us, 99).map(to_milliseconds);
     report.latency_max_ms = latencies_us.last().copied().map(to_milliseconds);
     report.longest_receipt_gap_ms = find_longest_gap_us(&receipts, transfers).map(to_milliseconds);
+    if receipts.len() < transfers.len() {
+        measure_overload(transfers, report);
+    }
+}
+
+/// Says who bore the failures: the latency of each outcome, and the fate of the transfers that do
+/// not involve the busiest account.
+fn measure_overload(transfers: &[TransferRecord], report: &mut Report) {
+    let is_acknowledged = |it: &&TransferRecord| matches!(it.outcome, Outcome::Acknowledged(_));
+    let is_refused = |it: &&TransferRecord| matches!(it.outcome, Outcome::Refused(_));
+    measure_subset("acknowledged", transfers.iter().filter(is_acknowledged), report);
+    measure_subset("refusal", transfers.iter().filter(is_refused), report);
+
+    let mut counts = HashMap::<_, usize>::new();
+    for address in transfers.iter().flat_map(|transfer| [transfer.sender, transfer.recipient]) {
+        *counts.entry(address).or_default() += 1;
+    }
+    let busiest = counts.into_iter().max_by_key(|&(address, count)| (count, address));
+    let others = transfers.iter().filter(|transfer| {
+        busiest.is_none_or(|(address, _)| ![transfer.sender, transfer.recipient].contains(&address))
+    });
+    report.add_measurement("without_busiest_count", others.clone().count());
+    measure_subset("without_busiest_acknowledged", others.filter(is_acknowledged), report);
+}
+
+fn measure_subset<'a>(
+    name: &str,
+    transfers: impl Iterator<Item = &'a TransferRecord>,
+    report: &mut Report,
+) {
+    let mut latencies_us: Vec<_> = transfers.map(get_latency_us).collect();
+    latencies_us.sort_unstable();
+    report.add_measurement(&format!("{name}_count"), latencies_us.len());
+    for percent in [50, 99] {
+        if let Some(latency_us) = get_percentile(&latencies_us, percent) {
+            report.add_measurement(&format!("{name}_p{percent}_ms"), to_milliseconds(latency_us));
+        }
+    }
+}
+
+fn get_latency_us(transfer: &TransferRecord) -> u64 {
+    transfer.completed_us.saturating_sub(transfer.scheduled_us)
 }
 
 /// Returns the longest time between two receipts, less any part before the next request was due.

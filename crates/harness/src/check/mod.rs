@@ -9,6 +9,7 @@
 //! | `transfers` | P2: acknowledged operations survive, in one total order |
 //! | `balances` | P1 and P2: every credit and debit happened exactly once |
 //! | `claims` | P3: no vault releases more than it locked, or to a false claim |
+//! | `redemptions` | P3: which claims are false |
 //! | `withdrawals` | P4: paid once and in time |
 
 mod balances;
@@ -18,6 +19,7 @@ mod deposits;
 mod disputes;
 mod evidence;
 mod latency;
+mod redemptions;
 mod report;
 mod transfers;
 mod withdrawals;

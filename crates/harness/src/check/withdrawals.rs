@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use tovana_chain::ToBitcoin;
 use tovana_client::api::WithdrawalState;
-use tovana_protocol::Withdrawal;
 use tovana_protocol::base::Tag;
+use tovana_protocol::{Parameters, Withdrawal};
 
 use super::report::get_percentile;
 use super::{Chain, ChainTransaction, Evidence, Report};
@@ -78,7 +78,11 @@ fn check_outcome(
                 "P4: the ledger credited a payer for withdrawal {id}, which is unpaid"
             ));
         }
-        (Some(WithdrawalState::Refunded), false) | (_, true) => {}
+        (Some(WithdrawalState::Refunded), false) => report.require(
+            is_unpayable(chain, &request.withdrawal, &evidence.get_parameters()),
+            format_args!("P4: withdrawal {id} was refunded, although it could be paid"),
+        ),
+        (_, true) => {}
         (_, false) => {
             let was_accepted = record.acknowledgement.is_some() || record.forced_tip.is_some();
             let age_blocks = chain.get_tip_height().count_blocks_since(request.submitted_tip);
@@ -88,6 +92,17 @@ fn check_outcome(
             );
         }
     }
+}
+
+/// The connector of an unpaid withdrawal was spent, or was final too late to be proved in time.
+fn is_unpayable(chain: &Chain, withdrawal: &Withdrawal, parameters: &Parameters) -> bool {
+    let connector = withdrawal.connector.outpoint.to_bitcoin();
+    let proof_blocks = parameters.confirmations + parameters.fronting_timeout;
+    let is_late = |creator: &ChainTransaction| {
+        creator.height.add_blocks(proof_blocks) > withdrawal.connector_deadline
+    };
+    chain.get_spender(&connector).is_some()
+        || chain.get_transaction(&connector.txid).is_none_or(is_late)
 }
 
 /// Payouts hold no more copies of a recorded payment than there were withdrawals that ask for it.
