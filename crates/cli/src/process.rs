@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -23,6 +23,7 @@ pub fn run_command(
     command: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     start_logging(arguments.log_json);
+    raise_open_file_limit();
     if arguments.exit_with_stdin {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -46,6 +47,14 @@ pub async fn wait_for_shutdown() {
     tokio::select! {
         _ = terminate.recv() => {}
         _ = tokio::signal::ctrl_c() => {}
+    }
+}
+
+/// A node's stores keep up to 900 files open each, and the usual soft limit is 1,024.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, ?maximum, "cannot raise the limit on open files");
     }
 }
 

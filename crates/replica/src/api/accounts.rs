@@ -36,22 +36,12 @@ pub async fn get_account(
     fallback: Option<Extension<LedgerWithoutQuorum>>,
     Path(address): Path<Address>,
 ) -> ApiResult<Account> {
-    if let Some(ledger) =
-        fallback.and_then(|Extension(LedgerWithoutQuorum(get_ledger))| get_ledger())
-    {
-        let tovana_ledger::Account { balance, nonce } = ledger.get_account(&address);
-        return Ok(Json(Account {
-            address,
-            balance,
-            nonce,
-            height: replica.get_view().header.height,
-        }));
-    }
-    Ok(Json(read_account(&*replica.get_synced_view()?, address)))
+    Ok(Json(build_account_reader(&replica, fallback)?(address)))
 }
 
 pub async fn list_accounts(
     State(replica): State<Replica>,
+    fallback: Option<Extension<LedgerWithoutQuorum>>,
     Json(addresses): Json<Vec<Address>>,
 ) -> ApiResult<Vec<Account>> {
     let count = addresses.len();
@@ -59,13 +49,21 @@ pub async fn list_accounts(
         let message = format!("request has {count} addresses; the limit is {MAX_LISTED_ACCOUNTS}");
         return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
     }
-    let view = replica.get_synced_view()?;
-    Ok(Json(addresses.into_iter().map(|address| read_account(&view, address)).collect()))
+    Ok(Json(addresses.into_iter().map(build_account_reader(&replica, fallback)?).collect()))
 }
 
-fn read_account(view: &View, address: Address) -> Account {
-    let tovana_ledger::Account { balance, nonce } = view.state.get_account(&address);
-    Account { address, balance, nonce, height: view.header.height }
+/// Returns a function that reads accounts from one version of the current ledger.
+fn build_account_reader(
+    replica: &Replica,
+    fallback: Option<Extension<LedgerWithoutQuorum>>,
+) -> Result<impl Fn(Address) -> Account, ApiError> {
+    let settled = fallback.and_then(|Extension(LedgerWithoutQuorum(get_ledger))| get_ledger());
+    let view = if settled.is_some() { replica.get_view() } else { replica.get_synced_view()? };
+    Ok(move |address| {
+        let ledger = settled.as_ref().unwrap_or(&view.state);
+        let tovana_ledger::Account { balance, nonce } = ledger.get_account(&address);
+        Account { address, balance, nonce, height: view.header.height }
+    })
 }
 
 pub async fn get_receipt(
