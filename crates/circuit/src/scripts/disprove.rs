@@ -1,5 +1,7 @@
 //! The disprove output, which a Disprove or a Dismiss spends.
 
+use std::ops::Range;
+
 use bitcoin::{Script, ScriptBuf, TapNodeHash};
 
 use super::fragment::{Arguments, Key, ScriptWriter, hash_leaf};
@@ -9,24 +11,37 @@ use crate::game::{GAME, LabelId};
 use crate::stages::unpack_statement;
 use crate::{Evidence, StageId};
 
+/// The roots of subtrees of this many leaves are kept, so a Disprove hashes only one subtree
+/// again. It is a power of two, and so does not change the shape of the tree.
+const SUBTREE_LEAF_COUNT: usize = 1_024;
+
 impl Terms {
-    /// Returns the root over all contradictions, and the path to the leaf of `labels`.
-    pub(super) fn build_disprove_tree(
-        &self,
-        labels: &[LabelId],
-    ) -> (TapNodeHash, Vec<TapNodeHash>) {
-        let (public, key) = (unpack_statement(&self.statement), self.challenger_key.serialize());
-        let (mut leaves, mut leaf_index) = (Vec::new(), 0);
-        let mut writer = ScriptWriter::default();
+    /// Returns the roots of the subtrees over all contradictions.
+    pub(super) fn compile_disprove_subtrees(&self) -> Vec<TapNodeHash> {
+        let leaves = self.hash_disprove_leaves(0..usize::MAX);
+        leaves.chunks(SUBTREE_LEAF_COUNT).map(|leaves| build_tree(leaves.to_vec(), 0).0).collect()
+    }
+
+    fn hash_disprove_leaves(&self, indexes: Range<usize>) -> Vec<TapNodeHash> {
+        let (mut writer, key) = (ScriptWriter::default(), self.challenger_key.serialize());
+        let mut leaves = Vec::new();
+        self.visit_disprove_rows(|index, row| {
+            if indexes.contains(&index) {
+                leaves.push(hash_leaf(self.write_disprove_script(&mut writer, row, key)));
+            }
+        });
+        leaves
+    }
+
+    /// Passes the index and the labels of each leaf to `visit`.
+    fn visit_disprove_rows(&self, mut visit: impl FnMut(usize, &[LabelId])) {
+        let (public, mut index) = (unpack_statement(&self.statement), 0);
         for stage in StageId::iterate_all() {
             GAME.visit_rows(stage, &public, &mut |_, row| {
-                if row == labels {
-                    leaf_index = leaves.len();
-                }
-                leaves.push(hash_leaf(self.write_disprove_script(&mut writer, row, key)));
+                visit(index, row);
+                index += 1;
             });
         }
-        build_tree(leaves, leaf_index)
     }
 
     fn write_disprove_script<'a>(
@@ -68,8 +83,24 @@ impl Scripts {
 
         let (mut writer, key) = (ScriptWriter::default(), self.terms.challenger_key.serialize());
         let script = self.terms.write_disprove_script(&mut writer, &labels, key).to_owned();
-        let (_, mut path) = self.terms.build_disprove_tree(&labels);
+        let mut path = self.build_disprove_path(&labels);
         path.push(hash_leaf(&self.terms.build_dismiss_script()));
         Some(Spend::new(script, arguments, path))
+    }
+
+    /// Returns the path from the leaf of `labels` to `disprove_root`.
+    fn build_disprove_path(&self, labels: &[LabelId]) -> Vec<TapNodeHash> {
+        let mut leaf_index = 0;
+        self.terms.visit_disprove_rows(|index, row| {
+            if row == labels {
+                leaf_index = index;
+            }
+        });
+        let subtree_index = leaf_index / SUBTREE_LEAF_COUNT;
+        let start = subtree_index * SUBTREE_LEAF_COUNT;
+        let leaves = self.terms.hash_disprove_leaves(start..start + SUBTREE_LEAF_COUNT);
+        let (_, mut path) = build_tree(leaves, leaf_index - start);
+        path.extend(build_tree(self.disprove_subtrees.clone(), subtree_index).1);
+        path
     }
 }

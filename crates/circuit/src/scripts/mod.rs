@@ -72,10 +72,12 @@ pub struct Scripts {
     select_outputs: Vec<ScriptBuf>,
     /// The root over the contradictions' leaves.
     disprove_root: TapNodeHash,
+    disprove_subtrees: Vec<TapNodeHash>,
 }
 
 impl Scripts {
     pub fn compile(terms: Terms) -> Self {
+        let disprove_subtrees = terms.compile_disprove_subtrees();
         Self {
             commit_outputs: StageId::iterate_all()
                 .map(|id| terms.compile_commit_outputs(id))
@@ -83,7 +85,8 @@ impl Scripts {
             select_outputs: StageId::iterate_all()
                 .map(|id| terms.compile_select_output(id))
                 .collect(),
-            disprove_root: terms.build_disprove_tree(&[]).0,
+            disprove_root: taproot::build_tree(disprove_subtrees.clone(), 0).0,
+            disprove_subtrees,
             terms,
         }
     }
