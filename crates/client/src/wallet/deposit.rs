@@ -25,9 +25,9 @@ use crate::poll::Poll;
 use crate::{ClientError, NodeClient, NodeError};
 
 /// A second coordinator repeats the presigning and uses up vault indexes, so a client waits longer
-/// for each deposit that it has in flight.
+/// for each vault that it has in flight.
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_secs(3);
-const HEDGE_DELAY_PER_DEPOSIT: Duration = Duration::from_millis(25);
+const HEDGE_DELAY_PER_VAULT: Duration = Duration::from_millis(250);
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(180);
 const FEE_BUMP_BLOCKS: u32 = 2;
 /// Keeps a short block interval from turning a busy moment into a base transaction per deposit.
@@ -110,7 +110,7 @@ impl Wallet {
             change_amount,
         };
         let (network_id, parameters) = (self.client.get_network_id(), self.client.get_parameters());
-        terms.count_vaults(parameters)?;
+        let vault_count = terms.count_vaults(parameters)?;
         let request = &DepositRequest::sign(network_id, terms.clone(), &self.keys.payout);
         let ask = |node: NodeClient| async move {
             let response = node.call(&route::REQUEST_DEPOSIT, &[], request).await?;
@@ -124,12 +124,13 @@ impl Wallet {
         let poll = Poll {
             get_hedge_delay: |client| {
                 COORDINATOR_HEDGE_DELAY
-                    + HEDGE_DELAY_PER_DEPOSIT * client.certifications.count_tasks()
+                    + HEDGE_DELAY_PER_VAULT * client.certifications.count_tasks()
             },
             node_timeout: COORDINATOR_TIMEOUT,
             ..Poll::for_read(&self.client, 1)
         };
-        let _certification = self.client.certifications.start_task();
+        let _vaults: Vec<_> =
+            (0..vault_count).map(|_| self.client.certifications.start_task()).collect();
         let response = poll.run(&self.client, ask, |_, _| true).await?;
         let input_amounts = coins.iter().map(|coin| coin.amount.to_protocol()).collect();
         Ok(PendingDeposit { terms, input_amounts, response })
