@@ -13,6 +13,7 @@ mod wallet;
 
 pub use broadcaster::{
     Anchor, Broadcast, Broadcaster, BroadcasterStatus, Outcome, Post, PostError, PostHandle,
+    SlotForecast,
 };
 pub use client::{BaseClient, ClientError, Spend};
 pub use error::StoreError;

@@ -7,13 +7,15 @@
 //!
 //! The crate does no I/O. [`Claimant`] and [`Challenger`] read a [`FinalizedChain`] and return
 //! [`Move`]s. A move depends only on the channel, the party's seed and finalized blocks. So a
-//! party stores no game state, a restart repeats the same moves, and a reorg redirects none.
+//! restart repeats the same moves, and a reorg redirects none. The one exception is optional: a
+//! challenger that has stored an Assert's [`AssertLabels`] answers it before it is final.
 
 mod chain;
 mod challenger;
 mod claimant;
 mod error;
 pub mod graph;
+mod labels;
 mod moves;
 mod rejecter;
 pub mod setup;
@@ -25,6 +27,7 @@ pub use chain::{ChainError, FinalizedChain, Inclusion};
 pub use challenger::{Challenger, Selector};
 pub use claimant::Claimant;
 pub use error::GameError;
+pub use labels::AssertLabels;
 pub use moves::{Move, MoveKind};
 pub use rejecter::{FalseClaim, RejectPlan, Rejecter};
 pub use transcript::{Outcome, Round, Transcript};

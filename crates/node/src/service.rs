@@ -44,6 +44,26 @@ impl Service {
     pub fn with_routes(self, routes: Router) -> Self {
         Self { routes: self.routes.merge(routes), ..self }
     }
+
+    /// Ends the task for good once the future that `wait` returns has completed.
+    #[must_use]
+    pub fn stop_after<F>(self, wait: impl Fn(Context) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let Some(task) = self.task else { return self };
+        let run = move |context: Context| {
+            let (stop, task) = (wait(context.clone()), task(context));
+            async move {
+                tokio::select! {
+                    biased;
+                    () = stop => Ok(()),
+                    result = task => result,
+                }
+            }
+        };
+        Self::from_task(self.name, run).with_routes(self.routes)
+    }
 }
 
 /// Runs `task` until it returns `Ok`.

@@ -10,6 +10,7 @@
 
 mod bid;
 mod broadcast;
+mod forecast;
 mod package;
 mod post;
 mod queue;
@@ -19,11 +20,13 @@ mod worker;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bitcoin::{Amount, Transaction, TxOut, Txid};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::broadcast::{Anchor, Broadcast, Outcome};
+pub use self::forecast::SlotForecast;
 use self::post::PostJob;
 pub use self::post::{Post, PostError, PostHandle};
 use self::registry::Registry;
@@ -35,7 +38,7 @@ use crate::{BaseKey, Follower, FundedTransaction, FundingError, StoreError};
 pub struct BroadcasterStatus {
     /// The coins of the wallet, as they will be once the mempool confirms.
     pub balance: Amount,
-    /// What everything pending would cost if the fee rate rose fourfold.
+    /// What everything pending or forecast would cost if the fee rate rose fourfold.
     pub required_fee_reserve: Amount,
     /// The last offers for the transactions that became final since this process started.
     pub fees_paid: Amount,
@@ -55,6 +58,7 @@ pub struct Broadcaster {
     /// Only the party's own services send requests, and each is moved into the worker's state.
     requests: mpsc::UnboundedSender<Request>,
     status: watch::Receiver<BroadcasterStatus>,
+    forecast_slot_count: Arc<AtomicU64>,
     _task: Arc<TaskGuard>,
 }
 
@@ -69,8 +73,9 @@ impl Broadcaster {
         for (txid, broadcast) in broadcasts {
             worker.queue.insert(txid, broadcast);
         }
+        let forecast_slot_count = Arc::clone(&worker.forecast_slot_count);
         let task = Arc::new(TaskGuard::spawn(worker.run(receiver)));
-        Ok(Self { follower, registry, requests, status, _task: task })
+        Ok(Self { follower, registry, requests, status, forecast_slot_count, _task: task })
     }
 
     /// Completes when the store has failed. The broadcaster then accepts no more transactions.
@@ -187,6 +192,10 @@ impl Broadcaster {
     pub fn release(&self, transaction: &Transaction) {
         let outpoints = transaction.input.iter().map(|input| input.previous_output);
         self.send_request(Request::Release(outpoints.collect()));
+    }
+
+    pub fn start_forecast(&self) -> SlotForecast {
+        SlotForecast::new(Arc::clone(&self.forecast_slot_count))
     }
 
     /// Returns figures that are at most a second old while the base ledger is reachable.

@@ -16,6 +16,11 @@ const PARENTS_PER_CHILD: usize = 8;
 /// Keeps a package well below the base ledger's request limit.
 const MAX_PARENT_BYTES: usize = 4 << 20;
 
+/// Returns the block slots that `parent_count` transactions take with their fee children.
+pub(super) fn count_slots(parent_count: usize) -> usize {
+    parent_count + parent_count.div_ceil(PARENTS_PER_CHILD)
+}
+
 pub(super) enum Subject {
     Parents(Vec<Txid>),
     /// An index into the worker's posts.

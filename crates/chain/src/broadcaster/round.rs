@@ -9,7 +9,7 @@ use tovana_protocol::BaseHeight;
 
 use super::Outcome;
 use super::bid::{Bid, is_urgent};
-use super::package::{Package, Payment, Subject};
+use super::package::{Package, Payment, Subject, count_slots};
 use super::worker::{Worker, WorkerError};
 use crate::wallet::CoinPool;
 use crate::{ClientError, Coin, RejectReason, Rejection, StoreError};
@@ -98,9 +98,9 @@ impl Worker {
             *own_slot_counts.entry(bid.fee_rate).or_default() += 1;
         }
         for (fee_rate, count) in own_slot_counts {
-            market.exclude_slots(fee_rate, count + count.div_ceil(8));
+            market.exclude_slots(fee_rate, count_slots(count));
         }
-        let winning_rate = market.compute_winning_rate(bids.len() + bids.len().div_ceil(8));
+        let winning_rate = market.compute_winning_rate(count_slots(bids.len()));
         let balance = self.update_status(&coins, winning_rate);
         let pool = CoinPool::new(self.list_free_coins(coins));
         Budget {

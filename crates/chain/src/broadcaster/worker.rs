@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
@@ -9,6 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tovana_protocol::BaseHeight;
 
+use super::package::count_slots;
 use super::post::PostJob;
 use super::queue::Queue;
 use super::registry::Registry;
@@ -51,6 +53,8 @@ pub(super) struct Worker {
     /// Jobs to remove before the next round.
     pub finished: Vec<(Txid, Outcome)>,
     pub is_round_requested: bool,
+    /// The sum of all [`SlotForecast`](super::SlotForecast)s.
+    pub forecast_slot_count: Arc<AtomicU64>,
     registry: Arc<Registry>,
     /// The inputs of transactions that `fund` returned and that are not submitted yet.
     reserved: HashSet<OutPoint>,
@@ -74,6 +78,7 @@ impl Worker {
             posts,
             finished,
             is_round_requested: false,
+            forecast_slot_count: Arc::default(),
             registry,
             reserved,
             status,
@@ -218,15 +223,15 @@ impl Worker {
     }
 
     pub fn count_pending_slots(&self) -> u64 {
-        let parent_count = self.queue.jobs.len();
-        (parent_count + parent_count.div_ceil(8) + self.posts.len()) as u64
+        (count_slots(self.queue.jobs.len()) + self.posts.len()) as u64
     }
 
     /// Returns the balance.
     pub fn update_status(&mut self, coins: &[Coin], fee_rate: u64) -> Amount {
         self.refresh_time = Instant::now() + REFRESH_INTERVAL;
         let balance = sum_coins(coins);
-        let slot_count = self.count_pending_slots() * RESERVE_FACTOR;
+        let forecast_slot_count = self.forecast_slot_count.load(Ordering::Relaxed);
+        let slot_count = (self.count_pending_slots() + forecast_slot_count) * RESERVE_FACTOR;
         self.status.send_modify(|status| {
             status.balance = balance;
             status.fee_rate = fee_rate;

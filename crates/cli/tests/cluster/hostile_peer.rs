@@ -100,6 +100,7 @@ async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
         peer.fuzz_call::<requests::BorrowChannel>().await?;
         peer.fuzz_call::<requests::ConfirmChannel>().await?;
         peer.fuzz_call::<requests::FetchBackup>().await?;
+        peer.fuzz_call::<requests::FetchLabels>().await?;
         peer.fuzz_call::<requests::FetchRejects>().await?;
         peer.fuzz_call::<requests::FindSpare>().await?;
         peer.fuzz_call::<requests::GetGraph>().await?;
@@ -109,6 +110,7 @@ async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
         peer.fuzz_call::<requests::RelayCall>().await?;
         peer.fuzz_call::<requests::ShareRepays>().await?;
         peer.fuzz_call::<requests::SignRejects>().await?;
+        peer.fuzz_call::<requests::StoreLabels>().await?;
         deposit_vaults(run, &[(0, Amount(5_000))]).await.map(drop)
     });
     assert_eq!(assert_passed(report.await.unwrap()).deposits_credited, Some(1));

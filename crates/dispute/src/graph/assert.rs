@@ -13,6 +13,7 @@ use tovana_protocol::base::Txid;
 
 use super::template::{Template, build_key_output, build_script_output};
 use super::{Graph, challenge};
+use crate::AssertLabels;
 use crate::setup::Terms;
 
 pub const SELECT_VOUT: u32 = 0;
@@ -52,6 +53,12 @@ impl Graph {
     ) -> Result<Opening, WitnessError> {
         let witnesses: Vec<_> = transaction.input.iter().map(|input| &input.witness).collect();
         self.scripts.read_assert(stage, &witnesses)
+    }
+
+    /// Returns `None` unless `labels` has a label for every wire of a stage of this channel.
+    pub(crate) fn read_labels(&self, labels: &AssertLabels) -> Option<Opening> {
+        let stage = StageId::iterate_all().find(|stage| *stage == labels.stage)?;
+        self.scripts.read_assert(stage, &[&labels.to_witness()]).ok()
     }
 
     /// Returns the stage whose Assert has this txid.

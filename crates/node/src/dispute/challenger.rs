@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tovana_chain::ToProtocol;
+use tokio::sync::Notify;
 use tovana_circuit::Player;
-use tovana_dispute::{Challenger, FinalizedChain, Inclusion, Outcome, Selector};
+use tovana_dispute::{Challenger, FinalizedChain, Outcome, Selector};
 use tovana_protocol::BaseHeight;
 
 use super::chain_view::ChainView;
 use super::games::play_moves;
+use super::labels::LabelKeeper;
 use super::records::{ChannelKind, HeldChannel};
-use super::rejects::reject_false_claims;
+use super::rejects::{forecast_rejects, reject_false_claims};
 use super::tasks::{TaskSet, run_blocking};
 use crate::{Context, Service};
 
@@ -62,7 +63,11 @@ async fn defeat_claimant(
     }
     let deadline = first_claim_height.add_blocks(context.genesis.parameters.challenge_window);
     let player = Player::new(channel.offer.terms.statement, context.settlement.get_prover());
-    match play_challenger(&context, &held, player, deadline).await? {
+    let outcome = tokio::select! {
+        outcome = play_challenger(&context, &held, player, deadline) => outcome?,
+        Err(error) = forecast_rejects(&context, &held, first_claim_height) => return Err(error),
+    };
+    match outcome {
         Outcome::Forfeited(_) => reject_false_claims(&context, &held, first_claim_height).await,
         Outcome::Dismissed(dismiss) => {
             tracing::error!(claimant = %held.claimant, txid = %dismiss.txid, "a guilty claimant won");
@@ -75,13 +80,16 @@ async fn defeat_claimant(
 /// its timeout in that same block. A Challenge from further behind would give the channel away.
 async fn wait_until_caught_up(context: &Context) -> anyhow::Result<()> {
     let max_lag_blocks = context.genesis.parameters.select_timeout / 2;
-    let mut settled_views = context.settlement.watch_view();
+    let (mut settled_views, mut is_logged) = (context.settlement.watch_view(), false);
     loop {
         context.base.wait_until_synced().await;
         let settled_height = settled_views.borrow_and_update().height;
         let lag_blocks = context.base.get_finalized_height().count_blocks_since(settled_height);
         if lag_blocks <= max_lag_blocks {
             return Ok(());
+        }
+        if !std::mem::replace(&mut is_logged, true) {
+            tracing::warn!(lag_blocks, "the Challenge waits for settlement");
         }
         settled_views.changed().await?;
     }
@@ -94,29 +102,18 @@ pub async fn play_challenger(
     selector: impl Selector + Send + 'static,
     challenge_deadline: BaseHeight,
 ) -> anyhow::Result<Outcome> {
-    let record = held.clone();
-    let mut challenger = run_blocking(context, move |context| {
+    let (record, wakeup) = (held.clone(), Arc::new(Notify::new()));
+    let keeper_wakeup = wakeup.clone();
+    let (mut challenger, mut keeper) = run_blocking(context, move |context| {
         let (offer, seed) = (&record.channel.offer, record.derive_seed(&context.keys));
+        let keeper = LabelKeeper::start(context, record.channel.id, keeper_wakeup)?;
         let acceptance = context.channels.read_acceptance(&record.channel.id)?;
-        Ok(Challenger::new(
-            acceptance.verify(offer)?,
-            acceptance,
-            &seed,
-            selector,
-            challenge_deadline,
-        ))
+        let graph = acceptance.verify(offer)?;
+        Ok((Challenger::new(graph, acceptance, &seed, selector, challenge_deadline), keeper))
     })
     .await?;
-    let (follower, mut observed_hashes) = (context.base.clone(), Vec::new());
-    play_moves(context, &held.channel, move |chain| {
-        let blocks = follower.list_unfinalized_blocks();
-        for block in blocks.iter().filter(|block| !observed_hashes.contains(&block.hash)) {
-            for (txid, transaction) in block.txids.iter().zip(&block.block.txdata) {
-                let inclusion = Inclusion { txid: txid.to_protocol(), height: block.height };
-                challenger.observe_transaction(inclusion, transaction);
-            }
-        }
-        observed_hashes = blocks.iter().map(|block| block.hash).collect();
+    play_moves(context, &held.channel, &wakeup, move |chain| {
+        keeper.update_challenger(&mut challenger);
         challenger.take_move(chain)
     })
     .await

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::sync::Notify;
 use tovana_circuit::{Asserter, Statement};
 use tovana_dispute::Claimant;
 
@@ -55,7 +56,8 @@ async fn defend_channel(
         Ok(Claimant::new(graph, offer, confirmation, &context.keys, asserter))
     })
     .await?;
-    let outcome = play_moves(&context, &channel, move |chain| claimant.take_move(chain)).await?;
+    let take_move = move |chain: &ChainView| claimant.take_move(chain);
+    let outcome = play_moves(&context, &channel, &Notify::new(), take_move).await?;
     tracing::info!(channel = %channel.id, ?outcome, "the game against this node has ended");
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! What the claimant and the challenger share: the statement, and the loop of moves.
 
+use tokio::sync::Notify;
 use tokio::task;
 use tovana_chain::Broadcast;
 use tovana_circuit::{Statement, StrategyError};
@@ -29,10 +30,12 @@ pub async fn build_statement(
     Ok(Statement { program_root, start_height, start_state, channel_root, claim_root })
 }
 
-/// Submits a party's moves as they fall due, and returns the outcome of the game.
+/// Submits a party's moves as they fall due, and returns the outcome of the game. It asks for a
+/// move after each block, and when `wakeup` is notified.
 pub async fn play_moves(
     context: &Context,
     channel: &Channel,
+    wakeup: &Notify,
     mut take_move: impl FnMut(&ChainView) -> Result<Option<Move>, GameError> + Send + 'static,
 ) -> anyhow::Result<Outcome> {
     let mut heights = context.base.subscribe();
@@ -49,12 +52,19 @@ pub async fn play_moves(
                 let Move { kind, deadline, .. } = next_move;
                 tracing::info!(channel = %channel.id, ?kind, %deadline, "dispute move");
                 submit_moves(context, vec![next_move]).await?;
+                continue;
             }
-            Ok(None) => heights.changed().await?,
             Err(GameError::Strategy(StrategyError::VerdictPending)) => {
                 settled_views.changed().await?;
+                continue;
             }
-            Err(error) => return Err(error.into()),
+            // Labels that a peer has yet to return, or a later read, may resolve it.
+            Err(error) => tracing::warn!(channel = %channel.id, %error, "no dispute move"),
+            Ok(None) => {}
+        }
+        tokio::select! {
+            result = heights.changed() => result?,
+            () = wakeup.notified() => {}
         }
     }
 }

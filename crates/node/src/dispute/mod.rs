@@ -11,10 +11,11 @@
 //! | `channel-acceptor` | claimant | answers channel setup, and signs Rejects |
 //! | `defender` | claimant | defends itself against a Challenge |
 //! | `channel-backup` | both | stores channel data on peers, and recovers it |
+//! | `label-holder` | operator | stores the labels of Asserts that a challenger answers before finality |
 //! | `dispute-index` | anyone | shows each game on the chain |
 //!
-//! Only channels are stored. A game's state is read from the finalized chain, so a service that
-//! restarts at any point makes the same moves again.
+//! Only channels and those labels are stored. The rest of a game is read from the finalized chain,
+//! so a service that restarts at any point makes the same moves again.
 
 mod acceptor;
 pub(crate) mod announcer;
@@ -28,6 +29,7 @@ mod coverage;
 mod fee_reserve;
 mod games;
 mod index;
+pub(crate) mod labels;
 mod lender;
 pub(crate) mod loan;
 pub(crate) mod messages;
@@ -64,6 +66,7 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
             Player::new(statement, context.settlement.get_prover())
         }),
         backup::build_service(context),
+        labels::build_service(context),
         index::build_service(context),
         Service::from_task("fee-reserve", fee_reserve::warn_when_short),
     ]

@@ -1,6 +1,7 @@
 //! After a won game: rejects each false claim of the loser, past or future.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tovana_bridge::{Reject, compute_claim_txid};
-use tovana_dispute::{FalseClaim, Rejecter};
+use tovana_dispute::{FalseClaim, Inclusion, Rejecter};
 use tovana_protocol::base::Tag;
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, BaseHeight, Signature, VaultIndex};
@@ -52,6 +53,42 @@ pub fn build_routes(context: &Context) -> Router {
     })
 }
 
+/// Counts the Rejects that a won game will need into the fee reserve. Runs until it is dropped.
+pub async fn forecast_rejects(
+    context: &Context,
+    held: &HeldChannel,
+    mut start_height: BaseHeight,
+) -> anyhow::Result<Infallible> {
+    let mut forecast = context.broadcaster.start_forecast();
+    loop {
+        forecast.add_transactions(scan_false_claims(context, held, &mut start_height).await?.len());
+    }
+}
+
+/// Waits for settlement to reach `start_height`, returns the claimant's false claims from there
+/// on, and advances it.
+async fn scan_false_claims(
+    context: &Context,
+    held: &HeldChannel,
+    start_height: &mut BaseHeight,
+) -> anyhow::Result<Vec<FalseClaim>> {
+    let view = context.settlement.wait_for_height(*start_height).await;
+    let heights = std::mem::replace(start_height, view.height.next()).0..=view.height.0;
+    let tree = held.channel.offer.terms.get_claim_tree();
+    let to_false_claim = move |(Inclusion { txid, height }, tag)| {
+        let Tag::Claim { claim_root, vault_index } = tag else { return None };
+        let is_false = claim_root == tree.root
+            && compute_claim_txid(&tree, vault_index) == Some(txid)
+            && view.get_claim_verdict(&claim_root, vault_index) != Some(true);
+        is_false.then_some(FalseClaim { txid, vault_index, height, reject_signature: None })
+    };
+    run_blocking(context, move |context| {
+        let claims = ChainView::new(context).scan_tags(heights, CLAIM_OUTPUT_COUNT)?;
+        Ok(claims.into_iter().filter_map(to_false_claim).collect())
+    })
+    .await
+}
+
 /// Runs for as long as the node does. A restart scans from the first false claim again.
 pub async fn reject_false_claims(
     context: &Context,
@@ -61,24 +98,7 @@ pub async fn reject_false_claims(
     let mut start_height = first_claim_height;
     let (mut unsigned_claims, mut retry_height) = (Vec::new(), first_claim_height);
     loop {
-        let view = context.settlement.wait_for_height(start_height).await;
-        let (record, heights) = (held.clone(), start_height.0..=view.height.0);
-        start_height = view.height.next();
-        let mut claims = run_blocking(context, move |context| {
-            let claims = ChainView::new(context).scan_tags(heights, CLAIM_OUTPUT_COUNT)?;
-            let tree = record.channel.offer.terms.get_claim_tree();
-            let to_false_claim = |(inclusion, tag): (tovana_dispute::Inclusion, Tag)| {
-                let Tag::Claim { claim_root, vault_index } = tag else { return None };
-                let (txid, height) = (inclusion.txid, inclusion.height);
-                let is_false = claim_root == tree.root
-                    && compute_claim_txid(&tree, vault_index) == Some(txid)
-                    && view.get_claim_verdict(&claim_root, vault_index) != Some(true);
-                is_false.then_some(FalseClaim { txid, vault_index, height, reject_signature: None })
-            };
-            Ok(claims.into_iter().filter_map(to_false_claim).collect::<Vec<_>>())
-        })
-        .await?;
-
+        let mut claims = scan_false_claims(context, held, &mut start_height).await?;
         // A signature may yet arrive from a peer that is down, so look again now and then.
         let parameters = &context.genesis.parameters;
         if start_height >= retry_height {
@@ -87,9 +107,15 @@ pub async fn reject_false_claims(
                 start_height.count_blocks_since(claim.height) < parameters.claim_timeout
             }));
         }
-        if !claims.is_empty() {
-            unsigned_claims.extend(submit_rejects(context, held, claims).await?);
+        if claims.is_empty() {
+            continue;
         }
+        let claims = submit_rejects(context, held, claims).await?;
+        if !claims.is_empty() {
+            let (claimant, claim_count) = (held.claimant, claims.len());
+            tracing::warn!(%claimant, claim_count, "claims wait: no node has their Reject signatures");
+        }
+        unsigned_claims.extend(claims);
     }
 }
 

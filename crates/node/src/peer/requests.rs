@@ -2,6 +2,7 @@
 
 pub use crate::dispute::announcer::AnnounceChannels;
 pub use crate::dispute::backup::{Backup, FetchBackup, ListBackups};
+pub use crate::dispute::labels::{FetchLabels, StoreLabels};
 pub use crate::dispute::loan::{BorrowChannel, FindSpare};
 pub use crate::dispute::messages::{ConfirmChannel, OpenChannel, SignRejects};
 pub use crate::dispute::rejects::FetchRejects;

@@ -33,7 +33,7 @@ pub struct Cheater {
     lie: Lie,
     /// The chance that an Assert has a second witness, which tells another lie.
     equivocation_probability: f64,
-    /// The final assertions that the watcher has answered.
+    /// The assertions that the watcher has answered.
     history: Vec<Assertion>,
     open_stage: Option<StageId>,
 }
@@ -124,11 +124,16 @@ impl Adversary for Cheater {
         }
         let rounds = graph.read_transcript(chain).unwrap().map(|it| it.rounds).unwrap_or_default();
         let round = rounds.iter().find(|round| round.stage == stage);
-        let round = round.expect("the watcher revealed a selection before the Assert was final");
-        let assert = chain.get_transaction(round.assert.txid).unwrap();
+        let final_assert = round.map(|round| chain.get_transaction(round.assert.txid).unwrap());
+        let mut entries = chain.list_unfinalized_entries().map(|(_, entry)| entry);
+        let entry = entries.find(|entry| graph.find_asserted_stage(entry.txid) == Some(stage));
+        let Some(assert) = final_assert.or(entry.map(|entry| (*entry.transaction).clone())) else {
+            return;
+        };
         self.history.push(graph.read_assert(stage, &assert).unwrap().assertion);
-        coverage
-            .record_case_if(round.select.is_none(), "Assert offered before its Select is final");
+        coverage.record_case_if(round.is_none(), "Select before finality");
+        let is_open = round.is_none_or(|round| round.select.is_none());
+        coverage.record_case_if(is_open, "Assert offered before its Select is final");
         self.offer_stage(selection, miner, random);
     }
 }

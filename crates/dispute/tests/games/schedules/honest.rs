@@ -8,8 +8,8 @@ use rand::seq::IndexedRandom;
 use tovana_circuit::Player;
 use tovana_circuit::testing::ToyTrace;
 use tovana_dispute::{
-    ChainError, Challenger, Claimant, FalseClaim, FinalizedChain, GameError, Inclusion, Move,
-    Outcome,
+    AssertLabels, ChainError, Challenger, Claimant, FalseClaim, FinalizedChain, GameError,
+    Inclusion, Move, Outcome,
 };
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_simulation::{Coverage, Random};
@@ -38,6 +38,10 @@ pub struct HonestNode {
     start_height: u32,
     crash_probability: f64,
     reads_unfinalized_blocks: bool,
+    /// Whether a quorum stores the labels of Asserts that are not final.
+    can_store_labels: bool,
+    /// They outlive a crash.
+    stored_labels: Vec<AssertLabels>,
     false_claims: Vec<FalseClaim>,
     /// Including those made before a crash.
     moves: Vec<Move>,
@@ -55,7 +59,9 @@ impl HonestNode {
                 .choose(random)
                 .unwrap(),
             crash_probability: *[0.0, 0.01, 0.05].choose(random).unwrap(),
-            reads_unfinalized_blocks: random.random(),
+            reads_unfinalized_blocks: random.random_bool(0.8),
+            can_store_labels: random.random_bool(0.7),
+            stored_labels: Vec::new(),
             false_claims: Vec::new(),
             moves: Vec::new(),
         }
@@ -107,10 +113,11 @@ impl HonestNode {
     fn build_memory(&self) -> Memory {
         let (fixture, player) = (self.fixture, self.fixture.build_player());
         match self.role {
-            Role::Watcher => Memory::Watcher {
-                challenger: fixture.build_challenger(player).into(),
-                has_planned_rejects: false,
-            },
+            Role::Watcher => {
+                let mut challenger = fixture.build_challenger(player);
+                self.stored_labels.iter().for_each(|labels| challenger.restore_labels(labels));
+                Memory::Watcher { challenger: Box::new(challenger), has_planned_rejects: false }
+            }
             Role::Claimant => Memory::Claimant(fixture.build_claimant(player).into()),
         }
     }
@@ -126,7 +133,11 @@ impl HonestNode {
         if let Memory::Watcher { challenger, has_planned_rejects } = memory {
             let entries = chain.list_unfinalized_entries();
             for (inclusion, entry) in entries.filter(|_| self.reads_unfinalized_blocks) {
-                challenger.observe_transaction(inclusion, &entry.transaction);
+                let labels = challenger.observe_transaction(inclusion, &entry.transaction);
+                if let Some(labels) = labels.filter(|_| self.can_store_labels) {
+                    challenger.mark_stored(labels.stage);
+                    self.stored_labels.push(labels);
+                }
             }
             let outcome =
                 self.fixture.graph.read_transcript(chain).unwrap().and_then(|it| it.outcome);

@@ -94,7 +94,14 @@ fn play_against_frivolous_challenger(mut game: Game) {
 
 #[test]
 fn an_honest_watcher_rejects_every_false_claim() {
-    let cases = ["Disprove", "Forfeit after a stall", "replaced witness", "restart", "failed read"];
+    let cases = [
+        "Disprove",
+        "Forfeit after a stall",
+        "replaced witness",
+        "restart",
+        "failed read",
+        "Select before finality",
+    ];
     run_schedules(20, &cases, |random, coverage| {
         play_against_cheater(Game::new(Role::Watcher, random, coverage));
     });

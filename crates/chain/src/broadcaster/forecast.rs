@@ -1,0 +1,29 @@
+//! Block slots that a service will need for transactions that it cannot submit yet.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Its slots count toward `required_fee_reserve` until it is dropped.
+pub struct SlotForecast {
+    total: Arc<AtomicU64>,
+    slot_count: u64,
+}
+
+impl SlotForecast {
+    pub(super) fn new(total: Arc<AtomicU64>) -> Self {
+        Self { total, slot_count: 0 }
+    }
+
+    /// Includes the share of a fee child for each of `transaction_count` transactions.
+    pub fn add_transactions(&mut self, transaction_count: usize) {
+        let slot_count = super::package::count_slots(transaction_count) as u64;
+        self.slot_count += slot_count;
+        self.total.fetch_add(slot_count, Ordering::Relaxed);
+    }
+}
+
+impl Drop for SlotForecast {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.slot_count, Ordering::Relaxed);
+    }
+}
