@@ -30,7 +30,10 @@ pub struct Arguments {
     /// Multiply the transfer rate and the numbers of deposits, withdrawals and claims [default: 1]
     #[arg(long, value_name = "FACTOR", value_parser = parse_factor)]
     scale: Option<f64>,
-    /// Multiply every base block interval.
+    /// Transfers a second, in the scenarios that send any [default: depends on the scenario]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    transfer_rate: Option<u64>,
+    /// Multiply every base block interval. Above 1, side blocks also come only every 200 ms.
     #[arg(long, value_name = "FACTOR", value_parser = parse_factor, default_value_t = 1.0)]
     slowdown: f64,
     /// Shorten the protocol's waiting windows.
@@ -46,6 +49,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         operator_count: arguments.operators.unwrap_or(defaults.operator_count),
         account_count: arguments.accounts.unwrap_or(defaults.account_count),
         scale: arguments.scale.unwrap_or(defaults.scale),
+        transfer_rate: arguments.transfer_rate,
         slowdown: arguments.slowdown,
         parameters: if arguments.short_windows {
             build_short_parameters()

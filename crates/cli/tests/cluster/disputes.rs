@@ -25,9 +25,9 @@ use tovana_protocol::{Action, Amount, Endpoint, SignedAction};
 
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
-const CHEATER: NodeId = NodeId::Operator(0);
-const TIMEOUT: Duration = Duration::from_secs(180);
-const BLOCK_INTERVAL: Option<Duration> = Some(Duration::from_millis(100));
+pub const CHEATER: NodeId = NodeId::Operator(0);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
+pub const BLOCK_INTERVAL: Option<Duration> = Some(Duration::from_millis(100));
 
 /// Waits until one of `outpoints` has a spender in the mempool, and makes that final.
 async fn finalize_spend(run: &Run, outpoints: &[OutPoint]) -> anyhow::Result<()> {
@@ -138,7 +138,7 @@ async fn bond_watcher(devnet: &Devnet, client: &Client, node: NodeId) -> anyhow:
     devnet.start_node(node)
 }
 
-fn restart_as(devnet: &mut Devnet, node: NodeId, misbehaviour: &str) -> anyhow::Result<()> {
+pub fn restart_as(devnet: &mut Devnet, node: NodeId, misbehaviour: &str) -> anyhow::Result<()> {
     devnet.config.misbehaviours.insert(node, misbehaviour.into());
     devnet.restart_nodes(&[node])
 }

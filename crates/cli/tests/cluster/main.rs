@@ -6,6 +6,7 @@ mod collusion;
 mod crash_recovery;
 mod deployment;
 mod deposits;
+mod dispute_delays;
 mod disputes;
 mod forced_exit;
 mod hostile_peer;

@@ -34,6 +34,8 @@ pub struct DevnetConfig {
     pub starting_balance: Amount,
     /// `None` mines only on request. The bootstrap runs at its own pace before this applies.
     pub block_interval: Option<Duration>,
+    /// The least time between two side blocks, in place of the nodes' default.
+    pub side_block_interval: Option<Duration>,
     /// `max_vault_amount` is raised if the starting balances would need too many vaults.
     pub parameters: Parameters,
     /// Base coins of a node. By default, its stake and 8 times `max_vault_amount`.
@@ -58,6 +60,7 @@ impl DevnetConfig {
             account_count: 1_000,
             starting_balance: Amount(1_000_000),
             block_interval: Some(Duration::from_secs(1)),
+            side_block_interval: None,
             parameters: Parameters::default(),
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),

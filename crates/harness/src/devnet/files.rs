@@ -163,11 +163,14 @@ impl DevnetConfig {
             create_key_file(&key_file, seed)?;
         }
         let NodeAddresses { api, p2p, admin } = addresses;
-        let text = format!(
+        let mut text = format!(
             "network = \"../genesis/{NETWORK_FILE_NAME}\"\nkey_file = \"node.key\"\n\
              data_dir = \"data\"\nlisten = \"{api}\"\np2p_listen = \"{p2p}\"\n\
              admin_listen = \"{admin}\"\n"
         );
+        if let Some(interval) = self.side_block_interval {
+            text += &format!("\n[tuning]\nblock_interval_ms = {}\n", interval.as_millis());
+        }
         let write = |file: &mut dyn std::io::Write| file.write_all(text.as_bytes());
         Ok(write_file_atomically(&directory.join("node.toml"), FileAccess::Public, write)?)
     }

@@ -18,6 +18,8 @@ const MAX_REQUEST_COUNT: usize = 1_000_000;
 pub struct BridgeWorkload {
     pub deposit_count: usize,
     pub withdrawal_count: usize,
+    /// The offset at which `duration` begins.
+    pub start: Duration,
     pub duration: Duration,
     pub accounts: Range<u64>,
     /// A deposit is up to a tenth of this, and a withdrawal up to a fifth.
@@ -30,7 +32,15 @@ impl BridgeWorkload {
     pub fn new(transfers: &Workload, deposit_count: usize, withdrawal_count: usize) -> Self {
         let Workload { duration, ref accounts, starting_balance, seed, .. } = *transfers;
         let accounts = accounts.clone();
-        Self { deposit_count, withdrawal_count, duration, accounts, starting_balance, seed }
+        Self {
+            deposit_count,
+            withdrawal_count,
+            start: Duration::ZERO,
+            duration,
+            accounts,
+            starting_balance,
+            seed,
+        }
     }
 
     /// Merges the deposits and withdrawals into `transfers`, in order of offset.
@@ -61,7 +71,7 @@ impl BridgeWorkload {
             ];
             for (kind, _, divisor) in kinds.into_iter().filter(|(_, count, _)| index < *count) {
                 requests.push(Request {
-                    offset: self.duration.mul_f64(rng.random()),
+                    offset: self.start + self.duration.mul_f64(rng.random()),
                     kind,
                     sender: rng.random_range(self.accounts.clone()),
                     amount: Amount(rng.random_range(1..(self.starting_balance.0 / divisor).max(2))),

@@ -3,11 +3,12 @@
 //! It selects calls at random among those that make the game longest, each as late as it can.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use tokio::task::JoinSet;
 use tovana_dispute::testing::LongestPath;
 use tovana_ledger::Queries;
-use tovana_node::dispute::{ChannelKind, play_challenger};
+use tovana_node::dispute::{ChannelKind, HeldChannel, play_challenger};
 use tovana_node::{Context, Node, Service};
 
 use super::delayed::{Delayed, Pace};
@@ -21,10 +22,35 @@ pub fn add_frivolous_challenges(mut node: Node, argument: &str) -> anyhow::Resul
     Ok(node)
 }
 
-async fn challenge_claimants(context: Context, limit: usize) -> anyhow::Result<()> {
-    let parameters = &context.genesis.parameters;
+/// Challenges in each channel as soon as it has it, and so asks for one channel after another.
+pub fn add_endless_challenges(mut node: Node) -> Node {
+    node.add_service(Service::from_task("endless-challenges", challenge_every_channel));
+    node
+}
+
+async fn challenge_every_channel(context: Context) -> anyhow::Result<()> {
+    let (mut challenged, mut games) = (HashSet::new(), JoinSet::new());
+    let mut changes = context.channels.subscribe();
+    loop {
+        for held in context.channels.list_held() {
+            if challenged.insert(held.channel.id) {
+                games.spawn(play_slowly(context.clone(), held));
+            }
+        }
+        changes.changed().await?;
+    }
+}
+
+async fn play_slowly(context: Context, held: Arc<HeldChannel>) -> anyhow::Result<()> {
     // The delay starts when the Assert confirms, and a Select takes up to 3 blocks to confirm.
-    let delay_blocks = parameters.select_timeout.saturating_sub(4);
+    let delay_blocks = context.genesis.parameters.select_timeout.saturating_sub(4);
+    let path = LongestPath { seed: held.claimant.0[0].into() };
+    let selector = Delayed::new(&context, path, Pace::Delay(delay_blocks));
+    let deadline = context.base.get_tip_height().next();
+    play_challenger(&context, &held, selector, deadline).await.map(drop)
+}
+
+async fn challenge_claimants(context: Context, limit: usize) -> anyhow::Result<()> {
     let (mut challenged, mut games) = (HashSet::new(), JoinSet::new());
     let mut views = context.replica.watch_view();
     while challenged.len() < limit {
@@ -37,15 +63,10 @@ async fn challenge_claimants(context: Context, limit: usize) -> anyhow::Result<(
                 && challenged.len() < limit
                 && challenged.insert(held.claimant)
             {
-                let path = LongestPath { seed: held.claimant.0[0].into() };
-                let selector = Delayed::new(&context, path, Pace::Delay(delay_blocks));
-                let (context, deadline) = (context.clone(), context.base.get_tip_height().next());
-                games.spawn(
-                    async move { play_challenger(&context, &held, selector, deadline).await },
-                );
+                games.spawn(play_slowly(context.clone(), held));
             }
         }
         views.changed().await?;
     }
-    games.join_all().await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    games.join_all().await.into_iter().collect()
 }

@@ -9,6 +9,7 @@ pub(crate) mod faulty_signer;
 pub mod forged_checkpoint;
 mod frivolous_challenges;
 pub mod spurious_demands;
+mod stalled_settlement;
 
 use anyhow::bail;
 use tovana_node::{Config, Node};
@@ -37,6 +38,12 @@ pub async fn open_node(specification: &str, config: Config) -> anyhow::Result<No
         "colluding" => false_claims::add_collusion(Node::open(config).await?, argument),
         "frivolous-challenges" => {
             frivolous_challenges::add_frivolous_challenges(Node::open(config).await?, argument)
+        }
+        "endless-challenges" => {
+            Ok(frivolous_challenges::add_endless_challenges(Node::open(config).await?))
+        }
+        "stalled-settlement" => {
+            stalled_settlement::stall_settlement(Node::open(config).await?, argument)
         }
         _ => bail!("unknown misbehaviour {name:?}"),
     }

@@ -5,7 +5,6 @@
 //! first 3 hours. In the scattered variant, the cheaters also evict the watcher's Rejects.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom as _;
@@ -17,18 +16,20 @@ use super::disputes::{
     WATCHER, deposit_vaults, file_false_claims, is_resolved, require_defeat, wait_for_claims,
 };
 use super::eviction::Evictor;
+use super::fee_reserve::FeeReserve;
 use super::{Options, Run};
 use crate::check::Report;
 use crate::devnet::NodeId;
-use crate::load::{Load, LoadOptions, Request, RequestKind, Workload};
+use crate::load::{BridgeWorkload, Load, LoadOptions, Request, Workload};
 
 const WATCHER_LAG_BLOCKS: u32 = 180;
 const FULL_BLOCK_INTERVAL_MS: u64 = 200;
 const CONGESTION: Congestion =
     Congestion { initial_fee_rate: 100, fee_rate_increase_per_block: 1, max_fee_rate: 10_000 };
-const TRANSFER_RATE: usize = 300;
-/// Each is one deposit and one withdrawal.
-const BRIDGE_USER_COUNT: usize = 50;
+const TRANSFER_RATE: usize = 3_000;
+/// At the full transfer rate. A lower rate reduces them in proportion.
+const DEPOSIT_COUNT: usize = 200;
+const WITHDRAWAL_COUNT: usize = 1_000;
 
 const MIN_MARGIN_BLOCKS: i64 = 20;
 const MIN_FULL_BLOCK_FRACTION: f64 = 0.95;
@@ -38,6 +39,14 @@ struct Flood {
     claims_per_cheater: usize,
     vault_count: usize,
     evicts_rejects: bool,
+}
+
+#[derive(Default)]
+struct Measurements {
+    eviction_count: Cell<usize>,
+    /// From the first false claim to the watcher's start.
+    watcher_lag_blocks: u32,
+    fee_reserve: FeeReserve,
 }
 
 /// One operator and 800 claims.
@@ -73,19 +82,26 @@ impl Flood {
     async fn run(&self, options: &Options) -> anyhow::Result<Report> {
         // The slowest pace at which a cheater still reaches the last stage before `game_timeout`.
         let period_blocks = options.parameters.game_timeout / (MAX_STAGE_COUNT + 2);
-        let mut config = options.build_devnet_config();
+        let mut config = options.build_bridge_config();
         for cheater in &self.cheaters {
             config.misbehaviours.insert(*cheater, format!("false-claims:{period_blocks}"));
         }
-        let eviction_count = Cell::new(0);
+        let mut measurements = Measurements::default();
         let mut report = Run::execute(options, config, async |run| {
             let vaults = self.deposit_vaults(run).await?;
             run.set_block_interval(FULL_BLOCK_INTERVAL_MS).await?;
-            self.run_flood(run, &vaults, &eviction_count).await
+            self.run_flood(run, &vaults, &mut measurements).await
         })
         .await?;
+        self.check_goals(&measurements, &mut report);
+        Ok(report)
+    }
 
-        require_defeat(&mut report, self.count_claims(), self.cheaters.len());
+    fn check_goals(&self, measurements: &Measurements, report: &mut Report) {
+        require_defeat(report, self.count_claims(), self.cheaters.len());
+        measurements.fee_reserve.check_goals(self.count_claims(), report);
+        report.add_measurement("watcher_lag_blocks", measurements.watcher_lag_blocks);
+        report.require(report.timeout_count == Some(0), "transfers timed out");
         let (margin, fraction) = (report.min_timeout_margin_blocks, report.full_block_fraction);
         report.require(
             margin >= Some(MIN_MARGIN_BLOCKS),
@@ -108,10 +124,10 @@ impl Flood {
             "a withdrawal was not paid",
         );
         if self.evicts_rejects {
-            report.add_measurement("eviction_count", eviction_count.get());
-            report.require(eviction_count.get() > 0, "the cheaters evicted no Reject");
+            let eviction_count = measurements.eviction_count.get();
+            report.add_measurement("eviction_count", eviction_count);
+            report.require(eviction_count > 0, "the cheaters evicted no Reject");
         }
-        Ok(report)
     }
 
     fn count_claims(&self) -> usize {
@@ -133,11 +149,11 @@ impl Flood {
         &self,
         run: &Run,
         vaults: &[Vault],
-        eviction_count: &Cell<usize>,
+        measurements: &mut Measurements,
     ) -> anyhow::Result<()> {
         let parameters = run.get_parameters();
         let lag_blocks = WATCHER_LAG_BLOCKS.min(parameters.challenge_window * 3 / 8);
-        let requests = build_requests(&run.options, lag_blocks)?.into_iter();
+        let requests = build_requests(&run.options, lag_blocks)?;
         let mut evictor = Evictor::fund(run, &self.cheaters).await?;
         let load = Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?;
         run.devnet.base_admin.set_congestion(Some(CONGESTION)).await?;
@@ -152,9 +168,15 @@ impl Flood {
             )
         });
         try_join_all(filings).await?;
-        wait_for_claims(run, "the first claim is final", &self.cheaters, 1, |_| true).await?;
+        let first_height =
+            wait_for_claims(run, "the first claim is final", &self.cheaters, 1, |_| true).await?[0]
+                .height;
         run.wait_for_blocks(lag_blocks).await?;
+        let start_height = run.base.get_tip_height().await?;
         run.devnet.start_node(WATCHER)?;
+        let Measurements { eviction_count, watcher_lag_blocks, fee_reserve } = measurements;
+        *watcher_lag_blocks = start_height.count_blocks_since(first_height);
+        let game_end = start_height.add_blocks(parameters.game_timeout);
 
         let count = self.count_claims();
         let claims =
@@ -162,31 +184,39 @@ impl Flood {
         tokio::select! {
             result = wait_for_claims(run, "every claim is resolved", &self.cheaters, count, is_resolved) => result.map(drop)?,
             result = evictor.evict_rejects(run, &claims, eviction_count), if self.evicts_rejects => result?,
+            Err(error) = fee_reserve.record_reports(run, game_end) => return Err(error),
         }
         run.devnet.base_admin.set_congestion(None).await?;
         load.stop().await
     }
 }
 
-/// Transfers and withdrawals throughout. Deposits start once the watcher is back, since they need
-/// its signature.
-fn build_requests(options: &Options, lag_blocks: u32) -> anyhow::Result<Vec<Request>> {
-    let accounts = options.build_devnet_config().get_accounts();
+/// Transfers for longer than the flood can last, and withdrawals until the Forfeit. Deposits start
+/// once the watcher is back, since they need its signature.
+fn build_requests(
+    options: &Options,
+    lag_blocks: u32,
+) -> anyhow::Result<impl Iterator<Item = Request> + Clone + Send + use<>> {
+    let (accounts, parameters) =
+        (options.build_devnet_config().get_accounts(), &options.parameters);
     let to_duration = |block_count| options.scale_interval(FULL_BLOCK_INTERVAL_MS) * block_count;
-    let duration: Duration = to_duration(lag_blocks + options.parameters.game_timeout);
-    let first_user = accounts.account_count / 2;
-    let rate = options.scale_count(TRANSFER_RATE) as u64;
-    let workload = Workload { accounts: 0..first_user, ..Workload::new(&accounts, rate, duration) };
-    let mut requests: Vec<_> = workload.generate_requests()?.collect();
-
-    let user_count = options.scale_count(BRIDGE_USER_COUNT) as u32;
-    let amount = Amount(accounts.starting_balance.0 / 2);
-    for index in 0..user_count {
-        let (sender, offset) = (first_user + u64::from(index), duration * index / user_count);
-        requests.push(Request { offset, kind: RequestKind::Withdraw, sender, amount });
-        let offset = offset.max(to_duration(2 * lag_blocks));
-        requests.push(Request { offset, kind: RequestKind::Deposit, sender, amount });
-    }
-    requests.sort_by_key(|request| request.offset);
-    Ok(requests)
+    let rate = options.get_transfer_rate(TRANSFER_RATE);
+    let transfers = Workload {
+        accounts: 0..accounts.account_count / 2,
+        ..Workload::new(&accounts, rate, to_duration(parameters.claim_timeout))
+    };
+    let [deposit_count, withdrawal_count] = [DEPOSIT_COUNT, WITHDRAWAL_COUNT]
+        .map(|count| (count * rate as usize).div_ceil(TRANSFER_RATE));
+    let withdrawals = BridgeWorkload {
+        duration: to_duration(lag_blocks + parameters.game_timeout),
+        ..BridgeWorkload::new(&transfers, 0, withdrawal_count)
+    };
+    let start = to_duration(2 * lag_blocks);
+    let deposits = BridgeWorkload {
+        start,
+        duration: withdrawals.duration - start,
+        seed: transfers.seed.wrapping_add(1),
+        ..BridgeWorkload::new(&transfers, deposit_count, 0)
+    };
+    deposits.merge_requests(withdrawals.merge_requests(transfers.generate_requests()?)?)
 }

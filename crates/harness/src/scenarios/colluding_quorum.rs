@@ -31,7 +31,7 @@ const VAULT_AMOUNT: Amount = Amount(5_000_000);
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    let mut config = options.build_devnet_config();
+    let mut config = options.build_bridge_config();
     let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();
     // Every node stores every Assert, so only one operator in eight plays all 36 stages.
     let describe_misbehaviour = |index: usize| match index % 8 {

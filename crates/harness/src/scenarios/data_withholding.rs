@@ -64,7 +64,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
 async fn demand_honest_data(run: &Run, tracker: &mut CheckpointTracker) -> anyhow::Result<()> {
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
     let duration = LOAD_DURATION.mul_f64(run.options.scale.clamp(0.2, 1.0));
-    let rate = run.options.scale_count(TRANSFER_RATE) as u64;
+    let rate = run.options.get_transfer_rate(TRANSFER_RATE);
     let workload = Workload::new(&run.devnet.config.get_accounts(), rate, duration);
     let mut load = Load::start(
         &run.client,

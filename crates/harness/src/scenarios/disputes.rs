@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use futures::future::try_join_all;
+use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_base::{Schedule, Trigger};
 use tovana_client::api::route;
 use tovana_protocol::{Action, Amount, MAX_STAGE_COUNT, Operation, SecretKey, SignedAction, Vault};
@@ -26,6 +26,9 @@ pub const WATCHER: NodeId = NodeId::Watcher(0);
 /// The magic bytes, the format version and the variant.
 const CHALLENGE_TAG_PREFIX: &[u8] = b"TVNA\x00\x03";
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// All signers share this machine's cores. With many more vaults at once, signing rounds would
+/// reach their timeout.
+const MAX_OPEN_VAULTS_PER_CORE: u64 = 16;
 
 /// Fixes the block schedule: slow for as long as a game lasts whose parties together delay each
 /// round by `delay_blocks`, and fast otherwise.
@@ -54,8 +57,14 @@ pub async fn deposit_vaults(run: &Run, deposits: &[(u64, Amount)]) -> anyhow::Re
         .iter()
         .zip(coins)
         .map(|(&(account, amount), coin)| users.deposit_coin(account, amount, coin));
+    let vault_amount = run.get_parameters().max_vault_amount.0;
+    let vault_counts = deposits.iter().map(|(_, amount)| amount.0.div_ceil(vault_amount));
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let open_deposit_count =
+        (MAX_OPEN_VAULTS_PER_CORE * core_count).div_ceil(vault_counts.max().unwrap_or(1).max(1));
+    let mut records = stream::iter(flows).buffered(open_deposit_count as usize);
     let mut vaults = Vec::new();
-    for record in try_join_all(flows).await? {
+    while let Some(record) = records.try_next().await? {
         ensure!(record.error.is_none(), "a deposit failed: {}", record.error.unwrap_or_default());
         vaults.extend(record.vaults);
     }

@@ -97,7 +97,7 @@ async fn run_with_stranger(options: &Options) -> anyhow::Result<Report> {
 }
 
 fn build_config(options: &Options) -> DevnetConfig {
-    let mut config = options.build_devnet_config();
+    let mut config = options.build_bridge_config();
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     config
 }

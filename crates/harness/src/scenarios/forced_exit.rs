@@ -84,7 +84,7 @@ async fn exit_without_operators(
 ) -> anyhow::Result<Vec<WithdrawalRecord>> {
     let accounts = run.devnet.config.get_accounts();
     run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
-    let rate = run.options.scale_count(TRANSFER_RATE) as u64;
+    let rate = run.options.get_transfer_rate(TRANSFER_RATE);
     let workload =
         Workload { accounts: 0..first_user, ..Workload::new(&accounts, rate, STEP_TIMEOUT * 2) };
     let load = Load::start(

@@ -23,7 +23,7 @@ const ROUNDS_BEFORE_CRASH: usize = 5;
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    let mut config = options.build_devnet_config();
+    let mut config = options.build_bridge_config();
     config.misbehaviours.insert(WATCHER, format!("frivolous-challenges:{}", OPERATORS.len()));
     let mut report = Run::execute(options, config, run_script).await?;
     report.require(report.false_claim_count == Some(0), "an honest operator made a false claim");

@@ -8,6 +8,7 @@ mod data_withholding;
 pub mod disputes;
 mod eviction;
 mod false_claim;
+mod fee_reserve;
 pub mod forced_exit;
 mod frivolous_challenge;
 mod options;

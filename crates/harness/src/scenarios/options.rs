@@ -9,6 +9,9 @@ use tovana_protocol::Parameters;
 
 use crate::devnet::DevnetConfig;
 
+/// Every operator sends each vote to every other, which takes most of the CPU of a scenario.
+const LONG_SIDE_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Debug)]
 pub struct Options {
     pub seed: u64,
@@ -19,7 +22,10 @@ pub struct Options {
     pub account_count: u64,
     /// Multiplies the transfer rate, and the numbers of deposits, withdrawals and claims.
     pub scale: f64,
-    /// Multiplies every block interval, for a machine that is too small for the schedule.
+    /// Replaces the scenario's own rate of transfers a second, whatever `scale` is.
+    pub transfer_rate: Option<u64>,
+    /// Multiplies every base block interval, for a machine that is too small for the schedule.
+    /// Above 1, it also makes side blocks rarer.
     pub slowdown: f64,
     pub parameters: Parameters,
 }
@@ -34,6 +40,7 @@ impl Options {
             operator_count: 40,
             account_count: 2_000_000,
             scale: 1.0,
+            transfer_rate: None,
             slowdown: 1.0,
             parameters: Parameters::default(),
         }
@@ -54,6 +61,10 @@ impl Options {
     /// Returns at least 1.
     pub fn scale_count(&self, full_count: usize) -> usize {
         ((full_count as f64 * self.scale).round() as usize).max(1)
+    }
+
+    pub fn get_transfer_rate(&self, full_rate: usize) -> u64 {
+        self.transfer_rate.unwrap_or(self.scale_count(full_rate) as u64)
     }
 
     pub fn scale_interval(&self, interval_ms: u64) -> Duration {
@@ -77,8 +88,15 @@ impl Options {
             account_count: self.account_count,
             parameters: self.parameters.clone(),
             block_interval: Some(self.scale_interval(1_000)),
+            side_block_interval: (self.slowdown > 1.0).then_some(LONG_SIDE_BLOCK_INTERVAL),
             ..DevnetConfig::new(self.output_directory.join("devnet"), &self.executable)
         }
+    }
+
+    /// The same with fewer side blocks, for a scenario with no goal for the latency of receipts.
+    pub fn build_bridge_config(&self) -> DevnetConfig {
+        let side_block_interval = Some(LONG_SIDE_BLOCK_INTERVAL);
+        DevnetConfig { side_block_interval, ..self.build_devnet_config() }
     }
 }
 

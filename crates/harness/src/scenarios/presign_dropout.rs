@@ -35,7 +35,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let failures = SignerFailure::ALL.into_iter().cycle().skip((options.seed % 13) as usize);
     let failures: Failures =
         (0..options.get_fault_count()).map(NodeId::Operator).zip(failures).collect();
-    let mut config = options.build_devnet_config();
+    let mut config = options.build_bridge_config();
     config.misbehaviours =
         failures.iter().map(|(node, failure)| (*node, failure.build_specification())).collect();
 

@@ -42,7 +42,7 @@ fn build_requests(options: &Options) -> anyhow::Result<Vec<Request>> {
     let accounts = options.build_devnet_config().get_accounts();
     let duration = LOAD_DURATION.mul_f64(options.scale.clamp(0.2, 1.0));
     let first_user = accounts.account_count / 2;
-    let rate = options.scale_count(TRANSFER_RATE) as u64;
+    let rate = options.get_transfer_rate(TRANSFER_RATE);
     let workload = Workload { accounts: 0..first_user, ..Workload::new(&accounts, rate, duration) };
     let mut requests: Vec<_> = workload.generate_requests()?.collect();
 

@@ -78,7 +78,7 @@ async fn start_load(run: &Run) -> anyhow::Result<Load> {
     let options = &run.options;
     let accounts = run.devnet.config.get_accounts();
     let duration = options.scale_interval(BLOCK_INTERVAL_MS) * LOAD_BLOCKS;
-    let rate = options.scale_count(TRANSFER_RATE) as u64;
+    let rate = options.get_transfer_rate(TRANSFER_RATE);
     let workload = Workload {
         accounts: 0..accounts.account_count - 1,
         ..Workload::new(&accounts, rate, duration)

@@ -147,7 +147,7 @@ async fn create_claims(run: &Run, sponsor: &mut Sponsor) -> anyhow::Result<Vec<V
 
 async fn start_load(run: &Run) -> anyhow::Result<Load> {
     let (accounts, options) = (run.devnet.config.get_accounts(), &run.options);
-    let rate = options.scale_count(TRANSFER_RATE) as u64;
+    let rate = options.get_transfer_rate(TRANSFER_RATE);
     let duration = LOAD_DURATION.mul_f64(options.slowdown.max(1.0));
     let workload = Workload {
         accounts: 0..accounts.account_count / 2,

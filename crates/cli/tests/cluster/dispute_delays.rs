@@ -1,0 +1,120 @@
+//! A challenger that must wait: for its own settlement, for a Reject signature, or for a channel.
+
+use std::time::Duration;
+
+use bitcoin::OutPoint;
+use tovana_chain::{BaseClient, ToBitcoin};
+use tovana_client::Client;
+use tovana_client::api::route;
+use tovana_dispute::graph::challenge;
+use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::history::HistoryWriter;
+use tovana_harness::load::Users;
+use tovana_harness::misbehaviour::FileFalseClaims;
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
+use tovana_protocol::{Amount, Vault};
+
+use crate::disputes::{BLOCK_INTERVAL, CHEATER, TIMEOUT, restart_as};
+use crate::support::Fixture;
+
+async fn start_devnet(fixture: &Fixture, misbehaviour: &str) -> anyhow::Result<Devnet> {
+    Devnet::start(DevnetConfig {
+        block_interval: BLOCK_INTERVAL,
+        misbehaviours: [(CHEATER, misbehaviour.into())].into(),
+        ..fixture.options.build_devnet_config()
+    })
+    .await
+}
+
+async fn wait_for_log(devnet: &Devnet, node: NodeId, message: &str) -> anyhow::Result<()> {
+    let read_log = || std::fs::read_to_string(devnet.config.get_log_file(node));
+    wait_until(&format!("{node} logs {message:?}"), TIMEOUT, async || {
+        Ok(read_log()?.contains(message))
+    })
+    .await
+}
+
+/// Waits until `outpoint` has a spender in the mempool, and makes that final.
+async fn finalize_spend(devnet: &Devnet, outpoint: OutPoint) -> anyhow::Result<bitcoin::Txid> {
+    let base = BaseClient::new(&devnet.network.base_url);
+    let get_spend = async || Ok(base.get_spend(outpoint).await?);
+    let spend = wait_for(&format!("{outpoint} is spent"), TIMEOUT, get_spend).await?;
+    devnet.base_admin.mine_blocks(devnet.config.parameters.confirmations).await?;
+    Ok(spend.txid)
+}
+
+/// Stops the base clock once the Claim has confirmed, and returns its claim connector.
+async fn file_false_claim(devnet: &Devnet, vault: &Vault) -> anyhow::Result<OutPoint> {
+    let mut members = devnet.network.genesis.members.iter();
+    let cheater = members.find(|it| it.address == devnet.get_address(CHEATER)).unwrap();
+    let leaf = tovana_bridge::find_leaf(&cheater.get_claim_tree(), vault.index).unwrap();
+    devnet.call_node(CHEATER, &FileFalseClaims(vec![vault.clone()]), TIMEOUT).await?;
+    let claim_txid = finalize_spend(devnet, leaf.to_bitcoin()).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    Ok(OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT))
+}
+
+async fn find_challenge(devnet: &Devnet) -> anyhow::Result<Option<bitcoin::Txid>> {
+    let base = BaseClient::new(&devnet.network.base_url);
+    for channel in devnet.connect_node(WATCHER)?.call(&route::LIST_CHANNELS, &[], &()).await? {
+        let txid = channel.challenge_txid.to_bitcoin();
+        if base.get_transaction(txid).await?.is_some() {
+            return Ok(Some(txid));
+        }
+    }
+    Ok(None)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signature()
+-> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let mut devnet = start_devnet(&fixture, "false-claims").await?;
+    let (client, parameters) = (Client::new(devnet.network.clone())?, &fixture.options.parameters);
+    let users = Users::new(&client, &HistoryWriter::create(&fixture.options.output_directory)?)?;
+    let vault = users.deposit(0, Amount(1_000_000)).await?.vaults.remove(0);
+    devnet.kill_nodes(&[WATCHER]);
+    let connector = file_false_claim(&devnet, &vault).await?;
+    devnet.kill_nodes(&[CHEATER]);
+
+    let stall_height = client.get_base_tip().await?;
+    devnet.base_admin.mine_blocks(parameters.select_timeout).await?;
+    restart_as(&mut devnet, WATCHER, &format!("stalled-settlement:{stall_height}"))?;
+    wait_for_log(&devnet, WATCHER, "the Challenge waits for settlement").await?;
+    assert_eq!(find_challenge(&devnet).await?, None);
+
+    // The watcher loses its Reject signatures, and no peer serves them.
+    let peers = [1, 2, 3].map(NodeId::Operator);
+    for peer in peers {
+        restart_as(&mut devnet, peer, "without:reject-server")?;
+    }
+    devnet.kill_nodes(&[WATCHER]);
+    devnet.erase_data(WATCHER)?;
+    restart_as(&mut devnet, WATCHER, "without:reject-prefetcher,presign-start,graph-recovery")?;
+    let challenge_txid =
+        wait_for("the watcher challenges", TIMEOUT, async || find_challenge(&devnet).await).await?;
+    devnet.base_admin.mine_blocks(parameters.game_timeout).await?;
+    finalize_spend(&devnet, OutPoint::new(challenge_txid, challenge::VERDICT_VOUT)).await?;
+    wait_for_log(&devnet, WATCHER, "no node has their Reject signatures").await?;
+
+    devnet.config.misbehaviours.remove(&peers[0]);
+    devnet.restart_nodes(&peers[..1])?;
+    devnet.base_admin.set_block_interval(Some(Duration::from_millis(200))).await?;
+    finalize_spend(&devnet, connector).await?;
+    let base = BaseClient::new(&devnet.network.base_url);
+    assert!(base.get_spend(vault.outpoint.to_bitcoin()).await?.is_none());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_gets_no_third_channel_while_two_of_its_games_are_in_play() -> anyhow::Result<()>
+{
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture, "endless-challenges").await?;
+    wait_for_log(&devnet, CHEATER, "allows this node no more channels").await?;
+    let disputes = devnet.connect_node(WATCHER)?.call(&route::LIST_DISPUTES, &[], &()).await?;
+    assert_eq!(disputes.len(), 2);
+    Ok(())
+}
