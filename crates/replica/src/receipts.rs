@@ -4,7 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use tovana_client::api::batch::{BlockReceipts, SegmentReceipts};
-use tovana_protocol::{FormatVersion, InclusionProof, Operation, OperationId, Receipt, merkle};
+use tovana_protocol::{
+    FormatVersion, InclusionProof, Operation, OperationId, Receipt, Segment, merkle,
+};
 
 use crate::chain::Chain;
 use crate::segment::{HashedSegment, Position};
@@ -86,9 +88,19 @@ impl Chain {
     }
 
     pub fn read_operation(&self, position: Position) -> Result<Operation, StoreError> {
-        let segment = self.log.read_segment(position.get_segment_index())?;
-        let encoded = segment.get_operations().get(position.get_operation_index());
-        Ok(Operation::decode(encoded.ok_or_else(|| report_missing(position))?)?)
+        decode_operation(&self.log.read_segment(position.get_segment_index())?, position)
+    }
+
+    /// Reads a segment once for each run of positions in it.
+    pub fn read_operations(&self, positions: &[Position]) -> Result<Vec<Operation>, StoreError> {
+        let mut operations = Vec::with_capacity(positions.len());
+        for run in positions.chunk_by(|a, b| a.get_segment_index() == b.get_segment_index()) {
+            let segment = self.log.read_segment(run[0].get_segment_index())?;
+            for &position in run {
+                operations.push(decode_operation(&segment, position)?);
+            }
+        }
+        Ok(operations)
     }
 
     /// Proves the operation against the root of the first `segment_count` segments.
@@ -124,6 +136,25 @@ impl Chain {
         .await
     }
 
+    /// Returns the receipts of ascending `positions`, and hashes each of their segments once.
+    pub fn build_receipts(&self, positions: &[Position]) -> Result<Vec<Receipt>, StoreError> {
+        let BlockReceipts { certified_header, segments } =
+            self.build_block_receipts((0..).zip(positions.iter().copied()).collect())?;
+        let proofs = segments.into_iter().flat_map(|segment| {
+            segment.operation_proofs.into_iter().map(move |(_, operation_proof)| InclusionProof {
+                operation_proof,
+                segment_proof: segment.segment_proof.clone(),
+            })
+        });
+        let build_receipt = |(operation, proof)| Receipt {
+            version: FormatVersion::V1,
+            operation,
+            proof,
+            certified_header: certified_header.clone(),
+        };
+        Ok(self.read_operations(positions)?.into_iter().zip(proofs).map(build_receipt).collect())
+    }
+
     /// Proves many operations under one certificate, with one log path for each segment.
     pub fn build_block_receipts(
         &self,
@@ -148,6 +179,11 @@ impl Chain {
         let segments = groups.map(build_segment).collect::<Result<_, StoreError>>()?;
         Ok(BlockReceipts { certified_header, segments })
     }
+}
+
+fn decode_operation(segment: &Segment, position: Position) -> Result<Operation, StoreError> {
+    let encoded = segment.get_operations().get(position.get_operation_index());
+    Ok(Operation::decode(encoded.ok_or_else(|| report_missing(position))?)?)
 }
 
 fn prove_in_segment(

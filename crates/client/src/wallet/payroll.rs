@@ -4,7 +4,9 @@
 //! operation is shown to have used it. So every retry sends the same operation.
 
 use std::io;
+use std::time::{Duration, Instant};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_protocol::{Action, Address, Amount, Operation, OperationId, SignedAction, encode};
 
@@ -12,7 +14,10 @@ use super::Wallet;
 use crate::ClientError;
 use crate::api::ErrorCode;
 
-const TRANSFERS_PER_SUBMISSION: usize = 2_048;
+const TRANSFERS_PER_SUBMISSION: usize = 4_096;
+/// Safety needs only the nonces on disk. Saving the receipts' identifiers spares a resumed payroll
+/// some repeated submissions, but each save writes every row.
+const SAVE_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,11 +50,19 @@ impl Wallet {
             let mut unpaid: Vec<_> =
                 (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
             unpaid.sort_by_key(|&index| entries[index].nonce);
+            let (mut result, mut save_time) = (Ok(()), Instant::now());
             for indexes in unpaid.chunks(TRANSFERS_PER_SUBMISSION) {
-                let result = self.pay_entries(entries, indexes).await;
-                save(entries).map_err(ClientError::Save)?;
-                result?;
+                if save_time.elapsed() >= SAVE_INTERVAL {
+                    save(entries).map_err(ClientError::Save)?;
+                    save_time = Instant::now();
+                }
+                result = self.pay_entries(entries, indexes).await;
+                if result.is_err() {
+                    break;
+                }
             }
+            save(entries).map_err(ClientError::Save)?;
+            result?;
         }
         Ok(())
     }
@@ -81,7 +94,7 @@ impl Wallet {
         indexes: &[usize],
     ) -> Result<(), ClientError> {
         let actions: Vec<_> =
-            indexes.iter().map(|&index| self.sign_entry(&entries[index])).collect();
+            indexes.par_iter().map(|&index| self.sign_entry(&entries[index])).collect();
         let operations = actions.iter().map(|action| encode(&Operation::from(action.clone())));
         let mut submission =
             self.client.start_submission(operations.collect(), self.client.generate_affinity());

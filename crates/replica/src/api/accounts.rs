@@ -23,6 +23,8 @@ use crate::store::Direction;
 use crate::{Replica, StoreError, View};
 
 const MAX_PAYMENT_STREAMS: usize = 1_024;
+/// Each stream holds this many receipts in memory at most.
+const STREAM_PAGE_ENTRIES: usize = 64;
 
 static STREAM_PERMITS: Semaphore = Semaphore::const_new(MAX_PAYMENT_STREAMS);
 
@@ -115,21 +117,24 @@ fn read_history(
     positions.sort_unstable_by(|left, right| right.cmp(left));
     positions.dedup();
     let next_before = (positions.len() > limit).then(|| positions[limit - 1].0);
+    positions.truncate(limit);
     let mut entries = Vec::new();
-    for position in positions.into_iter().take(limit) {
-        let operation = chain.read_operation(position)?;
-        let directions = [Direction::Sent, Direction::Received];
-        if directions.into_iter().any(|direction| involves(&operation, address, direction))
-            && let Some(record) = chain.log.list_headers(position.get_segment_index()).next()
-        {
-            let header = record?.certified.header;
-            entries.push(HistoryEntry {
-                position: position.0,
-                id: operation.compute_id(),
-                height: header.height,
-                timestamp_ms: header.timestamp_ms,
-                operation,
-            });
+    for run in positions.chunk_by(|a, b| a.get_segment_index() == b.get_segment_index()) {
+        let Some(record) = chain.log.list_headers(run[0].get_segment_index()).next() else {
+            continue;
+        };
+        let header = record?.certified.header;
+        for (position, operation) in run.iter().zip(chain.read_operations(run)?) {
+            let directions = [Direction::Sent, Direction::Received];
+            if directions.into_iter().any(|direction| involves(&operation, address, direction)) {
+                entries.push(HistoryEntry {
+                    position: position.0,
+                    id: operation.compute_id(),
+                    height: header.height,
+                    timestamp_ms: header.timestamp_ms,
+                    operation,
+                });
+            }
         }
     }
     Ok(HistoryPage { entries, next_before })
@@ -176,22 +181,20 @@ async fn read_payments(
     start: u64,
 ) -> Result<(Vec<Result<Event, ApiError>>, u64), StoreError> {
     chain.wait_for_view(|view| view.get_end_position().0 > start).await;
-    let list = move |chain: &Chain, view: &View| {
+    let read_page = move |chain: &Chain, view: &View| {
         let end = view.get_end_position().0;
         let positions = chain.index.list_positions(&address, Direction::Received, start..end);
-        let positions: Vec<_> = positions.take(DEFAULT_PAGE_ENTRIES).collect::<Result<_, _>>()?;
+        let positions: Vec<_> = positions.take(STREAM_PAGE_ENTRIES).collect::<Result<_, _>>()?;
         let next_start =
-            positions.get(DEFAULT_PAGE_ENTRIES - 1).map_or(end, |last: &Position| last.0 + 1);
-        Ok((positions, next_start))
-    };
-    let (positions, next_start) = chain.read_index(list).await?;
-    let mut events = Vec::new();
-    for position in positions {
-        let receipt = chain.build_receipt(position).await?;
-        if involves(&receipt.operation, &address, Direction::Received) {
+            positions.get(STREAM_PAGE_ENTRIES - 1).map_or(end, |last: &Position| last.0 + 1);
+        let build_event = |(position, receipt): (&Position, Receipt)| {
             let event = Event::default().id(position.0.to_string()).json_data(receipt);
-            events.push(event.map_err(|error| ApiError::new(ErrorCode::Internal, error)));
-        }
-    }
-    Ok((events, next_start))
+            event.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+        };
+        let receipts = positions.iter().zip(chain.build_receipts(&positions)?);
+        let payments =
+            receipts.filter(|(_, it)| involves(&it.operation, &address, Direction::Received));
+        Ok((payments.map(build_event).collect(), next_start))
+    };
+    chain.read_index(read_page).await
 }

@@ -71,14 +71,6 @@ impl Assembler {
         self.words[branch_index] = encode_branch(rs1, !is_equal, rs2, distance);
     }
 
-    /// Emits `body`, at most 1,000 instructions, to repeat until `rs1 == rs2`.
-    pub fn emit_loop(&mut self, rs1: u32, rs2: u32, body: impl FnOnce(&mut Self)) {
-        let start_index = self.words.len();
-        body(self);
-        let distance = (self.words.len() - start_index) as i32;
-        self.emit_word(encode_branch(rs1, false, rs2, -distance));
-    }
-
     pub fn build_program(&self) -> Program {
         let code = self.words.iter().flat_map(|word| word.to_le_bytes()).collect();
         Program::from_segments(CODE_START, vec![(CODE_START, code)]).expect("the code fits")

@@ -6,6 +6,7 @@ mod deposit;
 mod history;
 mod key_file;
 mod payroll;
+mod payroll_store;
 mod receipts;
 mod send;
 mod session;
@@ -111,10 +112,11 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
 
 /// The three kinds run side by side, and a failure of one does not abandon the others.
 async fn resume_work(session: &Session) -> anyhow::Result<()> {
-    let (wallet, store) = session.open_wallet()?;
-    if store.list_unfinished()?.is_empty() {
+    session.load_key_file()?;
+    if session.open_store(&session.create_client()?).list_unfinished()?.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }
+    let (wallet, store) = session.open_wallet()?;
     let (transfers, deposits, withdrawals) = tokio::join!(
         send::resume_transfers(session, wallet.clone(), &store),
         deposit::resume_deposits(session, &wallet, &store),

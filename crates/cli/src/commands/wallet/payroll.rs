@@ -11,7 +11,7 @@ use anyhow::{bail, ensure};
 use bitcoin::hashes::{Hash as _, sha256};
 use serde::{Deserialize, Serialize};
 use tovana_client::PayrollEntry;
-use tovana_protocol::{Address, Amount};
+use tovana_protocol::{Address, Amount, encode};
 use tovana_spreadsheet::read_rows;
 
 const MAX_PAYROLL_ROWS: usize = 200_000;
@@ -24,9 +24,13 @@ pub struct Payroll {
     pub entries: Vec<PayrollEntry>,
 }
 
-pub fn read_payroll_file(path: &Path) -> anyhow::Result<Vec<PayrollEntry>> {
+pub fn read_payroll_file(
+    path: &Path,
+    thousands_separator: Option<char>,
+) -> anyhow::Result<Vec<PayrollEntry>> {
     let entries = read_rows(path, &["recipient", "amount"], |row| {
-        Ok(PayrollEntry::new(row.parse_cell("recipient")?, row.parse_amount("amount")?))
+        let recipient = row.parse_cell("recipient")?;
+        Ok(PayrollEntry::new(recipient, row.parse_grouped_amount("amount", thousands_separator)?))
     })?;
     let (path, row_count) = (path.display(), entries.len());
     ensure!(
@@ -57,13 +61,11 @@ impl Payroll {
         self.entries.iter().filter(|entry| entry.id.is_none())
     }
 
-    pub fn has_same_rows(&self, other: &Self) -> bool {
-        let sort_rows = |payroll: &Self| {
-            let mut rows: Vec<_> = payroll.entries.iter().map(get_row).collect();
-            rows.sort_unstable();
-            rows
-        };
-        self.entries.len() == other.entries.len() && sort_rows(self) == sort_rows(other)
+    /// The digest does not depend on the order of the rows.
+    pub fn hash_rows(&self) -> sha256::Hash {
+        let mut rows: Vec<_> = self.entries.iter().map(get_row).collect();
+        rows.sort_unstable();
+        sha256::Hash::hash(&encode(&rows))
     }
 
     /// Takes over the nonce and receipt of each row that `earlier` has sent.

@@ -10,6 +10,7 @@ use tovana_protocol::{Address, Amount};
 use tovana_spreadsheet::parse_amount;
 
 use super::payroll::{Payroll, read_payroll_file};
+use super::payroll_store::{find_copy, list_unfinished_payrolls, save_payroll};
 use super::receipts::save_receipt;
 use super::session::Session;
 use super::spare::{load_spare, save_spare};
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// The payroll's name [default: the file's]. Rows are paid once under each name.
     #[arg(long, requires = "file")]
     name: Option<String>,
+    /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
+    #[arg(long, value_name = "CHARACTER", requires = "file")]
+    thousands_separator: Option<char>,
     /// Show what would be paid, and send nothing.
     #[arg(long)]
     dry_run: bool,
@@ -55,6 +59,9 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         quote["rows"] = json!(payroll.entries);
         return session.console.print_result(&quote, rows + &text);
     }
+    if !payroll.is_unfinished() {
+        return report_payroll(session, &payroll, 0);
+    }
     if payroll.count_unpaid() > 0 {
         session.console.confirm_payment(&quote, text)?;
     }
@@ -68,10 +75,8 @@ pub async fn resume_transfers(
     store: &Store,
 ) -> anyhow::Result<()> {
     let _lock = store.lock().await?;
-    for payroll in store.list::<Payroll>(PAYROLLS)? {
-        if payroll.is_unfinished() {
-            pay_payroll(session, wallet.clone(), store, payroll).await?;
-        }
+    for payroll in list_unfinished_payrolls(store)? {
+        pay_payroll(session, wallet.clone(), store, payroll).await?;
     }
     Ok(())
 }
@@ -86,15 +91,14 @@ impl Arguments {
         let file_name = || path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         Ok(Payroll {
             name: Some(self.name.clone().unwrap_or_else(file_name)),
-            entries: read_payroll_file(path)?,
+            entries: read_payroll_file(path, self.thousands_separator)?,
         })
     }
 }
 
 /// A renamed copy of a paid file may be next month's payroll, or a mistake. The user must say.
 fn check_is_no_copy(payroll: &Payroll, store: &Store) -> anyhow::Result<()> {
-    let is_copy = |other: &Payroll| other.name.is_some() && other.has_same_rows(payroll);
-    if let Some(other) = store.list::<Payroll>(PAYROLLS)?.into_iter().find(is_copy) {
+    if let Some(other) = find_copy(store, payroll)? {
         bail!(
             "the file has the same rows as {other}; pass --name with that name to finish it, or with a new one to pay again"
         );
@@ -131,7 +135,8 @@ async fn pay_payroll(
     }
     let save = |entries: &[PayrollEntry]| {
         let saved = Payroll { name: name.clone(), entries: entries.to_vec() };
-        store.save(PAYROLLS, &file_name, &saved).map_err(io::Error::other)
+        print_payroll_progress(session, &saved);
+        save_payroll(store, &saved).map_err(io::Error::other)
     };
     match wallet.pay_payroll(&mut payroll.entries, save).await {
         Ok(()) => {
@@ -158,6 +163,15 @@ async fn pay_payroll(
     match name {
         None => report_transfer(session, &wallet, store, &payroll).await,
         Some(_) => report_payroll(session, &payroll, unpaid_count),
+    }
+}
+
+fn print_payroll_progress(session: &Session, payroll: &Payroll) {
+    let row_count = payroll.entries.len();
+    let paid_count = row_count - payroll.count_unpaid();
+    if (1..row_count).contains(&paid_count) {
+        let value = json!({ "event": "paying", "paid_count": paid_count, "row_count": row_count });
+        session.console.print_progress(&value, format!("Paid {paid_count} of {row_count} rows"));
     }
 }
 

@@ -14,7 +14,7 @@ use tovana_client::{PendingDeposit, PendingWithdrawal};
 use tovana_protocol::FormatVersion;
 use tovana_storage::{FileAccess, write_file_atomically};
 
-use super::payroll::Payroll;
+use super::payroll_store::list_unfinished_payrolls;
 
 /// A subdirectory of the store.
 #[derive(Clone, Copy)]
@@ -24,6 +24,8 @@ pub const ACCOUNT: Collection = Collection("account");
 pub const DEPOSITS: Collection = Collection("deposits");
 pub const WITHDRAWALS: Collection = Collection("withdrawals");
 pub const PAYROLLS: Collection = Collection("payrolls");
+/// Under a payroll's file name: the digest of its rows if all are paid, or else null.
+pub const PAID_PAYROLLS: Collection = Collection("paid-payrolls");
 pub const TRANSACTIONS: Collection = Collection("transactions");
 pub const RECEIPTS: Collection = Collection("receipts");
 const NEXT_NONCE: &str = "next_nonce";
@@ -77,16 +79,24 @@ impl Store {
         path.try_exists()?.then(|| Ok(read_json::<Versioned<T>>(&path)?.value)).transpose()
     }
 
-    pub fn list<T: DeserializeOwned>(&self, collection: Collection) -> anyhow::Result<Vec<T>> {
+    pub fn list_names(&self, collection: Collection) -> anyhow::Result<Vec<String>> {
         let entries = match self.directory.join(collection.0).read_dir() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
         };
-        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-        // A crash can leave a temporary file, which has no extension.
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
-        paths.sort();
-        paths.iter().map(|path| Ok(read_json::<Versioned<T>>(path)?.value)).collect()
+        let mut names = Vec::new();
+        for entry in entries {
+            // A crash can leave a temporary file, which has no extension.
+            let file_name = entry?.file_name();
+            names.extend(file_name.to_string_lossy().strip_suffix(".json").map(str::to_owned));
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    pub fn list<T: DeserializeOwned>(&self, collection: Collection) -> anyhow::Result<Vec<T>> {
+        let names = self.list_names(collection)?;
+        names.iter().filter_map(|name| self.load(collection, name).transpose()).collect()
     }
 
     /// Another process may have finished the same work, so a missing file is no error.
@@ -108,10 +118,10 @@ impl Store {
 
     /// Describes each piece of work that `wallet resume` would finish.
     pub fn list_unfinished(&self) -> anyhow::Result<Vec<String>> {
-        let payrolls = self.list::<Payroll>(PAYROLLS)?.into_iter();
+        let payrolls = list_unfinished_payrolls(self)?.into_iter();
         let deposits = self.list::<PendingDeposit>(DEPOSITS)?.into_iter();
         let withdrawals = self.list::<PendingWithdrawal>(WITHDRAWALS)?.into_iter();
-        Ok((payrolls.filter(Payroll::is_unfinished).map(|payroll| payroll.to_string()))
+        Ok((payrolls.map(|payroll| payroll.to_string()))
             .chain(deposits.map(|deposit| format!("deposit of {}", deposit.terms.amount)))
             .chain(
                 withdrawals.map(|pending| format!("withdrawal of {}", pending.withdrawal.amount)),
