@@ -118,6 +118,7 @@ def test_claims_count_down_and_a_dispute_is_drawn_to_its_gate(page: Page, devnet
         "forfeit_height": 1_910,
     }
     claim = {
+        "txid": "c1" * 32,
         "claimant": claimant,
         "vault_index": 7,
         "height": 100,
@@ -131,6 +132,8 @@ def test_claims_count_down_and_a_dispute_is_drawn_to_its_gate(page: Page, devnet
     titles = ["4,096", MARKUP, "SHA-256 round", "Disprove: one gate is wrong", "Waiting"]
     expect(page.locator(".stages strong")).to_have_text(titles)
     expect(page.locator("#disputes")).to_contain_text("Forfeit in 910 blocks")
+    page.get_by_title("c1" * 32).click()
+    expect(page.locator("#result")).to_contain_text(f"tovana challenge {'c1' * 32}")
     check_fits_a_phone(page)
 
 

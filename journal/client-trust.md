@@ -44,8 +44,8 @@ A withdrawal whose connector never confirms is locked until `connector_deadline`
 The first version took 1 confirmation, on the guess that a reorg would confirm the same transaction
 again. `scenario chaos --small --seed 2` showed otherwise: after a reorg of depth 5 the connector's
 transaction never returned, and 1 of 20 withdrawals stayed pending. Even an honest supplier signs a
-reorged transaction again at a higher fee. The wallet now waits for finality. A wallet that fetched
-its next connector in advance would get the 5 blocks back; that is not built.
+reorged transaction again at a higher fee. The wallet now waits for finality, and
+[requests its next connector in advance](spare-connectors.md).
 
 ## What went wrong
 

@@ -2,6 +2,7 @@
 
 mod base_address;
 mod commands;
+mod http_url;
 mod process;
 
 use std::process::ExitCode;
@@ -33,6 +34,8 @@ enum Command {
     /// Set up a real deployment, in which each party generates its own keys.
     #[command(subcommand)]
     Genesis(commands::genesis::Command),
+    /// Make or inspect the key file of a node or a challenger.
+    Key(commands::key::Arguments),
     /// Run the simulated base ledger.
     Base(commands::base::Arguments),
     /// Run an operator: order side blocks, cosign vaults and front withdrawals.
@@ -67,6 +70,7 @@ impl Command {
             Self::Demo(arguments) => commands::demo::run(arguments).await,
             Self::Devnet(arguments) => commands::devnet::run(arguments).await,
             Self::Genesis(command) => commands::genesis::run(command),
+            Self::Key(arguments) => commands::key::run(&arguments),
             Self::Status(arguments) => commands::status::run(arguments).await,
             Self::Scenario(arguments) => commands::scenario::run(arguments).await,
             Self::Challenge(arguments) => commands::challenge::run(arguments).await,

@@ -1,8 +1,10 @@
 // Open repayment claims, with their countdowns.
 
 /** @import { Schemas } from "./api.js" */
+/** @import { Field } from "./dom.js" */
 import {
   createBadge,
+  createDefinitions,
   createElement,
   createLink,
   createTable,
@@ -11,12 +13,13 @@ import {
 } from "./dom.js";
 
 const MAX_LISTED_CLAIMS = 20;
+const HEADINGS = ["Vault", "Claimant", "Verdict", "Base block", "Claim timeout"];
 
 /**
  * @param {Schemas["ClaimStatus"]} claim
  * @param {number} tip
  */
-function createRow(claim, tip) {
+function createCells(claim, tip) {
   const remainingBlocks = Math.max(0, claim.repay_height - tip);
   const max = claim.repay_height - claim.height;
   const progress = Object.assign(createElement("progress"), { max, value: max - remainingBlocks });
@@ -39,7 +42,7 @@ export function renderClaims(claims, tip) {
   const rows = claims
     .toSorted((a, b) => Number(a.is_true) - Number(b.is_true) || a.repay_height - b.repay_height)
     .slice(0, MAX_LISTED_CLAIMS)
-    .map((claim) => createRow(claim, tip));
+    .map((claim) => [createLink(claim.txid), ...createCells(claim, tip)]);
   const falseCount = claims.filter((claim) => !claim.is_true).length;
   return [
     title,
@@ -48,6 +51,23 @@ export function renderClaims(claims, tip) {
       `${formatNumber(claims.length)} open, ${formatNumber(falseCount)} of them false.`,
       rows.length < claims.length && ` The ${rows.length} most urgent are shown.`,
     ),
-    createTable(["Vault", "Claimant", "Verdict", "Base block", "Claim timeout"], rows),
+    createTable(["Claim", ...HEADINGS], rows),
+  ];
+}
+
+/**
+ * @param {Schemas["ClaimStatus"]} claim
+ * @param {number} tip
+ */
+export function renderClaim(claim, tip) {
+  const cells = createCells(claim, tip);
+  const command = `tovana challenge ${claim.txid} --key-file FILE`;
+  return [
+    createElement("h2", "Claim"),
+    createDefinitions("fields", [
+      ["Txid", createElement("code", claim.txid)],
+      ...HEADINGS.map((heading, index) => /** @type {Field} */ ([heading, cells[index]])),
+      ["To challenge it", !claim.is_true && createElement("code", command)],
+    ]),
   ];
 }

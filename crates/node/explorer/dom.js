@@ -2,6 +2,7 @@
 
 /** @typedef {Node | string | false | null | undefined | ContentList} Content */
 /** @typedef {Content[]} ContentList */
+/** @typedef {[name: string, value: Content]} Field */
 /** @typedef {"good" | "warning" | "bad" | "accent" | "violet" | "muted"} Tone */
 
 /**
@@ -54,7 +55,7 @@ export function createBadge(tone, text) {
 }
 
 /**
- * Links to the search result of an address, operation id or Challenge txid.
+ * Links to the search result of an address, operation id or txid.
  * @param {string} identifier
  */
 export function createLink(identifier, isShort = true) {
@@ -86,7 +87,7 @@ export function createTable(headings, rows) {
 
 /**
  * @param {"fields" | "figures"} style
- * @param {[name: string, value: Content][]} fields Those with a falsy value are left out.
+ * @param {Field[]} fields Those with a falsy value are left out.
  */
 export function createDefinitions(style, fields) {
   const definitions = fields.map(

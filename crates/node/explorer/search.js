@@ -1,8 +1,9 @@
-// An account, an operation or a dispute, found by its identifier.
+// An account, an operation, a dispute or an open claim, found by its identifier.
 
 /** @import { Schemas } from "./api.js" */
 /** @import { Content, Tone } from "./dom.js" */
 import { fetchResource, findResource } from "./api.js";
+import { renderClaim } from "./claims.js";
 import { renderDispute } from "./disputes.js";
 import {
   createBadge,
@@ -134,5 +135,9 @@ export async function renderSearchResult(query, tip) {
   if (receipt) return renderOperation(query, receipt);
   const dispute = await findResource("/v1/disputes/{challenge_txid}", { challenge_txid: query });
   if (dispute) return renderDispute(dispute, tip);
-  return createElement("p", "No operation or Challenge has this identifier.");
+  const claim = (await fetchResource("/v1/claims")).find(
+    ({ txid }) => txid === query.toLowerCase(),
+  );
+  if (claim) return renderClaim(claim, tip);
+  return createElement("p", "No operation, Challenge or open Claim has this identifier.");
 }

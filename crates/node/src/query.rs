@@ -85,6 +85,7 @@ async fn list_claims(State(context): State<Context>) -> Json<Vec<api::ClaimStatu
     let claim_timeout = context.genesis.parameters.claim_timeout;
     let ledger = context.get_current_ledger();
     let claims = ledger.list_open_claims().map(|claim| api::ClaimStatus {
+        txid: claim.txid,
         claimant: claim.claimant,
         vault_index: claim.vault_index,
         height: claim.height,

@@ -16,12 +16,12 @@ use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The false Claim.
+    /// The false Claim, as the explorer and /v1/claims list it.
     claim_txid: Txid,
     /// The network's network.toml.
     #[arg(long, value_name = "FILE", env = "TOVANA_NETWORK", default_value = "network.toml")]
     network: PathBuf,
-    /// A seed whose base coins cover the bond and the fees. It needs no registration.
+    /// From `tovana key new`. Its base coins must cover the bond and the fees.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
     /// Holds both ledgers and the borrowed channel. Pass the same one again to resume.

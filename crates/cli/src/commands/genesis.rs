@@ -13,6 +13,7 @@ use tovana_protocol::{Amount, Parameters, Role};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use crate::base_address::parse_base_address;
+use crate::http_url::parse_http_url;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -130,10 +131,4 @@ fn parse_coin(text: &str) -> anyhow::Result<TxOut> {
     let (key, amount) = text.split_once('=').context("expected KEY=AMOUNT")?;
     let key = key.parse().or_else(|_| parse_base_address(key))?;
     Ok(TxOut::to_key(key, amount.parse()?))
-}
-
-fn parse_http_url(text: &str) -> anyhow::Result<String> {
-    let is_http = reqwest::Url::parse(text).is_ok_and(|url| url.scheme() == "http");
-    ensure!(is_http, "expected http://HOST:PORT; nodes speak plain HTTP");
-    Ok(text.to_owned())
 }

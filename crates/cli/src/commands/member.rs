@@ -10,6 +10,8 @@ use tovana_ledger::MemberStatus;
 use tovana_node::membership::{MembershipChange, MembershipClient, MembershipStatus};
 use tovana_protocol::Endpoint;
 
+use crate::http_url::parse_http_url;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's `admin_listen` address.
@@ -50,8 +52,8 @@ enum Command {
 
 #[derive(clap::Args)]
 struct EndpointArguments {
-    /// Where others reach the node's `listen` port, such as https://node.example.
-    #[arg(long)]
+    /// Where others reach the node's `listen` port, such as http://node.example:8080.
+    #[arg(long, value_parser = parse_http_url)]
     url: String,
     /// Where other operators reach the node's `p2p_listen` port. Operators only.
     #[arg(long, value_name = "IP:PORT")]

@@ -9,6 +9,7 @@ pub mod completions;
 pub mod demo;
 pub mod devnet;
 pub mod genesis;
+pub mod key;
 pub mod member;
 pub mod node;
 pub mod openapi;

@@ -31,7 +31,7 @@ struct Options {
     /// The network.toml that `tovana genesis assemble` wrote.
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
-    /// The seed that `tovana genesis new-member` wrote.
+    /// The seed that `tovana genesis new-member` or `tovana key new` wrote.
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
     #[arg(long, value_name = "DIR")]

@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Amount, BaseHeight, Member, Vault, VaultIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -67,6 +68,8 @@ pub struct Totals {
 /// A finalized Claim that is neither repaid nor rejected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ClaimStatus {
+    /// What `tovana challenge` takes.
+    pub txid: Txid,
     pub claimant: Address,
     pub vault_index: VaultIndex,
     pub height: BaseHeight,

@@ -6,7 +6,7 @@ use serde_json::json;
 use tovana_base::AdminClient;
 use tovana_chain::{ToBitcoin as _, ToProtocol as _};
 use tovana_client::{ClientError, DepositProgress, PendingDeposit, Wallet};
-use tovana_protocol::base::{TxOut, Txid};
+use tovana_protocol::base::{OutputKey, TxOut, Txid};
 use tovana_protocol::{Amount, DepositPurpose};
 use tovana_spreadsheet::parse_amount;
 
@@ -14,6 +14,7 @@ use super::history::{TransactionKind, record_transaction};
 use super::session::Session;
 use super::spare::stock_spare;
 use super::store::{DEPOSITS, Store};
+use crate::base_address::parse_base_address;
 
 #[derive(clap::Args)]
 pub struct DepositArguments {
@@ -30,10 +31,17 @@ pub struct FaucetArguments {
     /// In minor units.
     #[arg(value_parser = parse_amount)]
     amount: Amount,
+    /// The base ledger address to pay, bcrt1p… [default: the wallet's]
+    #[arg(long = "to", value_name = "ADDRESS", value_parser = parse_base_address)]
+    destination: Option<OutputKey>,
 }
 
 pub async fn request_coins(session: &Session, arguments: FaucetArguments) -> anyhow::Result<()> {
-    let output = TxOut::to_key(session.load_key_file()?.base_key, arguments.amount);
+    let key = match arguments.destination {
+        Some(key) => key,
+        None => session.load_key_file()?.base_key,
+    };
+    let output = TxOut::to_key(key, arguments.amount);
     let admin_url = session.load_network()?.base_admin_url;
     let admin_url =
         admin_url.context("only a devnet has a faucet; the network file has no base_admin_url")?;
