@@ -18,6 +18,7 @@ pub use broadcaster::{
 pub use client::{BaseClient, ClientError, Spend};
 pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, Heights};
+pub use task::run_blocking;
 pub use tovana_base::{FeeMarket, RejectReason, Rejection};
 pub use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
 pub use wallet::{Coin, FundedTransaction, FundingError, fund_transaction};

@@ -1,4 +1,4 @@
-//! Helpers for the background tasks.
+//! Background tasks, and blocking work.
 
 use std::panic::AssertUnwindSafe;
 use std::process::abort;
@@ -24,9 +24,7 @@ impl Drop for TaskGuard {
 }
 
 /// Runs `work` on a blocking thread, and propagates its panic.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(value) => value,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

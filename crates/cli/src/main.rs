@@ -2,6 +2,7 @@
 
 mod base_address;
 mod commands;
+mod files;
 mod http_url;
 mod process;
 

@@ -26,6 +26,8 @@ mod store;
 mod sync;
 mod view;
 
+use tovana_chain::run_blocking;
+
 pub use api::{LedgerWithoutQuorum, build_router};
 pub use config::{Config, ConsensusConfig, GenesisLoader, Peer, SettledLedger, Tuning};
 pub use consensus::{Block, Interceptor};
@@ -33,16 +35,6 @@ pub use error::{Failure, FetchError, StoreError, SubmitError};
 pub use replica::Replica;
 pub use sync::build_segment_router;
 pub use view::View;
-
-/// Runs CPU-bound or disk-bound work off the async threads.
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller too.
-        Err(_) => std::future::pending().await,
-    }
-}
 
 /// Skips the two thread switches of [`run_blocking`] for work that costs less than they do.
 async fn run_unless_small<T: Send + 'static>(

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use serde::de::DeserializeOwned;
 use tovana_chain::{BaseKey, ToBitcoin};
 use tovana_node::genesis::{Candidate, GenesisPlan, Participant};
 use tovana_node::key_file::create_key_file;
@@ -13,6 +12,7 @@ use tovana_protocol::{Amount, Parameters, Role};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use crate::base_address::parse_base_address;
+use crate::files::read_toml;
 use crate::http_url::parse_http_url;
 
 #[derive(clap::Subcommand)]
@@ -120,11 +120,6 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
     files.write_to(&arguments.output_dir)?;
     println!("{}", files.network.genesis.compute_network_id());
     Ok(())
-}
-
-fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let describe = || format!("cannot load {}", path.display());
-    toml::from_str(&std::fs::read_to_string(path).with_context(describe)?).with_context(describe)
 }
 
 fn parse_coin(text: &str) -> anyhow::Result<TxOut> {

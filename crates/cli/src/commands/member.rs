@@ -1,15 +1,14 @@
 //! `tovana member`: the seat of a running node.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context as _;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tovana_ledger::MemberStatus;
 use tovana_node::membership::{MembershipChange, MembershipClient, MembershipStatus};
 use tovana_protocol::Endpoint;
 
+use crate::files::read_json;
 use crate::http_url::parse_http_url;
 
 #[derive(clap::Args)]
@@ -130,11 +129,6 @@ fn describe_seat(status: &MembershipStatus) -> String {
         (None, Some(None)) => "standing watcher".into(),
         (None, None) => "none".into(),
     }
-}
-
-fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let describe = || format!("cannot read {}", path.display());
-    serde_json::from_slice(&std::fs::read(path).with_context(describe)?).with_context(describe)
 }
 
 fn print_json(value: &impl Serialize) -> anyhow::Result<()> {

@@ -10,6 +10,7 @@ use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::key_file::read_key_file;
 use tovana_node::{Config, Node, NodeKind, Tuning};
 
+use crate::files::read_toml;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
@@ -69,9 +70,7 @@ pub async fn run(kind: NodeKind, arguments: Arguments) -> anyhow::Result<()> {
 
 impl Options {
     fn merge_file(self, path: &Path) -> anyhow::Result<Self> {
-        let describe = || format!("cannot load config file {}", path.display());
-        let text = std::fs::read_to_string(path).with_context(describe)?;
-        let file: Self = toml::from_str(&text).with_context(describe)?;
+        let file: Self = read_toml(path)?;
         let resolve = |value: Option<PathBuf>| value.map(|value| path.with_file_name(value));
         Ok(Self {
             network: self.network.or(resolve(file.network)),

@@ -9,7 +9,8 @@ use tovana_protocol::OperationId;
 
 use super::history::{describe_operation, format_time};
 use super::session::Session;
-use super::store::{RECEIPTS, read_json, write_json};
+use super::store::{RECEIPTS, write_json};
+use crate::files::read_json;
 
 #[derive(clap::Args)]
 pub struct ReceiptArguments {

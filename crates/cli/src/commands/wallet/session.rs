@@ -11,7 +11,8 @@ use tovana_node::genesis::NETWORK_FILE_NAME;
 use super::Options;
 use super::console::Console;
 use super::key_file::KeyFile;
-use super::store::{Store, read_json};
+use super::store::Store;
+use crate::files::read_json;
 
 const PASSPHRASE_VARIABLE: &str = "TOVANA_PASSPHRASE";
 

@@ -15,6 +15,7 @@ use tovana_protocol::FormatVersion;
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::payroll_store::list_unfinished_payrolls;
+use crate::files::read_json;
 
 /// A subdirectory of the store.
 #[derive(Clone, Copy)]
@@ -141,9 +142,4 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
         Ok(serde_json::to_writer_pretty(file, value)?)
     })
     .with_context(|| format!("cannot write {}", path.display()))
-}
-
-pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let read_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    read_file().with_context(|| format!("cannot read {}", path.display()))
 }

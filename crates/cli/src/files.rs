@@ -1,0 +1,23 @@
+//! Reading the files that users name, with errors that name them too.
+
+use std::path::Path;
+
+use anyhow::Context as _;
+use serde::de::DeserializeOwned;
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    parse_file(path, |text| Ok(serde_json::from_str(text)?))
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    parse_file(path, |text| Ok(toml::from_str(text)?))
+}
+
+/// Skips the byte order mark that Windows editors add.
+fn parse_file<T>(
+    path: &Path,
+    parse_text: impl FnOnce(&str) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let read_file = || parse_text(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'));
+    read_file().with_context(|| format!("cannot read {}", path.display()))
+}
