@@ -53,5 +53,8 @@ async fn a_watcher_follows_the_base_ledger_after_its_disk_was_full() {
     let tip = BaseClient::new(&devnet.network.base_url).get_tip_height().await.unwrap();
     devnet.base_admin.mine_blocks(6).await.unwrap();
     let has_followed = async || Ok(read_height().await? >= tip);
-    wait_until("the watcher follows", Duration::from_secs(60), has_followed).await.unwrap();
+    tokio::select! {
+        result = wait_until("the watcher follows", Duration::from_secs(60), has_followed) => result.unwrap(),
+        error = devnet.wait_for_crash() => panic!("{error:#}"),
+    }
 }

@@ -1,7 +1,9 @@
 //! Tests on real processes. They share one binary, so that they link once and take turns.
 
+mod access_control;
 mod availability;
 mod bench;
+mod chaos;
 mod collusion;
 mod crash_recovery;
 mod deployment;

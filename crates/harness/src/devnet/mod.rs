@@ -25,9 +25,6 @@ pub use self::config::{DevnetConfig, NodeId};
 pub use self::links::Links;
 use self::process::NodeProcess;
 
-/// How long a node may take to exit after a failed write.
-const EXIT_DELAY: Duration = Duration::from_secs(1);
-
 /// Dropping it kills every node.
 pub struct Devnet {
     pub config: DevnetConfig,
@@ -159,21 +156,18 @@ impl Devnet {
         Ok(std::fs::remove_dir_all(self.config.get_data_directory(node))?)
     }
 
-    /// Fails every file write of `node` for `duration`. The node may carry on or exit. If it
-    /// exits, it is started again, as a supervisor would do.
+    /// Fails every file write of `node` for `duration`. The node may carry on, or exit when it
+    /// notices. [`Self::wait_for_crash`] then starts it again, as a supervisor would do.
     pub async fn fill_disk(&self, node: NodeId, duration: Duration) -> anyhow::Result<()> {
-        // While the process is not in the map, its exit is not taken for a crash.
+        // While the process is not in the map, it is not started again with a working disk.
         let process = self.processes.lock().remove(&node);
         let mut process = process.with_context(|| format!("{node} is not running"))?;
         process.limit_file_size(Some(0))?;
         tokio::time::sleep(duration).await;
         process.limit_file_size(None)?;
-        tokio::time::sleep(EXIT_DELAY).await;
-        if process.get_exit_status().is_some() {
-            return self.start_node(node);
-        }
+        process.had_full_disk = true;
         self.processes.lock().insert(node, process);
-        Ok(())
+        self.check_processes()
     }
 
     pub fn read_peak_memory_bytes(&self, node: NodeId) -> Option<u64> {
@@ -195,7 +189,10 @@ impl Devnet {
         let exited = (processes.iter_mut())
             .find_map(|(node, process)| Some((*node, process.get_exit_status()?)));
         let Some((node, status)) = exited else { return Ok(()) };
-        processes.remove(&node);
+        if processes.remove(&node).is_some_and(|process| process.had_full_disk) {
+            drop(processes);
+            return self.start_node(node);
+        }
         let log_file = self.config.get_log_file(node);
         let log = std::fs::read_to_string(&log_file).unwrap_or_default();
         let last_line = log.lines().last().unwrap_or_default();

@@ -42,6 +42,7 @@ scenarios! {
     "remittance" => remittance::run_scenario,
     "data-withholding" => data_withholding::run_scenario,
     "chaos" => chaos::run_scenario,
+    "chaos-short" => chaos::run_short_scenario,
     "rotation" => rotation::run_scenario,
     "presign-dropout" => presign_dropout::run_scenario,
     "forced-exit" => forced_exit::run_scenario,

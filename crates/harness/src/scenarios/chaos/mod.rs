@@ -30,10 +30,11 @@ use crate::misbehaviour::byzantine::MARKER_FILE_NAME;
 
 const CHEATER: NodeId = NodeId::Operator(0);
 const EQUIVOCATOR: NodeId = NodeId::Operator(1);
-const ROUND_COUNT: usize = 3;
 /// The time without a fault after each one. It lets a move of the dispute become final.
 const RECOVERY_BLOCKS: u32 = 6;
-const LOAD_BLOCKS: u32 = 450;
+const LOAD_BLOCKS_PER_ROUND: u32 = 150;
+/// A request that takes longer has failed.
+const TRANSFER_TIMEOUT_BLOCKS: u32 = 450;
 const BLOCK_INTERVAL_MS: u64 = 400;
 const WAITING_INTERVAL_MS: u64 = 40;
 const TRANSFER_RATE: usize = 3_000;
@@ -41,7 +42,22 @@ const TRANSFER_RATE: usize = 3_000;
 const BRIDGE_REQUEST_COUNT: usize = 1_000;
 const FAULTS_FILE_NAME: &str = "faults.log";
 
+#[derive(Clone, Copy)]
+struct Plan {
+    round_count: u32,
+    /// A game and its claim take 2,000 base blocks, which is most of a run.
+    has_dispute: bool,
+}
+
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
+    run_plan(options, Plan { round_count: 3, has_dispute: true }).await
+}
+
+pub async fn run_short_scenario(options: &Options) -> anyhow::Result<Report> {
+    run_plan(options, Plan { round_count: 1, has_dispute: false }).await
+}
+
+async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
     let mut config = options.build_devnet_config();
     config.block_interval = Some(options.scale_interval(BLOCK_INTERVAL_MS));
     let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();
@@ -50,34 +66,46 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         let name = if node == CHEATER { "byzantine-claimant" } else { "byzantine" };
         config.misbehaviours.insert(node, name.into());
     }
-    let schedule = generate_schedule(&mut options.build_rng(), &operators, honest, ROUND_COUNT);
+    let schedule =
+        generate_schedule(&mut options.build_rng(), &operators, honest, plan.round_count as usize);
 
     // The nodes need their links until the audit is over.
     let mut links = Links::default();
     let mut report = Run::execute(options, config.clone(), async |run| {
         let vaults = deposit_vaults(run, &[(options.account_count - 1, Amount(5_000_000))]).await?;
         let twin = byzantine.contains(&EQUIVOCATOR).then(|| Twin::new(EQUIVOCATOR)).transpose()?;
-        let mut load = start_load(run).await?;
+        let mut load = start_load(run, plan.round_count).await?;
         run.wait_for_blocks(run.get_parameters().confirmations + 1).await?;
-        file_false_claims(run, CHEATER, vaults).await?;
-        wait_for_claims(run, "the false claim is final", &[CHEATER], 1, |_| true).await?;
+        if plan.has_dispute {
+            file_false_claims(run, CHEATER, vaults).await?;
+            wait_for_claims(run, "the false claim is final", &[CHEATER], 1, |_| true).await?;
+        }
         let _twin_process = reconnect_nodes(run, &mut links, twin.as_ref()).await?;
         inject_faults(run, &links, &schedule).await?;
         load.wait().await?;
-        wait_for_outcomes(run, honest).await
+        if plan.has_dispute {
+            wait_for_outcomes(run).await?;
+        }
+        check_seats(run, honest).await
     })
     .await?;
     report.add_measurement("fault_count", schedule.len());
     check_goals(options, &mut report)?;
+    if plan.has_dispute {
+        let is_repaid = report.true_claims_repaid == report.true_claim_count;
+        report.require(is_repaid, "a true claim was not repaid");
+        require_defeat(&mut report, 1, 1);
+    }
     check_votes(&config, honest, &mut report)?;
     Ok(report)
 }
 
 /// Deposits and withdrawals come from accounts that also send and receive transfers.
-async fn start_load(run: &Run) -> anyhow::Result<Load> {
+async fn start_load(run: &Run, round_count: u32) -> anyhow::Result<Load> {
     let options = &run.options;
     let accounts = run.devnet.config.get_accounts();
-    let duration = options.scale_interval(BLOCK_INTERVAL_MS) * LOAD_BLOCKS;
+    let block_interval = options.scale_interval(BLOCK_INTERVAL_MS);
+    let duration = block_interval * LOAD_BLOCKS_PER_ROUND * round_count;
     let rate = options.get_transfer_rate(TRANSFER_RATE);
     let workload = Workload {
         accounts: 0..accounts.account_count - 1,
@@ -87,8 +115,8 @@ async fn start_load(run: &Run) -> anyhow::Result<Load> {
     let requests = BridgeWorkload::new(&workload, count, count)
         .merge_requests(workload.generate_requests()?)?;
     let load_options = LoadOptions {
-        transfer_timeout: duration,
-        bridge_timeout: 2 * duration,
+        transfer_timeout: block_interval * TRANSFER_TIMEOUT_BLOCKS,
+        bridge_timeout: 2 * block_interval * TRANSFER_TIMEOUT_BLOCKS,
         ..LoadOptions::default()
     };
     Load::start(&run.client, &run.history, requests, load_options).await
@@ -134,7 +162,7 @@ async fn inject_faults(
     Ok(())
 }
 
-async fn wait_for_outcomes(run: &Run, honest: &[NodeId]) -> anyhow::Result<()> {
+async fn wait_for_outcomes(run: &Run) -> anyhow::Result<()> {
     let parameters = run.get_parameters();
     let is_decided = |chain: &Chain| {
         list_games(chain)
@@ -148,6 +176,14 @@ async fn wait_for_outcomes(run: &Run, honest: &[NodeId]) -> anyhow::Result<()> {
         list_claims(chain).iter().all(is_resolved)
     })
     .await?;
+    ensure!(
+        read_stake(run, WATCHER, CHEATER).await? == Amount::ZERO,
+        "the cheater has kept its stake"
+    );
+    Ok(())
+}
+
+async fn check_seats(run: &Run, honest: &[NodeId]) -> anyhow::Result<()> {
     let members = run.devnet.connect_node(WATCHER)?.call(&route::LIST_MEMBERS, &[], &()).await?;
     for &node in honest.iter().chain([&WATCHER]) {
         let address = run.devnet.get_address(node);
@@ -155,10 +191,6 @@ async fn wait_for_outcomes(run: &Run, honest: &[NodeId]) -> anyhow::Result<()> {
             members.iter().any(|status| status.member.address == address && status.is_active);
         ensure!(is_seated, "honest {node} has lost its seat");
     }
-    ensure!(
-        read_stake(run, WATCHER, CHEATER).await? == Amount::ZERO,
-        "the cheater has kept its stake"
-    );
     Ok(())
 }
 
@@ -167,11 +199,6 @@ fn check_goals(options: &Options, report: &mut Report) -> anyhow::Result<()> {
     let measured = report.clone();
     report.require(measured.timeout_count == Some(0), "a transfer never got a receipt");
     report.require(measured.refused_count == Some(0), "a valid transfer was refused");
-    report.require(
-        measured.true_claims_repaid == measured.true_claim_count,
-        "a true claim was not repaid",
-    );
-    require_defeat(report, 1, 1);
     let Evidence { deposits, withdrawals, .. } = Evidence::load_history(&options.output_directory)?;
     let sent_count = deposits.iter().filter(|deposit| deposit.is_broadcast).count();
     let signed_count = withdrawals.iter().filter(|record| record.request.is_some()).count();
