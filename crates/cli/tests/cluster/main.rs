@@ -12,6 +12,7 @@ mod dispute_delays;
 mod disputes;
 mod forced_exit;
 mod hostile_peer;
+mod late_checkpoint;
 mod membership;
 mod payout_races;
 mod remittance;

@@ -8,6 +8,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
 use tovana_client::api::CommitteeChange;
+use tovana_ledger::schedule;
 use tovana_protocol::SideHeight;
 
 use super::download::{SyncError, download_commits};
@@ -44,6 +45,10 @@ pub async fn jump_to_snapshot(chain: &Arc<Chain>, peers: &Peers) -> Result<(), S
 async fn try_jump(chain: &Arc<Chain>, peers: &Peers, peer: &Peer) -> Result<bool, SyncError> {
     let head = chain.get_view().get_cursor();
     let Some(jump) = download_snapshot(chain, peers, peer, &head).await? else { return Ok(false) };
+    // The next block may end forced progress, and would then wait for a log that has no gap.
+    if schedule::get_progress(&jump.snapshot.state.tree).mode != schedule::Mode::Normal {
+        return Ok(false);
+    }
     // The state root does not cover the log's byte count. The next header does.
     let (mut commits, _) = download_commits(chain, peers, peer, jump.cursor.clone()).await?;
     commits.truncate(1);
