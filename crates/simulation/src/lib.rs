@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::{env, thread};
@@ -15,10 +15,8 @@ use std::{env, thread};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-/// The default schedule count follows the core count within these bounds, so that a run takes
-/// about as long on any machine.
-const MIN_CORE_COUNT: usize = 2;
-const MAX_CORE_COUNT: usize = 32;
+/// A machine with this many cores runs a simulation's highest schedule count.
+const FULL_CORE_COUNT: u64 = 32;
 const MAX_FAILURE_COUNT: usize = 8;
 
 /// A schedule's only source of choice.
@@ -40,12 +38,13 @@ impl Coverage {
     }
 }
 
-/// Runs `schedules_per_core` schedules for each core. A schedule fails by a panic.
+/// Runs a number of schedules that follows the core count within `schedule_counts`, so that a small
+/// machine finishes too. A schedule fails by a panic.
 ///
 /// # Panics
 /// If a schedule fails, or if none records one of `required_cases`.
 pub fn run_schedules(
-    schedules_per_core: u64,
+    schedule_counts: RangeInclusive<u64>,
     required_cases: &[&str],
     run_schedule: impl Fn(Random, &Coverage) + Sync,
 ) {
@@ -54,8 +53,9 @@ pub fn run_schedules(
         run_schedule(Random::seed_from_u64(seed), &coverage);
         return println!("seed {seed} reached {coverage:?}");
     }
+    let (min_count, max_count) = schedule_counts.into_inner();
     let default_count =
-        schedules_per_core * count_cores().clamp(MIN_CORE_COUNT, MAX_CORE_COUNT) as u64;
+        (max_count * count_cores() as u64 / FULL_CORE_COUNT).clamp(min_count, max_count);
     let schedule_count = read_variable("TOVANA_SCHEDULES").unwrap_or(default_count);
     let failed_seeds = list_failed_seeds(0..schedule_count, &coverage, run_schedule);
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} fail; repeat one with TOVANA_SEED");

@@ -1,23 +1,19 @@
 //! Seeded schedules of concurrent coordinators, with lost, late and replayed messages, crashes,
 //! old and empty disks, and one operator that lies as a signer and as a coordinator.
-//!
-//! `TOVANA_SEED=n` replays one schedule.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
 use tovana_bridge::presign::{Attempt, Coordinator, NonceBytes, Progress, Request, Response};
 use tovana_bridge::{DepositResponse, DepositTerms};
 use tovana_protocol::{Digest, VaultIndex};
+use tovana_simulation::{Random, run_schedules};
 
 use crate::cluster::{Cluster, Disk, build_terms};
 use crate::faulty_signer::{RESPONSE_FAULTS, inject_fault};
 
-const SCHEDULE_COUNT: u64 = 2_000;
 const MEMBER_COUNT: usize = 5;
 const BYZANTINE: usize = 3;
 const WATCHER: usize = 4;
@@ -41,7 +37,7 @@ struct Round {
 
 struct Simulation {
     cluster: Cluster,
-    rng: ChaCha8Rng,
+    rng: Random,
     now: Duration,
     has_faults: bool,
     sent_requests: Vec<(usize, Request)>,
@@ -56,10 +52,10 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(rng: Random) -> Self {
         Self {
             cluster: Cluster::new(MEMBER_COUNT - 1, 1),
-            rng: ChaCha8Rng::seed_from_u64(seed),
+            rng,
             now: Duration::ZERO,
             has_faults: true,
             sent_requests: Vec::new(),
@@ -259,12 +255,5 @@ impl Simulation {
 
 #[test]
 fn every_schedule_is_safe_and_ends_with_all_deposits_certified() {
-    let seeds = match std::env::var("TOVANA_SEED") {
-        Ok(seed) => seed.parse().map(|seed| seed..seed + 1).expect("TOVANA_SEED is an integer"),
-        Err(_) => 0..SCHEDULE_COUNT,
-    };
-    let has_failed =
-        |&seed: &u64| std::panic::catch_unwind(|| Simulation::new(seed).run()).is_err();
-    let failed_seeds: Vec<_> = seeds.into_par_iter().filter(has_failed).collect();
-    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+    run_schedules(2_000..=2_000, &[], |random, _| Simulation::new(random).run());
 }

@@ -4,10 +4,10 @@
 //! is replayed from genesis with a new executor for every step.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Mutex;
 
+use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, TestChain, TestNetwork};
 use tovana_ledger::{Event, Ledger, Origin, Queries, write_genesis_state};
@@ -16,16 +16,16 @@ use tovana_protocol::{
     Action, Address, Amount, DepositPurpose, Operation, Parameters, Segment, Vault, Withdrawal,
     decode, encode,
 };
+use tovana_simulation::{Random, run_schedules};
 use tovana_state::Tree;
 
 use crate::membership::build_application;
 
-const SCHEDULE_COUNT: u64 = 24;
 const STEP_COUNT: usize = 500;
 
 struct Simulation {
     network: TestNetwork,
-    random: ChaCha8Rng,
+    random: Random,
     /// Submitted and not yet delivered, so that halves of a match arrive in either order.
     operations: Vec<Operation>,
     transactions: Vec<Transaction>,
@@ -35,7 +35,7 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(random: Random) -> Self {
         let parameters = Parameters {
             availability_window: 13,
             max_availability_delay: 13,
@@ -50,7 +50,7 @@ impl Simulation {
         Self {
             vaults: network.state.list_free_vaults().map(|record| record.vault).collect(),
             network,
-            random: ChaCha8Rng::seed_from_u64(seed),
+            random,
             operations: Vec::new(),
             transactions: Vec::new(),
             withdrawals: Vec::new(),
@@ -283,18 +283,14 @@ impl Simulation {
 
 #[test]
 fn invariant_holds_under_random_schedules() {
-    let mut event_kinds = HashSet::new();
-    for seed in 0..SCHEDULE_COUNT {
-        println!("seed {seed}");
-        let mut simulation = Simulation::new(seed);
+    let event_kinds = Mutex::new(HashSet::new());
+    run_schedules(24..=500, &["22 kinds of event"], |random, coverage| {
+        let mut simulation = Simulation::new(random);
         (0..STEP_COUNT).for_each(|_| simulation.run_step());
         let events = simulation.replay_log();
         simulation.check_totals(&events);
+        let mut event_kinds = event_kinds.lock().unwrap();
         event_kinds.extend(events.iter().map(std::mem::discriminant));
-    }
-    assert!(
-        event_kinds.len() >= 22,
-        "the schedules reach only {} kinds of event",
-        event_kinds.len()
-    );
+        coverage.record_case_if(event_kinds.len() >= 22, "22 kinds of event");
+    });
 }

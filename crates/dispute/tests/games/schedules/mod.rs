@@ -102,7 +102,7 @@ fn an_honest_watcher_rejects_every_false_claim() {
         "failed read",
         "Select before finality",
     ];
-    run_schedules(20, &cases, |random, coverage| {
+    run_schedules(100..=1_000, &cases, |random, coverage| {
         play_against_cheater(Game::new(Role::Watcher, random, coverage));
     });
 }
@@ -110,7 +110,7 @@ fn an_honest_watcher_rejects_every_false_claim() {
 #[test]
 fn an_innocent_claimant_dismisses_every_challenge() {
     let cases = ["20 or more rounds", "replaced witness", "restart", "front-run"];
-    run_schedules(30, &cases, |random, coverage| {
+    run_schedules(100..=1_000, &cases, |random, coverage| {
         play_against_frivolous_challenger(Game::new(Role::Claimant, random, coverage));
     });
 }
