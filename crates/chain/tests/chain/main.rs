@@ -3,3 +3,4 @@
 mod broadcaster;
 mod fixture;
 mod follower;
+mod interrupted_scan;

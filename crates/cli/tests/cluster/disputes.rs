@@ -186,5 +186,8 @@ async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyh
     let dispute = wait_for_dispute(&devnet, |it| it.rounds.len() >= 2).await?;
     let expected = (devnet.get_address(standing_watcher), Some(cheater));
     assert_eq!((dispute.challenger, dispute.claimant), expected);
+
+    // The slashed operator still runs, and deposits go on without it.
+    deposit_until(false).await?;
     Ok(())
 }

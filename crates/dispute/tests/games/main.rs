@@ -4,6 +4,7 @@ mod challenge_flood;
 mod early_select;
 mod failed_read;
 mod false_claim;
+mod fee_child;
 mod frivolous_challenge;
 mod invalid_setup;
 mod move_order;

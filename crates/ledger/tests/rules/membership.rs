@@ -1,10 +1,13 @@
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE, TestNetwork};
-use tovana_ledger::{LedgerError, MAX_STANDING_WATCHERS, MemberStatus, Queries};
-use tovana_protocol::base::Tag;
-use tovana_protocol::{
-    Action, Amount, Application, BaseHeight, Committee, Operation, Parameters, VaultIndex,
+use tovana_ledger::{
+    Ledger, LedgerError, MAX_STANDING_WATCHERS, MemberStatus, Queries, write_genesis_state,
 };
+use tovana_protocol::base::{OutPoint, Tag};
+use tovana_protocol::{
+    Action, Amount, Application, BaseHeight, Committee, Operation, Parameters, Vault, VaultIndex,
+};
+use tovana_state::Tree;
 
 use crate::assert_refused;
 use crate::claims::{assign_vault, mine_claim};
@@ -261,4 +264,54 @@ fn standing_watcher_bonds_without_a_vote_and_pays_for_frivolous_challenges() {
         STARTING_BALANCE.saturating_sub(parameters.channel_bond)
     );
     bond(&mut network, User(1)).unwrap();
+}
+
+#[test]
+fn leaving_before_or_after_a_false_claim_saves_no_stake() {
+    for leaves_first in [false, true] {
+        let mut network = start_network(5);
+        let (cheater, parameters) = (Operator(0), network.config.parameters.clone());
+        if leaves_first {
+            network.execute_action(cheater, Action::Leave).unwrap();
+            finish_epoch(&mut network);
+        }
+        assert!(!mine_claim(&mut network, cheater, VaultIndex(0)));
+        assert_refused(network.execute_action(cheater, Action::Leave), "wrong_status");
+        network.mine_until(network.get_height().add_blocks(parameters.certificate_lifetime));
+        assert_refused(network.execute_action(cheater, Action::ReleaseStake), "wrong_status");
+        assert_eq!(network.get_balance(cheater), Amount::ZERO);
+        assert_eq!(network.state.get_totals().reserve, parameters.operator_stake);
+    }
+}
+
+/// A Repay moves a whole vault to a member, and looks like a deposit to that member's key.
+#[test]
+fn moving_a_vault_mints_nothing_even_with_a_certificate_for_its_new_output() {
+    let (mut network, survivor) = (TestNetwork::start(), Watcher(0));
+    let totals = network.state.get_totals();
+    let old_vault = assign_vault(&mut network, survivor);
+    network.settle_log();
+    assert!(mine_claim(&mut network, survivor, old_vault.index));
+
+    let repay = network.build_repay(survivor, &old_vault);
+    let moved = Vault {
+        index: VaultIndex(1_000),
+        outpoint: OutPoint { txid: repay.compute_txid(), vout: 0 },
+        key: repay.outputs[0].get_key().unwrap(),
+        amount: repay.outputs[0].amount,
+        ..old_vault
+    };
+    assert_eq!(moved.amount, old_vault.amount);
+    let certificate =
+        network.certify_vault(&moved, &network.list_seated_actors(), network.get_height());
+    network.execute_operation(&certificate).unwrap();
+    network.mine_block(vec![repay]);
+    assert_eq!(network.state.get_totals(), totals);
+
+    let mut rescanned = Tree::default();
+    let config = write_genesis_state(&mut rescanned, &network.genesis, &network.balances).unwrap();
+    for (index, segment) in (0..).zip(&network.quorum.segments) {
+        Ledger::new(&config, &mut rescanned, &mut network.chain).execute_segment(index, segment);
+    }
+    assert_eq!(rescanned.compute_root(), network.state.compute_root());
 }

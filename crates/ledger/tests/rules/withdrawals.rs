@@ -4,8 +4,11 @@ use tovana_ledger::{
     Ledger, LedgerError, MAX_PROOFS_PER_HEIGHT, Queries, RefundReason, WithdrawalId,
     WithdrawalState,
 };
-use tovana_protocol::base::{TransactionPosition, TxOut};
-use tovana_protocol::{Action, Amount, BaseHeight, Operation, Segment, Withdrawal, encode};
+use tovana_protocol::base::{Tag, TransactionPosition, TxOut};
+use tovana_protocol::{
+    Action, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Segment, Signature, Withdrawal,
+    encode,
+};
 
 use crate::assert_refused;
 
@@ -266,4 +269,40 @@ fn failed_proofs_count_toward_the_limit_on_both_routes() {
         network.mine_block(Vec::new());
         prove_connector(&mut network, position).unwrap();
     }
+}
+
+/// Every encoding that differs in one bit or has one more byte, and the same terms signed again
+/// under another nonce, deadline or connector signature.
+#[test]
+fn no_other_encoding_of_a_withdrawal_debits_again_on_either_route() {
+    let mut network = TestNetwork::start();
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    let original = encode(&network.sign_action(OWNER, Action::Withdraw(withdrawal.clone().into())));
+    withdraw(&mut network, OWNER, &withdrawal).unwrap();
+
+    let flip_bit = |index: usize| {
+        let mut bytes = original.clone();
+        bytes[index / 8] ^= 1 << (index % 8);
+        bytes
+    };
+    let mut encodings: Vec<_> = (0..8 * original.len()).map(flip_bit).collect();
+    encodings.push([original.as_slice(), &[0]].concat());
+    for terms in [
+        withdrawal.clone(),
+        Withdrawal { connector_deadline: BaseHeight(9_000), ..withdrawal.clone() },
+        Withdrawal { connector_signature: Signature([1; 64]), ..withdrawal.clone() },
+    ] {
+        encodings.push(encode(&network.sign_action(OWNER, Action::Withdraw(terms.into()))));
+    }
+
+    mine_payout(&mut network, PAYER, &withdrawal);
+    for chunk in encodings.chunks(MAX_SEGMENT_OPERATIONS) {
+        for bytes in chunk {
+            assert!(network.execute_segment(Segment::Operations(vec![bytes.clone()])).is_err());
+        }
+        let posted = network.build_tagged(Vec::new(), &Tag::Operations(chunk.to_vec()));
+        network.mine_block(vec![posted]);
+    }
+    assert_eq!(network.get_balance(PAYER), TOTAL);
+    assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
 }

@@ -79,3 +79,20 @@ pub async fn retry_with_backoff<T, F: Future<Output = anyhow::Result<T>>>(
         delay = (delay * 2).min(MAX_RETRY_DELAY);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_task_that_fails_or_panics_stops_no_other_and_may_start_again() {
+        let mut tasks = TaskSet::new();
+        tasks.start(0, async { anyhow::bail!("a malformed game") });
+        tasks.start(1, async { panic!("a malformed game") });
+        (2..800).for_each(|key| tasks.start(key, std::future::pending()));
+        while tasks.reap_tasks("a test") > 798 {
+            task::yield_now().await;
+        }
+        assert!((0..800).all(|key| tasks.is_started(&key) == (key >= 2)));
+    }
+}
