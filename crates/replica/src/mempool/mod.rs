@@ -11,6 +11,8 @@ mod congestion;
 mod eviction;
 mod pending;
 mod queues;
+#[cfg(test)]
+mod schedules;
 mod selection;
 #[cfg(test)]
 mod tests;

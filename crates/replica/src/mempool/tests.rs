@@ -9,13 +9,17 @@ use super::selection::build_segment;
 use super::*;
 
 fn build_pending(sender: u8, nonce: u64, arrival: Instant) -> Pending {
+    build_variant(sender, nonce, 0, arrival)
+}
+
+pub(super) fn build_variant(sender: u8, nonce: u64, variant: u8, arrival: Instant) -> Pending {
     let encoded = encode(&Operation::from(SignedAction {
         version: FormatVersion::V1,
         network_prefix: [0; 4],
         sender: Address([sender; 32]),
         nonce,
         action: Action::Leave,
-        signature: Signature([0; 64]),
+        signature: Signature([variant; 64]),
     }));
     Pending::decode(OperationId::from_encoded(&encoded), encoded, arrival).unwrap()
 }

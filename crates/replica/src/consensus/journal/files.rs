@@ -4,6 +4,9 @@
 //! sync does not wait for the file system's own journal. The checksums start from a random salt in
 //! the header, which tells the new records from what follows them.
 
+#[cfg(test)]
+mod schedules;
+
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -13,7 +16,7 @@ use bytes::{Buf, Bytes};
 use commonware_cryptography::{Crc32, Hasher};
 
 /// A file takes no further record once it has this length.
-const FILE_BYTES: usize = 4 << 20;
+const FILE_BYTES: usize = if cfg!(test) { 8 << 10 } else { 4 << 20 };
 const PREALLOCATED_FILE_COUNT: usize = 2;
 const BUFFER_BYTES: usize = 256 << 10;
 
