@@ -1,7 +1,7 @@
 //! An operator that votes honestly but wastes its terms as leader.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, bail};
 use futures::future::BoxFuture;
@@ -9,15 +9,30 @@ use tovana_node::{Config, Node};
 use tovana_protocol::{Operation, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
-enum FaultyLeader {
+#[derive(Clone, Copy)]
+enum Fault {
     Slow(Duration),
-    Empty,
+    /// Leaves out this percentage of senders.
+    Censor(u8),
     Invalid,
 }
 
+struct FaultyLeader {
+    fault: Fault,
+    start_time: SystemTime,
+}
+
+impl FaultyLeader {
+    fn get_fault(&self) -> Option<Fault> {
+        (SystemTime::now() >= self.start_time).then_some(self.fault)
+    }
+}
+
 impl Interceptor for FaultyLeader {
-    fn admits(&self, _: &Operation) -> bool {
-        !matches!(self, Self::Empty)
+    fn admits(&self, operation: &Operation) -> bool {
+        let Some(Fault::Censor(percent)) = self.get_fault() else { return true };
+        let key_byte = if let Operation::Signed(action) = operation { action.sender.0[0] } else { 0 };
+        u32::from(key_byte) * 100 / 256 >= percent.into()
     }
 
     fn edit_proposal(
@@ -25,13 +40,13 @@ impl Interceptor for FaultyLeader {
         block: Block,
         log: &merkle::Accumulator,
     ) -> BoxFuture<'static, Option<Block>> {
-        let (block, delay) = match self {
-            Self::Slow(delay) => (block, *delay),
-            Self::Empty => (block, Duration::ZERO),
-            Self::Invalid => (
+        let (block, delay) = match self.get_fault() {
+            Some(Fault::Slow(delay)) => (block, delay),
+            Some(Fault::Invalid) => (
                 block.replace_segments(log, vec![Segment::Operations(vec![vec![0; 150]])]),
                 Duration::ZERO,
             ),
+            Some(Fault::Censor(_)) | None => (block, Duration::ZERO),
         };
         Box::pin(async move {
             tokio::time::sleep(delay).await;
@@ -40,15 +55,26 @@ impl Interceptor for FaultyLeader {
     }
 }
 
-/// `fault` is `empty`, `invalid`, or `slow=` and a delay in milliseconds.
-pub(super) async fn open_node(fault: &str, config: Config) -> anyhow::Result<Node> {
-    let leader = match fault.split_once('=').unwrap_or((fault, "")) {
-        ("empty", "") => FaultyLeader::Empty,
-        ("invalid", "") => FaultyLeader::Invalid,
-        ("slow", delay) => FaultyLeader::Slow(Duration::from_millis(
-            delay.parse().with_context(|| format!("delay {delay:?} is not a number"))?,
-        )),
-        _ => bail!("leader fault is {fault:?}; expected empty, invalid or slow=MILLISECONDS"),
+/// `argument` is `empty`, `invalid`, `slow=MILLISECONDS` or `censor=PERCENT`. With `,from=TIME`
+/// after it, the leader is honest until that UTC time.
+pub(super) async fn open_node(argument: &str, config: Config) -> anyhow::Result<Node> {
+    let (fault, start_time) = match argument.split_once(",from=") {
+        Some((fault, time)) => (
+            fault,
+            humantime::parse_rfc3339_weak(time).with_context(|| format!("from is {time:?}"))?,
+        ),
+        None => (argument, SystemTime::UNIX_EPOCH),
     };
+    let describe = || format!("leader fault {fault:?} has no valid number");
+    let fault = match fault.split_once('=').unwrap_or((fault, "")) {
+        ("empty", "") => Fault::Censor(100),
+        ("invalid", "") => Fault::Invalid,
+        ("slow", delay) => Fault::Slow(Duration::from_millis(delay.parse().with_context(describe)?)),
+        ("censor", percent) => Fault::Censor(percent.parse().with_context(describe)?),
+        _ => bail!(
+            "leader fault is {fault:?}; expected empty, invalid, slow=MILLISECONDS or censor=PERCENT"
+        ),
+    };
+    let leader = FaultyLeader { fault, start_time };
     Node::open(Config { interceptor: Some(Arc::new(leader)), ..config }).await
 }

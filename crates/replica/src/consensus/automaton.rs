@@ -19,11 +19,13 @@ use super::block::ConsensusContext;
 use super::blocks::{BlockId, BlockStore};
 use super::broadcast::Broadcaster;
 use super::convert::to_consensus_digest;
+use super::leaders::Leaders;
 use crate::replica::FailureSignal;
 
 #[derive(Clone)]
 pub struct Automaton {
     pub application: Arc<Application>,
+    pub leaders: Arc<Leaders>,
     pub blocks: Arc<BlockStore>,
     pub broadcaster: Broadcaster,
     pub failure: FailureSignal,
@@ -92,14 +94,15 @@ impl commonware_consensus::Automaton for Automaton {
 }
 
 impl CertifiableAutomaton for Automaton {
-    /// Sends the first block of a term early, but withholds the vote for it: that would trust the
-    /// outgoing leader.
+    /// Builds and sends the first block of a term before its parent is certified.
     async fn prepare(
         &mut self,
         context: ConsensusContext,
     ) -> oneshot::Receiver<Handoff<sha256::Digest>> {
+        let is_trusted = self.leaders.trusts_predecessor(context.view());
+        let hand_off = if is_trusted { Handoff::Vote } else { Handoff::Stage };
         let proposal = self.clone().build_proposal(context);
-        spawn_reply(async { Some(proposal.await.map_or(Handoff::Wait, Handoff::Stage)) })
+        spawn_reply(async move { Some(proposal.await.map_or(Handoff::Wait, hand_off)) })
     }
 
     /// The honest operators among those that notarized the block have checked its context.

@@ -79,6 +79,10 @@ impl Block {
         &self.header
     }
 
+    pub(super) fn count_operations(&self) -> usize {
+        self.segments.iter().map(|hashed| hashed.operation_ids.len()).sum()
+    }
+
     pub fn list_segments(&self) -> Vec<Segment> {
         self.segments.iter().map(|hashed| hashed.segment.clone()).collect()
     }

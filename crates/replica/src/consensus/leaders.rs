@@ -1,9 +1,10 @@
 //! Tracks who leads, and applies the [`Pacemaker`]'s decisions to the engine's clock.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::elector::{Elector, RoundRobinElector};
+use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
@@ -11,19 +12,17 @@ use commonware_utils::Participant;
 use commonware_utils::ordered::Quorum;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use super::Scheme;
 use super::activity::Activity;
 use super::blocks::{BlockId, BlockStore};
 use super::clock::EngineClock;
-use super::pacemaker::Pacemaker;
+use super::pacemaker::{Deadline, Pacemaker};
 use super::session::TERM_LENGTH;
-use super::speculation::has_operations;
 use crate::chain::Chain;
-use crate::mempool::find_oldest_executable;
+use crate::mempool::has_executable;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Leaders {
     pub epoch: Epoch,
@@ -39,6 +38,14 @@ fn get_term(view: View) -> u64 {
     view.term_index(TERM_LENGTH)
 }
 
+fn is_missed(deadline: Deadline, chain: &Chain) -> bool {
+    let Deadline { is_missed, waiting_limit, unproposed_range } = deadline;
+    let mempool = &chain.mempool;
+    is_missed
+        || waiting_limit.is_some_and(|limit| has_executable(chain, mempool.list_owned(), ..limit))
+        || unproposed_range.is_some_and(|range| has_executable(chain, mempool.list_unproposed(), range))
+}
+
 impl Leaders {
     pub fn record_activity(&self, activity: &Activity, blocks: &BlockStore) {
         let (view, now) = (activity.view(), Instant::now());
@@ -46,6 +53,10 @@ impl Leaders {
             Activity::Certification(notarization) => Some(notarization.proposal.payload),
             Activity::Finalization(finalization) => Some(finalization.proposal.payload),
             Activity::Nullification(_) => None,
+            Activity::Nullify(vote) => {
+                let voter = vote.signer().get() as usize;
+                return self.pacemaker.lock().record_objection(get_term(view), voter);
+            }
             _ => return,
         };
         let mut pacemaker = self.pacemaker.lock();
@@ -53,17 +64,20 @@ impl Leaders {
         match payload {
             // A finalization repeats what the certification said, unless this node is behind.
             Some(_) if next_view <= *self.current_view.borrow() => {}
-            Some(digest)
-                if blocks
-                    .get_block(BlockId::new(view, digest))
-                    .is_some_and(|block| !has_operations(&block)) => {}
-            Some(_) => pacemaker.record_operations(get_term(view), now),
+            Some(digest) => {
+                let block = blocks.get_block(BlockId::new(view, digest));
+                // The leader gets the benefit of the doubt for a block that has not arrived.
+                match block.map_or(1, |block| block.count_operations()) {
+                    0 => {}
+                    count => pacemaker.record_operations(get_term(view), count, now),
+                }
+            }
             None => pacemaker.record_nullification(get_term(view), now),
         }
         if let Activity::Finalization(_) = activity {
             pacemaker.record_finalization(now);
         }
-        pacemaker.enter_term(get_term(next_view), self.elect(next_view).get(), now);
+        pacemaker.enter_term(get_term(next_view), self.elect(next_view).get() as usize, now);
         self.clock.set_slowdown(pacemaker.get_slowdown());
         self.current_view.send_if_modified(|current| {
             std::mem::replace(current, next_view.max(*current)) < next_view
@@ -76,11 +90,11 @@ impl Leaders {
         let pacemaker = self.pacemaker.lock();
         let own_index = self.scheme.me().map(|membership| membership.index());
         std::iter::successors(Some(view), |view| Some(view.next_term_start(TERM_LENGTH)))
-            .map(|view| (self.elect(view), get_term(view)))
-            .filter(|(leader, term)| !pacemaker.is_suspended(leader.get(), *term))
+            .filter(|view| !pacemaker.is_suspended(get_term(*view)))
             .take(2)
-            .filter(|(leader, _)| Some(*leader) != own_index)
-            .filter_map(|(leader, _)| self.scheme.participants().key(leader).cloned())
+            .map(|view| self.elect(view))
+            .filter(|leader| Some(*leader) != own_index)
+            .filter_map(|leader| self.scheme.participants().key(leader).cloned())
             .collect()
     }
 
@@ -89,15 +103,19 @@ impl Leaders {
         let mut views = self.current_view.subscribe();
         loop {
             views.mark_unchanged();
-            let now = Instant::now();
-            let deadline = self.pacemaker.lock().check_deadline(now);
-            if deadline.is_missed(|| find_oldest_executable(chain).map(Instant::from_std)) {
+            let deadline = self.pacemaker.lock().check_deadline(Instant::now());
+            // The check takes time, and must not end the next leader's term.
+            if is_missed(deadline, chain) && !views.has_changed().unwrap_or(true) {
                 self.clock.advance(view_timeout);
                 views.changed().await.ok();
             } else {
                 tokio::time::timeout(CHECK_INTERVAL, views.changed()).await.ok();
             }
         }
+    }
+
+    pub fn trusts_predecessor(&self, view: View) -> bool {
+        self.pacemaker.lock().trusts_predecessor(get_term(view))
     }
 
     pub fn elect(&self, view: View) -> Participant {

@@ -35,7 +35,7 @@ use crate::{Failure, Tuning, View, run_blocking};
 /// The views in a row that one leader has. All operators must agree on it.
 pub const TERM_LENGTH: TermLength = TermLength::new(NZU32!(8));
 /// How far proposals may run ahead of their notarization, to hide the network's latency.
-const OPTIMISTIC_VIEWS: ViewDelta = ViewDelta::new(4);
+const OPTIMISTIC_VIEWS: ViewDelta = ViewDelta::new(8);
 const MAILBOX_SIZE: std::num::NonZeroUsize = NZUsize!(256);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -179,7 +179,8 @@ impl Session {
             interceptor: Arc::clone(interceptor),
         };
         let (application, failure) = (Arc::new(application), failure.clone());
-        Automaton { application, blocks, broadcaster, failure, last_relayed: None }
+        let leaders = Arc::clone(leaders);
+        Automaton { application, leaders, blocks, broadcaster, failure, last_relayed: None }
     }
 
     fn build_engine(
@@ -243,9 +244,9 @@ impl Session {
             clock: EngineClock::default(),
             pacemaker: Pacemaker::new(
                 participants.len(),
-                self.get_own_index(),
+                self.get_own_index() as usize,
                 timeout,
-                tokio::time::Instant::now(),
+                std::time::Instant::now(),
             )
             .into(),
             current_view: watch::Sender::new(self.get_floor_view().next()),

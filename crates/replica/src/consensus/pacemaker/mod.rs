@@ -1,0 +1,210 @@
+//! Decides how long a leader gets. It is a pure state machine over the engine's events.
+//!
+//! - **Deadlines.** While this node's operations wait, it votes against a leader that leaves one of
+//!   them out of its proposals, or that gets none certified. That covers slow leaders, and those
+//!   whose blocks are empty or nearly so.
+//! - **Agreement.** A vote against a term stands for the rest of it, and a node joins once more
+//!   than a third have cast one: the term can then finalize nothing more.
+//! - **Suspension.** A leader whose term failed is skipped for some turns. See [`suspensions`].
+//! - **Backoff.** When most terms fail, the timeouts are too short for the load or the network.
+//!   They double, and shrink again once blocks are final.
+
+mod suspensions;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use self::suspensions::Suspensions;
+
+/// Failed terms in excess of completed ones. Faulty leaders are too few to explain as many.
+const FAILURES_PER_DOUBLING: u32 = 6;
+const MAX_SLOWDOWN: u32 = 32;
+const HALVING_INTERVAL: Duration = Duration::from_secs(5);
+const SAMPLE_COUNT: usize = 64;
+/// A leader may leave operations out if the median block holds this many, or the last one eight
+/// times as many: it is probably at its capacity.
+const BUSY_BLOCK_OPERATIONS: usize = 512;
+/// For this many turns after one of its terms failed, this node does not rely on its predecessor.
+const DISTRUST_TURNS: u64 = 64;
+
+/// What makes this node vote against the current term.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Deadline {
+    pub is_missed: bool,
+    /// An executable operation that arrived before this time.
+    pub waiting_limit: Option<Instant>,
+    /// An executable operation that arrived in this range, and that no proposal holds.
+    pub unproposed_range: Option<Range<Instant>>,
+}
+
+/// A certified block with operations.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    interval: Duration,
+    operation_count: usize,
+}
+
+#[derive(Debug)]
+struct Term {
+    index: u64,
+    is_own: bool,
+    start: Instant,
+    /// When its leader last certified operations, or else `start`.
+    last_progress: Instant,
+    has_failed: bool,
+}
+
+#[derive(Debug)]
+pub struct Pacemaker {
+    own_index: usize,
+    /// Half of `operation_timeout_ms`: a round trip to the leader, and a little more.
+    base_timeout: Duration,
+    term: Term,
+    /// For each operator, the last term that it voted against.
+    objections: Vec<Option<u64>>,
+    /// Faulty leaders cannot move their medians.
+    samples: VecDeque<Sample>,
+    median: Sample,
+    suspensions: Suspensions,
+    last_own_failure: Option<u64>,
+    failure_count: u32,
+    slowdown: u32,
+    last_slowdown_change: Instant,
+}
+
+impl Pacemaker {
+    pub fn new(
+        operator_count: usize,
+        own_index: usize,
+        operation_timeout: Duration,
+        now: Instant,
+    ) -> Self {
+        let median = Sample { interval: Duration::ZERO, operation_count: 0 };
+        Self {
+            own_index,
+            base_timeout: operation_timeout / 2,
+            term: Term { index: 0, is_own: true, start: now, last_progress: now, has_failed: false },
+            objections: vec![None; operator_count],
+            samples: vec![median; SAMPLE_COUNT].into(),
+            median,
+            suspensions: Suspensions::new(operator_count as u64),
+            last_own_failure: None,
+            failure_count: 0,
+            slowdown: 1,
+            last_slowdown_change: now,
+        }
+    }
+
+    /// The factor by which all timeouts are longer than configured.
+    pub fn get_slowdown(&self) -> u32 {
+        self.slowdown
+    }
+
+    pub fn is_suspended(&self, term: u64) -> bool {
+        self.suspensions.is_suspended(term)
+    }
+
+    /// Whether this node may vote for its first proposal of `term` before the parent is certified.
+    /// That saves a round trip, but loses the term if the outgoing leader withholds the parent.
+    pub fn trusts_predecessor(&self, term: u64) -> bool {
+        let distrust_terms = DISTRUST_TURNS * self.objections.len() as u64;
+        !self.suspensions.has_failed(term.saturating_sub(1))
+            && self.last_own_failure.is_none_or(|failure| term > failure + distrust_terms)
+    }
+
+    pub fn enter_term(&mut self, index: u64, leader: usize, now: Instant) {
+        if index <= self.term.index {
+            return;
+        }
+        if !self.term.has_failed {
+            self.suspensions.record_success(self.term.index);
+            self.failure_count = self.failure_count.saturating_sub(1);
+        }
+        let is_own = leader == self.own_index;
+        self.term = Term { index, is_own, start: now, last_progress: now, has_failed: false };
+    }
+
+    pub fn record_operations(&mut self, term: u64, operation_count: usize, now: Instant) {
+        if term == self.term.index {
+            let interval = now - std::mem::replace(&mut self.term.last_progress, now);
+            self.samples.pop_front();
+            self.samples.push_back(Sample { interval, operation_count });
+            self.median = Sample {
+                interval: self.find_median(|sample| sample.interval),
+                operation_count: self.find_median(|sample| sample.operation_count),
+            };
+        }
+    }
+
+    pub fn record_objection(&mut self, term: u64, voter: usize) {
+        if let Some(last) = self.objections.get_mut(voter) {
+            *last = Some(term).max(*last);
+        }
+    }
+
+    pub fn record_finalization(&mut self, now: Instant) {
+        if self.slowdown > 1 && now >= self.last_slowdown_change + HALVING_INTERVAL {
+            self.set_slowdown(self.slowdown / 2, now);
+        }
+    }
+
+    pub fn record_nullification(&mut self, term: u64, now: Instant) {
+        if term != self.term.index {
+            return;
+        }
+        self.term.has_failed = true;
+        if self.suspensions.is_suspended(term) {
+            return;
+        }
+        if self.term.is_own {
+            self.last_own_failure = Some(term);
+        } else {
+            self.suspensions.record_failure(term);
+        }
+        // A term that fails sooner had a dead or a dishonest leader, not a slow machine.
+        self.failure_count += u32::from(now >= self.term.start + self.base_timeout / 2);
+        if self.failure_count == FAILURES_PER_DOUBLING {
+            self.failure_count = 0;
+            self.suspensions.clear();
+            self.set_slowdown(MAX_SLOWDOWN.min(2 * self.slowdown), now);
+        }
+    }
+
+    pub fn check_deadline(&self, now: Instant) -> Deadline {
+        let term = &self.term;
+        let has_objected = |last: &Option<u64>| *last == Some(term.index);
+        let objection_count = self.objections.iter().filter(|last| has_objected(last)).count();
+        let is_missed = self.suspensions.is_suspended(term.index)
+            || has_objected(&self.objections[self.own_index])
+            || objection_count > (self.objections.len() - 1) / 3;
+        if is_missed || term.is_own {
+            return Deadline { is_missed, ..Deadline::default() };
+        }
+        let timeout = self.base_timeout.max(3 * self.median.interval) * self.slowdown;
+        let get_past = |halves: u32| now.checked_sub(timeout * halves / 2);
+        let is_late = get_past(2) >= Some(term.start) && !self.is_busy();
+        // An operation that several leaders have left out says nothing about this one.
+        let unproposed_range = get_past(9).zip(get_past(3)).map(|(start, end)| start..end);
+        Deadline {
+            is_missed,
+            waiting_limit: get_past(4).filter(|limit| *limit >= term.last_progress),
+            unproposed_range: unproposed_range.filter(|_| is_late),
+        }
+    }
+
+    fn is_busy(&self) -> bool {
+        let last_count = self.samples.back().map_or(0, |sample| sample.operation_count);
+        self.median.operation_count.max(last_count / 8) >= BUSY_BLOCK_OPERATIONS
+    }
+
+    fn find_median<T: Ord + Copy>(&self, read: impl Fn(&Sample) -> T) -> T {
+        *self.samples.iter().map(read).collect::<Vec<_>>().select_nth_unstable(SAMPLE_COUNT / 2).1
+    }
+
+    fn set_slowdown(&mut self, slowdown: u32, now: Instant) {
+        (self.slowdown, self.last_slowdown_change) = (slowdown, now);
+    }
+}

@@ -1,0 +1,115 @@
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Operator 0 of seven, among which the leaders take turns in order.
+struct Fixture {
+    pacemaker: Pacemaker,
+    now: Instant,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self { pacemaker: Pacemaker::new(7, 0, 2 * TIMEOUT, now), now }
+    }
+
+    fn enter_term(&mut self, term: u64) {
+        self.pacemaker.enter_term(term, term as usize % 7, self.now);
+    }
+
+    fn fail_term(&mut self, term: u64) {
+        self.enter_term(term);
+        self.now += TIMEOUT;
+        self.pacemaker.record_nullification(term, self.now);
+    }
+
+    fn certify_blocks(&mut self, term: u64, interval: Duration, operation_count: usize) {
+        self.enter_term(term);
+        for _ in 0..SAMPLE_COUNT {
+            self.now += interval;
+            self.pacemaker.record_operations(term, operation_count, self.now);
+        }
+    }
+
+    fn check_after(&self, delay: Duration) -> Deadline {
+        self.pacemaker.check_deadline(self.now + delay)
+    }
+}
+
+#[test]
+fn deadlines_follow_the_median_interval() {
+    for (interval, timeout) in [(TIMEOUT / 10, TIMEOUT), (TIMEOUT, 3 * TIMEOUT)] {
+        let mut fixture = Fixture::new();
+        fixture.certify_blocks(1, interval, 1);
+        fixture.enter_term(2);
+        assert_eq!(fixture.check_after(timeout / 2), Deadline::default());
+        let deadline = fixture.check_after(timeout);
+        assert_eq!(deadline.unproposed_range.unwrap().end, fixture.now - timeout / 2);
+        assert_eq!(deadline.waiting_limit, None);
+        assert_eq!(fixture.check_after(2 * timeout).waiting_limit, Some(fixture.now));
+    }
+}
+
+#[test]
+fn only_a_busy_leader_may_leave_operations_out() {
+    for (operation_count, is_excused) in [(1, false), (BUSY_BLOCK_OPERATIONS, true)] {
+        let mut fixture = Fixture::new();
+        fixture.certify_blocks(1, TIMEOUT / 10, operation_count);
+        assert_eq!(fixture.check_after(Duration::ZERO).unproposed_range.is_none(), is_excused);
+    }
+}
+
+#[test]
+fn a_node_joins_more_than_a_third_and_keeps_to_its_own_objection() {
+    let mut fixture = Fixture::new();
+    fixture.enter_term(1);
+    for (voter, is_missed) in [(1, false), (1, false), (2, false), (3, true)] {
+        fixture.pacemaker.record_objection(1, voter);
+        assert_eq!(fixture.check_after(Duration::ZERO).is_missed, is_missed);
+    }
+    fixture.enter_term(2);
+    assert!(!fixture.check_after(Duration::ZERO).is_missed);
+    fixture.pacemaker.record_objection(2, 0);
+    assert!(fixture.check_after(Duration::ZERO).is_missed);
+}
+
+#[test]
+fn failing_neighbours_are_tried_ever_more_rarely_and_in_different_turns() {
+    let mut fixture = Fixture::new();
+    let mut trials = [Vec::new(), Vec::new()];
+    for term in 1..7 * 40 {
+        let Some(turns) = trials.get_mut(((term + 6) % 7) as usize) else {
+            fixture.enter_term(term);
+            continue;
+        };
+        turns.extend((!fixture.pacemaker.is_suspended(term)).then_some(term / 7));
+        fixture.fail_term(term);
+    }
+    assert_eq!(trials, [[0, 3, 7, 15, 31], [0, 2, 6, 14, 30]]);
+    assert_eq!(fixture.pacemaker.get_slowdown(), 1);
+}
+
+#[test]
+fn a_leader_relies_only_on_a_predecessor_that_has_not_failed_it() {
+    for (failed_term, is_trusted) in [(5, true), (6, false), (7, false)] {
+        let mut fixture = Fixture::new();
+        fixture.fail_term(failed_term);
+        assert_eq!(fixture.pacemaker.trusts_predecessor(14), is_trusted);
+    }
+}
+
+#[test]
+fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
+    let mut fixture = Fixture::new();
+    for term in 1..100 {
+        fixture.fail_term(term);
+        assert!((1..=7).filter(|offset| fixture.pacemaker.is_suspended(term + offset)).count() <= 2);
+    }
+    assert_eq!(fixture.pacemaker.get_slowdown(), MAX_SLOWDOWN);
+    for _ in 0..MAX_SLOWDOWN.ilog2() {
+        fixture.now += HALVING_INTERVAL;
+        fixture.pacemaker.record_finalization(fixture.now);
+    }
+    assert_eq!(fixture.pacemaker.get_slowdown(), 1);
+}
