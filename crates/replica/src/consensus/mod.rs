@@ -12,6 +12,7 @@ mod automaton;
 mod block;
 mod blocks;
 mod broadcast;
+mod certificates;
 mod clock;
 mod convert;
 mod delivery;

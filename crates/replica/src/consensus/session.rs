@@ -8,11 +8,13 @@ use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, Skip
 use commonware_consensus::types::{Epoch, TermLength, View as ConsensusView, ViewDelta};
 use commonware_cryptography::Sha256;
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
+use commonware_p2p::Sender as _;
+use commonware_p2p::utils::mux::SubReceiver;
 use commonware_parallel::Sequential;
 use commonware_runtime::tokio::Context;
-use commonware_runtime::{Spawner, Supervisor};
+use commonware_runtime::{IoBufs, Spawner, Supervisor};
 use commonware_utils::{NZU32, NZUsize, NonZeroDuration};
-use tokio::sync::{broadcast, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 use tovana_protocol::Header;
 
 use super::activity::ActivityRecorder;
@@ -20,6 +22,7 @@ use super::application::Application;
 use super::automaton::Automaton;
 use super::blocks::BlockStore;
 use super::broadcast::Broadcaster;
+use super::certificates::{MAX_QUEUED_CERTIFICATES, relay_certificates};
 use super::clock::{EngineClock, EngineContext};
 use super::convert::{Finalization, to_consensus_digest, to_finalization};
 use super::delivery::{Delivery, MAX_QUEUED_FINALIZATIONS, RETAINED_VIEWS};
@@ -40,6 +43,7 @@ const MAILBOX_SIZE: std::num::NonZeroUsize = NZUsize!(256);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
 
+type GatedChannel = (GatedSender, SubReceiver<<Scheme as Verifier>::PublicKey>);
 type Oracle = commonware_p2p::authenticated::lookup::Oracle<<Scheme as Verifier>::PublicKey>;
 type Engine = simplex::Engine<
     EngineContext,
@@ -129,13 +133,10 @@ impl Session {
             own_index: self.get_own_index(),
             blocks: Arc::clone(&automaton.blocks),
         };
-        let gate = |(sender, receiver): Channel, barrier| {
-            (GatedSender::new(sender, journal, barrier), receiver)
-        };
         let engine = self.build_engine(&context, &timeouts, automaton, reporter).start(
-            gate(channels.votes, Barrier::Records),
-            gate(channels.certificates, Barrier::Actions),
-            gate(channels.certificate_requests, Barrier::Actions),
+            self.gate_channel(channels.votes, Barrier::Records),
+            self.start_certificate_relay(&context, channels.certificates),
+            self.gate_channel(channels.certificate_requests, Barrier::Actions),
         );
         tokio::select! {
             Err(error) = delivery.commit_blocks(finalization_receiver) => Err(error.into()),
@@ -144,6 +145,21 @@ impl Session {
             never = leaders.enforce_deadlines(chain, timeouts.certification) => never,
             result = engine => Err(Failure::Task { task: "simplex", reason: format!("{result:?}") }),
         }
+    }
+
+    fn gate_channel(&self, (sender, receiver): Channel, barrier: Barrier) -> GatedChannel {
+        let transmit = move |recipients, message, priority| {
+            sender.clone().send(recipients, message, priority);
+        };
+        (GatedSender::new(&self.storage.journal, barrier, transmit), receiver)
+    }
+
+    fn start_certificate_relay(&self, context: &Context, (sender, receiver): Channel) -> GatedChannel {
+        let (queue, messages) = mpsc::channel(MAX_QUEUED_CERTIFICATES);
+        let relay = relay_certificates(self.scheme.clone(), messages, sender);
+        context.child("certificates").spawn(|_| relay);
+        let transmit = move |_, message: IoBufs, _| drop(queue.try_send(message.coalesce()));
+        (GatedSender::new(&self.storage.journal, Barrier::Actions, transmit), receiver)
     }
 
     async fn start_automaton(

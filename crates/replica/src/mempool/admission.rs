@@ -1,6 +1,7 @@
 //! Decides what enters the mempool.
 
 use std::cmp::Ordering;
+use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -165,15 +166,19 @@ pub fn admit_forwarded<'a>(
     chain.mempool.insert_forwarded(valid.collect());
 }
 
-/// Returns the arrival of the oldest of this node's operations that a leader could include now.
-pub fn find_oldest_executable(chain: &Chain) -> Option<Instant> {
+/// Whether a leader could now include one of the oldest `operations` that arrived within
+/// `arrivals`. Each sender's must be in nonce order.
+pub fn has_executable(
+    chain: &Chain,
+    mut operations: Vec<Arc<Pending>>,
+    arrivals: impl RangeBounds<Instant>,
+) -> bool {
     let view = chain.get_view();
-    let mut owned = chain.mempool.list_owned();
-    owned.dedup_by_key(|pending| pending.get_slot().0);
-    owned.sort_unstable_by_key(|pending| pending.arrival);
-    let is_executable =
-        |pending: &&Arc<Pending>| execute_on_copy(chain, &view, &pending.operation).is_ok();
-    owned.iter().take(MAX_DEADLINE_CHECKS).find(is_executable).map(|pending| pending.arrival)
+    operations.dedup_by_key(|pending| pending.get_slot().0);
+    operations.retain(|pending| arrivals.contains(&pending.arrival));
+    operations.sort_unstable_by_key(|pending| pending.arrival);
+    let mut oldest = operations.iter().take(MAX_DEADLINE_CHECKS);
+    oldest.any(|pending| execute_on_copy(chain, &view, &pending.operation).is_ok())
 }
 
 fn check_availability(chain: &Chain, view: &View) -> Result<(), SubmitError> {

@@ -26,7 +26,7 @@ use tovana_ledger::LedgerError;
 use tovana_protocol::Address;
 
 use self::admission::{Candidate, Readiness};
-pub use self::admission::{Submission, admit_forwarded, find_oldest_executable};
+pub use self::admission::{Submission, admit_forwarded, has_executable};
 pub use self::batches::Batch;
 use self::batches::BatchCache;
 use self::congestion::{Congestion, Limit};
@@ -139,6 +139,11 @@ impl Mempool {
             entry.source.is_none()
                 && (batch_position.get().is_none() || now >= *arrival + min_spread_age)
         })
+    }
+
+    /// Lists the owned operations that no proposal has held, each sender's in nonce order.
+    pub fn list_unproposed(&self) -> Vec<Arc<Pending>> {
+        self.list_where(|entry| entry.source.is_none() && entry.proposed_view.is_none())
     }
 
     fn list_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {

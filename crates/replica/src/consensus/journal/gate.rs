@@ -4,47 +4,52 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use commonware_actor::{Feedback, Unreliable};
-use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::IoBufs;
 
 use super::{Barrier, Journal};
 
+/// Takes the recipients, the message and its priority. It must not block.
+type Transmit = dyn Fn(Recipients<PublicKey>, IoBufs, bool) + Send + Sync;
+
 #[derive(Clone)]
-pub struct GatedSender<S> {
-    inner: S,
+pub struct GatedSender {
     journal: Arc<Journal>,
     barrier: Barrier,
+    transmit: Arc<Transmit>,
 }
 
-pub struct AddressedSender<'a, S: Sender> {
-    sender: &'a GatedSender<S>,
-    recipients: Recipients<S::PublicKey>,
+pub struct AddressedSender<'a> {
+    sender: &'a GatedSender,
+    recipients: Recipients<PublicKey>,
 }
 
-impl<S> GatedSender<S> {
-    pub fn new(inner: S, journal: &Arc<Journal>, barrier: Barrier) -> Self {
-        Self { inner, journal: Arc::clone(journal), barrier }
+impl GatedSender {
+    pub fn new(
+        journal: &Arc<Journal>,
+        barrier: Barrier,
+        transmit: impl Fn(Recipients<PublicKey>, IoBufs, bool) + Send + Sync + 'static,
+    ) -> Self {
+        Self { journal: Arc::clone(journal), barrier, transmit: Arc::new(transmit) }
     }
 }
 
-impl<S: Sender> LimitedSender for GatedSender<S> {
-    type PublicKey = S::PublicKey;
-    type Checked<'a> = AddressedSender<'a, S>;
+impl LimitedSender for GatedSender {
+    type PublicKey = PublicKey;
+    type Checked<'a> = AddressedSender<'a>;
 
     /// The rate limit applies later, when the message goes out.
-    fn check(
-        &mut self,
-        recipients: Recipients<S::PublicKey>,
-    ) -> Result<Self::Checked<'_>, SystemTime> {
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
         Ok(AddressedSender { sender: self, recipients })
     }
 }
 
-impl<S: Sender> CheckedSender for AddressedSender<'_, S> {
-    type PublicKey = S::PublicKey;
+impl CheckedSender for AddressedSender<'_> {
+    type PublicKey = PublicKey;
 
     /// The engine reads the result only for requests, which name their recipient.
-    fn recipients(&self) -> Vec<S::PublicKey> {
+    fn recipients(&self) -> Vec<PublicKey> {
         match &self.recipients {
             Recipients::All => Vec::new(),
             Recipients::Some(peers) => peers.clone(),
@@ -53,9 +58,9 @@ impl<S: Sender> CheckedSender for AddressedSender<'_, S> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let GatedSender { inner, journal, barrier } = self.sender;
-        let (mut inner, message, recipients) = (inner.clone(), message.into(), self.recipients);
-        journal.run_after(*barrier, move || drop(inner.send(recipients, message, priority)));
+        let GatedSender { journal, barrier, transmit } = self.sender;
+        let (transmit, message, recipients) = (Arc::clone(transmit), message.into(), self.recipients);
+        journal.run_after(*barrier, move || transmit(recipients, message, priority));
         Unreliable::new(Feedback::Ok)
     }
 }
