@@ -31,7 +31,8 @@ impl FaultyLeader {
 impl Interceptor for FaultyLeader {
     fn admits(&self, operation: &Operation) -> bool {
         let Some(Fault::Censor(percent)) = self.get_fault() else { return true };
-        let key_byte = if let Operation::Signed(action) = operation { action.sender.0[0] } else { 0 };
+        let key_byte =
+            if let Operation::Signed(action) = operation { action.sender.0[0] } else { 0 };
         u32::from(key_byte) * 100 / 256 >= percent.into()
     }
 
@@ -69,7 +70,9 @@ pub(super) async fn open_node(argument: &str, config: Config) -> anyhow::Result<
     let fault = match fault.split_once('=').unwrap_or((fault, "")) {
         ("empty", "") => Fault::Censor(100),
         ("invalid", "") => Fault::Invalid,
-        ("slow", delay) => Fault::Slow(Duration::from_millis(delay.parse().with_context(describe)?)),
+        ("slow", delay) => {
+            Fault::Slow(Duration::from_millis(delay.parse().with_context(describe)?))
+        }
         ("censor", percent) => Fault::Censor(percent.parse().with_context(describe)?),
         _ => bail!(
             "leader fault is {fault:?}; expected empty, invalid, slow=MILLISECONDS or censor=PERCENT"

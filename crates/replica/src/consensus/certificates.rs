@@ -68,7 +68,8 @@ pub async fn relay_certificates(
         match Certificate::decode_cfg(message.clone(), &scheme.certificate_codec_config()) {
             Ok(Certificate::Notarization(notarization)) => held.hold(notarization.view(), message),
             Ok(Certificate::Finalization(finalization)) => {
-                let few = peers.sample(&mut rand::rng(), IMMEDIATE_RECIPIENT_COUNT).cloned().collect();
+                let few =
+                    peers.sample(&mut rand::rng(), IMMEDIATE_RECIPIENT_COUNT).cloned().collect();
                 sender.send(Recipients::Some(few), message.clone(), true);
                 held.record_finalization(finalization.view());
                 held.hold(finalization.view().next(), message);

@@ -43,7 +43,8 @@ fn is_missed(deadline: Deadline, chain: &Chain) -> bool {
     let mempool = &chain.mempool;
     is_missed
         || waiting_limit.is_some_and(|limit| has_executable(chain, mempool.list_owned(), ..limit))
-        || unproposed_range.is_some_and(|range| has_executable(chain, mempool.list_unproposed(), range))
+        || unproposed_range
+            .is_some_and(|range| has_executable(chain, mempool.list_unproposed(), range))
 }
 
 impl Leaders {

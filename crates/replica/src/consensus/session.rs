@@ -154,7 +154,11 @@ impl Session {
         (GatedSender::new(&self.storage.journal, barrier, transmit), receiver)
     }
 
-    fn start_certificate_relay(&self, context: &Context, (sender, receiver): Channel) -> GatedChannel {
+    fn start_certificate_relay(
+        &self,
+        context: &Context,
+        (sender, receiver): Channel,
+    ) -> GatedChannel {
         let (queue, messages) = mpsc::channel(MAX_QUEUED_CERTIFICATES);
         let relay = relay_certificates(self.scheme.clone(), messages, sender);
         context.child("certificates").spawn(|_| relay);

@@ -40,7 +40,10 @@ impl LimitedSender for GatedSender {
     type Checked<'a> = AddressedSender<'a>;
 
     /// The rate limit applies later, when the message goes out.
-    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
+    fn check(
+        &mut self,
+        recipients: Recipients<PublicKey>,
+    ) -> Result<Self::Checked<'_>, SystemTime> {
         Ok(AddressedSender { sender: self, recipients })
     }
 }
@@ -59,7 +62,8 @@ impl CheckedSender for AddressedSender<'_> {
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let GatedSender { journal, barrier, transmit } = self.sender;
-        let (transmit, message, recipients) = (Arc::clone(transmit), message.into(), self.recipients);
+        let (transmit, message, recipients) =
+            (Arc::clone(transmit), message.into(), self.recipients);
         journal.run_after(*barrier, move || transmit(recipients, message, priority));
         Unreliable::new(Feedback::Ok)
     }

@@ -86,7 +86,13 @@ impl Pacemaker {
         Self {
             own_index,
             base_timeout: operation_timeout / 2,
-            term: Term { index: 0, is_own: true, start: now, last_progress: now, has_failed: false },
+            term: Term {
+                index: 0,
+                is_own: true,
+                start: now,
+                last_progress: now,
+                has_failed: false,
+            },
             objections: vec![None; operator_count],
             samples: vec![median; SAMPLE_COUNT].into(),
             median,

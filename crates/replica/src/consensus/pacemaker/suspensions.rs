@@ -38,9 +38,9 @@ impl Suspensions {
 
     /// At most the tolerated number of faults is suspended, so the oldest entry may make room.
     pub fn record_failure(&mut self, term: u64) {
-        let period = self.remove_entry(term).map_or(MIN_TRIAL_PERIOD, |entry| {
-            MAX_TRIAL_PERIOD.min(2 * entry.period)
-        });
+        let period = self
+            .remove_entry(term)
+            .map_or(MIN_TRIAL_PERIOD, |entry| MAX_TRIAL_PERIOD.min(2 * entry.period));
         let (turn, position) = (term / self.operator_count, term % self.operator_count);
         let trial_turn = (turn + 2 + position).next_multiple_of(period) - position;
         let end_term = trial_turn * self.operator_count + position;
@@ -63,7 +63,8 @@ impl Suspensions {
     }
 
     fn find_index(&self, term: u64) -> Option<usize> {
-        let is_same_leader = |entry: &Suspension| entry.end_term.abs_diff(term).is_multiple_of(self.operator_count);
+        let is_same_leader =
+            |entry: &Suspension| entry.end_term.abs_diff(term).is_multiple_of(self.operator_count);
         self.entries.iter().position(is_same_leader)
     }
 }

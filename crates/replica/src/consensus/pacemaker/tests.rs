@@ -104,7 +104,9 @@ fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
     let mut fixture = Fixture::new();
     for term in 1..100 {
         fixture.fail_term(term);
-        assert!((1..=7).filter(|offset| fixture.pacemaker.is_suspended(term + offset)).count() <= 2);
+        assert!(
+            (1..=7).filter(|offset| fixture.pacemaker.is_suspended(term + offset)).count() <= 2
+        );
     }
     assert_eq!(fixture.pacemaker.get_slowdown(), MAX_SLOWDOWN);
     for _ in 0..MAX_SLOWDOWN.ilog2() {
