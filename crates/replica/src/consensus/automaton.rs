@@ -13,6 +13,7 @@ use commonware_consensus::{CertifiableAutomaton, Handoff, Relay, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
 use commonware_utils::channel::oneshot;
+use futures::FutureExt;
 
 use super::application::Application;
 use super::block::ConsensusContext;
@@ -58,6 +59,19 @@ impl Automaton {
         Some(digest)
     }
 
+    /// An early vote cannot be taken back, so it needs a parent that is going to be certified.
+    async fn prepare_handoff(self, context: ConsensusContext) -> Handoff<sha256::Digest> {
+        let (view, parent) = (context.view(), BlockId::new(context.parent.0, context.parent.1));
+        let Some(digest) = self.clone().build_proposal(context).await else { return Handoff::Wait };
+        let is_valid =
+            self.failure.check(self.application.speculation.is_valid_chain(parent).await);
+        if is_valid == Some(true) && self.leaders.trusts_predecessor(view) {
+            Handoff::Vote(digest)
+        } else {
+            Handoff::Stage(digest)
+        }
+    }
+
     async fn check_proposal(self, context: ConsensusContext, id: BlockId) -> Option<bool> {
         let block = self.blocks.receive_block(id).await;
         if !self.application.is_fresh(&block) {
@@ -99,10 +113,7 @@ impl CertifiableAutomaton for Automaton {
         &mut self,
         context: ConsensusContext,
     ) -> oneshot::Receiver<Handoff<sha256::Digest>> {
-        let is_trusted = self.leaders.trusts_predecessor(context.view());
-        let hand_off = if is_trusted { Handoff::Vote } else { Handoff::Stage };
-        let proposal = self.clone().build_proposal(context);
-        spawn_reply(async move { Some(proposal.await.map_or(Handoff::Wait, hand_off)) })
+        spawn_reply(self.clone().prepare_handoff(context).map(Some))
     }
 
     /// The honest operators among those that notarized the block have checked its context.

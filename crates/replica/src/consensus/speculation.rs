@@ -155,6 +155,12 @@ impl Speculation {
         Ok(Some(newest.unwrap_or_else(|| self.get_head(&ancestry.head))))
     }
 
+    /// Whether block `id` and its unfinalized ancestors are all valid.
+    pub async fn is_valid_chain(&self, id: BlockId) -> Result<bool, StoreError> {
+        let Some(ancestry) = self.fetch_ancestry(id).await else { return Ok(false) };
+        Ok(self.execute_blocks(&ancestry).await?.iter().all(|each| each.violation.is_none()))
+    }
+
     pub async fn execute_blocks(
         &self,
         ancestry: &Ancestry,

@@ -42,17 +42,23 @@ pub struct Node {
     process: Option<(Replica, Runtime)>,
 }
 
-pub async fn wait_for<T>(future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(TEST_TIMEOUT, future).await.expect("the test timed out")
+#[track_caller]
+pub fn wait_for<T>(future: impl Future<Output = T>) -> impl Future<Output = T> {
+    let caller = std::panic::Location::caller();
+    async move {
+        let result = tokio::time::timeout(TEST_TIMEOUT, future).await;
+        result.unwrap_or_else(|_| panic!("the test timed out at {caller}"))
+    }
 }
 
-pub async fn wait_until(mut condition: impl FnMut() -> bool) {
-    let poll = async {
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) -> impl Future<Output = ()> {
+    let poll = async move {
         while !condition() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    wait_for(poll).await;
+    wait_for(poll)
 }
 
 /// Each node has a loopback address of its own, so nothing takes its ports while it is stopped.

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
-use tovana_protocol::{Operation, Parameters, Segment};
+use tovana_protocol::{Operation, Parameters};
 use tovana_replica::{Block, Interceptor};
 
 use crate::cluster::{Cluster, wait_for};
 
-/// Proposes no operation, and never finishes its verdict on a block that has one.
+/// Proposes no operation, and never finishes its verdict on a block that has one, or on its
+/// descendants.
 struct SlowVerifier {
     started_verdicts: Semaphore,
 }
@@ -21,10 +22,11 @@ impl Interceptor for SlowVerifier {
     }
 
     fn edit_verdict(&self, block: &Block, is_valid: bool) -> BoxFuture<'static, bool> {
-        if !block.list_segments().iter().any(|segment| matches!(segment, Segment::Operations(_))) {
+        // The test imports nothing before the outage, so only the transfer adds a segment.
+        if block.get_header().segment_count == 0 {
             return Box::pin(std::future::ready(is_valid));
         }
-        self.started_verdicts.add_permits(1);
+        self.started_verdicts.add_permits(block.list_segments().len());
         Box::pin(std::future::pending())
     }
 }
