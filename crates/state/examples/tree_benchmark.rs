@@ -4,10 +4,21 @@ use std::error::Error;
 use std::time::Instant;
 
 use tovana_protocol::{Digest, Domain};
-use tovana_state::{Entry, Key, Overlay, Store, Tree};
+use tovana_state::{Key, Overlay, Store, Tree};
+
+/// The allocator of the `tovana` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn derive_key(index: u64) -> Key {
     Digest::hash_parts(Domain::StateKey, &[&index.to_le_bytes()])
+}
+
+fn write_accounts(tree: &mut Tree, count: u64, value: u8) {
+    let mut overlay = Overlay::new(std::mem::take(tree));
+    (0..count).for_each(|index| overlay.set(derive_key(index), &[value; 16]));
+    *tree = overlay.into_tree();
+    tree.compute_root();
 }
 
 fn measure_time<T>(label: &str, run: impl FnOnce() -> T) -> T {
@@ -25,20 +36,13 @@ fn print_resident_memory() -> Result<(), Box<dyn Error>> {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let account_count = std::env::args().nth(1).map_or(Ok(2_000_000), |text| text.parse())?;
-    let entries = (0..account_count).map(|index| Entry::new(derive_key(index), &[0; 16])).collect();
-    let mut tree = measure_time("bulk build", || Tree::from_entries(entries));
-    measure_time("first root", || tree.compute_root());
+    let mut tree = Tree::default();
+    measure_time("build and hash", || write_accounts(&mut tree, account_count, 0));
     print_resident_memory()?;
 
     let original = tree.clone();
     for write_count in [600, 100_000, account_count] {
-        let keys: Vec<_> = (0..write_count).map(derive_key).collect();
-        measure_time(&format!("{write_count} writes"), || {
-            let mut overlay = Overlay::new(std::mem::take(&mut tree));
-            keys.iter().for_each(|key| overlay.set(*key, &[1; 16]));
-            tree = overlay.into_tree();
-        });
-        measure_time("root", || tree.compute_root());
+        measure_time(&format!("{write_count} writes and the root"), || write_accounts(&mut tree, write_count, 1));
     }
     print_resident_memory()?;
 
