@@ -8,15 +8,15 @@ use std::path::PathBuf;
 
 use tovana_protocol::BaseHeight;
 use tovana_state::Tree;
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{FileAccess, remove_partial_files, write_file_atomically};
 
 use crate::thread_pool::run_on_pool;
 use crate::{Position, State};
 
 /// The newest snapshots are all kept.
-const RECENT_COUNT: usize = 64;
+const RECENT_COUNT: usize = 32;
 /// Of the older ones, one in this many is kept.
-const THINNING_FACTOR: usize = 16;
+const THINNING_FACTOR: usize = 8;
 const RECENT_EXTENSION: &str = "snapshot";
 /// Marks a snapshot that has survived thinning.
 const ARCHIVED_EXTENSION: &str = "archived";
@@ -29,6 +29,7 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
+        remove_partial_files(&directory)?;
         Ok(Self { directory })
     }
 

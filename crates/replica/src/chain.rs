@@ -67,6 +67,8 @@ impl Chain {
         let directory = config.data_directory.clone();
         std::fs::create_dir_all(&directory)?;
         let log = Arc::new(Log::open(&directory.join("log"))?);
+        // The log's lock shows that no other process writes here.
+        tovana_storage::remove_partial_files(&directory)?;
         let index = Index::open(&directory.join("index"))?;
         let head = log.get_head()?;
         let segment_count = log.get_extent().segment_count;

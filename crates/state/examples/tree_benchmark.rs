@@ -42,7 +42,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let original = tree.clone();
     for write_count in [600, 100_000, account_count] {
-        measure_time(&format!("{write_count} writes and the root"), || write_accounts(&mut tree, write_count, 1));
+        measure_time(&format!("{write_count} writes and the root"), || {
+            write_accounts(&mut tree, write_count, 1)
+        });
     }
     print_resident_memory()?;
 

@@ -5,6 +5,8 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+const TEMPORARY_PREFIX: &str = ".tmp";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileAccess {
     Public,
@@ -25,6 +27,7 @@ pub fn write_file_atomically(
         FileAccess::OwnerOnly => 0o600,
     };
     let file = tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)?;
     let mut writer = BufWriter::new(file);
@@ -33,4 +36,16 @@ pub fn write_file_atomically(
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()
+}
+
+/// Removes what [`write_file_atomically`] left in `directory` when a process was killed during a
+/// write. No write to `directory` may be in progress.
+pub fn remove_partial_files(directory: &Path) -> io::Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX) {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }

@@ -1,6 +1,8 @@
 use std::os::unix::fs::PermissionsExt;
 
-use tovana_storage::{Database, FileAccess, StorageError, Table, write_file_atomically};
+use tovana_storage::{
+    Database, FileAccess, StorageError, Table, remove_partial_files, write_file_atomically,
+};
 
 const NAMES: Table<[u8; 4], String> = Table::new("names");
 const MISTYPED_NAMES: Table<[u8; 4], bool> = Table::new("names");
@@ -49,4 +51,20 @@ fn failed_file_write_keeps_the_private_original() {
     assert!(result.is_err());
     assert_eq!(std::fs::read(&path).unwrap(), b"old");
     assert_eq!(std::fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn only_partial_files_are_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("snapshot");
+    let list_files = || std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut partial_paths = Vec::new();
+    write_file_atomically(&path, FileAccess::Public, |_| {
+        partial_paths.extend(list_files());
+        Ok(())
+    })
+    .unwrap();
+    std::fs::write(&partial_paths[0], b"partial").unwrap();
+    remove_partial_files(directory.path()).unwrap();
+    assert_eq!(list_files().collect::<Vec<_>>(), [path]);
 }

@@ -27,7 +27,7 @@ fn replay_reaches_every_step_after_old_snapshots_are_thinned() {
     let fixture = Fixture::new(&network);
     let history = settle_chain(&fixture, 20);
     let snapshot_count = fs::read_dir(fixture.directory.path().join("snapshots")).unwrap().count();
-    assert!((64..100).contains(&snapshot_count), "{snapshot_count} snapshots");
+    assert!((32..64).contains(&snapshot_count), "{snapshot_count} snapshots");
 
     for [_, expected] in fixture.list_steps(BaseHeight(0)).into_iter().rev() {
         let position = expected.get_position();
