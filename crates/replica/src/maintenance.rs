@@ -4,11 +4,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::time::timeout;
+
 use crate::chain::Chain;
 use crate::{StoreError, run_blocking};
 
 /// The index waits for this many segments, or for a reader, because large sorted runs are cheap.
-const SEGMENTS_PER_INDEX_RUN: u64 = 256;
+const MIN_SEGMENTS_PER_INDEX_RUN: u64 = 256;
+/// Bounds the memory of a run to 22 MB, and the time for which a reader waits.
+const MAX_SEGMENTS_PER_INDEX_RUN: u64 = 1_024;
+/// Under a high load, a run waits this long to reach its largest size.
+const INDEX_RUN_DELAY: Duration = Duration::from_secs(3);
 /// Long enough for the readers of a view and for consensus to have released its state.
 const STATE_RETENTION: Duration = Duration::from_millis(150);
 /// The next snapshot waits this many times as long as the last one took, whatever the load.
@@ -37,12 +43,18 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
     let mut requests = chain.requested_count.subscribe();
     loop {
         let start = *chain.indexed_count.borrow();
-        let full_end = start + SEGMENTS_PER_INDEX_RUN;
+        let [min_end, max_end] =
+            [MIN_SEGMENTS_PER_INDEX_RUN, MAX_SEGMENTS_PER_INDEX_RUN].map(|count| start + count);
+        let wait_for_end = |end| chain.log.wait_for_extent(move |it| it.count_contiguous() >= end);
+        let wait_for_run = async {
+            timeout(INDEX_RUN_DELAY, wait_for_end(max_end)).await.ok();
+            wait_for_end(min_end).await;
+        };
         tokio::select! {
-            _ = chain.log.wait_for_extent(|extent| extent.count_contiguous() >= full_end) => {}
+            () = wait_for_run => {}
             _ = requests.wait_for(|count| *count > start) => {}
         }
-        let end = chain.log.get_extent().count_contiguous().min(full_end);
+        let end = chain.log.get_extent().count_contiguous().min(max_end);
         let indexer = Arc::clone(&chain);
         match run_blocking(move || indexer.index.insert_segments(&indexer.log, start..end)).await {
             Ok(()) => chain.indexed_count.send_replace(end),

@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
+use fjall::compaction::Leveled;
 use fjall::{Database, Guard, Keyspace, Slice};
 use tovana_protocol::{Action, Address, Operation, OperationId, decode};
 
-use super::{Log, build_keyspace_options, open_database, read_value};
+use super::{Log, MIB, build_keyspace_options, open_database, read_value};
 use crate::StoreError;
 use crate::segment::Position;
 
@@ -36,7 +38,8 @@ pub struct Index {
 impl Index {
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
         let database = open_database(directory)?;
-        let entries = database.keyspace("entries", build_keyspace_options)?;
+        let build_options = || build_keyspace_options().compaction_strategy(build_strategy());
+        let entries = database.keyspace("entries", build_options)?;
         Ok(Self { database, entries })
     }
 
@@ -46,29 +49,29 @@ impl Index {
     }
 
     pub fn insert_segments(&self, log: &Log, range: Range<u64>) -> Result<(), StoreError> {
-        let mut entries: Vec<(Key, Option<u64>)> = Vec::new();
+        // Only the keys of senders have a value, the nonce.
+        let mut entries: Vec<(Key, [u8; 8])> = Vec::new();
         for segment_index in range.clone() {
             let hashed = log.read_hashed_segment(segment_index)?;
             for (index, bytes) in hashed.segment.get_operations().iter().enumerate() {
                 let position = Position::new(segment_index, index);
-                entries.push((build_key(ID_KIND, &hashed.operation_ids[index].0, position), None));
+                entries
+                    .push((build_key(ID_KIND, &hashed.operation_ids[index].0, position), [0; 8]));
                 let Ok(Operation::Signed(signed)) = Operation::decode(bytes) else { continue };
                 let key = build_key(Direction::Sent as u8, &signed.sender.0, position);
-                entries.push((key, Some(signed.nonce)));
+                entries.push((key, signed.nonce.to_le_bytes()));
                 if let Action::Transfer { recipient, .. } = signed.action {
                     let key = build_key(Direction::Received as u8, &recipient.0, position);
-                    entries.push((key, None));
+                    entries.push((key, [0; 8]));
                 }
             }
         }
-        entries.sort_unstable();
+        entries.sort_unstable_by_key(|(key, _)| to_sort_key(key));
         let is_large = entries.len() >= MIN_TABLE_ENTRIES;
         let mut entries = (entries.into_iter())
-            .map(|(key, nonce)| {
-                (
-                    Slice::from(key),
-                    nonce.map_or_else(Slice::empty, |nonce| nonce.to_le_bytes().into()),
-                )
+            .map(|(key, nonce)| match key[0] == Direction::Sent as u8 {
+                true => (Slice::from(key), nonce.into()),
+                false => (Slice::from(key), Slice::empty()),
             })
             .chain([(CURSOR_KEY.into(), range.end.to_le_bytes().into())]);
         if is_large {
@@ -129,11 +132,24 @@ impl Index {
     }
 }
 
+/// Keys are random, so each merge rewrites the whole level below. A small first level and a small
+/// ratio between levels cost a few more seeks for a read, and a third of the default's writes.
+fn build_strategy() -> Arc<Leveled> {
+    let strategy = Leveled::default().with_l0_threshold(8).with_table_target_size(16 * MIB);
+    Arc::new(strategy.with_level_ratio_policy(vec![4.0]))
+}
+
 fn build_key(kind: u8, subject: &[u8; 32], position: Position) -> Key {
     let mut key = [kind; KEY_BYTES];
     key[1..=PREFIX_BYTES].copy_from_slice(&subject[..PREFIX_BYTES]);
     key[1 + PREFIX_BYTES..].copy_from_slice(&position.0.to_be_bytes());
     key
+}
+
+/// Has the order of `key`, and compares without a call to `memcmp`.
+fn to_sort_key(key: &Key) -> (u128, u32) {
+    let [high @ .., first, second, third, fourth] = *key;
+    (u128::from_be_bytes(high), u32::from_be_bytes([first, second, third, fourth]))
 }
 
 fn parse_position(key: &[u8]) -> Position {
