@@ -3,6 +3,7 @@
 //! Blocks are not synced: a crash loses a suffix of them, which is downloaded again. The index
 //! trails the blocks, and its missing part is rebuilt from them at start-up.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use bitcoin::consensus::serialize;
 use bitcoin::{OutPoint, Txid};
 use borsh::BorshDeserialize;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use parking_lot::Mutex;
 use tovana_protocol::base::{self, FinalizedBlock, TransactionPosition};
 use tovana_protocol::{BaseHeight, FormatVersion, encode};
 
@@ -23,7 +25,10 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 
 /// A larger block also gets one row per transaction, so that reading one never costs a whole block.
-const MAX_UNSPLIT_BLOCK_BYTES: usize = 32 << 10;
+/// A full block of ordinary payments is smaller.
+const MAX_UNSPLIT_BLOCK_BYTES: usize = 128 << 10;
+/// Each service that catches up reads the transactions of one block after another.
+const MAX_DECODED_BLOCKS: usize = 4;
 
 /// Stored among the positions, so that it changes atomically with them. No txid is this short.
 const UNINDEXED_HEIGHT_KEY: &[u8] = b"unindexed-height";
@@ -38,6 +43,8 @@ pub(super) struct Store {
     positions: Keyspace,
     /// Outpoint to the txid and position of its spender.
     spends: Keyspace,
+    /// The unsplit blocks that were read last.
+    decoded_blocks: Mutex<VecDeque<FinalBlock>>,
 }
 
 impl Store {
@@ -53,6 +60,7 @@ impl Store {
             positions: database.keyspace("positions", build_options)?,
             spends: database.keyspace("spends", build_options)?,
             database,
+            decoded_blocks: Mutex::default(),
         })
     }
 
@@ -97,13 +105,30 @@ impl Store {
     }
 
     pub fn get_block(&self, height: BaseHeight) -> Result<Option<FinalBlock>, StoreError> {
-        self.blocks.get(height.0.to_be_bytes())?.map(|record| decode_block(&record)).transpose()
+        if let Some(block) = self.find_decoded_block(height) {
+            return Ok(Some(block));
+        }
+        let Some(record) = self.blocks.get(height.0.to_be_bytes())? else { return Ok(None) };
+        let block = decode_block(&record)?;
+        if record.len() <= MAX_UNSPLIT_BLOCK_BYTES {
+            let mut blocks = self.decoded_blocks.lock();
+            blocks.truncate(MAX_DECODED_BLOCKS - 1);
+            blocks.push_front(block.clone());
+        }
+        Ok(Some(block))
+    }
+
+    fn find_decoded_block(&self, height: BaseHeight) -> Option<FinalBlock> {
+        self.decoded_blocks.lock().iter().find(|block| block.height == height).cloned()
     }
 
     pub fn get_transaction(
         &self,
         position: TransactionPosition,
     ) -> Result<Option<base::Transaction>, StoreError> {
+        if let Some(block) = self.find_decoded_block(position.height) {
+            return Ok(block.strip_transaction(position.index));
+        }
         if let Some(row) = self.transactions.get(build_position_key(position))? {
             let transaction = base::Transaction::decode(&row);
             return transaction.map(Some).map_err(|_| StoreError::Corrupt("base transaction"));

@@ -103,7 +103,7 @@ async fn transactions_of_small_and_large_blocks_are_read_from_disk() {
     let fixture = Fixture::start().await;
     let broadcaster = fixture.start_broadcaster();
     let mut confirmations = Vec::new();
-    for byte_count in [10, 100_000] {
+    for byte_count in [10, 200_000] {
         let mut post =
             broadcaster.post(Post::from_tag(&Tag::Operations(vec![vec![7; byte_count]])));
         let txid = post.wait_for_txid().await.unwrap();
