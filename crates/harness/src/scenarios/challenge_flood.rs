@@ -88,8 +88,8 @@ impl Flood {
         }
         let mut measurements = Measurements::default();
         let mut report = Run::execute(options, config, async |run| {
-            let vaults = self.deposit_vaults(run).await?;
             run.set_block_interval(FULL_BLOCK_INTERVAL_MS).await?;
+            let vaults = self.deposit_vaults(run).await?;
             self.run_flood(run, &vaults, &mut measurements).await
         })
         .await?;

@@ -10,8 +10,8 @@
 
 mod seats;
 mod sponsor;
+mod stakes;
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -62,7 +62,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let mut report = Run::execute(options, config, async |run| {
         tokio::select! {
             result = run_script(run, &mut measurements) => result,
-            Err(error) = watch_leaver_stake(run) => Err(error),
+            Err(error) = stakes::watch_stakes(run) => Err(error),
         }
     })
     .await?;
@@ -99,7 +99,7 @@ async fn run_script(run: &Run, measurements: &mut Measurements) -> anyhow::Resul
         give_notice(run, first_leavers.clone()).await?;
         file_false_claims(run, CHEATER, free_vaults).await?;
         wait_for_newcomers(run, first_leavers.clone()).await?;
-        count_open_leaver_claims(run).await
+        count_open_claims(run, LEAVER).await
     };
     ((), measurements.unresolved_claim_count) = tokio::try_join!(lag, departures)?;
     run.wait_for_blocks(run.get_parameters().select_timeout).await?;
@@ -181,7 +181,7 @@ async fn wait_for_repayments(
     })
     .await?;
     let deadline = run.base.get_tip_height().await?.add_blocks(parameters.certificate_lifetime);
-    while get_leaver_stake(run).await? != Amount::ZERO {
+    while read_stake(run, LEAVER, LEAVER).await? != Amount::ZERO {
         let height = run.base.get_tip_height().await?;
         ensure!(height < deadline, "the leaver's stake is still locked at height {height}");
         run.wait_for_blocks(10).await?;
@@ -200,31 +200,8 @@ async fn check_honest_claims(run: &Run) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails if part of the leaver's stake is released while the chain shows an open claim of it.
-async fn watch_leaver_stake(run: &Run) -> anyhow::Result<Infallible> {
-    // A release takes at least half. Rollover fees take far less than a quarter.
-    let minimum = Amount(run.get_parameters().operator_stake.0 / 4 * 3);
-    loop {
-        let stake = get_leaver_stake(run).await?;
-        if stake < minimum {
-            let claim_count = count_open_leaver_claims(run).await?;
-            ensure!(
-                claim_count == 0,
-                "the leaver's stake is {stake} with {claim_count} open claims"
-            );
-            return std::future::pending().await;
-        }
-        run.wait_for_blocks(5).await?;
-    }
-}
-
-/// The watcher is paused at times, so this asks the leaver's own node, which is honest.
-async fn get_leaver_stake(run: &Run) -> anyhow::Result<Amount> {
-    read_stake(run, LEAVER, LEAVER).await
-}
-
-async fn count_open_leaver_claims(run: &Run) -> anyhow::Result<usize> {
-    Ok(list_claims_of(run, LEAVER).await?.iter().filter(|claim| !is_resolved(claim)).count())
+async fn count_open_claims(run: &Run, claimant: NodeId) -> anyhow::Result<usize> {
+    Ok(list_claims_of(run, claimant).await?.iter().filter(|claim| !is_resolved(claim)).count())
 }
 
 async fn list_claims_of(run: &Run, claimant: NodeId) -> anyhow::Result<Vec<Claim>> {

@@ -16,7 +16,7 @@ use crate::scenarios::Run;
 use crate::wait::wait_until;
 
 /// Covers a newcomer's start and its replay of the side chain.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const CHANGE_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) fn get_successor(run: &Run, seat: usize) -> NodeId {
     NodeId::Operator(run.options.operator_count + seat)
@@ -91,6 +91,6 @@ async fn apply_change(run: &Run, node: NodeId, change: MembershipChange) -> anyh
     wait_until(&format!("{node} has applied {change:?}"), CHANGE_TIMEOUT, apply).await
 }
 
-fn connect_admin(run: &Run, node: NodeId) -> MembershipClient {
+pub(super) fn connect_admin(run: &Run, node: NodeId) -> MembershipClient {
     MembershipClient::new(run.devnet.get_listen_addresses(node).admin)
 }

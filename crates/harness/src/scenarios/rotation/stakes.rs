@@ -1,0 +1,53 @@
+//! Checks that no genesis operator gets its stake back early.
+
+use std::convert::Infallible;
+
+use anyhow::{Context as _, ensure};
+use tovana_client::api::route;
+use tovana_ledger::MemberStatus;
+use tovana_protocol::Amount;
+
+use super::seats::{CHANGE_TIMEOUT, connect_admin};
+use super::{CHEATER, LEAVER, count_open_claims};
+use crate::devnet::NodeId;
+use crate::scenarios::Run;
+use crate::wait::wait_for;
+
+/// Fails if a stake shrinks while the chain shows an open claim of its owner, unless that is the
+/// cheater and the stake is forfeited.
+pub(super) async fn watch_stakes(run: &Run) -> anyhow::Result<Infallible> {
+    // A release takes at least half. Rollover fees take far less than a quarter.
+    let minimum = Amount(run.get_parameters().operator_stake.0 / 4 * 3);
+    let operators = run.devnet.list_operators().into_iter();
+    let mut locked: Vec<_> = operators.map(|node| (node, run.devnet.get_address(node))).collect();
+    // The watcher is paused at times, so this asks the leaver's own node, which is honest.
+    let source = run.devnet.connect_node(LEAVER)?;
+    loop {
+        let mut members = source.call(&route::LIST_MEMBERS, &[], &()).await?;
+        members.retain(|status| status.stake < minimum);
+        let released: Vec<_> = locked
+            .extract_if(.., |(_, address)| members.iter().any(|it| it.member.address == *address))
+            .collect();
+        for (node, _) in released {
+            check_release(run, node).await?;
+        }
+        run.wait_for_blocks(5).await?;
+    }
+}
+
+async fn check_release(run: &Run, node: NodeId) -> anyhow::Result<()> {
+    if node == CHEATER {
+        let (client, stake) = (connect_admin(run, node), run.get_parameters().operator_stake);
+        let read_record = async || {
+            let record = client.get_status().await?.member.context("the cheater is no member")?;
+            Ok((record.stake < stake).then_some(record))
+        };
+        let status =
+            wait_for("the cheater sees its loss", CHANGE_TIMEOUT, read_record).await?.status;
+        ensure!(status == MemberStatus::Slashed, "the cheater's stake was released as {status:?}");
+        return Ok(());
+    }
+    let claim_count = count_open_claims(run, node).await?;
+    ensure!(claim_count == 0, "the stake of {node} was released with {claim_count} open claims");
+    Ok(())
+}
