@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
@@ -80,6 +81,7 @@ impl Chain {
         let state = run_blocking(move || load_state(&path, &*load_genesis, segment_count)).await?;
         let snapshot_weight = Mutex::new(weigh_log(&state.log));
         let state = replay_log(&executor, state, segment_count).await?;
+        executor.has_replayed_log.store(true, Ordering::Release);
 
         let committee_changes = log.list_committee_changes()?;
         let view = View::new(&config.genesis, head, state, committee_changes.len() as u64);

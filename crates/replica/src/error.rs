@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tovana_ledger::LedgerError;
-use tovana_protocol::{DecodeError, Digest};
+use tovana_protocol::{BaseHeight, DecodeError, Digest};
 
 /// Why a submitted operation has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -43,6 +43,10 @@ pub enum StoreError {
     Decode(#[from] DecodeError),
     #[error("side chain database has no {kind} {index}")]
     Missing { kind: &'static str, index: u64 },
+    #[error(
+        "the snapshot is unusable, and the log cannot be replayed without the state of base height {0}; delete the replica directory to download the chain again"
+    )]
+    MissingResumption(BaseHeight),
     /// Not a fault: the node has just caught up.
     #[error("the history index is {segment_count} segments behind the log")]
     IndexBehind { segment_count: u64 },

@@ -12,6 +12,7 @@ mod thread;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tokio::sync::SetOnce;
 use tovana_chain::Follower;
@@ -52,6 +53,8 @@ pub struct Executor {
     pub config: tovana_ledger::Config,
     pub base: Follower,
     pub settled_ledger: SetOnce<SettledLedger>,
+    /// Settlement starts only after the replay of the log, so that replay cannot wait for it.
+    pub has_replayed_log: AtomicBool,
     log: Arc<Log>,
     directory: PathBuf,
     signatures: SignatureCache,
@@ -79,8 +82,17 @@ impl Executor {
         directory: PathBuf,
     ) -> std::io::Result<Self> {
         let thread = ExecutionThread::spawn()?;
-        let (settled_ledger, signatures) = Default::default();
-        Ok(Self { config, base, settled_ledger, log, directory, signatures, thread })
+        let (settled_ledger, has_replayed_log, signatures) = Default::default();
+        Ok(Self {
+            config,
+            base,
+            settled_ledger,
+            has_replayed_log,
+            log,
+            directory,
+            signatures,
+            thread,
+        })
     }
 
     /// Runs `work` on the execution thread.

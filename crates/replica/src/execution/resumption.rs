@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tovana_ledger::schedule::Progress;
 use tovana_protocol::BaseHeight;
@@ -67,6 +68,9 @@ impl Executor {
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error.into()),
+        }
+        if !self.has_replayed_log.load(Ordering::Acquire) {
+            return Err(StoreError::MissingResumption(height));
         }
         let tree = self.settled_ledger.wait().await(height).await;
         run_blocking(move || {

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use tovana_protocol::Digest;
 
 use super::Entry;
+use super::bucket_digest::compute_bucket_digest;
 use super::subtree::{Content, Subtree, split_by_side};
 use crate::{Preimage, node};
 
@@ -120,10 +121,15 @@ impl<'a> NodeRef<'a> {
     }
 
     pub fn compute_digest(self) -> Digest {
-        let hash_node = || self.compute_preimage().map_or(Digest::ZERO, |node| node.compress());
         match self.target {
-            Target::Subtree(subtree) => *subtree.digest.get_or_init(hash_node),
-            Target::Entries(_) => hash_node(),
+            Target::Entries(entries) => compute_bucket_digest(entries, self.depth),
+            Target::Subtree(subtree) => *subtree.digest.get_or_init(|| match &subtree.content {
+                Content::Bucket(entries) => compute_bucket_digest(entries, self.depth),
+                Content::Branch(children) => {
+                    let hash_child = |child| Self::new(child, self.depth + 1).compute_digest();
+                    node::encode_branch(&children.each_ref().map(hash_child)).compress()
+                }
+            }),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The native backend: the whole tree in memory, with structural sharing and lazy hashing.
 
+mod bucket_digest;
 mod entry;
 mod hashing;
 mod merge;

@@ -1,0 +1,50 @@
+//! Hashes a bucket one level at a time, from the leaves up.
+//!
+//! The processor overlaps independent compressions: they take 41 ns each, against 66 ns in a chain.
+
+use tovana_protocol::Digest;
+
+use super::subtree::BUCKET_CAPACITY;
+use super::{Entry, to_sort_key};
+use crate::Key;
+use crate::node::{encode_branch, get_side};
+
+/// `entries` are a bucket at `top_depth`, or the part of one below a node at that depth.
+pub(super) fn compute_bucket_digest(entries: &[Entry], top_depth: usize) -> Digest {
+    // A node's digest and its number of entries are kept at the index of its first entry.
+    let (mut digests, mut lengths) = ([Digest::ZERO; BUCKET_CAPACITY], [1; BUCKET_CAPACITY]);
+    for (digest, entry) in digests.iter_mut().zip(entries) {
+        *digest = entry.encode_leaf().compress();
+    }
+    // The depth of the branch between each entry and the next.
+    let mut split_depths = [None; BUCKET_CAPACITY];
+    for (split_depth, [left, right]) in split_depths.iter_mut().zip(entries.array_windows()) {
+        *split_depth = Some(count_common_bits(&left.key, &right.key));
+    }
+    let end_depth = split_depths.iter().flatten().max().map_or(0, |depth| depth + 1);
+    for depth in (top_depth..end_depth).rev() {
+        let mut index = 0;
+        while index < entries.len() {
+            let next = index + lengths[index];
+            if split_depths[next - 1] == Some(depth) {
+                digests[index] = encode_branch(&[digests[index], digests[next]]).compress();
+                lengths[index] += lengths[next];
+            } else if lengths[index] > 1 {
+                let mut children = [Digest::ZERO; 2];
+                children[get_side(&entries[index].key, depth)] = digests[index];
+                digests[index] = encode_branch(&children).compress();
+            }
+            index += lengths[index];
+        }
+    }
+    digests[0]
+}
+
+fn count_common_bits(left: &Key, right: &Key) -> usize {
+    let (left, right) = (to_sort_key(left), to_sort_key(right));
+    let count = match left.0 ^ right.0 {
+        0 => u128::BITS + (left.1 ^ right.1).leading_zeros(),
+        difference => difference.leading_zeros(),
+    };
+    count as usize
+}
