@@ -50,7 +50,7 @@ pub struct ConsensusConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The least time between two blocks. Each block costs every operator syncs and votes.
+    /// The least time between two blocks. A busy leader waits up to 60 ms, if that is longer.
     pub block_interval_ms: u64,
     /// The time after which a leader proposes an empty block.
     pub idle_interval_ms: u64,
@@ -75,7 +75,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            block_interval_ms: 60,
+            block_interval_ms: 30,
             idle_interval_ms: 300,
             proposal_timeout_ms: 500,
             operation_timeout_ms: 450,

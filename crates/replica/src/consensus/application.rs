@@ -12,6 +12,7 @@ use tovana_protocol::{BaseHeight, Header, Segment};
 use super::block::{ConsensusContext, MAX_BLOCK_BYTES};
 use super::blocks::BlockId;
 use super::convert::to_address;
+use super::pacing::Pacer;
 use super::speculation::{Executed, Speculation, has_operations};
 use super::{Block, Interceptor};
 use crate::chain::Chain;
@@ -36,6 +37,7 @@ pub struct Application {
     pub chain: Arc<Chain>,
     pub speculation: Arc<Speculation>,
     pub interceptor: Arc<dyn Interceptor>,
+    pub pacer: Pacer,
 }
 
 impl Application {
@@ -70,7 +72,7 @@ impl Application {
         Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)
     }
 
-    /// Paces blocks: operations wait for `block_interval_ms`, imports alone for twice that, and
+    /// Paces blocks: operations wait for the pacer's interval, imports alone for twice that, and
     /// an empty block for `idle_interval_ms`. Returns the block's timestamp too.
     async fn wait_for_body(
         &self,
@@ -84,8 +86,9 @@ impl Application {
                 Instant::now() + Duration::from_millis(interval_ms.saturating_sub(parent_age_ms));
             deadline.min(start + Duration::from_millis(tuning.idle_interval_ms))
         };
-        let operation_deadline = get_deadline(tuning.block_interval_ms);
-        let import_deadline = get_deadline(2 * tuning.block_interval_ms);
+        let interval_ms = self.pacer.get_interval().as_millis() as u64;
+        let operation_deadline = get_deadline(interval_ms);
+        let import_deadline = get_deadline(2 * interval_ms);
         let idle_deadline = get_deadline(tuning.idle_interval_ms);
         if parent.header.view == 0 {
             // Peers drop the messages of an epoch until they have entered it.

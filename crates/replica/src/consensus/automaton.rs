@@ -5,6 +5,7 @@
 //! decides the finalize vote.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
@@ -80,8 +81,10 @@ impl Automaton {
         let is_valid = block.get_context() == context;
         tracing::debug!(view = id.view, is_valid, "received a block");
         if is_valid {
+            let start = Instant::now();
             tokio::spawn(async move {
                 self.failure.check(self.application.speculation.execute_ancestry(id).await);
+                self.application.pacer.record_execution(start.elapsed());
                 tracing::debug!(view = id.view, "executed a block");
             });
         }

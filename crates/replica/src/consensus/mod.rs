@@ -24,6 +24,7 @@ mod leaders;
 mod manifest;
 mod network;
 mod pacemaker;
+mod pacing;
 mod session;
 mod shards;
 mod speculation;

@@ -30,6 +30,7 @@ use super::journal::{BUFFER_BYTES, Barrier, GatedSender, Sections, build_page_ca
 use super::leaders::Leaders;
 use super::network::{Channel, Channels, Network};
 use super::pacemaker::Pacemaker;
+use super::pacing::Pacer;
 use super::speculation::Speculation;
 use super::storage::Storage;
 use super::{Block, Operator, Scheme, gossip};
@@ -197,6 +198,7 @@ impl Session {
             chain: Arc::clone(chain),
             speculation: Arc::new(speculation),
             interceptor: Arc::clone(interceptor),
+            pacer: Pacer::new(Duration::from_millis(chain.tuning.block_interval_ms)),
         };
         let (application, failure) = (Arc::new(application), failure.clone());
         let leaders = Arc::clone(leaders);

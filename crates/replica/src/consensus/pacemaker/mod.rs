@@ -5,7 +5,7 @@
 //!   whose blocks are empty or nearly so.
 //! - **Agreement.** A vote against a term stands for the rest of it, and a node joins once more
 //!   than a third have cast one: the term can then finalize nothing more.
-//! - **Suspension.** A leader whose term failed is skipped for some turns. See [`suspensions`].
+//! - **Suspension.** A leader whose term failed under load is skipped for some turns. See [`suspensions`].
 //! - **Backoff.** When most terms fail, the timeouts are too short for the load or the network.
 //!   They double, and shrink again once blocks are final.
 
@@ -23,6 +23,8 @@ use self::suspensions::Suspensions;
 const FAILURES_PER_DOUBLING: u32 = 6;
 const MAX_SLOWDOWN: u32 = 32;
 const HALVING_INTERVAL: Duration = Duration::from_secs(5);
+/// A term that fails longer than this after the last operations has harmed nobody.
+const LOAD_MEMORY: Duration = Duration::from_secs(3);
 const SAMPLE_COUNT: usize = 64;
 /// A leader may leave operations out if the median block holds this many, or the last one eight
 /// times as many: it is probably at its capacity.
@@ -68,6 +70,7 @@ pub struct Pacemaker {
     /// Faulty leaders cannot move their medians.
     samples: VecDeque<Sample>,
     median: Sample,
+    last_operations: Option<Instant>,
     suspensions: Suspensions,
     last_own_failure: Option<u64>,
     failure_count: u32,
@@ -97,6 +100,7 @@ impl Pacemaker {
             samples: vec![median; SAMPLE_COUNT].into(),
             median,
             suspensions: Suspensions::new(operator_count as u64),
+            last_operations: None,
             last_own_failure: None,
             failure_count: 0,
             slowdown: 1,
@@ -136,6 +140,7 @@ impl Pacemaker {
     pub fn record_operations(&mut self, term: u64, operation_count: usize, now: Instant) {
         if term == self.term.index {
             let interval = now - std::mem::replace(&mut self.term.last_progress, now);
+            self.last_operations = Some(now);
             self.samples.pop_front();
             self.samples.push_back(Sample { interval, operation_count });
             self.median = Sample {
@@ -165,10 +170,12 @@ impl Pacemaker {
         if self.suspensions.is_suspended(term) {
             return;
         }
-        if self.term.is_own {
-            self.last_own_failure = Some(term);
-        } else {
-            self.suspensions.record_failure(term);
+        if self.last_operations.is_some_and(|time| now < time + LOAD_MEMORY) {
+            if self.term.is_own {
+                self.last_own_failure = Some(term);
+            } else {
+                self.suspensions.record_failure(term);
+            }
         }
         // A term that fails sooner had a dead or a dishonest leader, not a slow machine.
         self.failure_count += u32::from(now >= self.term.start + self.base_timeout / 2);
@@ -190,13 +197,13 @@ impl Pacemaker {
             return Deadline { is_missed, ..Deadline::default() };
         }
         let timeout = self.base_timeout.max(3 * self.median.interval) * self.slowdown;
-        let get_past = |halves: u32| now.checked_sub(timeout * halves / 2);
-        let is_late = get_past(2) >= Some(term.start) && !self.is_busy();
+        let get_past = |quarters: u32| now.checked_sub(timeout * quarters / 4);
+        let is_late = get_past(4) >= Some(term.start) && !self.is_busy();
         // An operation that several leaders have left out says nothing about this one.
-        let unproposed_range = get_past(9).zip(get_past(3)).map(|(start, end)| start..end);
+        let unproposed_range = get_past(20).zip(get_past(7)).map(|(start, end)| start..end);
         Deadline {
             is_missed,
-            waiting_limit: get_past(4).filter(|limit| *limit >= term.last_progress),
+            waiting_limit: get_past(8).filter(|limit| *limit >= term.last_progress),
             unproposed_range: unproposed_range.filter(|_| is_late),
         }
     }

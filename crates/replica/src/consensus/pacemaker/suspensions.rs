@@ -36,7 +36,8 @@ impl Suspensions {
         self.find_index(term).is_some()
     }
 
-    /// At most the tolerated number of faults is suspended, so the oldest entry may make room.
+    /// Fewer than half are suspended, so the oldest entry may make room. A limit of a third would
+    /// let one honest leader's failure release each faulty leader just before its turn.
     pub fn record_failure(&mut self, term: u64) {
         let period = self
             .remove_entry(term)
@@ -45,7 +46,7 @@ impl Suspensions {
         let trial_turn = (turn + 2 + position).next_multiple_of(period) - position;
         let end_term = trial_turn * self.operator_count + position;
         self.entries.push_back(Suspension { end_term, period });
-        if self.entries.len() as u64 > (self.operator_count - 1) / 3 {
+        if self.entries.len() as u64 > (self.operator_count - 1) / 2 {
             self.entries.pop_front();
         }
     }

@@ -20,6 +20,7 @@ impl Fixture {
 
     fn fail_term(&mut self, term: u64) {
         self.enter_term(term);
+        self.pacemaker.record_operations(term, 1, self.now);
         self.now += TIMEOUT;
         self.pacemaker.record_nullification(term, self.now);
     }
@@ -45,7 +46,7 @@ fn deadlines_follow_the_median_interval() {
         fixture.enter_term(2);
         assert_eq!(fixture.check_after(timeout / 2), Deadline::default());
         let deadline = fixture.check_after(timeout);
-        assert_eq!(deadline.unproposed_range.unwrap().end, fixture.now - timeout / 2);
+        assert_eq!(deadline.unproposed_range.unwrap().end, fixture.now - timeout * 3 / 4);
         assert_eq!(deadline.waiting_limit, None);
         assert_eq!(fixture.check_after(2 * timeout).waiting_limit, Some(fixture.now));
     }
@@ -91,6 +92,15 @@ fn failing_neighbours_are_tried_ever_more_rarely_and_in_different_turns() {
 }
 
 #[test]
+fn a_failure_without_load_suspends_nobody() {
+    let mut fixture = Fixture::new();
+    fixture.certify_blocks(1, TIMEOUT, 1);
+    fixture.enter_term(2);
+    fixture.pacemaker.record_nullification(2, fixture.now + LOAD_MEMORY);
+    assert!(!fixture.pacemaker.is_suspended(9));
+}
+
+#[test]
 fn a_leader_relies_only_on_a_predecessor_that_has_not_failed_it() {
     for (failed_term, is_trusted) in [(5, true), (6, false), (7, false)] {
         let mut fixture = Fixture::new();
@@ -105,7 +115,7 @@ fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
     for term in 1..100 {
         fixture.fail_term(term);
         assert!(
-            (1..=7).filter(|offset| fixture.pacemaker.is_suspended(term + offset)).count() <= 2
+            (1..=7).filter(|offset| fixture.pacemaker.is_suspended(term + offset)).count() <= 3
         );
     }
     assert_eq!(fixture.pacemaker.get_slowdown(), MAX_SLOWDOWN);
