@@ -71,6 +71,8 @@ struct Entry {
     encoded: Vec<u8>,
     id: OperationId,
     is_resolved: bool,
+    /// The attempts that had no room for it.
+    overload_count: u32,
     /// The nodes that refused the operation for good.
     refusals: Vec<(usize, ErrorCode)>,
 }
@@ -83,6 +85,7 @@ impl Client {
             id: OperationId::from_encoded(&encoded),
             encoded,
             is_resolved: false,
+            overload_count: 0,
             refusals: Vec::new(),
         };
         Submission {
@@ -106,8 +109,8 @@ impl Client {
 }
 
 impl Submission {
-    /// Resolves an operation as [`ErrorCode::Overloaded`] if the only node that was asked has no
-    /// room for it, instead of retrying. It is for callers that shed load. That node may lie, so
+    /// Resolves an operation as [`ErrorCode::Overloaded`] if no node that was asked has
+    /// room for it, instead of retrying. It is for callers that shed load. A node may lie, so
     /// such an operation can still execute until another one takes its nonce.
     #[must_use]
     pub fn report_overload(self) -> Self {
@@ -277,7 +280,8 @@ impl Submission {
             self.client.directory.suspend_node(node_index);
         }
         if error.code == ErrorCode::Overloaded {
-            if self.reports_overload && self.attempt_count == 1 {
+            self.entries[index].overload_count += 1;
+            if self.reports_overload && self.entries[index].overload_count >= self.attempt_count {
                 return true;
             }
             if self.awaited_node.is_some_and(|(index, _)| index == node_index) {

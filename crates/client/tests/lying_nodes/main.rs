@@ -13,11 +13,19 @@ use rand_chacha::ChaCha8Rng;
 use tovana_client::api::ErrorCode;
 use tovana_client::api::batch::BatchEvent;
 use tovana_client::{Client, ClientError, PayrollEntry, Wallet};
-use tovana_protocol::{Address, Amount};
+use tovana_protocol::{Action, Address, Amount, Operation, SignedAction, encode};
 
 const RECIPIENT: Address = Address([9; 32]);
-const FAULTS: [Behaviour; 7] =
-    [Unavailable, Stalled, LosesAnswers, Refuses, ForgesReceipts, ReplaysReceipts, SendsGarbage];
+const FAULTS: [Behaviour; 8] = [
+    Unavailable,
+    Stalled,
+    LosesAnswers,
+    Refuses,
+    ForgesReceipts,
+    ReplaysReceipts,
+    SendsGarbage,
+    Overloaded,
+];
 
 fn create_wallet(client: &Client) -> Wallet {
     Wallet::new(client.clone(), derive_keys(200))
@@ -51,6 +59,17 @@ async fn forged_receipts_from_every_node_are_never_accepted() {
     chain.lock().behaviours.fill(ForgesReceipts);
     let error = wallet.transfer(RECIPIENT, Amount(1)).await.unwrap_err();
     assert!(matches!(error, ClientError::Unacknowledged { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn overload_is_reported_only_on_request() {
+    let (client, _) = start_network(&[Overloaded, Honest, Honest, Honest, Honest]).await;
+    let action = Action::Transfer { recipient: RECIPIENT, amount: Amount(1) };
+    let signed = SignedAction::sign(client.get_network_id(), &derive_keys(200).identity, 0, action);
+    let start = || client.start_submission(vec![encode(&Operation::from(signed.clone()))], 0);
+    let reported = start().report_overload().receive_resolutions().await.unwrap();
+    assert_eq!(reported[0].1.as_ref().unwrap_err().code, ErrorCode::Overloaded);
+    assert!(start().receive_resolutions().await.unwrap()[0].1.is_ok());
 }
 
 #[tokio::test]

@@ -33,6 +33,8 @@ pub enum Behaviour {
     /// Answers with the receipt of the first operation in the log.
     ReplaysReceipts,
     SendsGarbage,
+    /// Has no room for any operation.
+    Overloaded,
 }
 
 /// Each operation is a block of its own.
@@ -204,6 +206,7 @@ impl Chain {
     ) -> Result<Receipt, ApiError> {
         match behaviour {
             Behaviour::Refuses => Err(ApiError::new(ErrorCode::InsufficientBalance, "false")),
+            Behaviour::Overloaded => Err(ApiError::new(ErrorCode::Overloaded, "full")),
             Behaviour::ReplaysReceipts => {
                 self.receipts.first().cloned().ok_or(ApiError::new(ErrorCode::NonceUsed, "false"))
             }

@@ -144,6 +144,7 @@ impl Generator {
             stop.run_until_cancelled(tokio::time::sleep(delay)).await;
         }
         let (start, start_us) = (Instant::now(), get_unix_time_us());
+        let _fillers = AbortOnDropHandle::new(tokio::spawn(self.sender.clone().fill_gaps()));
         let mut ticks = tokio::time::interval(self.options.batch_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut requests = requests.peekable();

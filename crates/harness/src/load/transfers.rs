@@ -5,13 +5,12 @@
 //! transfer, or to a minimal one if none comes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures::FutureExt as _;
-use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tovana_client::api::ErrorCode;
+use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::{Client, Resolution, Submission};
 use tovana_protocol::{Action, Amount, Operation, OperationId, encode};
 
@@ -24,7 +23,7 @@ use crate::history::{
 /// Bounds the generator's memory when the network is overloaded or down.
 const MAX_UNRESOLVED_TRANSFERS: usize = 1 << 20;
 /// Long enough for the refusals of the later nonces in flight, after which no gap is left.
-const FILLER_DELAY: Duration = Duration::from_millis(250);
+const FILLER_DELAY: Duration = Duration::from_millis(150);
 const FILLER_AMOUNT: Amount = Amount(1);
 
 pub(super) struct Transfer {
@@ -166,36 +165,36 @@ impl TransferSender {
         }
     }
 
-    fn recover_from_refusals(self: &Arc<Self>, transfers: &[Transfer], resolutions: &[Resolution]) {
+    fn recover_from_refusals(&self, transfers: &[Transfer], resolutions: &[Resolution]) {
         let refused = (resolutions.iter())
             .filter(|(_, result)| {
                 result.as_ref().is_err_and(|error| error.code != ErrorCode::NonceUsed)
             })
             .map(|(index, _)| &transfers[*index]);
         // A refused filler means that the account is empty, so the later transfers fail anyway.
-        let refused = refused.filter(|transfer| !transfer.is_filler);
-        self.release_nonces(refused.map(|transfer| (transfer.sender, transfer.nonce)).collect());
+        for transfer in refused.filter(|transfer| !transfer.is_filler) {
+            self.accounts.nonces.release(transfer.sender, transfer.nonce);
+        }
     }
 
-    /// Takes the senders and nonces of refused operations, and unblocks the nonces above them.
-    pub fn release_nonces(self: &Arc<Self>, refused: Vec<(u64, u64)>) {
-        if refused.is_empty() {
-            return;
-        }
-        refused.iter().for_each(|&(sender, nonce)| self.accounts.nonces.release(sender, nonce));
-        let this = self.clone();
-        tokio::spawn(async move {
+    /// Sends a minimal transfer for each refused nonce that blocks an idle sender's later ones.
+    pub async fn fill_gaps(self: Arc<Self>) {
+        loop {
+            let start = Instant::now();
             tokio::time::sleep(FILLER_DELAY).await;
-            for (sender, nonce) in refused {
-                if this.accounts.nonces.take_gap(sender, nonce) {
-                    this.send_filler(sender, nonce);
+            for (sender, nonces) in self.accounts.nonces.take_idle_gaps(start) {
+                for nonces in Vec::from_iter(nonces).chunks(MAX_BATCH_OPERATIONS) {
+                    let fillers = nonces.iter().map(|nonce| self.build_filler(sender, *nonce));
+                    tokio::spawn(
+                        self.clone().send_transfers(fillers.collect(), self.get_affinity(sender)),
+                    );
                 }
             }
-        });
+        }
     }
 
-    fn send_filler(self: &Arc<Self>, sender: u64, nonce: u64) {
-        let filler = Transfer {
+    fn build_filler(&self, sender: u64, nonce: u64) -> Transfer {
+        Transfer {
             scheduled_us: get_unix_time_us(),
             sender,
             nonce,
@@ -203,10 +202,7 @@ impl TransferSender {
             amount: FILLER_AMOUNT,
             is_filler: true,
             permit: self.permits.clone().try_acquire_owned().ok(),
-        };
-        let task: BoxFuture<_> =
-            self.clone().send_transfers(vec![filler], self.get_affinity(sender)).boxed();
-        tokio::spawn(task);
+        }
     }
 
     fn sign_transfer(&self, transfer: &Transfer) -> Vec<u8> {

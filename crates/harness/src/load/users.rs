@@ -167,7 +167,7 @@ impl Users {
             let result = wallet.complete_withdrawal(&pending, record_progress).await;
             if let Err(ClientError::Refused(_)) = result {
                 self.wallets.lock().remove(&account_index);
-                load.inspect(|load| load.release_nonces(vec![(account_index, pending.nonce)]));
+                load.inspect(|load| load.accounts.nonces.release(account_index, pending.nonce));
             }
             result.map(drop)
         };
