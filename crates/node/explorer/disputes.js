@@ -111,7 +111,11 @@ export function renderDispute(dispute, tip) {
       "ol.phases",
       phases,
       createPhase("Gate", "Hash locks check it.", gate),
-      createPhase("Outcome", "", createOutcome(dispute, tip)),
+      createPhase(
+        dispute.dismiss || dispute.forfeit ? "Outcome" : "Next",
+        "",
+        createOutcome(dispute, tip),
+      ),
     ),
   );
 }
