@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use bitcoin::secp256k1::{Keypair, Message};
+use bitcoin::secp256k1::{Keypair, Message, Parity, XOnlyPublicKey, ecdh};
 use bitcoin::{ScriptBuf, TapSighashType, Transaction};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut};
 use tovana_protocol::{
@@ -37,6 +37,20 @@ impl BaseKey {
     pub fn sign_sighash(&self, sighash: [u8; 32]) -> Signature {
         let message = Message::from_digest(sighash);
         Signature(CONTEXT.sign_schnorr_no_aux_rand(&message, &self.0).serialize())
+    }
+
+    /// Derives a secret that the owner of `other` derives too, by Diffie-Hellman. Returns `None` if
+    /// `other` is not on the curve.
+    pub fn derive_shared_secret(
+        &self,
+        other: OutputKey,
+        purpose: &str,
+        context: &[u8],
+    ) -> Option<[u8; 32]> {
+        // An output key has no parity, and the shared point's x coordinate does not depend on it.
+        let other = XOnlyPublicKey::from_slice(&other.0).ok()?.public_key(Parity::Even);
+        let point = ecdh::shared_secret_point(&other, &self.0.secret_key());
+        Some(derive_secret(point.first_chunk()?, purpose, context))
     }
 
     /// Sets the witness of one input, with `SIGHASH_DEFAULT`. `spent` has one output per input.

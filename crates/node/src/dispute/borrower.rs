@@ -19,8 +19,9 @@ use super::games::build_statement;
 use super::loan::{BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanTerms};
 use super::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use super::prefetcher::store_single_signature;
-use super::records::Channel;
+use super::records::{Channel, SeedSource};
 use super::roles::{get_member, list_signers};
+use super::seed_cipher::SeedCipher;
 use super::tasks::{retry_with_backoff, run_blocking};
 use crate::Context;
 
@@ -113,10 +114,13 @@ async fn borrow_channel(
 
     let request = BorrowChannel { terms, bond_txid };
     let call = || async { Ok(context.peers.call(&lender, &request, SETUP_TIMEOUT).await?) };
-    let Some(lent) = retry_with_backoff("borrowing the channel", call).await else {
+    let Some(mut lent) = retry_with_backoff("borrowing the channel", call).await else {
         context.database.remove(BONDS, &claim_txid)?;
         bail!("lender {lender} has no spare left, and returns bond {bond_txid}");
     };
+    let lender_key = get_member(context, &lender)?.claim_key;
+    let cipher = SeedCipher::new(&context.keys.payout, lender_key, bond_txid)?;
+    lent.held.seed_source = SeedSource::Borrowed(cipher.decrypt_seed(&lent.encrypted_seed)?);
     store_channel(context, *claim, lent).await
 }
 
@@ -143,9 +147,9 @@ async fn find_lender(
 
 async fn fund_bond(context: &Context, terms: &LoanTerms, lender: &Member) -> anyhow::Result<Bond> {
     let outputs = terms.build_bond_outputs(context, lender.claim_key);
-    let funded = context.broadcaster.fund(outputs.into()).await.with_context(|| {
-        format!("cannot pay the bond from base key {}", context.keys.payout.get_output_key())
-    })?;
+    let funded = context.broadcaster.fund(outputs.into()).await;
+    let funded = funded
+        .context("cannot pay the bond; fund the base address that `tovana key show` prints")?;
     let transaction = bitcoin::consensus::serialize(&funded.transaction);
     let bond = Bond { lender: lender.address, transaction, change_vout: funded.change_vout };
     context.database.put(BONDS, &terms.claim_txid, &bond)?;
@@ -158,7 +162,7 @@ async fn store_channel(
     claim: FinalClaim,
     lent: LentChannel,
 ) -> anyhow::Result<Channel> {
-    let LentChannel { mut held, acceptance, reject_signature } = lent;
+    let LentChannel { mut held, acceptance, reject_signature, .. } = lent;
     let (start_height, root) = (held.channel.get_start_height(), held.channel.get_root());
     let statement = build_statement(context, start_height, root, claim.tree.root).await?;
     run_blocking(context, move |context| {
@@ -169,7 +173,7 @@ async fn store_channel(
             &statement,
             claim.tree.key,
         )?;
-        ensure!(held.is_borrowed() && offer.matches_seed(&seed), "the seed is not the channel's");
+        ensure!(offer.matches_seed(&seed), "the seed is not the channel's");
         let graph = acceptance.verify(&offer)?;
         held.channel = Channel::new(held.channel.kind, offer, &graph);
         let reject_tree = held.channel.get_reject_tree();

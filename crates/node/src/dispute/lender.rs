@@ -18,7 +18,8 @@ use super::loan::{
     BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, read_final_transaction,
 };
 use super::prefetcher::get_prefetched_signature;
-use super::records::{ChannelKind, HeldChannel, SeedSource};
+use super::records::{ChannelKind, HeldChannel};
+use super::seed_cipher::SeedCipher;
 use super::tasks::run_blocking;
 use crate::{Context, NodeKind, Service, peer};
 
@@ -84,6 +85,7 @@ fn lend_channel(
 ) -> anyhow::Result<Option<LentChannel>> {
     let BorrowChannel { terms, bond_txid } = *request;
     ensure!(sender == terms.borrower, "the loan is for {}, not {sender}", terms.borrower);
+    let cipher = SeedCipher::new(&context.keys.claim, terms.refund_key, bond_txid)?;
     let (_, bond) = read_final_transaction(context, bond_txid)?;
     let [payment, commitment] =
         terms.build_bond_outputs(context, context.keys.claim.get_output_key());
@@ -119,12 +121,12 @@ fn lend_channel(
         return Ok(None);
     };
     tracing::info!(channel = %held.channel.id, borrower = %sender, "lent a spare channel");
-    let seed_source = SeedSource::Borrowed(held.derive_seed(&context.keys));
     Ok(Some(LentChannel {
         acceptance: context.channels.read_acceptance(&held.channel.id)?,
         reject_signature: find_reject_signature(context, &held, &claim)?
             .context("the spare has no Reject signature for the Claim")?,
-        held: HeldChannel { seed_source, ..held.as_ref().clone() },
+        encrypted_seed: cipher.encrypt_seed(&held.derive_seed(&context.keys))?,
+        held: held.as_ref().clone(),
     }))
 }
 

@@ -48,15 +48,18 @@ pub struct BorrowChannel {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct LentChannel {
-    /// Holds the channel's seed.
+    /// The lender's record, which holds no secret.
     pub held: HeldChannel,
+    /// See [`super::seed_cipher`].
+    pub encrypted_seed: Vec<u8>,
     pub acceptance: Acceptance,
     /// For the Claim that the bond names.
     pub reject_signature: Signature,
 }
 
 impl PeerRequest for FindSpare {
-    const NAME: &str = "find-spare-channel";
+    /// A borrower that cannot decrypt a seed asks under the first name, and so posts no bond.
+    const NAME: &str = "find-spare-channel-v2";
     const ALLOWS_STRANGERS: bool = true;
     type Response = ();
 }

@@ -39,6 +39,7 @@ mod records;
 pub(crate) mod rejects;
 pub(crate) mod relay;
 mod roles;
+mod seed_cipher;
 mod store;
 mod tasks;
 
