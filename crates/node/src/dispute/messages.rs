@@ -29,7 +29,7 @@ pub struct ConfirmChannel {
     pub kind: ChannelKind,
     pub offer: Offer,
     pub confirmation: Confirmation,
-    /// The challenger's half of the [`ChannelReceipt`].
+    /// The challenger's half of the `ChannelReceipt`.
     pub signature: Signature,
 }
 
