@@ -1,37 +1,10 @@
 //! A read of the base chain fails in the middle of a scan.
 
-use std::cell::Cell;
-
-use bitcoin::Transaction;
 use tovana_circuit::StageId;
 use tovana_circuit::testing::Lie;
-use tovana_dispute::{ChainError, FinalizedChain, GameError, Inclusion, MoveKind};
-use tovana_protocol::base::{OutPoint, Txid};
+use tovana_dispute::{GameError, MoveKind};
 
-use crate::support::{Fixture, Party, Simulation};
-
-struct FailingChain<'a> {
-    simulation: &'a Simulation,
-    remaining_reads: Cell<usize>,
-}
-
-impl FailingChain<'_> {
-    fn count_read(&self) -> Result<(), ChainError> {
-        let remaining = self.remaining_reads.get().checked_sub(1);
-        self.remaining_reads.set(remaining.ok_or_else(|| ChainError::new("injected failure"))?);
-        Ok(())
-    }
-}
-
-impl FinalizedChain for FailingChain<'_> {
-    fn find_spender(&self, outpoint: OutPoint) -> Result<Option<Inclusion>, ChainError> {
-        self.count_read().and_then(|()| self.simulation.find_spender(outpoint))
-    }
-
-    fn get_transaction(&self, txid: Txid) -> Result<Transaction, ChainError> {
-        self.count_read().and_then(|()| self.simulation.get_transaction(txid))
-    }
-}
+use crate::support::{Fixture, Party, Simulation, UnreliableChain};
 
 #[test]
 fn a_failure_at_any_read_is_an_error_and_loses_no_move() {
@@ -41,9 +14,11 @@ fn a_failure_at_any_read_is_an_error_and_loses_no_move() {
 
     let mut challenger = fixture.build_challenger(fixture.build_player());
     let mut kinds = Vec::new();
-    for read_count in 0..100 {
-        let chain = FailingChain { simulation: &simulation, remaining_reads: read_count.into() };
-        match challenger.take_move(&chain) {
+    for failing_index in 0..100 {
+        let chain = UnreliableChain::new(&simulation, Some(failing_index));
+        let result = challenger.take_move(&chain);
+        assert_eq!(result.is_err(), chain.has_failed(), "read {failing_index}");
+        match result {
             Ok(Some(next_move)) => kinds.push(next_move.kind),
             Ok(None) => break,
             Err(error) => assert!(matches!(error, GameError::Chain(_)), "{error}"),

@@ -9,7 +9,7 @@ use crate::support::{Fixture, Party, Simulation};
 fn both_watchers_win_and_the_second_rejects_what_the_first_left() {
     let fixtures = [Fixture::get_guilty(), Fixture::get_second_guilty()];
     let mut simulation = Simulation::new();
-    let claims = fixtures.map(|fixture| simulation.file_claims(fixture, &[1, 2, 3]));
+    let claims = fixtures.map(|fixture| simulation.file_claims(fixture, &[1, 2, 3, 4]));
     let mut cheaters = fixtures.map(|it| Party::from_asserter(it, it.build_liar(Lie::random(10))));
     let mut watchers = fixtures.map(Party::build_honest_challenger);
     simulation.run_game(fixtures[1], |simulation| {
@@ -36,4 +36,6 @@ fn both_watchers_win_and_the_second_rejects_what_the_first_left() {
     });
     assert_eq!(reject_counts, [2, 1]);
     assert!((0..2).all(|index| plan_rejects(&simulation, index, 3).is_empty()));
+    let kinds: Vec<_> = plan_rejects(&simulation, 1, 4).iter().map(|it| it.kind).collect();
+    assert_eq!(kinds, [MoveKind::Reject(claims[1][3].vault_index)]);
 }

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use tovana_circuit::Evidence;
-use tovana_dispute::{FalseClaim, FinalizedChain, Inclusion, Move, MoveKind, Outcome, Transcript};
+use tovana_dispute::{
+    AssertLabels, FalseClaim, FinalizedChain, Inclusion, Move, MoveKind, Outcome, Transcript,
+};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 
@@ -61,6 +63,20 @@ pub fn check_no_equivocation(moves: &[Move]) {
             let first = transactions.entry(kind).or_insert(transaction);
             assert!(*first == transaction, "{kind:?} has two versions");
         }
+    }
+}
+
+/// A Select must not answer labels that a reorg and a crash together could take away.
+pub fn check_labels_are_safe(
+    fixture: &Fixture,
+    chain: &ModelChain,
+    stored_labels: &[AssertLabels],
+    next_move: &Move,
+) {
+    if let MoveKind::Select(stage) = next_move.kind {
+        let rounds = fixture.graph.read_transcript(chain).unwrap().unwrap().rounds;
+        let is_final = rounds.iter().any(|round| round.stage == stage);
+        assert!(is_final || stored_labels.iter().any(|labels| labels.stage == stage));
     }
 }
 

@@ -1,22 +1,16 @@
 //! The honest party's node. It drives the state machine as the real one does, and it crashes.
 
-use std::cell::Cell;
-
-use bitcoin::Transaction;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tovana_circuit::Player;
 use tovana_circuit::testing::ToyTrace;
-use tovana_dispute::{
-    AssertLabels, ChainError, Challenger, Claimant, FalseClaim, FinalizedChain, GameError,
-    Inclusion, Move, Outcome,
-};
-use tovana_protocol::base::{OutPoint, Txid};
+use tovana_dispute::{AssertLabels, Challenger, Claimant, FalseClaim, GameError, Move, Outcome};
 use tovana_simulation::{Coverage, Random};
 
 use super::chain::ModelChain;
+use super::checker::check_labels_are_safe;
 use super::miner::Miner;
-use crate::support::{Fixture, PARAMETERS};
+use crate::support::{Fixture, PARAMETERS, UnreliableChain};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -97,6 +91,7 @@ impl HonestNode {
         }
         let failing_read = random.random_bool(0.1).then(|| random.random_range(0..60));
         for next_move in self.take_moves(chain, failing_read, coverage) {
+            check_labels_are_safe(self.fixture, chain, &self.stored_labels, &next_move);
             miner.submit_honest(&next_move);
             self.moves.push(next_move);
         }
@@ -147,7 +142,7 @@ impl HonestNode {
                 moves = self.fixture.build_rejecter().plan_rejects(chain, claims).unwrap().moves;
             }
         }
-        let chain = UnreliableChain { chain, remaining_reads: Cell::new(failing_read) };
+        let chain = UnreliableChain::new(chain, failing_read);
         loop {
             let result = match memory {
                 Memory::Watcher { challenger, .. } => challenger.take_move(&chain),
@@ -160,29 +155,5 @@ impl HonestNode {
                 Err(error) => panic!("the honest party has no move: {error}"),
             }
         }
-    }
-}
-
-/// Fails one read, after `remaining_reads` have succeeded.
-struct UnreliableChain<'a> {
-    chain: &'a ModelChain,
-    remaining_reads: Cell<Option<u32>>,
-}
-
-impl UnreliableChain<'_> {
-    fn count_read(&self) -> Result<(), ChainError> {
-        let remaining = self.remaining_reads.get();
-        self.remaining_reads.set(remaining.and_then(|count| count.checked_sub(1)));
-        if remaining == Some(0) { Err(ChainError::new("injected failure")) } else { Ok(()) }
-    }
-}
-
-impl FinalizedChain for UnreliableChain<'_> {
-    fn find_spender(&self, outpoint: OutPoint) -> Result<Option<Inclusion>, ChainError> {
-        self.count_read().and_then(|()| self.chain.find_spender(outpoint))
-    }
-
-    fn get_transaction(&self, txid: Txid) -> Result<Transaction, ChainError> {
-        self.count_read().and_then(|()| self.chain.get_transaction(txid))
     }
 }
