@@ -9,6 +9,8 @@
 //! - **Backoff.** When most terms fail, the timeouts are too short for the load or the network.
 //!   They double, and shrink again once blocks are final.
 
+#[cfg(test)]
+mod schedules;
 mod suspensions;
 #[cfg(test)]
 mod tests;

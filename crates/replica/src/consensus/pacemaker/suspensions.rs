@@ -43,7 +43,10 @@ impl Suspensions {
             .remove_entry(term)
             .map_or(MIN_TRIAL_PERIOD, |entry| MAX_TRIAL_PERIOD.min(2 * entry.period));
         let (turn, position) = (term / self.operator_count, term % self.operator_count);
-        let trial_turn = (turn + 2 + position).next_multiple_of(period) - position;
+        // A node that skipped the trial which all others hold could fail it, and so on forever.
+        let common_trial = (turn + 1 + position).next_multiple_of(MAX_TRIAL_PERIOD);
+        let trial_turn =
+            (turn + 2 + position).next_multiple_of(period).min(common_trial) - position;
         let end_term = trial_turn * self.operator_count + position;
         self.entries.push_back(Suspension { end_term, period });
         if self.entries.len() as u64 > (self.operator_count - 1) / 2 {

@@ -1,0 +1,136 @@
+//! Seeded schedules of a whole committee's pacemakers, at the granularity of terms.
+//!
+//! At first delays are arbitrary, and nodes miss terms or restart, so their records disagree. Then
+//! the network stabilizes at some delay. The faulty operators vote as suits them throughout.
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tovana_simulation::{Coverage, Random, run_schedules};
+
+use super::*;
+
+const OPERATION_TIMEOUT: Duration = Duration::from_millis(400);
+const TICK: Duration = Duration::from_millis(50);
+const BLOCKS_PER_TERM: u32 = 8;
+/// Three times the longest suspension, and a margin.
+const RECOVERY_TURNS: u64 = 52;
+const CHECKED_TURNS: u64 = 4;
+
+struct Committee {
+    /// `None` for a faulty operator.
+    pacemakers: Vec<Option<Pacemaker>>,
+    /// The chance that the faulty operators vote against a term, or stall their own.
+    fault_probability: f64,
+    term: u64,
+    now: Instant,
+    random: Random,
+}
+
+impl Committee {
+    fn new(mut random: Random) -> Self {
+        let (count, now) = (*[4, 7, 10, 16].choose(&mut random).unwrap(), Instant::now());
+        let faulty = (0..count).sample(&mut random, (count - 1) / 3);
+        let create = |index| Pacemaker::new(count, index, OPERATION_TIMEOUT, now);
+        Self {
+            pacemakers: (0..count)
+                .map(|index| (!faulty.contains(&index)).then(|| create(index)))
+                .collect(),
+            fault_probability: *[0.0, 0.5, 1.0].choose(&mut random).unwrap(),
+            term: 0,
+            now,
+            random,
+        }
+    }
+
+    fn count_faults(&self) -> usize {
+        (self.pacemakers.len() - 1) / 3
+    }
+
+    /// Runs the next term, in which a block takes `delay`. Returns whether it certified any.
+    fn run_term(&mut self, delay: Duration, miss_probability: f64) -> bool {
+        self.term += 1;
+        let (term, leader) = (self.term, self.term as usize % self.pacemakers.len());
+        let is_faulty = self.random.random_bool(self.fault_probability);
+        let is_stalled = is_faulty && self.pacemakers[leader].is_none();
+        let tolerated_count = if is_faulty { 0 } else { self.count_faults() };
+        let (absent, mut present): (Vec<_>, Vec<_>) = self
+            .pacemakers
+            .iter_mut()
+            .flatten()
+            .partition(|_| self.random.random_bool(miss_probability));
+        present.iter_mut().for_each(|node| node.enter_term(term, leader, self.now));
+
+        let (start, mut objection_count) = (self.now, absent.len());
+        while objection_count <= tolerated_count && (is_stalled || self.now < start + delay) {
+            let objects =
+                |deadline: Deadline| deadline.is_missed || deadline.waiting_limit.is_some();
+            objection_count = absent.len()
+                + present.iter().filter(|node| objects(node.check_deadline(self.now))).count();
+            self.now += TICK;
+        }
+        if objection_count > tolerated_count {
+            present.iter_mut().for_each(|node| node.record_nullification(term, self.now));
+            return false;
+        }
+        for block_index in 0..BLOCKS_PER_TERM {
+            self.now += if block_index == 0 { Duration::ZERO } else { delay };
+            for node in &mut present {
+                node.record_operations(term, 1, self.now);
+                node.record_finalization(self.now);
+            }
+        }
+        true
+    }
+
+    fn restart_node(&mut self) {
+        let (count, now) = (self.pacemakers.len(), self.now);
+        let index = self.random.random_range(0..count);
+        if let Some(node) = &mut self.pacemakers[index] {
+            *node = Pacemaker::new(count, index, OPERATION_TIMEOUT, now);
+        }
+    }
+
+    fn check_suspensions(&self, coverage: &Coverage) {
+        let count = self.pacemakers.len() as u64;
+        for (index, node) in self.pacemakers.iter().enumerate() {
+            let Some(node) = node else { continue };
+            let terms = (self.term + 1..=self.term + count).filter(|term| node.is_suspended(*term));
+            let leaders: Vec<_> = terms.map(|term| (term % count) as usize).collect();
+            assert!(2 * leaders.len() < self.pacemakers.len() && !leaders.contains(&index));
+            let suspends_correct = leaders.iter().any(|leader| self.pacemakers[*leader].is_some());
+            coverage.record_case_if(suspends_correct, "correct leader suspended");
+            coverage.record_case_if(node.get_slowdown() == MAX_SLOWDOWN, "longest timeouts");
+        }
+    }
+}
+
+#[test]
+fn every_correct_leader_completes_its_terms_once_the_network_is_stable() {
+    let cases = ["correct leader suspended", "longest timeouts"];
+    run_schedules(200..=2_000, &cases, |random, coverage| {
+        let mut committee = Committee::new(random);
+        let count = committee.pacemakers.len() as u64;
+        let miss_probability = *[0.0, 0.05, 0.3].choose(&mut committee.random).unwrap();
+        let max_delay_ms = *[300, 1_000, 30_000].choose(&mut committee.random).unwrap();
+        for _ in 0..committee.random.random_range(0..10 * count) {
+            let delay = Duration::from_millis(committee.random.random_range(1..max_delay_ms));
+            committee.run_term(delay, miss_probability);
+            if committee.random.random_bool(miss_probability) {
+                committee.restart_node();
+            }
+            committee.check_suspensions(coverage);
+        }
+
+        let delay = TICK * *[1, 4, 12, 60].choose(&mut committee.random).unwrap();
+        for index in 0..(RECOVERY_TURNS + CHECKED_TURNS) * count {
+            let has_succeeded = committee.run_term(delay, 0.0);
+            let is_correct = committee.pacemakers[(committee.term % count) as usize].is_some();
+            let must_succeed = is_correct && index >= RECOVERY_TURNS * count;
+            assert!(
+                has_succeeded || !must_succeed,
+                "term {} failed at delay {delay:?}",
+                committee.term
+            );
+        }
+    });
+}
