@@ -36,6 +36,8 @@ pub struct DevnetConfig {
     pub block_interval: Option<Duration>,
     /// The least time between two side blocks, in place of the nodes' default.
     pub side_block_interval: Option<Duration>,
+    /// Overrides the nodes' tuning of that name.
+    pub snapshot_interval_operations: Option<u64>,
     /// `max_vault_amount` is raised if the starting balances would need too many vaults.
     pub parameters: Parameters,
     /// Base coins of a node. By default, its stake and 8 times `max_vault_amount`.
@@ -61,6 +63,7 @@ impl DevnetConfig {
             starting_balance: Amount(1_000_000),
             block_interval: Some(Duration::from_secs(1)),
             side_block_interval: None,
+            snapshot_interval_operations: None,
             parameters: Parameters::default(),
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),

@@ -166,10 +166,13 @@ impl DevnetConfig {
         let mut text = format!(
             "network = \"../genesis/{NETWORK_FILE_NAME}\"\nkey_file = \"node.key\"\n\
              data_dir = \"data\"\nlisten = \"{api}\"\np2p_listen = \"{p2p}\"\n\
-             admin_listen = \"{admin}\"\n"
+             admin_listen = \"{admin}\"\n\n[tuning]\n"
         );
         if let Some(interval) = self.side_block_interval {
-            text += &format!("\n[tuning]\nblock_interval_ms = {}\n", interval.as_millis());
+            text += &format!("block_interval_ms = {}\n", interval.as_millis());
+        }
+        if let Some(count) = self.snapshot_interval_operations {
+            text += &format!("snapshot_interval_operations = {count}\n");
         }
         let write = |file: &mut dyn std::io::Write| file.write_all(text.as_bytes());
         Ok(write_file_atomically(&directory.join("node.toml"), FileAccess::Public, write)?)

@@ -124,6 +124,10 @@ impl Fault {
             &Self::EmptyDisk(node) => {
                 devnet.kill_nodes(&[node]);
                 devnet.erase_data(node)?;
+                // A second crash interrupts the recovery.
+                devnet.start_node(node)?;
+                sleep(duration / 4).await;
+                devnet.kill_nodes(&[node]);
                 start_and_recover(devnet, node).await
             }
             &Self::StaleDisk(node) => restore_stale_disk(devnet, node, duration).await,

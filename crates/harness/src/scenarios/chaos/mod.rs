@@ -40,6 +40,8 @@ const WAITING_INTERVAL_MS: u64 = 40;
 const TRANSFER_RATE: usize = 3_000;
 /// Of deposits, and of withdrawals.
 const BRIDGE_REQUEST_COUNT: usize = 1_000;
+/// Far below the default, so that restarted nodes read and download snapshots.
+const SNAPSHOT_INTERVAL_OPERATIONS: u64 = 1_000;
 const FAULTS_FILE_NAME: &str = "faults.log";
 
 #[derive(Clone, Copy)]
@@ -60,6 +62,7 @@ pub async fn run_short_scenario(options: &Options) -> anyhow::Result<Report> {
 async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
     let mut config = options.build_devnet_config();
     config.block_interval = Some(options.scale_interval(BLOCK_INTERVAL_MS));
+    config.snapshot_interval_operations = Some(SNAPSHOT_INTERVAL_OPERATIONS);
     let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();
     let (byzantine, honest) = operators.split_at(options.get_fault_count().max(1));
     for &node in byzantine {
