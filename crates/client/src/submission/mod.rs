@@ -23,6 +23,9 @@ use crate::{Client, ClientError, NodeError};
 
 /// The hedge delay doubles this many times, so a stalled network gets few repeated requests.
 const MAX_HEDGE_DOUBLINGS: u32 = 3;
+/// A mempool keeps an operation for 30 s. If the next request came later than that, a sender's
+/// queued nonces would expire in turn, and each gap would hold up all the later ones.
+const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a node that is up to date may leave operations unanswered, in case it censors them.
 const MAX_HEDGE_DEFERRAL: Duration = Duration::from_millis(1_500);
 const DEFERRAL_STEP: Duration = Duration::from_millis(50);
@@ -209,7 +212,8 @@ impl Submission {
         if !selection.is_trial {
             let now = Instant::now();
             let factor = 1 << self.hedge_count.min(MAX_HEDGE_DOUBLINGS);
-            self.next_attempt_time = now + directory.get_hedge_delay() * factor;
+            self.next_attempt_time =
+                now + MAX_HEDGE_INTERVAL.min(directory.get_hedge_delay() * factor);
             self.silent_node = Some((selection.index, now));
             self.awaited_node = self.silent_node;
         }
