@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use tovana_ledger::testkit::TestNetwork;
-use tovana_ledger::{Account, Config, Host, Ledger, get_account_key};
+use tovana_ledger::{Account, Config, Host, Ledger, Origin, get_account_key, list_transfer_keys};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, FormatVersion, MAX_SEGMENT_OPERATIONS, NetworkId,
-    Operation, Segment, Signature, SignedAction, encode,
+    Operation, Signature, SignedAction,
 };
 use tovana_state::{Overlay, Store, Tree};
 
@@ -22,9 +23,8 @@ use tovana_state::{Overlay, Store, Tree};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// About 60 ms at 140,000 transfers a second.
-const SEGMENTS_PER_BLOCK: usize = 32;
-const BLOCK_COUNT: usize = 100;
-const TRANSFER_COUNT: usize = BLOCK_COUNT * SEGMENTS_PER_BLOCK * MAX_SEGMENT_OPERATIONS;
+const TRANSFERS_PER_BLOCK: usize = 8_192;
+const TRANSFER_COUNT: usize = 100 * TRANSFERS_PER_BLOCK;
 
 /// Stands for a node that has verified the block's signatures in a batch.
 struct VerifiedHost;
@@ -51,45 +51,45 @@ fn add_time<T>(total: &mut Duration, run: impl FnOnce() -> T) -> T {
 }
 
 /// `accounts` holds each address with its next nonce.
-fn build_segments(
+fn build_transfers(
     config: &Config,
     accounts: &mut [(Address, u64)],
     mut pick_index: impl FnMut() -> usize,
-) -> Vec<Segment> {
+) -> Vec<Operation> {
     let build_transfer = |_| {
         let action = Action::Transfer { recipient: accounts[pick_index()].0, amount: Amount(1) };
         let (sender, nonce) = &mut accounts[pick_index()];
         *nonce += 1;
-        encode(&Operation::Signed(SignedAction {
+        Operation::Signed(SignedAction {
             version: FormatVersion::V1,
             network_prefix: config.network_id.get_prefix(),
             sender: *sender,
             nonce: *nonce - 1,
             action,
             signature: Signature([0; 64]),
-        }))
+        })
     };
-    let transfers: Vec<_> = (0..TRANSFER_COUNT).map(build_transfer).collect();
-    transfers
-        .chunks(MAX_SEGMENT_OPERATIONS)
-        .map(|chunk| Segment::Operations(chunk.into()))
-        .collect()
+    (0..TRANSFER_COUNT).map(build_transfer).collect()
 }
 
-/// Returns the time to execute, merge, hash, and free the parent state, which a node keeps.
-fn run_blocks(config: &Config, state: &mut Tree, segments: &[Segment]) -> [Duration; 4] {
-    let [mut execute, mut merge, mut hash, mut free] = [Duration::ZERO; 4];
-    for block in segments.chunks(SEGMENTS_PER_BLOCK) {
+/// Returns the time to load, execute, merge and hash, and to free the parent, which a node keeps.
+fn run_blocks(config: &Config, state: &mut Tree, transfers: &[Operation]) -> [Duration; 4] {
+    let [mut load, mut execute, mut merge, mut free] = [Duration::ZERO; 4];
+    for block in transfers.chunks(TRANSFERS_PER_BLOCK) {
         let (mut overlay, mut host) = (Overlay::new(state.clone()), VerifiedHost);
+        let keys = block.par_chunks(MAX_SEGMENT_OPERATIONS).flat_map_iter(list_transfer_keys);
+        add_time(&mut load, || overlay.load_values(keys.collect()));
         let mut ledger = Ledger::new(config, &mut overlay, &mut host);
         add_time(&mut execute, || {
-            block.iter().for_each(|segment| assert_eq!(ledger.execute_segment(0, segment), []));
+            for transfer in block {
+                assert_eq!(ledger.execute_logged(Origin::Segment(0), transfer), Ok(()));
+            }
         });
         let child = add_time(&mut merge, || overlay.into_tree());
-        add_time(&mut hash, || child.compute_root());
+        add_time(&mut merge, || child.compute_root());
         add_time(&mut free, || *state = child);
     }
-    [execute, merge, hash, free]
+    [load, execute, merge, free]
 }
 
 fn main() {
@@ -111,12 +111,12 @@ fn main() {
             true => (account_count as f64).powf(random.random()) as usize - 1,
             false => random.random_range(0..account_count),
         };
-        let segments = build_segments(&config, &mut accounts, pick_index);
-        let [execute, merge, hash, free] = run_blocks(&config, &mut state, &segments)
+        let transfers = build_transfers(&config, &mut accounts, pick_index);
+        let [load, execute, merge, free] = run_blocks(&config, &mut state, &transfers)
             .map(|total| 1e6 * total.as_secs_f64() / TRANSFER_COUNT as f64);
         println!(
             "{account_count} accounts, {name}, µs a transfer: \
-             execute {execute:.2}, merge {merge:.2}, hash {hash:.2}, free {free:.2}"
+             load {load:.2}, execute {execute:.2}, merge and hash {merge:.2}, free {free:.2}"
         );
     }
 }

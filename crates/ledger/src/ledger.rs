@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use tovana_protocol::{
     Action, Address, Amount, Digest, Operation, Segment, Signature, SignedAction,
 };
-use tovana_state::{ReadStore, Store};
+use tovana_state::{Key, ReadStore, Store};
 
 use crate::import::TaggedTransaction;
 use crate::storage::TOTALS;
@@ -21,6 +21,11 @@ pub fn prefetch_accounts<'a>(
     store: &impl ReadStore,
     operations: impl IntoIterator<Item = &'a Operation>,
 ) {
+    store.prefetch(&list_transfer_keys(operations));
+}
+
+/// Lists the keys that the transfers among `operations` write if they succeed.
+pub fn list_transfer_keys<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> Vec<Key> {
     let mut keys = Vec::with_capacity(2 * PREFETCH_BATCH_LENGTH);
     for operation in operations {
         if let Operation::Signed(signed) = operation
@@ -29,7 +34,7 @@ pub fn prefetch_accounts<'a>(
             keys.extend([&signed.sender, recipient].map(get_account_key));
         }
     }
-    store.prefetch(&keys);
+    keys
 }
 
 /// How an operation reached the ledger.

@@ -30,7 +30,7 @@ pub use event::Event;
 pub use genesis::{Config, write_genesis_state};
 pub use host::Host;
 pub use import::ImportCursor;
-pub use ledger::{Ledger, PREFETCH_BATCH_LENGTH, prefetch_accounts};
+pub use ledger::{Ledger, PREFETCH_BATCH_LENGTH, list_transfer_keys, prefetch_accounts};
 pub use queries::Queries;
 pub use records::*;
 pub use rules::{MAX_PROOFS_PER_HEIGHT, MAX_QUEUE_LENGTH, MAX_STANDING_WATCHERS, judge_claim};

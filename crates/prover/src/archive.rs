@@ -1,11 +1,13 @@
 //! The stored base blocks and side segments from which settlement runs.
 
+use std::collections::VecDeque;
+
 use rayon::prelude::*;
-use tovana_ledger::{PREFETCH_BATCH_LENGTH, prefetch_accounts};
+use tovana_ledger::list_transfer_keys;
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition, Txid};
-use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment, merkle};
+use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, Segment, merkle};
 use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Source};
-use tovana_state::ReadStore;
+use tovana_state::Key;
 
 use crate::HistoryError;
 
@@ -31,14 +33,22 @@ pub struct ArchivedSegment {
     pub has_valid_signatures: bool,
 }
 
+/// The segments that are read together, in parallel.
+const MAX_READ_AHEAD_SEGMENTS: u64 = 64;
+
 /// Reads each segment once for all of its steps.
 pub(crate) struct ArchiveSource<'a> {
     archive: &'a dyn Archive,
     network_id: NetworkId,
-    current: Option<CurrentSegment>,
+    /// Consecutive segments, from the current one on.
+    segments: VecDeque<LoadedSegment>,
+    /// How many more steps the caller will run, which limits the reading ahead.
+    pub remaining_step_count: u64,
+    /// The accounts of the segments that were read last, for the caller to take.
+    pub upcoming_keys: Vec<Key>,
 }
 
-struct CurrentSegment {
+struct LoadedSegment {
     position: (LogId, u64),
     segment: Segment,
     /// For each operation, whether it is an action with a valid signature.
@@ -47,34 +57,52 @@ struct CurrentSegment {
 
 impl<'a> ArchiveSource<'a> {
     pub fn new(archive: &'a dyn Archive, network_id: NetworkId) -> Self {
-        Self { archive, network_id, current: None }
+        let (segments, upcoming_keys) = Default::default();
+        Self { archive, network_id, segments, remaining_step_count: 0, upcoming_keys }
     }
 
-    fn load_segment(&mut self, log: &LogId, index: u64) -> Result<&CurrentSegment, HistoryError> {
-        let position = (*log, index);
-        self.current.take_if(|current| current.position != position);
-        match &mut self.current {
-            Some(current) => Ok(current),
-            empty => {
-                let ArchivedSegment { segment, has_valid_signatures, .. } =
-                    self.archive.get_segment(log, index)?;
-                let operations = segment.get_operations();
-                let is_signed = if has_valid_signatures {
-                    vec![true; operations.len()]
-                } else {
-                    operations
-                        .par_iter()
-                        .map(|bytes| is_signed_action(&self.network_id, bytes))
-                        .collect()
-                };
-                Ok(empty.insert(CurrentSegment { position, segment, is_signed }))
+    fn load_segment(&mut self, log: &LogId, index: u64) -> Result<&LoadedSegment, HistoryError> {
+        while self.segments.pop_front_if(|loaded| loaded.position != (*log, index)).is_some() {}
+        if self.segments.is_empty() {
+            let count = self.remaining_step_count / MAX_SEGMENT_OPERATIONS as u64;
+            let end = log.segment_count.min(index + count.min(MAX_READ_AHEAD_SEGMENTS));
+            let indexes = (index..end.max(index + 1)).into_par_iter();
+            let results: Vec<_> = indexes.map(|index| self.read_segment(log, index)).collect();
+            let mut results = results.into_iter();
+            // The error of a later segment shows again if a step needs that segment.
+            let first = results.next().transpose()?;
+            self.upcoming_keys.clear();
+            for (loaded, keys) in first.into_iter().chain(results.map_while(Result::ok)) {
+                self.segments.push_back(loaded);
+                self.upcoming_keys.extend(keys);
             }
         }
+        Ok(&self.segments[0])
+    }
+
+    fn read_segment(
+        &self,
+        log: &LogId,
+        index: u64,
+    ) -> Result<(LoadedSegment, Vec<Key>), HistoryError> {
+        let ArchivedSegment { segment, has_valid_signatures, .. } =
+            self.archive.get_segment(log, index)?;
+        let encoded = segment.get_operations().iter();
+        let operations: Vec<_> = encoded.map(|bytes| Operation::decode(bytes).ok()).collect();
+        let is_signed = match has_valid_signatures {
+            true => vec![true; operations.len()],
+            false => operations
+                .par_iter()
+                .map(|it| is_signed_action(&self.network_id, it.as_ref()))
+                .collect(),
+        };
+        let keys = list_transfer_keys(operations.iter().flatten());
+        Ok((LoadedSegment { position: (*log, index), segment, is_signed }, keys))
     }
 }
 
-fn is_signed_action(network_id: &NetworkId, bytes: &[u8]) -> bool {
-    matches!(Operation::decode(bytes), Ok(Operation::Signed(action)) if action.verify_signature(network_id))
+fn is_signed_action(network_id: &NetworkId, operation: Option<&Operation>) -> bool {
+    matches!(operation, Some(Operation::Signed(action)) if action.verify_signature(network_id))
 }
 
 impl Source for ArchiveSource<'_> {
@@ -105,18 +133,5 @@ impl Source for ArchiveSource<'_> {
     ) -> Result<(Vec<u8>, Option<bool>), HistoryError> {
         let (current, index) = (self.load_segment(log, segment_index)?, operation_index as usize);
         Ok((current.segment.get_operations()[index].clone(), Some(current.is_signed[index])))
-    }
-
-    fn prefetch_accounts(&self, ledger: &impl ReadStore, operation_index: u32) {
-        let index = operation_index as usize;
-        if let Some(current) =
-            self.current.as_ref().filter(|_| index.is_multiple_of(PREFETCH_BATCH_LENGTH))
-        {
-            let batch =
-                current.segment.get_operations().iter().skip(index).take(PREFETCH_BATCH_LENGTH);
-            let operations: Vec<_> =
-                batch.filter_map(|bytes| Operation::decode(bytes).ok()).collect();
-            prefetch_accounts(ledger, &operations);
-        }
     }
 }

@@ -11,6 +11,9 @@ use crate::archive::ArchiveSource;
 use crate::thread_pool::run_on_pool;
 use crate::{Archive, HistoryError};
 
+/// Between two slices, the accounts of the segments that were read ahead are loaded.
+const STEPS_PER_SLICE: u64 = 128;
+
 /// The point after `step_count` steps of a height. Any count past the last step means its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
@@ -95,7 +98,10 @@ impl State {
             }
             let is_last_height = settlement.cursor.get_height() == target.height;
             let end = if is_last_height { target.step_count } else { u64::MAX };
-            step_count += settlement.run_steps(&mut source, end.saturating_sub(step_count))?;
+            source.remaining_step_count = end.saturating_sub(step_count);
+            let slice_step_count = source.remaining_step_count.min(STEPS_PER_SLICE);
+            step_count += settlement.run_steps(&mut source, slice_step_count)?;
+            settlement.ledger.load_values(std::mem::take(&mut source.upcoming_keys));
         }
         let Settlement { ledger, records, cursor } = settlement;
         let (ledger, records) = (ledger.into_tree(), records.into_tree());

@@ -95,7 +95,6 @@ impl<S: Store> Settlement<S> {
                     Task::Operations { segment_index, next_index, count } => {
                         let (bytes, is_signed) =
                             source.read_operation(&execution.log, segment_index, next_index)?;
-                        source.prefetch_accounts(&self.ledger, next_index);
                         self.execute_operation(&config, source, segment_index, &bytes, is_signed)?;
                         let task = Task::from_operations(segment_index, next_index + 1, count);
                         Phase::Execute(Execution { task, ..execution })

@@ -62,9 +62,6 @@ pub trait Source {
         segment_index: u64,
         operation_index: u32,
     ) -> Result<(Vec<u8>, Option<bool>), Self::Error>;
-
-    /// A hint that the operation just read executes on `ledger` next. It cannot affect the result.
-    fn prefetch_accounts(&self, _ledger: &impl ReadStore, _operation_index: u32) {}
 }
 
 /// Serves the ledger from a [`Source`]. The ledger's reads cannot fail, so it keeps the error.

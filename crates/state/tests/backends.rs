@@ -89,6 +89,7 @@ proptest! {
         let (mut expected, mut overlay) = (original.clone(), Overlay::new(original.clone()));
         for write in second.chunks(1) {
             overlay.prefetch(&[write[0].0]);
+            overlay.load_values(second.iter().step_by(3).map(|(key, _)| *key).collect());
             prop_assert_eq!(copy_value(&overlay, &write[0].0), copy_value(&expected, &write[0].0));
             apply_writes(&mut expected, write);
             apply_writes(&mut overlay, write);

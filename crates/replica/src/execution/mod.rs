@@ -14,11 +14,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use rayon::prelude::*;
 use tokio::sync::SetOnce;
 use tovana_chain::Follower;
-use tovana_ledger::{
-    Ledger, LedgerError, Origin, PREFETCH_BATCH_LENGTH, Queries, prefetch_accounts, schedule,
-};
+use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, schedule};
 use tovana_protocol::{BaseHeight, Operation, Segment};
 use tovana_state::{Overlay, Store, Tree};
 
@@ -28,6 +27,9 @@ use self::thread::ExecutionThread;
 use crate::segment::CheckedSegment;
 use crate::store::Log;
 use crate::{SettledLedger, StoreError, run_blocking};
+
+/// The accounts of this many segments fit in an overlay several times.
+const SEGMENTS_PER_LOAD: usize = 64;
 
 /// Why an honest operator does not vote for a block.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -184,7 +186,8 @@ impl Executor {
         let Execution { state: ChainState { tree, mut log }, violation: mut first_violation } =
             execution;
         let (mut overlay, mut resumption) = (Overlay::new(tree), None);
-        for checked in segments {
+        for (offset, checked) in segments.iter().enumerate() {
+            load_accounts(&mut overlay, segments, offset);
             let violation = self.apply_segment(&mut overlay, log.get_segment_count(), checked)?;
             log.append(&checked.hashed);
             if let (Segment::Import(height), None) = (&checked.hashed.segment, &violation) {
@@ -210,21 +213,27 @@ impl Executor {
         let origin = Origin::Segment(segment_index);
         let describe = |error| Violation::Ledger { segment_index, error };
         let mut violation = None;
+        let mut ledger = Ledger::new(&self.config, store, &mut host);
         if let Segment::Import(height) = checked.hashed.segment {
-            let mut ledger = Ledger::new(&self.config, store, &mut host);
             violation = ledger.import_block(origin, height).err().map(describe);
         }
-        for batch in checked.operations.chunks(PREFETCH_BATCH_LENGTH) {
-            prefetch_accounts(store, batch.iter().flatten());
-            let mut ledger = Ledger::new(&self.config, store, &mut host);
-            for operation in batch {
-                let result = match operation {
-                    Some(operation) => ledger.execute_logged(origin, operation).map_err(describe),
-                    None => Err(Violation::InvalidSignature(segment_index)),
-                };
-                violation = violation.or(result.err());
-            }
+        for operation in &checked.operations {
+            let result = match operation {
+                Some(operation) => ledger.execute_logged(origin, operation).map_err(describe),
+                None => Err(Violation::InvalidSignature(segment_index)),
+            };
+            violation = violation.or(result.err());
         }
         host.finish().map(|()| violation)
+    }
+}
+
+/// At the first `offset` of each group of segments, loads the accounts of that group.
+fn load_accounts(overlay: &mut Overlay, segments: &[Arc<CheckedSegment>], offset: usize) {
+    if offset.is_multiple_of(SEGMENTS_PER_LOAD) {
+        let group = segments[offset..].par_iter().take(SEGMENTS_PER_LOAD).with_min_len(2);
+        let keys =
+            group.flat_map_iter(|checked| list_transfer_keys(checked.operations.iter().flatten()));
+        overlay.load_values(keys.collect());
     }
 }

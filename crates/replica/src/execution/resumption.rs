@@ -14,7 +14,7 @@ use tovana_protocol::BaseHeight;
 use tovana_state::{Overlay, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
-use super::Executor;
+use super::{Executor, load_accounts};
 use crate::segment::CheckedSegment;
 use crate::{StoreError, run_blocking};
 
@@ -50,8 +50,9 @@ impl Executor {
         let executor = Arc::clone(self);
         self.run(move || {
             let mut overlay = Overlay::new(tree);
-            for (index, checked) in (first_index..).zip(&segments) {
-                executor.apply_segment(&mut overlay, index, checked)?;
+            for (offset, checked) in segments.iter().enumerate() {
+                load_accounts(&mut overlay, &segments, offset);
+                executor.apply_segment(&mut overlay, first_index + offset as u64, checked)?;
             }
             Ok(overlay.into_tree())
         })

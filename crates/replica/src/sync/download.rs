@@ -39,6 +39,10 @@ impl Cursor {
         header.next_committee != self.committee.compute_digest()
     }
 
+    pub(super) fn build_query(&self) -> CommitQuery {
+        CommitQuery { height: self.height, segment_count: self.log.get_segment_count() }
+    }
+
     fn advance(
         &mut self,
         record: &HeaderRecord,
@@ -62,12 +66,18 @@ pub async fn download_commits(
     chain: &Chain,
     peers: &Peers,
     peer: &Peer,
-    mut cursor: Cursor,
+    cursor: Cursor,
 ) -> Result<(Vec<Commit>, Cursor), SyncError> {
-    let query =
-        CommitQuery { height: cursor.height, segment_count: cursor.log.get_segment_count() };
-    let response = peers.fetch(peer, COMMITS_PATH, &query).await?;
-    let network_id = chain.network_id;
+    let response = peers.fetch(peer, COMMITS_PATH, &cursor.build_query()).await?;
+    verify_response(chain.network_id, cursor, response).await
+}
+
+/// Returns the commits of `response` up to the end of the epoch, and the cursor after them.
+pub async fn verify_response(
+    network_id: NetworkId,
+    mut cursor: Cursor,
+    response: Vec<EncodedCommit>,
+) -> Result<(Vec<Commit>, Cursor), SyncError> {
     run_blocking(move || Ok((verify_commits(&network_id, &mut cursor, response)?, cursor))).await
 }
 

@@ -1,26 +1,31 @@
 //! Follows the chain while this node does not get blocks from consensus.
 //!
-//! The next response is downloaded and its signatures verified, on all cores, while the previous
-//! one executes.
+//! Four stages work on successive responses at once: download, verification, execution and commit.
+//! Each passes its results on in order, errors included, and the first error ends them all.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tovana_protocol::Header;
+use tovana_protocol::{Header, SideHeight};
 
-use super::download::{SyncError, download_commits};
+use super::download::{SyncError, verify_response};
+use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
 use super::{Peers, RETRY_DELAY, snapshot};
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::execution::{ChainState, Violation};
-use crate::store::Commit;
-use crate::{Peer, StoreError, View, run_blocking};
+use crate::store::{Commit, Cursor};
+use crate::{Peer, StoreError, run_blocking};
 
 /// How long consensus may deliver nothing before an operator asks its peers.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A peer that serves slowly on purpose delays this node for at most this long.
 const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(3);
+
+type Input<T> = mpsc::Receiver<Result<T, SyncError>>;
+type Output<T> = mpsc::Sender<Result<T, SyncError>>;
 
 /// Returns only if the disk fails.
 pub async fn follow_peers(
@@ -56,43 +61,123 @@ async fn follow_peer(
     peer: &Peer,
     participation: &Participation,
 ) -> Result<(), SyncError> {
-    let deadline = Instant::now() + PEER_ROTATION_INTERVAL;
-    let mut view = chain.get_view();
-    let (mut commits, mut cursor) = download_commits(chain, peers, peer, view.get_cursor()).await?;
-    while let Some(last) = commits.last() {
-        let continues = !cursor.is_ended_by(&last.record.certified.header)
-            && Instant::now() < deadline
-            && participation.is_stalled(STALL_TIMEOUT);
-        if !continues {
-            return apply_commits(chain, &view, commits).await.map(drop);
-        }
-        let height = cursor.height;
-        let (applied, next) = tokio::join!(
-            apply_commits(chain, &view, commits),
-            download_commits(chain, peers, peer, cursor)
+    let view = chain.get_view();
+    let (cursor, state) = (view.get_cursor(), view.get_chain_state());
+    drop(view);
+    let (response_sender, responses) = mpsc::channel(1);
+    let (verified_sender, verified) = mpsc::channel(1);
+    let (executed_sender, executed) = mpsc::channel(1);
+    let earlier_stages = async {
+        tokio::join!(
+            download_responses(peers, peer, participation, &cursor, response_sender),
+            verify_responses(chain, cursor.clone(), responses, verified_sender),
+            execute_responses(chain, state, verified, executed_sender),
         );
-        view = chain.get_view();
-        if !applied? || view.header.height != height {
-            break;
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = commit_responses(chain, cursor.height, executed) => result,
+        never = earlier_stages => never,
+    }
+}
+
+/// Stays one response ahead of verification, which bounds the memory that a lying peer can take.
+async fn download_responses(
+    peers: &Peers,
+    peer: &Peer,
+    participation: &Participation,
+    cursor: &Cursor,
+    output: Output<Vec<EncodedCommit>>,
+) {
+    let deadline = Instant::now() + PEER_ROTATION_INTERVAL;
+    let mut next_query = Some(cursor.build_query());
+    while let Some(query) = next_query
+        && let Ok(permit) = output.reserve().await
+    {
+        let response: Result<Vec<EncodedCommit>, _> = peers.fetch(peer, COMMITS_PATH, &query).await;
+        let last = response.as_ref().ok().and_then(|commits| commits.last());
+        next_query = (last.map(|commit| &commit.record.certified.header))
+            .filter(|header| !cursor.is_ended_by(header))
+            .filter(|_| Instant::now() < deadline && participation.is_stalled(STALL_TIMEOUT))
+            .map(|header| CommitQuery {
+                height: header.height,
+                segment_count: header.segment_count,
+            });
+        permit.send(response.map_err(SyncError::from));
+    }
+}
+
+async fn verify_responses(
+    chain: &Chain,
+    mut cursor: Cursor,
+    mut input: Input<Vec<EncodedCommit>>,
+    output: Output<Vec<Commit>>,
+) {
+    while let Some(response) = input.recv().await {
+        let verify = async {
+            let commits;
+            (commits, cursor) =
+                verify_response(chain.network_id, cursor.clone(), response?).await?;
+            Ok(commits)
+        };
+        let result: Result<Vec<Commit>, _> = verify.await;
+        let last = result.as_ref().ok().and_then(|commits| commits.last());
+        let continues = last.is_some_and(|last| !cursor.is_ended_by(&last.record.certified.header));
+        if output.send(result).await.is_err() || !continues {
+            return;
         }
-        (commits, cursor) = next?;
+    }
+}
+
+async fn execute_responses(
+    chain: &Chain,
+    mut state: ChainState,
+    mut input: Input<Vec<Commit>>,
+    output: Output<(Vec<Commit>, ChainState)>,
+) {
+    while let Some(commits) = input.recv().await {
+        let execute = async {
+            let commits = commits?;
+            state = execute_commits(chain, state.clone(), &commits).await?;
+            Ok((commits, state.clone()))
+        };
+        let result = execute.await;
+        let has_failed = result.is_err();
+        if output.send(result).await.is_err() || has_failed {
+            return;
+        }
+    }
+}
+
+/// Stops if consensus has committed first.
+async fn commit_responses(
+    chain: &Arc<Chain>,
+    mut height: SideHeight,
+    mut input: Input<(Vec<Commit>, ChainState)>,
+) -> Result<(), SyncError> {
+    while let Some((commits, state)) = input.recv().await.transpose()?
+        && let Some(last_height) = commits.last().map(|last| last.record.certified.header.height)
+        && chain.commit(height, None, commits, state).await?
+    {
+        height = last_height;
     }
     Ok(())
 }
 
 /// Executes as settlement would, so the state stays true even if a quorum certified a false one.
-async fn apply_commits(
-    chain: &Arc<Chain>,
-    view: &View,
-    commits: Vec<Commit>,
-) -> Result<bool, SyncError> {
-    let Some(last) = commits.last().map(|commit| commit.record.clone()) else { return Ok(false) };
+async fn execute_commits(
+    chain: &Chain,
+    state: ChainState,
+    commits: &[Commit],
+) -> Result<ChainState, SyncError> {
+    let Some(last) = commits.last().map(|commit| &commit.record) else { return Ok(state) };
     let header = &last.certified.header;
     let segments: Vec<_> = commits.iter().flat_map(|commit| &commit.segments).cloned().collect();
     // One state root covers all that came before it.
-    let parent_count = last.parent_state.segment_count.saturating_sub(view.header.segment_count);
+    let parent_count =
+        last.parent_state.segment_count.saturating_sub(state.log.get_segment_count());
     let (ancestors, own) = segments.split_at(segments.len().min(parent_count as usize));
-    let parent = chain.executor.execute(view.get_chain_state(), ancestors).await?;
+    let parent = chain.executor.execute(state, ancestors).await?;
     let parent_state = parent.state.clone();
     let (state_root, execution) = tokio::join!(
         run_blocking(move || parent_state.compute_commitment().compute_root()),
@@ -107,7 +192,7 @@ async fn apply_commits(
         chain.metrics.certified_violations.inc();
         check_committee(&execution.state, header)?;
     }
-    Ok(chain.commit(view.header.height, None, commits, execution.state).await?)
+    Ok(execution.state)
 }
 
 /// No header after a false `next_committee` can be verified, so the chain stops before it.

@@ -116,6 +116,20 @@ impl Tree {
         });
     }
 
+    fn find_value(&self, key: &Key) -> Option<&Value> {
+        let (mut subtree, mut depth) = (&self.root, 0);
+        loop {
+            match &subtree.content {
+                Content::Branch(children) => subtree = &children[get_side(key, depth)],
+                // A linear scan lets the processor fetch the bucket's cache lines concurrently.
+                Content::Bucket(entries) => {
+                    return Some(&entries.iter().find(|entry| entry.key == *key)?.value);
+                }
+            }
+            depth += 1;
+        }
+    }
+
     fn apply_write(&mut self, write: Write) {
         let change = merge::merge_serially(&mut self.root, &[write], 0);
         self.entry_count = self.entry_count.strict_add_signed(change);
@@ -144,18 +158,7 @@ impl ReadStore for Tree {
     }
 
     fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        let (mut subtree, mut depth) = (&self.root, 0);
-        loop {
-            match &subtree.content {
-                Content::Branch(children) => subtree = &children[get_side(key, depth)],
-                // A linear scan lets the processor fetch the bucket's cache lines concurrently.
-                Content::Bucket(entries) => {
-                    let entry = entries.iter().find(|entry| entry.key == *key)?;
-                    return Some(read(entry.value.as_bytes()));
-                }
-            }
-            depth += 1;
-        }
+        self.find_value(key).map(|value| read(value.as_bytes()))
     }
 }
 

@@ -3,17 +3,23 @@
 //! A write to a [`Tree`] walks and copies a path on the calling thread. An overlay keeps only the
 //! last value of each key in a hash map, and merges them into the tree at once, in parallel.
 
+use alloc::vec::Vec;
 use std::collections::HashMap;
 
 use foldhash::fast::RandomState;
+use rayon::prelude::*;
 
-use super::Tree;
 use super::entry::Value;
 use super::merge::Hashing;
+use super::{Tree, to_sort_key};
 use crate::{Key, ReadStore, Store};
 
 /// At this many written keys the overlay merges by itself, which bounds it to about 15 MB.
 const MAX_WRITE_COUNT: usize = 100_000;
+/// The paths of this many keys fit in a core's cache together.
+const KEYS_PER_GROUP: usize = 128;
+/// With fewer keys, waking another thread costs more than it saves.
+const MIN_GROUPS_PER_JOB: usize = 2;
 
 /// Merges run on the current `rayon` pool. Dropping an overlay leaves the tree's clones unchanged.
 #[derive(Debug)]
@@ -26,6 +32,27 @@ pub struct Overlay {
 impl Overlay {
     pub fn new(tree: Tree) -> Self {
         Self { tree, writes: HashMap::default() }
+    }
+
+    /// Copies the values of `keys`, which are about to be written, into the write set. The cache
+    /// misses then fall on all cores, and not on the thread that reads and writes them.
+    pub fn load_values(&mut self, mut keys: Vec<Key>) {
+        if self.writes.len() + keys.len() >= MAX_WRITE_COUNT {
+            self.merge_writes(Hashing::Lazy);
+        }
+        keys.retain(|key| !self.writes.contains_key(key));
+        keys.par_sort_unstable_by_key(to_sort_key);
+        keys.dedup();
+        let tree = &self.tree;
+        let load_group = |keys: &[Key]| {
+            tree.prefetch(keys);
+            let find_value = |key: &Key| Some((*key, Some(tree.find_value(key)?.clone())));
+            keys.iter().filter_map(find_value).collect::<Vec<_>>()
+        };
+        let groups = keys.par_chunks(KEYS_PER_GROUP).with_min_len(MIN_GROUPS_PER_JOB);
+        let groups: Vec<_> = groups.map(load_group).collect();
+        self.writes.reserve(keys.len());
+        self.writes.extend(groups.into_iter().flatten());
     }
 
     /// Returns the tree with all writes, and hashes most of what they changed.
