@@ -2,7 +2,7 @@
 //!
 //! The engine takes its timeouts once, when it starts, but reads the time from its runtime
 //! context. So it gets a context whose clock can run slower, which lengthens every timeout, and
-//! can jump ahead, which fires the pending one. Safety does not depend on time.
+//! can fire the pending one early. Safety does not depend on time.
 
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
@@ -25,6 +25,7 @@ struct Setting {
     /// When the setting took effect, and what the clock read then.
     start: (Instant, SystemTime),
     slowdown: u32,
+    is_expired: bool,
 }
 
 #[derive(Clone)]
@@ -48,7 +49,7 @@ impl Setting {
 impl Default for EngineClock {
     fn default() -> Self {
         let start = (Instant::now(), SystemTime::now());
-        Self(Arc::new(watch::Sender::new(Setting { start, slowdown: 1 })))
+        Self(Arc::new(watch::Sender::new(Setting { start, slowdown: 1, is_expired: false })))
     }
 }
 
@@ -56,13 +57,18 @@ impl EngineClock {
     pub fn set_slowdown(&self, slowdown: u32) {
         self.0.send_if_modified(|setting| {
             let (now, is_changed) = (Instant::now(), setting.slowdown != slowdown);
-            *setting = Setting { start: (now, setting.read_time(now)), slowdown };
+            *setting = Setting { start: (now, setting.read_time(now)), slowdown, ..*setting };
             is_changed
         });
     }
 
-    pub fn advance(&self, duration: Duration) {
-        self.0.send_modify(|setting| setting.start.1 += duration);
+    /// Ends the voter's next sleep at once, or withdraws that request. The voter sleeps only after
+    /// it has reported its view, so a request that is withdrawn on each report cannot hit a later
+    /// view. Returns whether the value changed.
+    pub fn set_expired(&self, is_expired: bool) -> bool {
+        self.0.send_if_modified(|setting| {
+            std::mem::replace(&mut setting.is_expired, is_expired) != is_expired
+        })
     }
 
     fn read_time(&self) -> SystemTime {
@@ -73,6 +79,9 @@ impl EngineClock {
         let mut settings = self.0.subscribe();
         loop {
             let setting = *settings.borrow_and_update();
+            if setting.is_expired && self.set_expired(false) {
+                return;
+            }
             let remaining = deadline.duration_since(setting.read_time(Instant::now()));
             let Some(remaining) = remaining.ok().filter(|value| !value.is_zero()) else { return };
             let duration = remaining.saturating_mul(setting.slowdown);

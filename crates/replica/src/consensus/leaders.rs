@@ -1,6 +1,6 @@
-//! Tracks who leads, and applies the [`Pacemaker`]'s decisions to the engine's clock.
+//! Tracks who leads, and tells the [`Pacemaker`] what the engine does.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::elector::{Elector, RoundRobinElector};
@@ -17,12 +17,8 @@ use super::Scheme;
 use super::activity::Activity;
 use super::blocks::{BlockId, BlockStore};
 use super::clock::EngineClock;
-use super::pacemaker::{Deadline, Pacemaker};
+use super::pacemaker::Pacemaker;
 use super::session::TERM_LENGTH;
-use crate::chain::Chain;
-use crate::mempool::has_executable;
-
-const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Leaders {
     pub epoch: Epoch,
@@ -36,15 +32,6 @@ pub struct Leaders {
 
 fn get_term(view: View) -> u64 {
     view.term_index(TERM_LENGTH)
-}
-
-fn is_missed(deadline: Deadline, chain: &Chain) -> bool {
-    let Deadline { is_missed, waiting_limit, unproposed_range } = deadline;
-    let mempool = &chain.mempool;
-    is_missed
-        || waiting_limit.is_some_and(|limit| has_executable(chain, mempool.list_owned(), ..limit))
-        || unproposed_range
-            .is_some_and(|range| has_executable(chain, mempool.list_unproposed(), range))
 }
 
 impl Leaders {
@@ -80,9 +67,10 @@ impl Leaders {
         }
         pacemaker.enter_term(get_term(next_view), self.elect(next_view).get() as usize, now);
         self.clock.set_slowdown(pacemaker.get_slowdown());
-        self.current_view.send_if_modified(|current| {
-            std::mem::replace(current, next_view.max(*current)) < next_view
-        });
+        if next_view > *self.current_view.borrow() {
+            self.clock.set_expired(false);
+            self.current_view.send_replace(next_view);
+        }
     }
 
     /// Returns the next two leaders that are not suspended, without this operator.
@@ -97,22 +85,6 @@ impl Leaders {
             .filter(|leader| Some(*leader) != own_index)
             .filter_map(|leader| self.scheme.participants().key(leader).cloned())
             .collect()
-    }
-
-    /// Fires the engine's timeout, at most `view_timeout` away, in each view of a term that is over.
-    pub async fn enforce_deadlines(&self, chain: &Chain, view_timeout: Duration) -> ! {
-        let mut views = self.current_view.subscribe();
-        loop {
-            views.mark_unchanged();
-            let deadline = self.pacemaker.lock().check_deadline(Instant::now());
-            // The check takes time, and must not end the next leader's term.
-            if is_missed(deadline, chain) && !views.has_changed().unwrap_or(true) {
-                self.clock.advance(view_timeout);
-                views.changed().await.ok();
-            } else {
-                tokio::time::timeout(CHECK_INTERVAL, views.changed()).await.ok();
-            }
-        }
     }
 
     pub fn trusts_predecessor(&self, view: View) -> bool {

@@ -15,6 +15,7 @@ mod broadcast;
 mod certificates;
 mod clock;
 mod convert;
+mod deadlines;
 mod delivery;
 mod gossip;
 pub mod guard;

@@ -33,7 +33,7 @@ pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
 pub struct Network {
     pub oracle: Oracle<PublicKey>,
     pub operations: Sender,
-    multiplexers: [MuxHandle<Sender>; 5],
+    multiplexers: [MuxHandle<Sender>; 6],
 }
 
 /// The channels of one epoch. The engine blocks a peer that sends it another epoch's message.
@@ -43,6 +43,7 @@ pub struct Channels {
     pub certificate_requests: Channel,
     pub blocks: Channel,
     pub block_requests: Channel,
+    pub objections: Channel,
 }
 
 impl Network {
@@ -52,7 +53,7 @@ impl Network {
         // Each mailbox holds one burst from every peer, so the burst size sets the memory use.
         let quota = Quota::per_second(NZU32!(512)).allow_burst(NZU32!(64));
         let (operations, forwarded) = network.register(5, quota);
-        let multiplexers = [0, 1, 2, 3, 4].map(|channel| {
+        let multiplexers = [0, 1, 2, 3, 4, 6].map(|channel| {
             let (sender, receiver) = network.register(channel, quota);
             let context = context.child("multiplexer").with_attribute("channel", channel);
             let (multiplexer, handle) = Muxer::new(context, sender, receiver);
@@ -79,6 +80,7 @@ impl Network {
             certificate_requests: open(2).await?,
             blocks: open(3).await?,
             block_requests: open(4).await?,
+            objections: open(5).await?,
         })
     }
 }

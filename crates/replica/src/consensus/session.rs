@@ -25,6 +25,7 @@ use super::broadcast::Broadcaster;
 use super::certificates::{MAX_QUEUED_CERTIFICATES, relay_certificates};
 use super::clock::{EngineClock, EngineContext};
 use super::convert::{Finalization, to_consensus_digest, to_finalization};
+use super::deadlines::enforce_deadlines;
 use super::delivery::{Delivery, MAX_QUEUED_FINALIZATIONS, RETAINED_VIEWS};
 use super::journal::{BUFFER_BYTES, Barrier, GatedSender, Sections, build_page_cache};
 use super::leaders::Leaders;
@@ -143,7 +144,7 @@ impl Session {
             Err(error) = delivery.commit_blocks(finalization_receiver) => Err(error.into()),
             Err(error) = delivery.release_journal() => Err(error.into()),
             never = gossip::send_operations(chain, &leaders, operations) => never,
-            never = leaders.enforce_deadlines(chain, timeouts.certification) => never,
+            never = enforce_deadlines(chain, &leaders, channels.objections) => never,
             result = engine => Err(Failure::Task { task: "simplex", reason: format!("{result:?}") }),
         }
     }

@@ -1,10 +1,9 @@
 //! Decides how long a leader gets. It is a pure state machine over the engine's events.
 //!
-//! - **Deadlines.** While this node's operations wait, it votes against a leader that leaves one of
+//! - **Deadlines.** While this node's operations wait, it objects to a leader that leaves one of
 //!   them out of its proposals, or that gets none certified. That covers slow leaders, and those
 //!   whose blocks are empty or nearly so.
-//! - **Agreement.** A vote against a term stands for the rest of it, and a node joins once more
-//!   than a third have cast one: the term can then finalize nothing more.
+//! - **Agreement.** A term is over once more than a third object to it, so one of them is honest.
 //! - **Suspension.** A leader whose term failed under load is skipped for some turns. See [`suspensions`].
 //! - **Backoff.** When most terms fail, the timeouts are too short for the load or the network.
 //!   They double, and shrink again once blocks are final.
@@ -15,12 +14,14 @@ mod suspensions;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use self::suspensions::Suspensions;
 
+/// Objections to suspended leaders go out this many terms ahead, so that skipping waits for none.
+pub const MAX_LISTED_OBJECTIONS: usize = 8;
 /// Failed terms in excess of completed ones. Faulty leaders are too few to explain as many.
 const FAILURES_PER_DOUBLING: u32 = 6;
 const MAX_SLOWDOWN: u32 = 32;
@@ -34,10 +35,10 @@ const BUSY_BLOCK_OPERATIONS: usize = 512;
 /// For this many turns after one of its terms failed, this node does not rely on its predecessor.
 const DISTRUST_TURNS: u64 = 64;
 
-/// What makes this node vote against the current term.
+/// What makes this node object to the current term.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Deadline {
-    pub is_missed: bool,
+    pub term: u64,
     /// An executable operation that arrived before this time.
     pub waiting_limit: Option<Instant>,
     /// An executable operation that arrived in this range, and that no proposal holds.
@@ -63,12 +64,13 @@ struct Term {
 
 #[derive(Debug)]
 pub struct Pacemaker {
+    operator_count: usize,
     own_index: usize,
     /// Half of `operation_timeout_ms`: a round trip to the leader, and a little more.
     base_timeout: Duration,
     term: Term,
-    /// For each operator, the last term that it voted against.
-    objections: Vec<Option<u64>>,
+    /// The operators that object to the current term and to each of the next ones.
+    objections: BTreeMap<u64, BTreeSet<usize>>,
     /// Faulty leaders cannot move their medians.
     samples: VecDeque<Sample>,
     median: Sample,
@@ -89,6 +91,7 @@ impl Pacemaker {
     ) -> Self {
         let median = Sample { interval: Duration::ZERO, operation_count: 0 };
         Self {
+            operator_count,
             own_index,
             base_timeout: operation_timeout / 2,
             term: Term {
@@ -98,7 +101,7 @@ impl Pacemaker {
                 last_progress: now,
                 has_failed: false,
             },
-            objections: vec![None; operator_count],
+            objections: BTreeMap::new(),
             samples: vec![median; SAMPLE_COUNT].into(),
             median,
             suspensions: Suspensions::new(operator_count as u64),
@@ -122,7 +125,7 @@ impl Pacemaker {
     /// Whether this node may vote for its first proposal of `term` before the parent is certified.
     /// That saves a round trip, but loses the term if the outgoing leader withholds the parent.
     pub fn trusts_predecessor(&self, term: u64) -> bool {
-        let distrust_terms = DISTRUST_TURNS * self.objections.len() as u64;
+        let distrust_terms = DISTRUST_TURNS * self.operator_count as u64;
         !self.suspensions.has_failed(term.saturating_sub(1))
             && self.last_own_failure.is_none_or(|failure| term > failure + distrust_terms)
     }
@@ -135,6 +138,7 @@ impl Pacemaker {
             self.suspensions.record_success(self.term.index);
             self.failure_count = self.failure_count.saturating_sub(1);
         }
+        self.objections.retain(|term, _| *term >= index);
         let is_own = leader == self.own_index;
         self.term = Term { index, is_own, start: now, last_progress: now, has_failed: false };
     }
@@ -152,10 +156,26 @@ impl Pacemaker {
         }
     }
 
-    pub fn record_objection(&mut self, term: u64, voter: usize) {
-        if let Some(last) = self.objections.get_mut(voter) {
-            *last = Some(term).max(*last);
+    pub fn record_objection(&mut self, term: u64, operator: usize) {
+        if (self.term.index..self.term.index + 4 * MAX_LISTED_OBJECTIONS as u64).contains(&term) {
+            self.objections.entry(term).or_default().insert(operator);
         }
+    }
+
+    pub fn record_own_objection(&mut self, term: u64) {
+        self.record_objection(term, self.own_index);
+    }
+
+    /// Lists the terms that this node objects to, from the current one on.
+    pub fn list_own_objections(&self) -> Vec<u64> {
+        let terms = (self.term.index..).take(MAX_LISTED_OBJECTIONS);
+        terms.filter(|term| self.is_opposed(*term)).collect()
+    }
+
+    pub fn is_term_over(&self) -> bool {
+        let objectors = self.objections.get(&self.term.index).into_iter().flatten();
+        let other_count = objectors.filter(|operator| **operator != self.own_index).count();
+        other_count + usize::from(self.is_opposed(self.term.index)) > (self.operator_count - 1) / 3
     }
 
     pub fn record_finalization(&mut self, now: Instant) {
@@ -190,13 +210,8 @@ impl Pacemaker {
 
     pub fn check_deadline(&self, now: Instant) -> Deadline {
         let term = &self.term;
-        let has_objected = |last: &Option<u64>| *last == Some(term.index);
-        let objection_count = self.objections.iter().filter(|last| has_objected(last)).count();
-        let is_missed = self.suspensions.is_suspended(term.index)
-            || has_objected(&self.objections[self.own_index])
-            || objection_count > (self.objections.len() - 1) / 3;
-        if is_missed || term.is_own {
-            return Deadline { is_missed, ..Deadline::default() };
+        if term.is_own || self.is_opposed(term.index) {
+            return Deadline { term: term.index, ..Deadline::default() };
         }
         let timeout = self.base_timeout.max(3 * self.median.interval) * self.slowdown;
         let get_past = |quarters: u32| now.checked_sub(timeout * quarters / 4);
@@ -204,10 +219,18 @@ impl Pacemaker {
         // An operation that several leaders have left out says nothing about this one.
         let unproposed_range = get_past(20).zip(get_past(7)).map(|(start, end)| start..end);
         Deadline {
-            is_missed,
+            term: term.index,
             waiting_limit: get_past(8).filter(|limit| *limit >= term.last_progress),
             unproposed_range: unproposed_range.filter(|_| is_late),
         }
+    }
+
+    fn is_opposed(&self, term: u64) -> bool {
+        self.suspensions.is_suspended(term)
+            || self
+                .objections
+                .get(&term)
+                .is_some_and(|objectors| objectors.contains(&self.own_index))
     }
 
     fn is_busy(&self) -> bool {

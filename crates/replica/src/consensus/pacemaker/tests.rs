@@ -44,7 +44,7 @@ fn deadlines_follow_the_median_interval() {
         let mut fixture = Fixture::new();
         fixture.certify_blocks(1, interval, 1);
         fixture.enter_term(2);
-        assert_eq!(fixture.check_after(timeout / 2), Deadline::default());
+        assert_eq!(fixture.check_after(timeout / 2), Deadline { term: 2, ..Deadline::default() });
         let deadline = fixture.check_after(timeout);
         assert_eq!(deadline.unproposed_range.unwrap().end, fixture.now - timeout * 3 / 4);
         assert_eq!(deadline.waiting_limit, None);
@@ -62,17 +62,19 @@ fn only_a_busy_leader_may_leave_operations_out() {
 }
 
 #[test]
-fn a_node_joins_more_than_a_third_and_keeps_to_its_own_objection() {
+fn a_term_is_over_only_when_more_than_a_third_object() {
     let mut fixture = Fixture::new();
-    fixture.enter_term(1);
-    for (voter, is_missed) in [(1, false), (1, false), (2, false), (3, true)] {
-        fixture.pacemaker.record_objection(1, voter);
-        assert_eq!(fixture.check_after(Duration::ZERO).is_missed, is_missed);
+    fixture.fail_term(1);
+    fixture.enter_term(7);
+    assert_eq!(fixture.pacemaker.list_own_objections(), [8]);
+    fixture.pacemaker.record_objection(8, 2);
+    fixture.enter_term(8);
+    for (operator, is_over) in [(2, false), (0, false), (3, true)] {
+        fixture.pacemaker.record_objection(8, operator);
+        assert_eq!(fixture.pacemaker.is_term_over(), is_over);
     }
-    fixture.enter_term(2);
-    assert!(!fixture.check_after(Duration::ZERO).is_missed);
-    fixture.pacemaker.record_objection(2, 0);
-    assert!(fixture.check_after(Duration::ZERO).is_missed);
+    fixture.enter_term(9);
+    assert!(!fixture.pacemaker.is_term_over());
 }
 
 #[test]
