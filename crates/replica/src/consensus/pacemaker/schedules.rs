@@ -62,10 +62,10 @@ impl Committee {
 
         let (start, mut objection_count) = (self.now, absent.len());
         while objection_count <= tolerated_count && (is_stalled || self.now < start + delay) {
-            let objects =
-                |deadline: Deadline| deadline.is_missed || deadline.waiting_limit.is_some();
-            objection_count = absent.len()
-                + present.iter().filter(|node| objects(node.check_deadline(self.now))).count();
+            let objects = |node: &Pacemaker| {
+                node.is_opposed(term) || node.check_deadline(self.now).waiting_limit.is_some()
+            };
+            objection_count = absent.len() + present.iter().filter(|node| objects(node)).count();
             self.now += TICK;
         }
         if objection_count > tolerated_count {
