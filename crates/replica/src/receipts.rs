@@ -66,25 +66,36 @@ impl Chain {
         if ids.is_empty() {
             return Ok(found);
         }
-        self.read_index(move |chain, view| {
-            for id in ids {
-                found.extend(chain.find_in_index(&id, view)?.map(|position| (id, position)));
-            }
-            Ok(found)
-        })
-        .await
+        found.extend(self.read_index(move |chain, view| chain.find_in_index(ids, view)).await?);
+        Ok(found)
     }
 
-    fn find_in_index(&self, id: &OperationId, view: &View) -> Result<Option<Position>, StoreError> {
-        for position in self.index.list_candidates(id)? {
-            if position < view.get_end_position() {
-                let hashed = self.log.read_hashed_segment(position.get_segment_index())?;
-                if hashed.operation_ids.get(position.get_operation_index()) == Some(id) {
-                    return Ok(Some(position));
-                }
-            }
+    /// Reads each segment once, because the operations of one request are mostly neighbours.
+    fn find_in_index(
+        &self,
+        ids: HashSet<OperationId>,
+        view: &View,
+    ) -> Result<Vec<(OperationId, Position)>, StoreError> {
+        let mut candidates = Vec::new();
+        for id in ids {
+            candidates.extend(
+                self.index.list_candidates(&id)?.into_iter().map(|position| (id, position)),
+            );
         }
-        Ok(None)
+        candidates.retain(|(_, position)| *position < view.get_end_position());
+        // The first execution counts, so it goes into the caller's map last.
+        candidates.sort_unstable_by_key(|(_, position)| std::cmp::Reverse(*position));
+        let mut found = Vec::new();
+        for group in candidates
+            .chunk_by(|left, right| left.1.get_segment_index() == right.1.get_segment_index())
+        {
+            let segment = self.log.read_segment(group[0].1.get_segment_index())?;
+            found.extend(group.iter().filter(|(id, position)| {
+                let encoded = segment.get_operations().get(position.get_operation_index());
+                encoded.is_some_and(|encoded| OperationId::from_encoded(encoded) == *id)
+            }));
+        }
+        Ok(found)
     }
 
     pub fn read_operation(&self, position: Position) -> Result<Operation, StoreError> {

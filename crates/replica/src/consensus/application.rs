@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_consensus::{Epochable, Viewable};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use tovana_chain::FinalBlock;
 use tovana_ledger::{Queries, schedule};
-use tovana_protocol::{BaseHeight, Header, Segment};
+use tovana_protocol::{BaseHeight, Digest, Header, Segment};
 
 use super::block::{ConsensusContext, MAX_BLOCK_BYTES};
 use super::blocks::BlockId;
@@ -17,7 +18,7 @@ use super::speculation::{Executed, Speculation, has_operations};
 use super::{Block, Interceptor};
 use crate::chain::Chain;
 use crate::execution::ChainState;
-use crate::mempool::select_operations;
+use crate::mempool::{Candidates, select_operations};
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::{StoreError, get_unix_time_ms};
 
@@ -38,6 +39,8 @@ pub struct Application {
     pub speculation: Arc<Speculation>,
     pub interceptor: Arc<dyn Interceptor>,
     pub pacer: Pacer,
+    /// What this leader's last block had no room for, and the log root after that block.
+    pub leftover: Mutex<Option<(Digest, Candidates)>>,
 }
 
 impl Application {
@@ -131,16 +134,32 @@ impl Application {
             return Ok((state, segments));
         }
         let (chain, interceptor) = (Arc::clone(&self.chain), Arc::clone(&self.interceptor));
-        let views = self.speculation.list_ancestor_views(&parent.header);
-        self.chain
-            .executor
-            .run(move || {
-                let admits = |operation: &_| interceptor.admits(operation);
-                let max_bytes = MAX_OPERATION_BYTES_PER_BLOCK;
-                segments.extend(select_operations(&chain, &mut state, &views, max_bytes, admits)?);
-                Ok((state, segments))
-            })
-            .await
+        let (leftover, views) =
+            (self.take_leftover(parent), self.speculation.list_ancestor_views(&parent.header));
+        let select = move || {
+            let mut candidates = leftover.unwrap_or_else(|| chain.mempool.list_candidates(&views));
+            let admits = |operation: &_| interceptor.admits(operation);
+            let max_bytes = MAX_OPERATION_BYTES_PER_BLOCK;
+            segments.extend(select_operations(
+                &chain,
+                &mut state,
+                &mut candidates,
+                max_bytes,
+                admits,
+            )?);
+            Ok::<_, StoreError>(((state, segments), candidates))
+        };
+        let (body, candidates) = self.chain.executor.run(select).await?;
+        if candidates.has_settled(self.chain.tuning.max_block_operations) {
+            *self.leftover.lock() = Some((body.0.log.accumulator.compute_root(), candidates));
+        }
+        Ok(body)
+    }
+
+    /// Ranking a backlog takes a third of a leader's time, so one ranking serves several blocks.
+    fn take_leftover(&self, parent: &Executed) -> Option<Candidates> {
+        let (log_root, candidates) = self.leftover.lock().take()?;
+        (log_root == parent.header.log_root).then_some(candidates)
     }
 
     fn list_imports(&self, state: &ChainState) -> Result<Vec<Arc<CheckedSegment>>, StoreError> {

@@ -200,6 +200,7 @@ impl Session {
             speculation: Arc::new(speculation),
             interceptor: Arc::clone(interceptor),
             pacer: Pacer::new(Duration::from_millis(chain.tuning.block_interval_ms)),
+            leftover: None.into(),
         };
         let (application, failure) = (Arc::new(application), failure.clone());
         let leaders = Arc::clone(leaders);

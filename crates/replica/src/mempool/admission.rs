@@ -14,12 +14,10 @@ use super::{Outcome, Pending, Waiter};
 use crate::chain::Chain;
 use crate::segment::BatchPosition;
 use crate::signatures::verify_actions;
-use crate::{SubmitError, View, run_unless_small};
+use crate::{SubmitError, View};
 
 /// How far an operation's nonce may be ahead of its account's.
 const MAX_NONCE_GAP: u64 = 65_536;
-/// About ten transfers, and less than any vault certificate of a large committee.
-const MAX_INLINE_BYTES: usize = 1_500;
 const MAX_DEADLINE_CHECKS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,68 +36,7 @@ pub struct Candidate {
     pub readiness: Readiness,
 }
 
-/// Operations from one request. Dropping it leaves them in the mempool.
-pub struct Submission {
-    chain: Arc<Chain>,
-    ids: Vec<OperationId>,
-    outcomes: mpsc::UnboundedReceiver<Outcome>,
-}
-
-impl Submission {
-    /// Returns once every operation is in the mempool or has an error.
-    pub async fn submit(chain: &Arc<Chain>, operations: Vec<Vec<u8>>) -> Self {
-        // Each operation sends one outcome, so the request bounds the channel.
-        let (sender, outcomes) = mpsc::unbounded_channel();
-        let chain = Arc::clone(chain);
-        let byte_count: usize = operations.iter().map(Vec::len).sum();
-        run_unless_small(byte_count <= MAX_INLINE_BYTES, move || {
-            let ids = admit_owned(&chain, operations, &sender);
-            Self { chain, ids, outcomes }
-        })
-        .await
-    }
-
-    /// Waits for at least one outcome. Returns none once all are reported.
-    pub async fn receive(&mut self) -> Vec<Outcome> {
-        let mut outcomes = Vec::new();
-        self.outcomes.recv_many(&mut outcomes, self.ids.len()).await;
-        self.resolve_repeats(outcomes).await
-    }
-
-    /// Returns the outcomes that are known now.
-    pub async fn receive_ready(&mut self) -> Vec<Outcome> {
-        let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).collect();
-        self.resolve_repeats(outcomes).await
-    }
-
-    /// The ledger refuses an operation that has already executed. That is a success.
-    async fn resolve_repeats(&self, mut outcomes: Vec<Outcome>) -> Vec<Outcome> {
-        let mut suspects: Vec<_> = outcomes.iter_mut().collect();
-        suspects.retain(|(_, result)| {
-            matches!(result, Err(SubmitError::Rejected(error) | SubmitError::Evicted(error)) if could_be_repeat(error))
-        });
-        if !suspects.is_empty() {
-            let ids = suspects.iter().map(|(index, _)| self.ids[*index as usize]).collect();
-            let found = self.chain.find_operations(ids).await;
-            for (index, result) in suspects {
-                match found.as_ref().map(|positions| positions.get(&self.ids[*index as usize])) {
-                    Ok(Some(position)) => *result = Ok(*position),
-                    Ok(None) => {}
-                    Err(error) => *result = Err(error.clone().into()),
-                }
-            }
-        }
-        outcomes
-    }
-}
-
-/// The ledger checks an action's nonce before its amounts.
-fn could_be_repeat(error: &LedgerError) -> bool {
-    use LedgerError::{InsufficientBalance, InvalidSignature, WrongNetwork};
-    !matches!(error, InsufficientBalance { .. } | InvalidSignature(_) | WrongNetwork { .. })
-}
-
-fn admit_owned(
+pub fn admit_owned(
     chain: &Chain,
     operations: Vec<Vec<u8>>,
     outcomes: &mpsc::UnboundedSender<Outcome>,

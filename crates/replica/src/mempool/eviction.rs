@@ -11,6 +11,8 @@ use crate::chain::Chain;
 use crate::{StoreError, SubmitError, View, run_blocking};
 
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// Longer, because it scans every operation.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An owned operation that is still waiting after this time is checked again.
 const RECHECK_AGE: Duration = Duration::from_secs(1);
 const STALE_AGE: Duration = Duration::from_secs(2);
@@ -19,20 +21,32 @@ const OWNED_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Never returns.
 pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
+    let mut next_expiry = Instant::now();
     loop {
         tokio::time::sleep(EVICTION_INTERVAL).await;
-        let chain = Arc::clone(&chain);
+        let (chain, now) = (Arc::clone(&chain), Instant::now());
+        let is_expiry_due = now >= next_expiry;
+        if is_expiry_due {
+            next_expiry = now + EXPIRY_INTERVAL;
+        }
         run_blocking(move || {
-            let view = chain.get_view();
-            for (pending, is_expired) in chain.mempool.list_due(Instant::now()) {
-                let timeout = is_expired.then_some(SubmitError::Timeout);
-                if let Some(error) = timeout.or_else(|| recheck_operation(&chain, &view, &pending))
-                {
-                    chain.mempool.evict(&pending, error);
-                }
+            evict_owned(&chain, now);
+            if is_expiry_due {
+                chain.mempool.expire_forwarded(now);
             }
         })
         .await;
+    }
+}
+
+fn evict_owned(chain: &Chain, now: Instant) {
+    let view = chain.get_view();
+    chain.mempool.contents.lock().queues.mark_stale(now - STALE_AGE);
+    for pending in chain.mempool.list_owned_where(|entry| now >= entry.refreshed + RECHECK_AGE) {
+        let timeout = (now >= pending.arrival + OWNED_LIFETIME).then_some(SubmitError::Timeout);
+        if let Some(error) = timeout.or_else(|| recheck_operation(chain, &view, &pending)) {
+            chain.mempool.evict(&pending, error);
+        }
     }
 }
 
@@ -45,20 +59,12 @@ fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<Su
 }
 
 impl Mempool {
-    /// Lists the operations that are due for a check, and whether each is past its lifetime.
-    fn list_due(&self, now: Instant) -> Vec<(Arc<Pending>, bool)> {
+    fn expire_forwarded(&self, now: Instant) {
         let queues = &mut self.contents.lock().queues;
+        for slot in queues.list_forwarded_before(now - FORWARDED_LIFETIME) {
+            queues.remove(slot);
+        }
         queues.shrink_if_sparse();
-        queues.mark_stale(now - STALE_AGE);
-        let due = queues.list_entries().filter_map(|entry| {
-            let (min_age, lifetime) = match entry.source {
-                None => (RECHECK_AGE, OWNED_LIFETIME),
-                Some(_) => (FORWARDED_LIFETIME, FORWARDED_LIFETIME),
-            };
-            let age = now.saturating_duration_since(entry.refreshed);
-            (age >= min_age).then(|| (Arc::clone(&entry.pending), age >= lifetime))
-        });
-        due.collect()
     }
 
     fn evict(&self, pending: &Arc<Pending>, error: SubmitError) {

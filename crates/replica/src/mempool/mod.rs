@@ -14,6 +14,7 @@ mod queues;
 #[cfg(test)]
 mod schedules;
 mod selection;
+mod submission;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +27,7 @@ use tovana_ledger::LedgerError;
 use tovana_protocol::Address;
 
 use self::admission::{Candidate, Readiness};
-pub use self::admission::{Submission, admit_forwarded, has_executable};
+pub use self::admission::{admit_forwarded, has_executable};
 pub use self::batches::Batch;
 use self::batches::BatchCache;
 use self::congestion::{Congestion, Limit};
@@ -34,7 +35,9 @@ pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};
 pub use self::pending::{Pending, encode_batches, split_batches};
 use self::queues::{Entry, Queues};
-pub use self::selection::select_operations;
+pub use self::selection::{Candidates, select_operations};
+use self::submission::RequestLimits;
+pub use self::submission::Submission;
 use crate::SubmitError;
 use crate::segment::{CheckedSegment, Position};
 
@@ -53,6 +56,7 @@ struct Contents {
 
 pub struct Mempool {
     pub batches: BatchCache,
+    requests: RequestLimits,
     contents: Mutex<Contents>,
     max_owned_weight: usize,
     insertions: watch::Sender<()>,
@@ -94,6 +98,7 @@ impl Mempool {
         let contents = Contents { queues: Queues::default(), congestion, unsent: Vec::new() };
         Self {
             batches: BatchCache::default(),
+            requests: RequestLimits::default(),
             contents: contents.into(),
             max_owned_weight,
             insertions: watch::Sender::new(()),
@@ -128,35 +133,39 @@ impl Mempool {
 
     /// Lists owned operations, each sender's in nonce order.
     pub fn list_owned(&self) -> Vec<Arc<Pending>> {
-        self.list_where(|entry| entry.source.is_none())
+        self.list_owned_where(|_| true)
     }
 
     /// The same, without those that went to all operators and are younger than `min_spread_age`.
     pub fn list_undelivered(&self, min_spread_age: Duration) -> Vec<Arc<Pending>> {
         let now = Instant::now();
-        self.list_where(|entry| {
+        self.list_owned_where(|entry| {
             let Pending { arrival, batch_position, .. } = &*entry.pending;
-            entry.source.is_none()
-                && (batch_position.get().is_none() || now >= *arrival + min_spread_age)
+            batch_position.get().is_none() || now >= *arrival + min_spread_age
         })
     }
 
     /// Lists the owned operations that no proposal has held, each sender's in nonce order.
     pub fn list_unproposed(&self) -> Vec<Arc<Pending>> {
-        self.list_where(|entry| entry.source.is_none() && entry.proposed_view.is_none())
+        self.list_owned_where(|entry| entry.proposed_view.is_none())
     }
 
-    fn list_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {
+    fn list_owned_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {
         let contents = self.contents.lock();
-        let entries = contents.queues.list_entries().filter(predicate);
+        let entries = contents.queues.list_owned().filter(predicate);
         entries.map(|entry| Arc::clone(&entry.pending)).collect()
     }
 
     /// Lists what a child of the proposals of `ancestor_views` may hold, the most urgent first.
-    fn list_candidates(&self, ancestor_views: &[u64]) -> Vec<Arc<Pending>> {
-        let mut candidates = self.contents.lock().queues.rank_candidates(ancestor_views);
-        candidates.sort_by_key(|(rank, _)| *rank);
-        candidates.into_iter().map(|(_, pending)| pending).collect()
+    pub fn list_candidates(&self, ancestor_views: &[u64]) -> Candidates {
+        let now = Instant::now();
+        let mut ranked = self.contents.lock().queues.rank_candidates(ancestor_views);
+        ranked.sort_by_key(|(rank, _)| *rank);
+        let settled_count = ranked.partition_point(|((time, _), _)| *time <= now);
+        Candidates {
+            operations: ranked.into_iter().map(|(_, pending)| pending).collect(),
+            settled_count,
+        }
     }
 
     /// Removes the operations of finalized segments, and those whose nonces they took.
@@ -166,21 +175,25 @@ impl Mempool {
         segments: impl Iterator<Item = &'a Arc<CheckedSegment>>,
     ) {
         let now = Instant::now();
-        let (mut owned_weight, mut total_delay) = (0, Duration::ZERO);
+        let (mut owned_weight, mut total_delay, mut copies) = (0, Duration::ZERO, Vec::new());
         for (segment_index, checked) in (first_index..).zip(segments) {
-            for (index, entry) in self.remove_segment(checked) {
+            let mut removed = self.remove_segment(checked);
+            for (index, entry) in removed.extract_if(.., |(_, entry)| entry.source.is_none()) {
                 let Pending { id, arrival, .. } = *entry.pending;
-                if entry.source.is_none() {
-                    let weight = entry.pending.get_weight() as u32;
-                    owned_weight += weight;
-                    total_delay += now.saturating_duration_since(arrival) * weight;
-                }
+                let weight = entry.pending.get_weight() as u32;
+                owned_weight += weight;
+                total_delay += now.saturating_duration_since(arrival) * weight;
                 let nonce = entry.pending.get_slot().1;
                 let used = LedgerError::NonceUsed { nonce, expected: nonce.saturating_add(1) };
                 let is_same = id == checked.hashed.operation_ids[index];
                 let position = is_same.then(|| Position::new(segment_index, index));
                 entry.finish(&position.ok_or(SubmitError::Rejected(used)));
             }
+            copies.push(removed);
+        }
+        if copies.len() > 1 {
+            // Freeing takes longer than removing, and the next commit would wait for it.
+            rayon::spawn(|| drop(copies));
         }
         if let Some(mean_delay) = total_delay.checked_div(owned_weight) {
             self.contents.lock().congestion.record_commit(owned_weight as usize, mean_delay, now);

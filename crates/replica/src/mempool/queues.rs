@@ -1,6 +1,7 @@
 //! Each sender's waiting operations, in nonce order.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry::Occupied;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,7 +30,9 @@ pub struct Entry {
     pub waiters: Vec<Waiter>,
     /// It has waited so long that it is probably blocked by a gap in the nonces.
     is_stale: bool,
+    /// Copies from `pending`, which is rarely in the cache.
     nonce: u64,
+    weight: usize,
     rank: Rank,
 }
 
@@ -37,6 +40,8 @@ pub struct Entry {
 pub struct Queues {
     /// An operation without a sender has a queue of its own. No queue is empty.
     entries: HashMap<Address, VecDeque<Entry>>,
+    /// The number of owned operations of each sender that has any.
+    owned_counts: HashMap<Address, usize>,
     weights: HashMap<Source, usize>,
     total_weight: usize,
     stale_weight: usize,
@@ -69,10 +74,12 @@ impl Queues {
     }
 
     pub fn mark_stale(&mut self, max_arrival: Instant) {
-        for entry in self.entries.values_mut().flatten() {
-            if entry.source.is_none() && !entry.is_stale && entry.refreshed <= max_arrival {
-                entry.is_stale = true;
-                self.stale_weight += entry.pending.get_weight();
+        for sender in self.owned_counts.keys() {
+            for entry in self.entries.get_mut(sender).into_iter().flatten() {
+                if entry.source.is_none() && !entry.is_stale && entry.refreshed <= max_arrival {
+                    entry.is_stale = true;
+                    self.stale_weight += entry.weight;
+                }
             }
         }
     }
@@ -98,8 +105,12 @@ impl Queues {
     /// The slot of `pending` must be free.
     pub fn insert(&mut self, pending: Arc<Pending>, source: Source, waiters: Vec<Waiter>) {
         let ((sender, nonce), arrival) = (pending.get_slot(), pending.arrival);
-        *self.weights.entry(source).or_default() += pending.get_weight();
-        self.total_weight += pending.get_weight();
+        let weight = pending.get_weight();
+        *self.weights.entry(source).or_default() += weight;
+        self.total_weight += weight;
+        if source.is_none() {
+            *self.owned_counts.entry(sender).or_default() += 1;
+        }
         self.insertion_count += 1;
         let rank = (arrival, self.insertion_count);
         let entry = Entry {
@@ -110,6 +121,7 @@ impl Queues {
             waiters,
             is_stale: false,
             nonce,
+            weight,
             rank,
         };
         let queue = self.entries.entry(sender).or_insert_with(|| VecDeque::with_capacity(1));
@@ -122,14 +134,34 @@ impl Queues {
         if queue.is_empty() {
             self.entries.remove(&sender);
         }
-        *self.weights.entry(entry.source).or_default() -= entry.pending.get_weight();
-        self.total_weight -= entry.pending.get_weight();
-        self.stale_weight -= if entry.is_stale { entry.pending.get_weight() } else { 0 };
+        if entry.source.is_none()
+            && let Occupied(mut count) = self.owned_counts.entry(sender)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        *self.weights.entry(entry.source).or_default() -= entry.weight;
+        self.total_weight -= entry.weight;
+        self.stale_weight -= if entry.is_stale { entry.weight } else { 0 };
         Some(entry)
     }
 
-    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().flatten()
+    /// Lists each sender's in nonce order.
+    pub fn list_owned(&self) -> impl Iterator<Item = &Entry> {
+        let queues = self.owned_counts.keys().filter_map(|sender| self.entries.get(sender));
+        queues.flatten().filter(|entry| entry.source.is_none())
+    }
+
+    /// Lists the slots of the forwarded copies that were last sent at or before `time`.
+    pub fn list_forwarded_before(&self, time: Instant) -> Vec<Slot> {
+        let entries = self
+            .entries
+            .iter()
+            .flat_map(|(sender, queue)| queue.iter().map(move |entry| (sender, entry)));
+        let old = entries.filter(|(_, entry)| entry.source.is_some() && entry.refreshed <= time);
+        old.map(|(sender, entry)| (*sender, entry.nonce)).collect()
     }
 
     /// Ranks the operations that no proposal of `ancestor_views` holds. A sender's ranks never
@@ -153,6 +185,7 @@ impl Queues {
     pub fn shrink_if_sparse(&mut self) {
         if self.entries.capacity() > 16 * self.entries.len() {
             self.entries.shrink_to(4 * self.entries.len());
+            self.owned_counts.shrink_to(4 * self.owned_counts.len());
         }
     }
 }

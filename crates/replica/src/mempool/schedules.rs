@@ -72,7 +72,7 @@ impl Simulation {
 
     /// Another leader's block may hold operations that this node has never seen.
     fn generate_block(&mut self) -> Vec<Arc<Pending>> {
-        let candidates = self.mempool.list_candidates(&[]);
+        let candidates = self.mempool.list_candidates(&[]).operations;
         let mut block: Vec<_> = candidates.sample(&mut self.random, 2).cloned().collect();
         block.push(Arc::new(self.generate_operation()));
         block
@@ -81,11 +81,11 @@ impl Simulation {
     /// A mark skips the check of a signature, so only the very same bytes may get one.
     fn propose_block(&mut self, view: u64) {
         let block = self.generate_block();
-        let known_ids = list_ids(&self.mempool.list_candidates(&[]));
+        let known_ids = list_ids(&self.mempool.list_candidates(&[]).operations);
         let expected: Vec<_> =
             block.iter().map(|pending| known_ids.contains(&pending.id)).collect();
         assert_eq!(self.mempool.mark_proposed(view, &build_segment(&block)), expected);
-        let remaining_ids = list_ids(&self.mempool.list_candidates(&[view]));
+        let remaining_ids = list_ids(&self.mempool.list_candidates(&[view]).operations);
         assert_eq!(remaining_ids, &known_ids - &list_ids(&block));
     }
 
@@ -112,7 +112,8 @@ impl Simulation {
     }
 
     fn check_contents(&self) {
-        let (owned, candidates) = (self.mempool.list_owned(), self.mempool.list_candidates(&[]));
+        let (owned, candidates) =
+            (self.mempool.list_owned(), self.mempool.list_candidates(&[]).operations);
         assert_eq!(list_ids(&owned), self.open_submissions.values().copied().collect());
         assert!(owned.len() <= 2 * MAX_OWNED_WEIGHT);
         assert_eq!(self.mempool.count_operations(), candidates.len());
@@ -146,7 +147,7 @@ fn every_submission_gets_exactly_one_true_outcome() {
             simulation.check_outcomes(coverage);
             simulation.check_contents();
         }
-        simulation.finalize_block(&simulation.mempool.list_candidates(&[]));
+        simulation.finalize_block(&simulation.mempool.list_candidates(&[]).operations);
         simulation.check_outcomes(coverage);
         assert!(simulation.open_submissions.is_empty());
         assert_eq!(simulation.mempool.count_operations(), 0);

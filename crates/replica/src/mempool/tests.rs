@@ -46,7 +46,7 @@ fn submit(mempool: &Mempool, sender: u8, nonces: Range<u64>, arrival: Instant) -
 }
 
 fn list_slots(mempool: &Mempool, ancestor_views: &[u64]) -> Vec<(u8, u64)> {
-    let candidates = mempool.list_candidates(ancestor_views);
+    let candidates = mempool.list_candidates(ancestor_views).operations;
     candidates.iter().map(|each| each.get_slot()).map(|(key, nonce)| (key.0[0], nonce)).collect()
 }
 
@@ -65,7 +65,7 @@ fn a_later_sender_overtakes_a_burst_and_nonces_stay_in_order() {
 fn a_proposed_operation_is_a_candidate_only_on_another_branch() {
     let mempool = Mempool::new(10_000);
     submit(&mempool, 1, 0..3, Instant::now());
-    let mut proposed = mempool.list_candidates(&[]);
+    let mut proposed = mempool.list_candidates(&[]).operations;
     proposed[2] = Arc::new(build_pending(9, 0, Instant::now()));
     let segment = build_segment(&proposed);
     assert_eq!(mempool.mark_proposed(7, &segment), [true, true, false]);
@@ -82,7 +82,10 @@ fn a_sender_that_fills_the_mempool_leaves_room_for_others_and_no_nonce_gap() {
     assert_eq!(submit(&mempool, 1, 0..2_000, now), 1_200);
     assert_eq!(submit(&mempool, 2, 0..40, now), 0);
     assert_eq!(submit(&mempool, 1, 0..800, now), 0, "a repeated operation needs no room");
-    mempool.remove_executed(0, [build_segment(&mempool.list_candidates(&[])[..200])].iter());
+    mempool.remove_executed(
+        0,
+        [build_segment(&mempool.list_candidates(&[]).operations[..200])].iter(),
+    );
     assert_eq!(submit(&mempool, 1, 801..810, now), 9);
     assert_eq!(submit(&mempool, 1, 800..810, now), 0);
 }

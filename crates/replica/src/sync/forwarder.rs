@@ -12,6 +12,8 @@ use crate::{Peer, StoreError};
 
 /// An operator that drops the operations delays them for this long.
 const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
+/// Each operator keeps what it gets, so resending a whole backlog would multiply it.
+const MAX_RESENT_OPERATIONS: usize = 4_096;
 
 /// Submits this node's operations to one operator after another, until they execute.
 /// Never returns.
@@ -45,8 +47,14 @@ async fn forward_to_peer(
     let mut insertions = chain.mempool.watch_insertions();
     let mut is_first_request = true;
     while !participation.is_voting() {
-        let unsent = chain.mempool.take_unsent();
-        let operations = if is_first_request { chain.mempool.list_owned() } else { unsent };
+        let mut operations = chain.mempool.take_unsent();
+        if is_first_request {
+            let mut waiting = chain.mempool.list_owned();
+            waiting.sort_by_key(|pending| pending.arrival);
+            let first_unsent = operations.first().map(|pending| pending.arrival);
+            waiting.retain(|pending| first_unsent.is_none_or(|arrival| pending.arrival < arrival));
+            operations.splice(..0, waiting.into_iter().take(MAX_RESENT_OPERATIONS));
+        }
         is_first_request = false;
         for batch in encode_batches(&operations) {
             peers.submit_batch(peer, batch).await?;

@@ -1,0 +1,114 @@
+//! One client request, from its arrival to the outcome of each operation.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::{Semaphore, mpsc};
+use tovana_ledger::LedgerError;
+use tovana_protocol::OperationId;
+
+use super::Outcome;
+use super::admission::admit_owned;
+use crate::chain::Chain;
+use crate::{SubmitError, run_blocking};
+
+/// About ten transfers, and less than any vault certificate of a large committee.
+const MAX_INLINE_BYTES: usize = 1_500;
+/// The other cores stay free for consensus, however much clients send.
+const MAX_ADMISSION_JOBS: usize = 3;
+/// About 100,000 transfers.
+const MAX_QUEUED_BYTES: usize = 16 * 1024 * 1024;
+const MAX_REPEAT_LOOKUPS: usize = 256;
+
+/// Bounds the work that requests cause outside the mempool.
+pub struct RequestLimits {
+    admission_jobs: Arc<Semaphore>,
+    queued_bytes: Semaphore,
+    repeat_lookups: Semaphore,
+}
+
+impl Default for RequestLimits {
+    fn default() -> Self {
+        Self {
+            admission_jobs: Semaphore::new(MAX_ADMISSION_JOBS).into(),
+            queued_bytes: Semaphore::new(MAX_QUEUED_BYTES),
+            repeat_lookups: Semaphore::new(MAX_REPEAT_LOOKUPS),
+        }
+    }
+}
+
+/// Operations from one request. Dropping it leaves them in the mempool.
+pub struct Submission {
+    chain: Arc<Chain>,
+    /// Empty if the request was refused unread.
+    ids: Vec<OperationId>,
+    outcomes: mpsc::UnboundedReceiver<Outcome>,
+}
+
+impl Submission {
+    /// Returns once every operation is in the mempool or has an error.
+    pub async fn submit(chain: &Arc<Chain>, operations: Vec<Vec<u8>>) -> Self {
+        // Each operation sends one outcome, so the request bounds the channel.
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        let (operation_count, limits) = (operations.len(), &chain.mempool.requests);
+        let byte_count: usize = operations.iter().map(Vec::len).sum();
+        let ids = if byte_count <= MAX_INLINE_BYTES {
+            admit_owned(chain, operations, &sender)
+        } else if let Ok(_queued) = limits.queued_bytes.try_acquire_many(byte_count as u32) {
+            let job = Arc::clone(&limits.admission_jobs).acquire_owned().await;
+            let chain = Arc::clone(chain);
+            // The job keeps its permit even if the client cancels the request.
+            run_blocking(move || (admit_owned(&chain, operations, &sender), job)).await.0
+        } else {
+            chain.mempool.contents.lock().congestion.record_refusal(Instant::now());
+            chain.metrics.overloaded_operations.inc_by(operation_count as u64);
+            for index in 0..operation_count as u32 {
+                sender.send((index, Err(SubmitError::Overloaded))).ok();
+            }
+            Vec::new()
+        };
+        Self { chain: Arc::clone(chain), ids, outcomes }
+    }
+
+    /// Waits for at least one outcome. Returns none once all are reported.
+    pub async fn receive(&mut self) -> Vec<Outcome> {
+        let mut outcomes = Vec::new();
+        self.outcomes.recv_many(&mut outcomes, usize::MAX).await;
+        self.resolve_repeats(outcomes).await
+    }
+
+    /// Returns the outcomes that are known now.
+    pub async fn receive_ready(&mut self) -> Vec<Outcome> {
+        let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).collect();
+        self.resolve_repeats(outcomes).await
+    }
+
+    /// The ledger refuses an operation that has already executed. That is a success.
+    async fn resolve_repeats(&self, mut outcomes: Vec<Outcome>) -> Vec<Outcome> {
+        let mut suspects: Vec<_> = outcomes.iter_mut().collect();
+        suspects.retain(|(_, result)| {
+            matches!(result, Err(SubmitError::Rejected(error) | SubmitError::Evicted(error)) if could_be_repeat(error))
+        });
+        if !suspects.is_empty() {
+            let ids = suspects.iter().map(|(index, _)| self.ids[*index as usize]).collect();
+            let found = match self.chain.mempool.requests.repeat_lookups.try_acquire() {
+                Ok(_lookup) => self.chain.find_operations(ids).await.map_err(SubmitError::from),
+                Err(_) => Err(SubmitError::Timeout),
+            };
+            for (index, result) in suspects {
+                match found.as_ref().map(|positions| positions.get(&self.ids[*index as usize])) {
+                    Ok(Some(position)) => *result = Ok(*position),
+                    Ok(None) => {}
+                    Err(error) => *result = Err(error.clone()),
+                }
+            }
+        }
+        outcomes
+    }
+}
+
+/// The ledger checks an action's nonce before its amounts.
+fn could_be_repeat(error: &LedgerError) -> bool {
+    use LedgerError::{InsufficientBalance, InvalidSignature, WrongNetwork};
+    !matches!(error, InsufficientBalance { .. } | InvalidSignature(_) | WrongNetwork { .. })
+}
