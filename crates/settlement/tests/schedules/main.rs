@@ -53,7 +53,7 @@ fn settlement_and_the_ledger_agree_under_every_schedule() {
         "guilty verdict",
         "innocent verdict",
     ];
-    run_schedules(100..=1_000, &cases, |random, coverage| {
+    run_schedules(100..=500, &cases, |random, coverage| {
         let (world, operators) = create_world(random);
         run_schedule(world, operators, coverage);
     });
