@@ -43,12 +43,13 @@ come in fewer than `W/4` blocks.
 
 ## What planted bugs showed
 
-Of 31 planted bugs, 28 failed every test that was aimed at them.
+Of 31 planted bugs, 27 failed every test that was aimed at them.
 
 | Bug | Missed by | Why | Now |
 |---|---|---|---|
 | A failed read counts as unspent | `failed_read` | Every later read failed too, so some error still came out. | One read fails. |
 | A rejected claim ends the plan | `racing_watchers`, the only test | Both plans were made before any Reject confirmed. | A plan has spent claims before an open one. |
+| The finalized height is one too high | `transaction_is_final_at_six_confirmations`, the only test run | It checked each transaction's flag, but not the height that games read. | It checks both. |
 | A Select before its labels are stored | The simulation | To lose, it needs a crash and a replaced witness within 5 blocks. | A direct check at each Select. |
 
 ## Wrong guesses

@@ -16,7 +16,8 @@ async fn transaction_is_final_at_six_confirmations_across_reorgs() {
     fixture.client.broadcast(&transaction).await.unwrap();
     for depth in 1..=5 {
         fixture.mine_blocks(depth).await;
-        assert!(!follower.get_spend(&root).unwrap().unwrap().is_final);
+        let spend = follower.get_spend(&root).unwrap().unwrap();
+        assert!(!spend.is_final && spend.position.height > follower.get_finalized_height());
         let reorg = Reorg { depth, confirm_again: false, ..Reorg::default() };
         follower.wait_for_tip(BaseHeight(fixture.admin.reorganize(&reorg).await.unwrap())).await;
         assert_eq!(follower.get_confirmation(&txid).unwrap(), None);
@@ -25,6 +26,7 @@ async fn transaction_is_final_at_six_confirmations_across_reorgs() {
     fixture.mine_blocks(6).await;
     let confirmation = follower.get_confirmation(&txid).unwrap().unwrap();
     assert!(confirmation.is_final);
+    assert_eq!(confirmation.position.height, follower.get_finalized_height());
     assert_eq!(follower.get_spend(&root).unwrap(), Some(confirmation));
     assert_eq!(follower.get_transaction(&txid).unwrap(), Some(transaction));
 
