@@ -25,6 +25,9 @@ use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::{DevnetConfig, NodeAddresses, NodeId};
 
+const MAX_NODE_THREADS: usize = 8;
+/// The operators of a small devnet keep their priority, or other programs could starve them.
+const MAX_UNPRIORITIZED_MEMBERS: usize = 12;
 /// Each vault costs a signing round, so `max_vault_amount` grows to keep the bootstrap short.
 const MAX_ALLOCATION_VAULTS: u64 = 32;
 const MAX_ALLOCATION: Amount = Amount(10_000_000_000_000_000);
@@ -180,7 +183,7 @@ impl DevnetConfig {
 
     pub(super) fn build_command(&self, node: NodeId, addresses: &NodeAddresses) -> Command {
         let directory = self.get_node_directory(node);
-        let mut command = Command::new(&self.executable);
+        let mut command = self.share_machine(node);
         command.arg(node.split_kind().0);
         if node == NodeId::Base {
             let interval = (self.block_interval)
@@ -201,13 +204,28 @@ impl DevnetConfig {
         if let Some(specification) = self.misbehaviours.get(&node) {
             command.args(["--misbehave", specification]);
         }
-        if self.hosts.is_none() {
-            // Dozens of nodes with a thread per core each would spend their time switching.
-            let core_count = std::thread::available_parallelism().map_or(2, usize::from);
-            let share = (2 * core_count / self.list_members().len()).clamp(2, 8).to_string();
-            command.env("TOKIO_WORKER_THREADS", &share);
-            let rayon_share = if matches!(node, NodeId::Watcher(_)) { "8" } else { &share };
-            command.env("RAYON_NUM_THREADS", rayon_share);
+        command
+    }
+
+    /// Returns the executable, set up for the node's share of a machine that runs every node.
+    fn share_machine(&self, node: NodeId) -> Command {
+        let mut command = Command::new(&self.executable);
+        if self.hosts.is_some() || node == NodeId::Base {
+            return command;
+        }
+        let core_count = std::thread::available_parallelism().map_or(2, usize::from);
+        let member_count = self.list_members().len();
+        // Dozens of nodes with a thread per core each would spend their time switching.
+        let mut thread_count = (2 * core_count / member_count).clamp(2, MAX_NODE_THREADS);
+        if matches!(node, NodeId::Watcher(_)) {
+            thread_count = MAX_NODE_THREADS;
+        } else if member_count > core_count.max(MAX_UNPRIORITIZED_MEMBERS) {
+            // In a real network, operators cannot take CPU time from a watcher or the base ledger.
+            command = Command::new("nice");
+            command.args(["-n", "10"]).arg(&self.executable);
+        }
+        for name in ["TOKIO_WORKER_THREADS", "RAYON_NUM_THREADS"] {
+            command.env(name, thread_count.to_string());
         }
         command
     }
