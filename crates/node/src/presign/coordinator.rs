@@ -21,6 +21,9 @@ use super::{bootstrap, build_config};
 use crate::{Context, Metrics};
 
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+/// While deposits queue, signers have backlogs of different lengths. Giving up on a busy one would
+/// waste the work of all the others, and add to the backlogs.
+const BUSY_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(4);
 /// A member that misses the first vaults can never claim them, so those wait longer.
 const BOOTSTRAP_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Times the number of failures so far: the least time between the starts of two attempts.
@@ -66,8 +69,7 @@ impl Driver {
         deposits: Vec<DepositTerms>,
     ) -> anyhow::Result<Option<Vec<DepositResponse>>> {
         let Some(roster) = get_roster(&self.context) else { return Ok(None) };
-        let is_open = self.context.replica.get_view().state.is_open();
-        let timeout = if is_open { STRAGGLER_TIMEOUT } else { BOOTSTRAP_STRAGGLER_TIMEOUT };
+        let deposit_count = deposits.len();
         let start =
             self.run_step(move |machine, now| machine.start_attempt(&roster, deposits, now));
         let mut attempt = match start.await? {
@@ -78,6 +80,7 @@ impl Driver {
             }
         };
         loop {
+            let timeout = self.choose_straggler_timeout(deposit_count);
             let responses = run_round(&self.context, &attempt, timeout).await;
             let step = self.run_step(|machine, now| machine.finish_round(attempt, responses, now));
             match step.await? {
@@ -90,6 +93,16 @@ impl Driver {
                     return Ok(None);
                 }
             }
+        }
+    }
+
+    fn choose_straggler_timeout(&self, deposit_count: usize) -> Duration {
+        if !self.context.replica.get_view().state.is_open() {
+            BOOTSTRAP_STRAGGLER_TIMEOUT
+        } else if deposit_count > 1 || !self.context.presigning.queue.is_empty() {
+            BUSY_STRAGGLER_TIMEOUT
+        } else {
+            STRAGGLER_TIMEOUT
         }
     }
 

@@ -41,6 +41,10 @@ impl DepositQueue {
         Ok(receiver)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.deposits.lock().is_empty()
+    }
+
     /// Waits for a deposit, and returns the oldest ones: at least one, and more up to
     /// the limit. There is no batching delay; batches form while the last one is signed.
     pub async fn take_batch(&self, get_max_vault_count: impl Fn() -> u32) -> Vec<QueuedDeposit> {
