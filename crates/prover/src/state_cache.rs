@@ -11,8 +11,8 @@ use tovana_state::Tree;
 use crate::{Position, State};
 
 const MAX_ENTRY_COUNT: usize = 1_024;
-/// Far more than a round of a game takes.
-const MAX_IDLE_HEIGHTS: u32 = 256;
+/// More than `game_timeout`. A game replays its disputed height many rounds before it reads it.
+const MAX_IDLE_HEIGHTS: u32 = 2_048;
 
 pub(crate) struct StateCache {
     entries: BTreeMap<Position, Entry>,
@@ -90,7 +90,7 @@ impl StateCache {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{BaseHeight, Digest, Domain};
+    use tovana_protocol::{BaseHeight, Digest, Domain, Parameters};
     use tovana_settlement::Cursor;
     use tovana_state::Store;
 
@@ -110,6 +110,14 @@ mod tests {
             state.clone()
         };
         (1..=8).map(build_next).collect()
+    }
+
+    #[test]
+    fn a_state_outlasts_a_game_that_does_not_read_it() {
+        let mut cache = StateCache::new(2_000_000);
+        cache.insert(build_states(5).remove(0));
+        (0..Parameters::default().game_timeout).for_each(|_| cache.count_height());
+        assert_eq!(cache.entries.len(), 1);
     }
 
     #[test]
