@@ -17,6 +17,7 @@ mod membership;
 mod payout_races;
 mod remittance;
 mod spare_connector;
+mod stranger;
 mod support;
 mod upgrade;
 mod wallet;

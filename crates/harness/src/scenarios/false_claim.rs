@@ -67,7 +67,7 @@ async fn run_with_watcher(options: &Options) -> anyhow::Result<Report> {
     Ok(report)
 }
 
-async fn run_with_stranger(options: &Options) -> anyhow::Result<Report> {
+pub async fn run_with_stranger(options: &Options) -> anyhow::Result<Report> {
     let mut config = build_config(options);
     config.misbehaviours.insert(WATCHER, "without:challenger".into());
     let mut report = Run::execute(options, config, async |run| {

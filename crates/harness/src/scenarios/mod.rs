@@ -7,7 +7,7 @@ mod colluding_quorum;
 mod data_withholding;
 pub mod disputes;
 mod eviction;
-mod false_claim;
+pub mod false_claim;
 mod fee_reserve;
 pub mod forced_exit;
 mod frivolous_challenge;
