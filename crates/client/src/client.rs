@@ -195,7 +195,10 @@ impl Client {
         sender: Address,
         nonce: u64,
     ) -> Result<Option<Receipt>, ClientError> {
-        let is_requested = |operation: &Operation| matches!(operation, Operation::Signed(action) if (action.sender, action.nonce) == (sender, nonce));
+        let is_requested = |operation: &Operation| match operation {
+            Operation::Signed(action) => (action.sender, action.nonce) == (sender, nonce),
+            _ => false,
+        };
         self.find_receipt(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], is_requested).await
     }
 

@@ -49,7 +49,7 @@ impl VerifiedPackage {
     }
 
     /// For a transaction that this node has signed itself.
-    pub fn trust(candidate: Candidate) -> Self {
+    pub fn from_trusted(candidate: Candidate) -> Self {
         Self(vec![candidate])
     }
 }

@@ -82,7 +82,11 @@ impl Faucet {
         ledger.submit_transaction(self.faucet.sign_spend(&[coin], outputs.concat()).0).map(drop)
     }
 
-    pub fn pay(&self, ledger: &mut Ledger, mut outputs: Vec<TxOut>) -> Result<Txid, FaucetError> {
+    pub fn pay_outputs(
+        &self,
+        ledger: &mut Ledger,
+        mut outputs: Vec<TxOut>,
+    ) -> Result<Txid, FaucetError> {
         let fee_rate = ledger.get_fee_market().compute_winning_rate(BLOCK_SLOT_COUNT / 2);
         let fee = Amount::from_sat(fee_rate.saturating_mul(2));
         let required = outputs.iter().try_fold(fee, |sum, output| sum.checked_add(output.value));
@@ -113,7 +117,7 @@ impl Faucet {
             candidates.filter_map(|coin| self.build_traffic(coin, fee_rate)).collect();
         let mut ledger = ledger.write();
         for candidate in candidates {
-            if let Err(error) = ledger.admit_package(VerifiedPackage::trust(candidate)) {
+            if let Err(error) = ledger.admit_package(VerifiedPackage::from_trusted(candidate)) {
                 tracing::debug!(%error, "background transaction is not admitted");
             }
         }

@@ -103,7 +103,7 @@ impl Miner {
     }
 
     pub fn pay_from_faucet(&self, outputs: Vec<TxOut>) -> Result<Txid, FaucetError> {
-        self.faucet.pay(&mut self.ledger.write(), outputs)
+        self.faucet.pay_outputs(&mut self.ledger.write(), outputs)
     }
 
     /// Runs before a block is published, so that followers estimate fees from a refilled mempool.

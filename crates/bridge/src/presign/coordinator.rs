@@ -144,7 +144,7 @@ impl Coordinator {
             FaultKind::Refused(Refusal::IndexUsed { highest }) => {
                 self.unused_reservation = None;
                 if let Some(highest) = highest {
-                    highest.raise(&mut self.highest);
+                    highest.replace_if_higher(&mut self.highest);
                 }
             }
             FaultKind::Refused(Refusal::InvalidRequest(_)) => self.unused_reservation = None,

@@ -61,7 +61,7 @@ impl Reservation {
     }
 
     /// Replaces `highest` with `self` if that ends higher, and returns whether it did.
-    pub fn raise(&self, highest: &mut Option<Self>) -> bool {
+    pub fn replace_if_higher(&self, highest: &mut Option<Self>) -> bool {
         let is_higher = self.get_indexes().end > get_end(highest.as_ref());
         if is_higher {
             *highest = Some(self.clone());

@@ -96,12 +96,12 @@ impl Signer {
         let height = environment.get_base_height();
         let mut state = self.state.lock();
         if let Some(highest) = highest {
-            highest.raise(&mut state.highest);
+            highest.replace_if_higher(&mut state.highest);
         }
         let first_index = state.admit_reservation(coordinator, vault_count, height)?;
         let (network_id, key) = (&self.config.network_id, &self.keys.identity);
         let reservation = Reservation::sign(network_id, key, coordinator, first_index, vault_count);
-        reservation.raise(&mut state.highest);
+        reservation.replace_if_higher(&mut state.highest);
         Ok((Response::Reserved(reservation.clone()), Some(Record::Reservation(reservation))))
     }
 

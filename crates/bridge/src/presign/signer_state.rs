@@ -65,7 +65,7 @@ impl State {
     pub fn mark_used(&mut self, reservation: &Reservation) -> Result<(), Refusal> {
         self.check_unused(reservation)?;
         self.used_indexes.insert(reservation.get_indexes());
-        reservation.raise(&mut self.highest);
+        reservation.replace_if_higher(&mut self.highest);
         Ok(())
     }
 

@@ -138,7 +138,7 @@ impl Cluster {
             node.signer.handle_request(&view, self.get_address(sender), request);
         match record {
             Some(Record::Reservation(reservation)) => {
-                reservation.raise(&mut node.disk.lock().highest);
+                reservation.replace_if_higher(&mut node.disk.lock().highest);
             }
             Some(Record::Graph(graph)) => node.disk.lock().graphs.push(*graph),
             None => {}

@@ -116,7 +116,7 @@ impl Simulation {
             if node == WATCHER { [other, (other + 1) % BYZANTINE] } else { [other, WATCHER] };
         for peer in peers.into_iter().filter(|&peer| peer != node) {
             if let Some(highest) = &self.cluster.nodes[peer].disk.get_mut().highest {
-                highest.raise(&mut disk.highest);
+                highest.replace_if_higher(&mut disk.highest);
             }
         }
         *self.cluster.nodes[node].disk.get_mut() = disk;

@@ -150,7 +150,7 @@ impl Scanner<'_> {
         if job.wake_height > self.tip {
             return Ok(Readiness::Waiting(job.wake_height));
         }
-        let readiness = self.assess(txid, &job.broadcast, deadline, depth)?;
+        let readiness = self.compute_readiness(txid, &job.broadcast, deadline, depth)?;
         match readiness {
             Readiness::Ready => self.scan.ready.push((txid, deadline)),
             Readiness::Finished(outcome) => self.scan.finished.push((txid, outcome)),
@@ -160,7 +160,7 @@ impl Scanner<'_> {
         Ok(readiness)
     }
 
-    fn assess(
+    fn compute_readiness(
         &mut self,
         txid: Txid,
         Broadcast { transaction, .. }: &Broadcast,

@@ -44,7 +44,7 @@ impl Channels {
         data_directory: &Path,
         mirror: &Mirror,
     ) -> anyhow::Result<Self> {
-        fn share<V>(rows: Vec<(ChannelId, V)>) -> RwLock<BTreeMap<ChannelId, Arc<V>>> {
+        fn index_by_channel<V>(rows: Vec<(ChannelId, V)>) -> RwLock<BTreeMap<ChannelId, Arc<V>>> {
             RwLock::new(rows.into_iter().map(|(id, record)| (id, Arc::new(record))).collect())
         }
         let directory = data_directory.join("channels");
@@ -54,8 +54,8 @@ impl Channels {
             database: database.clone(),
             directory,
             mirror: mirror.clone(),
-            accepted: share(database.list(ACCEPTED)?),
-            held: share(database.list(HELD)?),
+            accepted: index_by_channel(database.list(ACCEPTED)?),
+            held: index_by_channel(database.list(HELD)?),
             announced: RwLock::new(database.list(ANNOUNCED)?.into_iter().collect()),
             refusals: RwLock::default(),
             changes: watch::Sender::default(),

@@ -26,20 +26,24 @@ pub(crate) fn build_admin_routes() -> Router<Context> {
         .route(
             CHANGE_PATH,
             post(async |State(context), Json(change)| {
-                respond(apply_change(&context, change).await)
+                build_response(apply_change(&context, change).await)
             }),
         )
         .route(
             APPLICATION_PATH,
-            post(async |State(context), Json(()): Json<()>| respond(build_member(&context).await)),
+            post(async |State(context), Json(()): Json<()>| {
+                build_response(build_member(&context).await)
+            }),
         )
         .route(
             APPROVAL_PATH,
-            post(async |State(context), Json(member)| respond(approve_watcher(&context, &member))),
+            post(async |State(context), Json(member)| {
+                build_response(approve_watcher(&context, &member))
+            }),
         )
 }
 
-fn respond<T>(result: anyhow::Result<T>) -> Response<T> {
+fn build_response<T>(result: anyhow::Result<T>) -> Response<T> {
     result.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }
 

@@ -129,7 +129,7 @@ async fn recover_highest_reservation(context: &Context) -> anyhow::Result<Option
             let Ok(reservation) = result else { continue };
             answered.insert(peer);
             if let Some(reservation) = reservation.filter(|r| r.is_authentic(&config, context)) {
-                reservation.raise(&mut highest);
+                reservation.replace_if_higher(&mut highest);
             }
         }
         if has_enough_answers(context, &answered) {

@@ -127,7 +127,7 @@ impl GraphStore {
 
     fn raise_reservation(&self, reservation: &Reservation) -> anyhow::Result<()> {
         let _guard = self.reservation_lock.lock();
-        if reservation.raise(&mut self.get_highest_reservation()?) {
+        if reservation.replace_if_higher(&mut self.get_highest_reservation()?) {
             self.mirror.put(&MIRRORED_RESERVATION, &(), reservation)?;
             self.database.put(HIGHEST_RESERVATION, &(), reservation)?;
         }

@@ -39,7 +39,7 @@ fn is_on_duty(context: &Context, view: &SettledView) -> bool {
     // The log's length varies, so it spreads the duty where a regular height would not.
     let task_index = schedule::get_admitted_position(&view.records).weight;
     let duty = Duty::new(&context.replica.get_view().committee, &context.keys.get_address());
-    next_height >= due_height && duty.includes(task_index, round)
+    next_height >= due_height && duty.is_on_duty(task_index, round)
 }
 
 /// Returns once settlement has seen this checkpoint, or another one that makes it obsolete.

@@ -22,7 +22,7 @@ impl Duty {
         }
     }
 
-    pub fn includes(self, task_index: u64, round: u32) -> bool {
+    pub fn is_on_duty(self, task_index: u64, round: u32) -> bool {
         let count = self.operator_count;
         let rank =
             self.own_index.map_or(count, |index| (index + count - task_index % count) % count);
@@ -46,8 +46,9 @@ mod tests {
         let committee = addresses[..40].iter().copied().collect();
         for task_index in [0, 39, u64::MAX] {
             let counts = [0, 1, 5, 6, 200].map(|round| {
-                let is_on_duty =
-                    |address: &&Address| Duty::new(&committee, address).includes(task_index, round);
+                let is_on_duty = |address: &&Address| {
+                    Duty::new(&committee, address).is_on_duty(task_index, round)
+                };
                 addresses.iter().filter(is_on_duty).count()
             });
             assert_eq!(counts, [1, 2, 32, 41, 41]);

@@ -78,7 +78,7 @@ fn build_posts(
     let mut failure = Ok(());
     let mut segments = (range.clone())
         .filter(|index| {
-            duty.includes(checkpoint_index + (index - range.start) / stripe_length, round)
+            duty.is_on_duty(checkpoint_index + (index - range.start) / stripe_length, round)
         })
         .filter(|index| {
             !schedule::is_segment_posted(

@@ -77,7 +77,7 @@ pub async fn get_receipt(
         else {
             return Ok(None);
         };
-        let is_match = involves(&chain.read_operation(position)?, &sender, Direction::Sent);
+        let is_match = involves_account(&chain.read_operation(position)?, &sender, Direction::Sent);
         Ok(is_match.then_some(position))
     };
     let position = replica.chain.read_index(find).await?.ok_or_else(|| {
@@ -126,7 +126,10 @@ fn read_history(
         let header = record?.certified.header;
         for (position, operation) in run.iter().zip(chain.read_operations(run)?) {
             let directions = [Direction::Sent, Direction::Received];
-            if directions.into_iter().any(|direction| involves(&operation, address, direction)) {
+            if directions
+                .into_iter()
+                .any(|direction| involves_account(&operation, address, direction))
+            {
                 entries.push(HistoryEntry {
                     position: position.0,
                     id: operation.compute_id(),
@@ -141,7 +144,7 @@ fn read_history(
 }
 
 /// The index knows only a prefix of each address.
-fn involves(operation: &Operation, address: &Address, direction: Direction) -> bool {
+fn involves_account(operation: &Operation, address: &Address, direction: Direction) -> bool {
     let Operation::Signed(signed) = operation else { return false };
     match (direction, &signed.action) {
         (Direction::Sent, _) => signed.sender == *address,
@@ -192,8 +195,8 @@ async fn read_payments(
             event.map_err(|error| ApiError::new(ErrorCode::Internal, error))
         };
         let receipts = positions.iter().zip(chain.build_receipts(&positions)?);
-        let payments =
-            receipts.filter(|(_, it)| involves(&it.operation, &address, Direction::Received));
+        let payments = receipts
+            .filter(|(_, it)| involves_account(&it.operation, &address, Direction::Received));
         Ok((payments.map(build_event).collect(), next_start))
     };
     chain.read_index(read_page).await

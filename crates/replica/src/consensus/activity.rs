@@ -1,4 +1,5 @@
-//! Observes the engine: for delivery, for the leader schedule, and for a restarted peer that asks about its past.
+//! Observes the engine: for delivery, for the leader schedule, and for a restarted peer that asks
+//! about its past.
 
 use std::collections::{HashMap, VecDeque};
 use std::fmt::Debug;
