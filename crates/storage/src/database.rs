@@ -9,6 +9,8 @@ use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, Tabl
 use tokio::sync::SetOnce;
 use tovana_protocol::{DecodeError, FormatVersion, decode, encode};
 
+use crate::create_atomically;
+
 /// The default of 1 GiB would be a node's whole memory budget.
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -79,7 +81,8 @@ pub struct Batch(redb::WriteTransaction);
 impl Database {
     /// Opens or creates the file, and locks it against other processes.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
-        match redb::Database::builder().set_cache_size(CACHE_BYTES).create(path) {
+        let open = |path: &Path| redb::Database::builder().set_cache_size(CACHE_BYTES).create(path);
+        match create_atomically(path, |path| open(path).map(drop)).and_then(|()| open(path)) {
             Ok(file) => Ok(Self { file: Arc::new(file), failure: Arc::default() }),
             Err(cause) => Err(StorageError::Open { path: path.to_owned(), cause }),
         }

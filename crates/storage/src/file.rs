@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 const TEMPORARY_PREFIX: &str = ".tmp";
+const STAGING_PREFIX: &str = ".staging";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileAccess {
@@ -20,8 +21,7 @@ pub fn write_file_atomically(
     access: FileAccess,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<()> {
-    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    let directory = directory.unwrap_or(Path::new("."));
+    let directory = get_parent_directory(path);
     let mode = match access {
         FileAccess::Public => 0o644,
         FileAccess::OwnerOnly => 0o600,
@@ -36,6 +36,33 @@ pub fn write_file_atomically(
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()
+}
+
+/// If `path` is absent, lets `create` make a file or directory at a temporary path, and moves that
+/// to `path`. Neither database library can open a database whose creation was interrupted.
+pub fn create_atomically<E: From<io::Error>>(
+    path: &Path,
+    create: impl FnOnce(&Path) -> Result<(), E>,
+) -> Result<(), E> {
+    if path.try_exists()? {
+        return Ok(());
+    }
+    let directory = get_parent_directory(path);
+    std::fs::create_dir_all(directory)?;
+    let staging_directory = tempfile::TempDir::with_prefix_in(STAGING_PREFIX, directory)?;
+    let staged_path = staging_directory.path().join("new");
+    create(&staged_path)?;
+    // Both calls fail if another process has created `path` meanwhile.
+    if staged_path.is_dir() {
+        std::fs::rename(staged_path, path)?;
+    } else {
+        std::fs::hard_link(staged_path, path)?;
+    }
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Removes what [`write_file_atomically`] left in `directory` when a process was killed during a

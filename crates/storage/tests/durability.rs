@@ -68,3 +68,17 @@ fn only_partial_files_are_removed() {
     remove_partial_files(directory.path()).unwrap();
     assert_eq!(list_files().collect::<Vec<_>>(), [path]);
 }
+
+#[test]
+fn an_interrupted_creation_leaves_nothing_and_a_finished_one_is_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("database");
+    let interrupt =
+        |path: &_| std::fs::write(path, b"half").and(Err(std::io::Error::other("crash")));
+    tovana_storage::create_atomically(&path, interrupt).unwrap_err();
+    assert!(!path.exists());
+    for content in ["whole", "other"] {
+        tovana_storage::create_atomically(&path, |path| std::fs::write(path, content)).unwrap();
+    }
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "whole");
+}

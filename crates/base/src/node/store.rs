@@ -1,5 +1,6 @@
 //! The blocks on disk. The indexes are rebuilt from them at start-up, and the mempool is not kept.
 
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,6 +22,14 @@ impl Store {
     pub fn open(directory: &Path) -> Result<Self, redb::Error> {
         std::fs::create_dir_all(directory)?;
         let path = directory.join("blocks.redb");
+        if !path.try_exists()? {
+            // The library cannot open a file whose creation was interrupted.
+            let staged_path = path.with_extension("new");
+            File::create(&staged_path)?;
+            drop(Database::create(&staged_path)?);
+            std::fs::rename(staged_path, &path)?;
+            File::open(directory)?.sync_all()?;
+        }
         let store = Self(Database::builder().set_cache_size(CACHE_BYTES).create(path)?);
         store.write_blocks(0, &[])?;
         Ok(store)

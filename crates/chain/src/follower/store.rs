@@ -14,6 +14,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, Pers
 use parking_lot::Mutex;
 use tovana_protocol::base::{self, FinalizedBlock, TransactionPosition};
 use tovana_protocol::{BaseHeight, FormatVersion, encode};
+use tovana_storage::create_atomically;
 
 use super::index::RecentIndex;
 use super::{BaseBlock, Confirmation, FinalBlock};
@@ -49,6 +50,9 @@ pub(super) struct Store {
 
 impl Store {
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        create_atomically(directory, |path| {
+            Database::builder(path).worker_threads(1).open().map(drop)
+        })?;
         let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
         let database = builder.max_journaling_size(JOURNAL_BYTES).open()?;
         let build_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);

@@ -65,6 +65,12 @@ impl Report {
         }
     }
 
+    /// Lists first what ended a run early. Its unrecorded requests may explain the other violations.
+    pub fn add_cause(&mut self, violation: String) {
+        self.violation_count += 1;
+        self.violations.insert(0, violation);
+    }
+
     /// Records `violation` unless `condition` holds.
     pub fn require(&mut self, condition: bool, violation: impl fmt::Display) {
         if !condition {

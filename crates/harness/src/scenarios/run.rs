@@ -51,8 +51,8 @@ impl Run {
         if let Some(bytes) = peak_memory_bytes {
             report.add_measurement("operator_peak_memory_mib", bytes >> 20);
         }
-        for error in [script_result, audit_result].into_iter().filter_map(Result::err) {
-            report.add_violation(format!("{error:#}"));
+        for error in [audit_result, script_result].into_iter().filter_map(Result::err) {
+            report.add_cause(format!("{error:#}"));
         }
         Ok(report)
     }

@@ -11,6 +11,7 @@ use borsh::BorshDeserialize;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions};
 use tovana_protocol::decode;
+use tovana_storage::create_atomically;
 
 pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index};
@@ -20,6 +21,9 @@ use crate::StoreError;
 const MIB: u64 = 1024 * 1024;
 
 fn open_database(directory: &Path) -> Result<Database, StoreError> {
+    create_atomically(directory, |path| {
+        Database::builder(path).worker_threads(1).open().map(drop)
+    })?;
     Ok(Database::builder(directory)
         .cache_size(8 * MIB)
         .max_journaling_size(128 * MIB)
