@@ -37,9 +37,16 @@ a common trial, and 20,000 schedules recover.
 for its test. The block after a peer's snapshot executes before the log has its gap, and a rollback
 waits for the log. Such a snapshot is now refused. No test produces one.
 
+**A follower hung at the end of forced progress.** It executed the last block of a response apart from
+the others. If that block rolled back, it waited for its ancestors to reach the log, which only the
+same call could do. The process test passed, because that block is rarely the last.
+`a_watcher_rolls_back_at_the_last_block_of_a_response` times out without the fix.
+
 Settlement passed at once. Its check of receipts is one block stricter than the documentation was: by
 the rules, data that is posted in the last allowed block settles in the next, so the checkpoint must
 come in fewer than `W/4` blocks.
+
+Longer runs found nothing more: 6,000 schedules of each game, and 4,000 of settlement.
 
 ## What planted bugs showed
 

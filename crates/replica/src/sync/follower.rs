@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use tovana_ledger::schedule::{self, Mode};
 use tovana_protocol::{Header, SideHeight};
 
 use super::download::{SyncError, verify_response};
@@ -177,11 +178,16 @@ async fn execute_commits(
     let parent_count =
         last.parent_state.segment_count.saturating_sub(state.log.get_segment_count());
     let (ancestors, own) = segments.split_at(segments.len().min(parent_count as usize));
-    let parent = chain.executor.execute(state, ancestors).await?;
+    let parent = chain.executor.execute(state.clone(), ancestors).await?;
     let parent_state = parent.state.clone();
+    // The import that ends forced progress needs its ancestors, and the log does not have them yet.
+    let (start, remaining) = match schedule::get_progress(&parent.state.tree).mode {
+        Mode::Normal => (parent.state, own),
+        Mode::Forced { .. } | Mode::Resuming { .. } => (state, segments.as_slice()),
+    };
     let (state_root, execution) = tokio::join!(
         run_blocking(move || parent_state.compute_commitment().compute_root()),
-        chain.executor.execute(parent.state, own),
+        chain.executor.execute(start, remaining),
     );
     let execution = execution?;
     let violation = (parent.violation.or(execution.violation))

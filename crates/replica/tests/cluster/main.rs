@@ -5,5 +5,6 @@ mod byzantine;
 mod cluster;
 mod outage;
 mod recovery;
+mod resumption;
 mod rotation;
 mod spreading;

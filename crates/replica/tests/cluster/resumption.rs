@@ -1,0 +1,87 @@
+//! A follower downloads the block that ends forced progress together with its ancestors.
+
+use std::future::ready;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
+use tovana_ledger::schedule;
+use tovana_protocol::base::{Tag, TxOut};
+use tovana_protocol::{Amount, BaseHeight, Parameters, merkle};
+use tovana_replica::{Block, Interceptor};
+
+use crate::cluster::{Cluster, wait_for};
+
+/// With no checkpoint, progress is forced at four inclusion timeouts, which is height 256.
+const CHECKPOINT_HEIGHT: BaseHeight = BaseHeight(280);
+const RESUMPTION_HEIGHT: BaseHeight = BaseHeight(281);
+
+/// Keeps the block that imports `RESUMPTION_HEIGHT` at the head of the chain.
+struct StoppingLeader;
+
+impl Interceptor for StoppingLeader {
+    fn edit_proposal(
+        &self,
+        block: Block,
+        _: &merkle::Accumulator,
+    ) -> BoxFuture<'static, Option<Block>> {
+        let is_later =
+            block.get_header().base_height == RESUMPTION_HEIGHT && block.list_segments().is_empty();
+        Box::pin(ready((!is_later).then_some(block)))
+    }
+}
+
+/// The log holds only imports, so executing it on the first state gives the settled ledger.
+async fn start_with_settlement(cluster: &mut Cluster, index: usize) {
+    cluster.start_node(index).await;
+    let state = cluster.ledger.state.clone();
+    cluster
+        .get_replica(index)
+        .set_settled_ledger(Arc::new(move |_| Box::pin(ready(state.clone()))));
+}
+
+async fn mine_until(cluster: &Cluster, height: BaseHeight) {
+    let tip = BaseClient::new(&cluster.base.get_url()).get_tip_height().await.unwrap();
+    cluster.base.get_admin().mine_blocks(height.count_blocks_since(tip)).await.unwrap();
+}
+
+async fn broadcast_resumption(cluster: &Cluster) {
+    let mut quorum = cluster.ledger.quorum.clone();
+    quorum.header.base_height = BaseHeight(CHECKPOINT_HEIGHT.0 - 1);
+    let tag = Tag::Checkpoint(quorum.sign_checkpoint(0).into()).to_output().to_bitcoin();
+    let key = BaseKey::from_secret(&[1; 32]);
+    let output = TxOut::to_key(key.get_output_key(), Amount(10_000)).to_bitcoin();
+    let amount = output.value;
+    let txid = cluster.base.get_admin().request_coins(vec![output]).await.unwrap();
+    let coin = Coin { outpoint: bitcoin::OutPoint::new(txid, 0), amount, height: None };
+    let funded = fund_transaction(&key, &[coin], vec![tag], amount / 2).unwrap();
+    BaseClient::new(&cluster.base.get_url()).broadcast(&funded.transaction).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_rolls_back_at_the_last_block_of_a_response() {
+    let parameters = Parameters {
+        availability_window: 16,
+        max_availability_delay: 16,
+        inclusion_timeout: 64,
+        ..Parameters::default()
+    };
+    let final_tip = RESUMPTION_HEIGHT.add_blocks(parameters.get_finality_depth());
+    let mut cluster = Cluster::configure(parameters, 1).await;
+    cluster.nodes[0].interceptor = Some(Arc::new(StoppingLeader));
+    mine_until(&cluster, BaseHeight(CHECKPOINT_HEIGHT.0 - 1)).await;
+    broadcast_resumption(&cluster).await;
+    mine_until(&cluster, final_tip).await;
+
+    let mut roots = Vec::new();
+    for index in [0, 1] {
+        start_with_settlement(&mut cluster, index).await;
+        let replica = cluster.get_replica(index);
+        let view =
+            wait_for(replica.wait_for_view(|view| view.header.base_height == RESUMPTION_HEIGHT))
+                .await;
+        assert_eq!(schedule::get_progress(&view.state).resumed_at, Some(RESUMPTION_HEIGHT));
+        roots.push(view.state.compute_root());
+    }
+    assert_eq!(roots[0], roots[1]);
+}
