@@ -36,13 +36,23 @@ pub fn write_genesis_state(
     genesis: &Genesis,
     balances: &[(Address, Amount)],
 ) -> Result<Config, GenesisError> {
-    genesis.validate()?;
     let allocation = Allocation::from_balances(balances)?;
     if allocation != genesis.allocation {
         let (expected, actual) = (genesis.allocation.digest, allocation.digest);
         return Err(GenesisError::AllocationMismatch { expected, actual });
     }
-    let parameters = &genesis.parameters;
+    write_checked_genesis_state(store, genesis, balances.iter().copied())
+}
+
+/// The same as [`write_genesis_state`], for `balances` that the caller has checked against the
+/// allocation of `genesis`. Their order does not matter.
+pub fn write_checked_genesis_state(
+    store: &mut impl Store,
+    genesis: &Genesis,
+    balances: impl IntoIterator<Item = (Address, Amount)>,
+) -> Result<Config, GenesisError> {
+    genesis.validate()?;
+    let Genesis { parameters, allocation, .. } = genesis;
     let stakes = genesis.members.iter().map(|member| parameters.get_stake(member.role));
     let unfunded_stakes = Amount::checked_sum(stakes)
         .filter(|stakes| stakes.checked_add(allocation.total).is_some())
@@ -58,7 +68,7 @@ pub fn write_genesis_state(
     };
     TOTALS.set(store, &totals);
     for (address, balance) in balances {
-        Account::add_balance(store, address, *balance);
+        Account::add_balance(store, &address, balance);
     }
     seat_members(store, genesis);
     schedule::initialize(store, genesis);

@@ -27,7 +27,7 @@ pub mod testkit;
 
 pub use error::LedgerError;
 pub use event::Event;
-pub use genesis::{Config, write_genesis_state};
+pub use genesis::{Config, write_checked_genesis_state, write_genesis_state};
 pub use host::Host;
 pub use import::ImportCursor;
 pub use ledger::{Ledger, PREFETCH_BATCH_LENGTH, list_transfer_keys, prefetch_accounts};

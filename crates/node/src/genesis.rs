@@ -1,19 +1,21 @@
 //! Builds the genesis of both ledgers from public keys alone, and reads its files.
 
-use std::fs::File;
-use std::io::{self, BufReader};
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context as _, ensure};
 use bitcoin::consensus::encode::serialize_hex;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_chain::{Keys, ToBitcoin, ToProtocol};
 use tovana_client::{Network, NodeEntry};
+use tovana_ledger::{get_account_key, write_checked_genesis_state};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::{
-    Address, Allocation, Amount, FormatVersion, Genesis, Member, MusigKey, Parameters, Role,
+    Address, Allocation, Amount, Digest, Domain, FormatVersion, Genesis, Member, MusigKey,
+    Parameters, Role, decode,
 };
 use tovana_replica::GenesisLoader;
 use tovana_state::{Overlay, Tree};
@@ -160,19 +162,34 @@ pub fn read_balances(
     path: &Path,
     allocation: &Allocation,
 ) -> anyhow::Result<Vec<(Address, Amount)>> {
-    if allocation.account_count == 0 {
-        return Ok(Vec::new());
-    }
-    let describe = || format!("cannot read balances file {}", path.display());
-    let mut reader = BufReader::new(File::open(path).with_context(describe)?);
-    let (FormatVersion::V1, balances): (_, Vec<_>) =
-        borsh::from_reader(&mut reader).with_context(describe)?;
+    let Some(bytes) = read_balances_file(path, allocation)? else { return Ok(Vec::new()) };
+    let (FormatVersion::V1, balances): (_, Vec<(Address, Amount)>) =
+        decode(&bytes).with_context(|| format!("cannot read balances file {}", path.display()))?;
+    let total = Amount::checked_sum(balances.iter().map(|(_, balance)| *balance));
     ensure!(
-        Allocation::from_balances(&balances)? == *allocation,
+        (balances.len() as u64, total) == (allocation.account_count, Some(allocation.total)),
+        "balances file {} does not have the {} accounts and the total of {} that the genesis states",
+        path.display(),
+        allocation.account_count,
+        allocation.total
+    );
+    Ok(balances)
+}
+
+/// Returns the version byte and the encoded balances, which it checks without decoding them.
+fn read_balances_file(path: &Path, allocation: &Allocation) -> anyhow::Result<Option<Vec<u8>>> {
+    if *allocation == Allocation::from_balances(&[])? {
+        return Ok(None);
+    }
+    let bytes = std::fs::read(path)
+        .with_context(|| format!("cannot read balances file {}", path.display()))?;
+    let encoded = bytes.get(1..).unwrap_or_default();
+    ensure!(
+        Digest::hash_parts(Domain::Allocation, &[encoded]) == allocation.digest,
         "balances file {} belongs to another genesis",
         path.display()
     );
-    Ok(balances)
+    Ok(Some(bytes))
 }
 
 /// Builds the ledger's first state on demand. While this value lives, all callers share one copy.
@@ -184,7 +201,7 @@ pub(crate) struct GenesisState {
 impl GenesisState {
     /// Checks `balances_file` now, because a dispute about the first heights may need it later.
     pub fn open(genesis: Arc<Genesis>, balances_file: PathBuf) -> anyhow::Result<Self> {
-        read_balances(&balances_file, &genesis.allocation)?;
+        read_balances_file(&balances_file, &genesis.allocation)?;
         let shared = Arc::<OnceLock<Tree>>::default();
         let weak = Arc::downgrade(&shared);
         let load = move || {
@@ -202,7 +219,14 @@ impl GenesisState {
 
 fn build_state(genesis: &Genesis, balances_file: &Path) -> anyhow::Result<Tree> {
     let balances = read_balances(balances_file, &genesis.allocation)?;
+    // In the order of their keys, successive accounts fall in the same nodes of the tree.
+    let attach_prefix = |(address, balance)| {
+        (u64::from_be_bytes(get_account_key(&address).0.as_chunks().0[0]), address, balance)
+    };
+    let mut sorted: Vec<_> = balances.into_par_iter().map(attach_prefix).collect();
+    sorted.par_sort_unstable_by_key(|(prefix, ..)| *prefix);
     let mut state = Overlay::new(Tree::default());
-    tovana_ledger::write_genesis_state(&mut state, genesis, &balances)?;
+    let balances = sorted.into_iter().map(|(_, address, balance)| (address, balance));
+    write_checked_genesis_state(&mut state, genesis, balances)?;
     Ok(state.into_tree())
 }
