@@ -15,8 +15,9 @@ use crate::Context;
 const CONCURRENT_DOWNLOADS: usize = 8;
 /// Keeps a withheld checkpoint from causing a request to every peer for every base block.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A replica that executes nothing for this long is not catching up.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A replica is catching up while it executes this many segments in every [`CATCH_UP_INTERVAL`].
+const MIN_CATCH_UP_SEGMENTS: u64 = 16;
+const CATCH_UP_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(context: Context) -> anyhow::Result<()> {
     let mut views = context.settlement.watch_view();
@@ -46,7 +47,26 @@ pub(super) async fn fetch_checkpoint(
     context: &Context,
     checkpoint: &CheckpointRecord,
 ) -> anyhow::Result<()> {
-    wait_for_replica(context, checkpoint).await;
+    // A replica that is catching up is about to store the same segments, and verify them in
+    // batches. So the download waits for it, and gives way if it recovers from a stall.
+    loop {
+        while observe_catch_up(context, checkpoint).await {}
+        let recovery = async {
+            while !observe_catch_up(context, checkpoint).await {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            result = download_checkpoint(context, checkpoint) => return result,
+            () = recovery => {}
+        }
+    }
+}
+
+async fn download_checkpoint(
+    context: &Context,
+    checkpoint: &CheckpointRecord,
+) -> anyhow::Result<()> {
     let (segments, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
     let (worker, record) = (context.clone(), checkpoint.clone());
     run_blocking(move || restore_checkpoint(&worker, &record)).await?;
@@ -60,21 +80,15 @@ pub(super) async fn fetch_checkpoint(
     Ok(())
 }
 
-/// A replica that is catching up is about to store the same segments, and verify them in batches.
-async fn wait_for_replica(context: &Context, checkpoint: &CheckpointRecord) {
-    loop {
-        let header = context.replica.get_view().header.clone();
-        if header.segment_count >= checkpoint.segment_count
-            || header.base_height >= checkpoint.height
-        {
-            return;
-        }
-        let progress =
-            context.replica.wait_for_view(|view| view.header.segment_count > header.segment_count);
-        if tokio::time::timeout(CATCH_UP_TIMEOUT, progress).await.is_err() {
-            return;
-        }
+/// Returns whether the replica is before `checkpoint` and approaches it quickly.
+async fn observe_catch_up(context: &Context, checkpoint: &CheckpointRecord) -> bool {
+    let header = context.replica.get_view().header.clone();
+    if header.segment_count >= checkpoint.segment_count || header.base_height >= checkpoint.height {
+        return false;
     }
+    let target = checkpoint.segment_count.min(header.segment_count + MIN_CATCH_UP_SEGMENTS);
+    let progress = context.replica.wait_for_view(|view| view.header.segment_count >= target);
+    tokio::time::timeout(CATCH_UP_INTERVAL, progress).await.is_ok()
 }
 
 pub(super) fn is_stored(context: &Context, checkpoint: &CheckpointRecord) -> anyhow::Result<bool> {
