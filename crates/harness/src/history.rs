@@ -57,9 +57,12 @@ pub enum Outcome {
 /// What a verified receipt says. `(segment_index, operation_index)` is the total order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acknowledgement {
-    /// The height and digest of the certified header, which may follow the operation's block.
+    /// The height of the certified header, which may follow the operation's block.
     pub height: SideHeight,
-    pub header_digest: Digest,
+    /// Commits to the whole order up to that height. The header's digest would not do, because the
+    /// empty blocks that close an epoch repeat its last height. Version 0.1 recorded that digest.
+    #[serde(alias = "header_digest")]
+    pub log_root: Digest,
     pub segment_index: u64,
     pub operation_index: u64,
 }
@@ -110,7 +113,7 @@ impl Acknowledgement {
     pub fn new(header: &Header, proof: &InclusionProof) -> Self {
         Self {
             height: header.height,
-            header_digest: header.compute_digest(),
+            log_root: header.log_root,
             segment_index: proof.segment_proof.leaf_index,
             operation_index: proof.operation_proof.leaf_index,
         }

@@ -67,7 +67,7 @@ fn fork_side_chain(evidence: &mut Evidence) {
     let Outcome::Acknowledged(second) = &mut evidence.transfers[1].outcome else {
         panic!("no receipt")
     };
-    *second = Acknowledgement { height: first.height, header_digest: Digest::ZERO, ..*second };
+    *second = Acknowledgement { height: first.height, log_root: Digest::ZERO, ..*second };
 }
 
 fn reorder_in_time(evidence: &mut Evidence) {

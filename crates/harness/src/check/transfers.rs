@@ -58,17 +58,16 @@ fn list_acknowledged(evidence: &Evidence) -> Vec<Acknowledged> {
     transfers.chain(withdrawals).collect()
 }
 
-/// No height has two headers, no position two operations, and no operation two positions.
+/// No height has two logs, no position two operations, and no operation two positions.
 fn check_forks(operations: &[Acknowledged], report: &mut Report) {
-    let (mut headers, mut ids, mut positions) = (HashMap::new(), HashMap::new(), HashMap::new());
+    let (mut log_roots, mut ids, mut positions) = (HashMap::new(), HashMap::new(), HashMap::new());
     for Acknowledged { id, acknowledgement, .. } in operations {
-        let Acknowledgement { height, header_digest, segment_index, operation_index } =
-            *acknowledgement;
+        let Acknowledgement { height, log_root, segment_index, operation_index } = *acknowledgement;
         let position = (segment_index, operation_index);
-        let first_digest = *headers.entry(height).or_insert(header_digest);
+        let first_root = *log_roots.entry(height).or_insert(log_root);
         report.require(
-            first_digest == header_digest,
-            format_args!("P2: fork at side height {height}: {first_digest} and {header_digest}"),
+            first_root == log_root,
+            format_args!("P2: fork at side height {height}: {first_root} and {log_root}"),
         );
         let first_id = *ids.entry(position).or_insert(id);
         report.require(
