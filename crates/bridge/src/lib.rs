@@ -14,6 +14,6 @@ pub use deposit::{
     MAX_DEPOSIT_VAULTS,
 };
 pub use graph::{
-    REJECT_ANCHOR_VOUT, Reject, compute_claim_txid, find_leaf, sign_branch, sign_claim, sign_repay,
+    REJECT_ANCHOR_VOUT, Reject, compute_claim_txid, sign_branch, sign_claim, sign_repay,
 };
 pub use signer_set::{SignerSet, SignerSetError};

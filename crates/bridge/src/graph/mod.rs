@@ -14,7 +14,7 @@ pub use repay::sign_repay;
 use tovana_keys::ToBitcoin;
 use tovana_protocol::Amount;
 use tovana_protocol::base::{OutputKey, TxOut};
-pub use tree::{find_leaf, sign_branch};
+pub use tree::sign_branch;
 
 /// Returns a tree node's output or a connector, all of which have no value.
 fn build_connector_output(key: OutputKey) -> bitcoin::TxOut {

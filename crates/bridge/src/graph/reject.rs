@@ -15,7 +15,7 @@ use tovana_protocol::base::{self, OutPoint, OutputKey, SEQUENCE_FINAL, TxIn, TxO
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree, FanOutTree};
 use tovana_protocol::{Amount, Signature, VaultIndex};
 
-use super::{build_connector_output, compute_claim_txid, find_leaf};
+use super::{build_connector_output, compute_claim_txid};
 
 pub const REJECT_ANCHOR_VOUT: u32 = 0;
 
@@ -38,7 +38,7 @@ impl Reject {
     ) -> Option<Self> {
         let claim_connector =
             OutPoint { txid: compute_claim_txid(claim_tree, index)?, vout: CLAIM_CONNECTOR_VOUT };
-        let inputs = [claim_connector, find_leaf(reject_tree, index)?]
+        let inputs = [claim_connector, reject_tree.compute_leaf(index)?]
             .map(|connector| TxIn::new(connector, SEQUENCE_FINAL));
         let anchor = TxOut::to_key(reject_tree.key, Amount::ZERO);
         Some(Self {

@@ -17,7 +17,7 @@ use super::{
     BatchGraph, ChannelRejects, Config, MAX_BATCH_VAULTS, NonceBytes, Objection, Proposal, Refusal,
     Request, Reservation, Response,
 };
-use crate::{Reject, SignerSet, find_leaf};
+use crate::{Reject, SignerSet};
 
 /// A signer's view. None of it needs the latest side block, so a lagging watcher still signs.
 pub trait Environment {
@@ -258,7 +258,7 @@ fn check_leaves(
 ) -> Result<(), Objection> {
     let claim_tree = claimant.get_claim_tree();
     let is_unspent =
-        |index| find_leaf(&claim_tree, index).is_some_and(|leaf| !environment.is_spent(&leaf));
+        |index| claim_tree.compute_leaf(index).is_some_and(|leaf| !environment.is_spent(&leaf));
     if batch.list_indexes().all(is_unspent) { Ok(()) } else { Err(Objection::LeafSpent) }
 }
 

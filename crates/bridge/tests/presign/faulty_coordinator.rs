@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tovana_bridge::find_leaf;
 use tovana_bridge::presign::{
     Objection, Progress, Proposal, Refusal, Request, Reservation, Response,
 };
@@ -99,7 +98,7 @@ fn a_claim_filed_after_the_sign_round_gets_no_certificate() {
     let mut cluster = Cluster::new(4, 1);
     let request = run_until_round(&cluster, CERTIFY).remove(CERTIFY);
     let claimant = cluster.nodes[0].member.clone();
-    cluster.spent.extend(find_leaf(&claimant.get_claim_tree(), VaultIndex(0)));
+    cluster.spent.extend(claimant.get_claim_tree().compute_leaf(VaultIndex(0)));
     let expected = Refusal::Objections(vec![(claimant.address, Objection::LeafSpent)]);
     assert_eq!(expect_refusal(&cluster, WATCHER, request), expected);
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tovana_bridge::find_leaf;
 use tovana_bridge::presign::{Fault, FaultKind, Objection, Progress, Refusal, Response};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::FanOutTree;
@@ -89,7 +88,7 @@ fn a_failure_before_the_sign_round_wastes_no_vault_index() {
 fn a_claim_aged_before_its_vault_exists_gets_no_partial_signature() {
     let mut cluster = Cluster::new(4, 1);
     let claim_tree = cluster.nodes[FAULTY].member.get_claim_tree();
-    cluster.spent.extend(find_leaf(&claim_tree, VaultIndex(0)));
+    cluster.spent.extend(claim_tree.compute_leaf(VaultIndex(0)));
     assert_dropped(&cluster, FaultKind::Objected(Objection::LeafSpent), Some);
     for index in (0..5).filter(|&index| index != FAULTY) {
         let graphs = &cluster.nodes[index].disk.lock().graphs;

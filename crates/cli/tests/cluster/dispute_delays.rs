@@ -49,7 +49,7 @@ async fn finalize_spend(devnet: &Devnet, outpoint: OutPoint) -> anyhow::Result<b
 async fn file_false_claim(devnet: &Devnet, vault: &Vault) -> anyhow::Result<OutPoint> {
     let mut members = devnet.network.genesis.members.iter();
     let cheater = members.find(|it| it.address == devnet.get_address(CHEATER)).unwrap();
-    let leaf = tovana_bridge::find_leaf(&cheater.get_claim_tree(), vault.index).unwrap();
+    let leaf = cheater.get_claim_tree().compute_leaf(vault.index).unwrap();
     devnet.call_node(CHEATER, &FileFalseClaims(vec![vault.clone()]), TIMEOUT).await?;
     let claim_txid = finalize_spend(devnet, leaf.to_bitcoin()).await?;
     devnet.base_admin.set_block_interval(None).await?;

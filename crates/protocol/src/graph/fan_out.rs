@@ -47,7 +47,12 @@ impl FanOutTree {
         Some((nodes, outpoint))
     }
 
-    /// Indexes with the same quotient by [`FAN_OUT_ARITY`] share the txid, which callers may cache.
+    #[cfg(feature = "std")]
+    pub fn compute_leaf(&self, index: VaultIndex) -> Option<OutPoint> {
+        super::leaf_cache::find_leaf(self, index)
+    }
+
+    #[cfg(not(feature = "std"))]
     pub fn compute_leaf(&self, index: VaultIndex) -> Option<OutPoint> {
         self.build_branch(index).map(|(_, leaf)| leaf)
     }

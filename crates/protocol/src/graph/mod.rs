@@ -9,6 +9,8 @@
 
 mod claim;
 mod fan_out;
+#[cfg(feature = "std")]
+mod leaf_cache;
 pub mod repay;
 
 pub use claim::{CLAIM_ANCHOR_VOUT, CLAIM_CONNECTOR_VOUT, ClaimTree};
