@@ -1,4 +1,4 @@
-//! Each kind of fault once, under load, with a Byzantine operator.
+//! Each kind of fault once, under load.
 
 use crate::support::Fixture;
 
