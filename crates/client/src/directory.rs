@@ -4,11 +4,12 @@
 //! [`TRIAL_INTERVAL`], until it gives a valid answer. So dead nodes cost a client one delay, not
 //! one for each request.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tovana_protocol::{Role, SideHeight};
+use tovana_protocol::{Header, Role, SideHeight};
 
 use crate::NodeClient;
 
@@ -20,6 +21,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// An older receipt says nothing about a node's present state.
 const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
 const MAX_LAG_BLOCKS: u64 = 3;
+/// A node whose receipts name blocks this much older than another node's has fallen behind.
+const MAX_LAG_MS: u64 = 400;
 
 pub(crate) struct Directory {
     /// Operators first.
@@ -30,6 +33,8 @@ pub(crate) struct Directory {
     average_latency: Mutex<Duration>,
     /// For each node, the height of its newest receipt and when that came.
     last_receipts: Mutex<Vec<Option<(SideHeight, Instant)>>>,
+    /// The timestamp of the newest header of any receipt.
+    newest_timestamp_ms: AtomicU64,
     /// The operators that are asked first. Empty until they are measured.
     nearby_indexes: Mutex<Vec<usize>>,
 }
@@ -56,6 +61,7 @@ impl Directory {
             trial_times: Mutex::new(vec![None; nodes.len()]),
             average_latency: Mutex::new(INITIAL_LATENCY),
             last_receipts: Mutex::new(vec![None; nodes.len()]),
+            newest_timestamp_ms: AtomicU64::new(0),
             nearby_indexes: Mutex::default(),
             nodes,
         }
@@ -120,10 +126,16 @@ impl Directory {
         self.trial_times.lock()[index] = None;
     }
 
-    pub fn record_receipt(&self, index: usize, height: SideHeight) {
+    /// `header` is certified. A node that is behind is suspended, although its answers are valid.
+    pub fn record_receipt(&self, index: usize, header: &Header) {
         let last = &mut self.last_receipts.lock()[index];
-        *last = Some((height, Instant::now())).max(*last);
-        self.restore_node(index);
+        *last = Some((header.height, Instant::now())).max(*last);
+        let newest_ms = self.newest_timestamp_ms.fetch_max(header.timestamp_ms, Ordering::Relaxed);
+        if newest_ms.saturating_sub(header.timestamp_ms) > MAX_LAG_MS {
+            self.suspend_node(index);
+        } else {
+            self.restore_node(index);
+        }
     }
 
     /// Whether the node's receipts are as new as those of the others. A delay is then the whole

@@ -82,7 +82,7 @@ impl Default for Tuning {
             max_block_operations: 16_384,
             min_coded_block_bytes: 96 * 1024,
             min_spread_bytes_per_second: 1_500_000,
-            max_pending_operations: 65_536,
+            max_pending_operations: 131_072,
             consensus_threads: NonZeroUsize::new(2).expect("2 is not zero"),
             snapshot_interval_operations: 1_000_000,
         }

@@ -112,8 +112,9 @@ impl Client {
 }
 
 impl Submission {
-    /// Resolves an operation as [`ErrorCode::Overloaded`] if no node that was asked has
-    /// room for it, instead of retrying. It is for callers that shed load. A node may lie, so
+    /// Resolves an operation as [`ErrorCode::Overloaded`] or [`ErrorCode::NonceTooHigh`] if no
+    /// node that was asked has room for it, instead of retrying.
+    /// It is for callers that shed load. A node may lie, so
     /// such an operation can still execute until another one takes its nonce.
     #[must_use]
     pub fn report_overload(self) -> Self {
@@ -258,8 +259,7 @@ impl Submission {
         mut answers: Vec<Resolution>,
     ) -> Vec<Resolution> {
         if let Some(inclusion) = answers.iter().find_map(|(_, answer)| answer.as_ref().ok()) {
-            let height = inclusion.certified_header.header.height;
-            self.client.directory.record_receipt(node_index, height);
+            self.client.directory.record_receipt(node_index, &inclusion.certified_header.header);
             if let Some((_, start)) = self.silent_node.take_if(|(index, _)| *index == node_index) {
                 self.client.directory.record_latency(start.elapsed());
             }
@@ -283,14 +283,15 @@ impl Submission {
         if error.code == ErrorCode::Unavailable {
             self.client.directory.suspend_node(node_index);
         }
-        if error.code == ErrorCode::Overloaded {
+        if matches!(error.code, ErrorCode::Overloaded | ErrorCode::NonceTooHigh) {
             self.entries[index].overload_count += 1;
             if self.reports_overload && self.entries[index].overload_count >= self.attempt_count {
                 return true;
             }
-            if self.awaited_node.is_some_and(|(index, _)| index == node_index) {
-                self.back_off(node_index);
-            }
+        }
+        let is_awaited = self.awaited_node.is_some_and(|(index, _)| index == node_index);
+        if error.code == ErrorCode::Overloaded && is_awaited {
+            self.back_off(node_index);
         }
         if error.code.is_transient() {
             return false;

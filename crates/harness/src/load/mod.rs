@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tovana_chain::Coin;
 use tovana_client::Client;
+use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_protocol::{Amount, Role};
 
 use self::accounts::Accounts;
@@ -31,9 +32,6 @@ use self::transfers::{Transfer, TransferSender};
 pub use self::users::Users;
 pub use self::workload::{HotAccount, Workload};
 use crate::history::{HistoryWriter, get_unix_time_us};
-
-/// Bounds the time for which one task signs without yielding.
-const MAX_BATCH_TRANSFERS: usize = 128;
 
 /// A scheduled request. Accounts are devnet account indexes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,7 +171,7 @@ impl Generator {
                 let affinity = self.sender.get_affinity(sender) % self.batches.len();
                 let transfer = self.sender.admit_transfer(sender, recipient, amount, scheduled_us);
                 self.batches[affinity].push(transfer);
-                if self.batches[affinity].len() == MAX_BATCH_TRANSFERS {
+                if self.batches[affinity].len() == MAX_BATCH_OPERATIONS {
                     self.send_batch(affinity);
                 }
             }

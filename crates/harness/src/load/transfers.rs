@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rayon::prelude::*;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tovana_client::api::ErrorCode;
@@ -24,6 +25,7 @@ use crate::history::{
 const MAX_UNRESOLVED_TRANSFERS: usize = 1 << 20;
 /// Long enough for the refusals of the later nonces in flight, after which no gap is left.
 const FILLER_DELAY: Duration = Duration::from_millis(150);
+const MIN_SIGNATURES_PER_JOB: usize = 64;
 const FILLER_AMOUNT: Amount = Amount(1);
 
 pub(super) struct Transfer {
@@ -105,9 +107,10 @@ impl TransferSender {
         )?;
         let Some(last) = transfers.last() else { return Ok(()) };
         let deadline_us = last.scheduled_us + self.timeout_us;
-        let operations = transfers.iter().map(|transfer| self.sign_transfer(transfer)).collect();
+        let is_filler = last.is_filler;
+        let (transfers, operations) = self.sign_transfers(transfers).await?;
         let mut submission = self.client.start_submission(operations, affinity);
-        if !self.retries_overloaded && !last.is_filler {
+        if !self.retries_overloaded && !is_filler {
             submission = submission.report_overload();
         }
 
@@ -203,6 +206,20 @@ impl TransferSender {
             is_filler: true,
             permit: self.permits.clone().try_acquire_owned().ok(),
         }
+    }
+
+    /// A busy sender's transfers stay in one request, because separate ones would arrive out of order.
+    async fn sign_transfers(
+        self: &Arc<Self>,
+        transfers: Vec<Transfer>,
+    ) -> anyhow::Result<(Vec<Transfer>, Vec<Vec<u8>>)> {
+        let (this, is_small) = (self.clone(), transfers.len() < 2 * MIN_SIGNATURES_PER_JOB);
+        let sign_all = move || {
+            let jobs = transfers.par_iter().with_min_len(MIN_SIGNATURES_PER_JOB);
+            let operations = jobs.map(|transfer| this.sign_transfer(transfer)).collect();
+            (transfers, operations)
+        };
+        Ok(if is_small { sign_all() } else { tokio::task::spawn_blocking(sign_all).await? })
     }
 
     fn sign_transfer(&self, transfer: &Transfer) -> Vec<u8> {

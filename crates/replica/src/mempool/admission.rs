@@ -17,7 +17,7 @@ use crate::signatures::verify_actions;
 use crate::{SubmitError, View};
 
 /// How far an operation's nonce may be ahead of its account's.
-const MAX_NONCE_GAP: u64 = 65_536;
+const MAX_NONCE_GAP: u64 = 131_072;
 const MAX_DEADLINE_CHECKS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
