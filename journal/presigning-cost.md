@@ -57,3 +57,27 @@ The signer's checks ran before the partial signatures, as the design says, but t
 reach the disk only in the last round. A review found the gap: a coordinator could hold the last
 round back, file a Claim, let it age past `claim_timeout` while the watcher had no Reject, and then
 finish. The last round now checks the leaves again.
+
+## Two ways in which load fed itself
+
+Both showed when 40 operators first ran a burst on 8 cores.
+
+**Wallets repeated large deposits.** A wallet asked a second coordinator after 3 s, then two more, and so on.
+A deposit of 64 vaults takes 26 core-seconds, so 13 of them became hundreds of batches, every round
+reached its timeout, and none was certified in 120 s. A delay of 25 ms for each vault in flight collapsed
+in the same way. With 250 ms, and 16 vaults a core in flight, 5,000 vaults passed with no failed round.
+Admission control at the watcher was considered and not built: on separate machines the same burst takes
+seconds, and 13 faulty coordinators could hold all of its permits.
+
+**Coordinators gave up on busy signers.** A signer's backlog can be full while most others are empty, so the
+majority's time said little about it. A burst of 1,200 deposits had 279 `silent` faults with no faulty
+operator, each of which wasted a round and left a correct claimant out of the vault. The timeout is now 4 s
+in place of 1 s whenever the batch has several deposits or more are queued. A lone deposit keeps 1 s.
+
+| 40 operators on 8 cores, one run each | Time a deposit | Signers a vault |
+|---|---|---|
+| 1 s, 1,000 deposits | 105 ms | 40.5 |
+| 1 s, 1,200 deposits | over 100 ms: requests timed out at 120 s | |
+| 4 s, 1,200 deposits | 73 ms | 41.0 |
+
+Before that change, libsecp256k1's MuSig2 was 55% of all CPU time in a burst, and Ed25519 7%.
