@@ -9,6 +9,8 @@ use crate::segment::Position;
 use crate::store::{Cursor, HeaderRecord};
 
 /// The side chain as of one finalized block.
+///
+/// Do not hold one across a long wait: it keeps every node of the state that later blocks replace.
 pub struct View {
     pub header: Header,
     /// `header` with its certificate. Genesis has none.

@@ -16,7 +16,7 @@ fn derive_key(index: u64) -> Key {
 
 fn write_accounts(tree: &mut Tree, count: u64, value: u8) {
     let mut overlay = Overlay::new(std::mem::take(tree));
-    (0..count).for_each(|index| overlay.set(derive_key(index), &[value; 16]));
+    (0..count).for_each(|index| overlay.set(derive_key(index), &u128::from(value).to_le_bytes()));
     *tree = overlay.into_tree();
     tree.compute_root();
 }

@@ -22,7 +22,11 @@ fn generate_key() -> impl Strategy<Value = Key> {
 }
 
 fn generate_writes() -> impl Strategy<Value = Vec<Write>> {
-    vec((generate_key(), proptest::option::of(vec(any::<u8>(), 0..130))), 0..150)
+    // Trailing zeros are not stored.
+    let padded = (vec(any::<u8>(), 0..17), 0..20usize)
+        .prop_map(|(start, zero_count)| [start, vec![0; zero_count]].concat());
+    let value = prop_oneof![vec(any::<u8>(), 0..130), padded];
+    vec((generate_key(), proptest::option::of(value)), 0..150)
 }
 
 fn apply_writes(store: &mut impl Store, writes: &[Write]) {
@@ -56,7 +60,7 @@ proptest! {
         let tree = build_tree(&writes);
         let model: BTreeMap<_, _> = writes.iter().cloned().collect();
         let expected: Vec<_> =
-            model.iter().filter_map(|(key, value)| Some((key, value.as_deref()?))).collect();
+            model.iter().filter_map(|(key, value)| Some((key, value.clone()?))).collect();
         prop_assert_eq!(&tree.iter().collect::<Vec<_>>(), &expected);
         prop_assert_eq!(tree.len(), expected.len() as u64);
 
@@ -166,7 +170,7 @@ fn parallel_merges_agree_with_a_bulk_build() {
         tree = overlay.into_tree();
         let expected = Tree::from_entries(model.values().cloned().collect());
         assert_eq!((tree.compute_root(), tree.len()), (expected.compute_root(), expected.len()));
-        let parent_entries = parent.iter().map(|(key, value)| Entry::new(*key, value));
+        let parent_entries = parent.iter().map(|(key, value)| Entry::new(*key, &value));
         assert_eq!(Tree::from_entries(parent_entries.collect()).compute_root(), parent_root);
     }
 }

@@ -76,6 +76,7 @@ pub async fn challenge_claim(
         "Claim {claim_txid} is true: the claimant has redeemed vault {}",
         claim.vault_index
     );
+    drop(view);
 
     let mut channels = context.channels.list_held().into_iter();
     let channel = match channels.find(|it| it.channel.get_claim_root() == claim.tree.root) {

@@ -63,8 +63,8 @@ impl Inbox {
 /// Tells the first successor that answers.
 pub(super) async fn hand_over(context: Context, mut ids: Vec<WithdrawalId>) {
     ids.truncate(MAX_HANDOVER_COUNT);
-    let (request, view) = (Handover(ids), context.replica.get_view());
-    for successor in list_successors(view.committee.get_operators(), context.keys.get_address()) {
+    let (request, committee) = (Handover(ids), context.replica.get_view().committee.clone());
+    for successor in list_successors(committee.get_operators(), context.keys.get_address()) {
         if context.peers.call(&successor, &request, CALL_TIMEOUT).await.is_ok() {
             return;
         }

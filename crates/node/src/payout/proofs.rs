@@ -81,6 +81,7 @@ pub(super) async fn prove_connectors(context: Context) -> anyhow::Result<()> {
         while let Some(result) = submissions.try_join_next() {
             result??;
         }
+        drop(ledger);
         context.base.wait_for_tip(tip.next()).await;
     }
 }

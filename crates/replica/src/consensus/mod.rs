@@ -141,10 +141,12 @@ impl Operator {
         std::fs::create_dir_all(&directory).map_err(describe_failure)?;
         loop {
             let view = self.chain.get_view();
-            let epoch_end = self.chain.wait_for_view(|next| next.epoch > view.epoch);
+            let epoch = view.epoch;
+            let epoch_end = self.chain.wait_for_view(|next| next.epoch > epoch);
             journal::remove_old_epochs(&directory, view.epoch).map_err(describe_failure)?;
             let Some(scheme) = build_scheme(&self.chain.network_id, &view.committee, &self.key)
             else {
+                drop(view);
                 epoch_end.await;
                 continue;
             };
@@ -156,7 +158,7 @@ impl Operator {
                     is_cleared = true;
                 }
                 self.set_voting(true);
-                session::run_session(&context, self, &mut network, &view, scheme, storage).await
+                session::run_session(&context, self, &mut network, view, scheme, storage).await
             };
             tokio::select! {
                 biased;

@@ -133,9 +133,11 @@ async fn track_peers(operator: &Operator, mut oracle: Oracle<PublicKey>) {
         let own_address = SocketAddr::from(([127, 0, 0, 1], 0)).into();
         let own = to_public_key(&operator.address).map(|key| (key, own_address));
         oracle.track(index, Map::from_iter_dedup(own.into_iter().chain(addresses).take(MAX_PEERS)));
+        let epoch = view.epoch;
+        drop(view);
         tokio::select! {
             Ok(()) = directory.changed() => {}
-            _ = operator.chain.wait_for_view(|next| next.epoch > view.epoch) => {}
+            _ = operator.chain.wait_for_view(|next| next.epoch > epoch) => {}
         }
     }
 }

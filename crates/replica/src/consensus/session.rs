@@ -75,7 +75,7 @@ pub async fn run_session(
     context: &Context,
     operator: &Arc<Operator>,
     network: &mut Network,
-    view: &View,
+    view: Arc<View>,
     scheme: Scheme,
     storage: Storage,
 ) -> Result<(), Failure> {
@@ -91,12 +91,14 @@ pub async fn run_session(
         epoch: Epoch::new(view.epoch),
         scheme,
         storage,
-        anchor: Block::build_anchor(view, &previous_end),
+        anchor: Block::build_anchor(&view, &previous_end),
         floor: head.and_then(|head| to_finalization(&head, &view.committee)),
         oracle: network.oracle.clone(),
     };
     let (channels, operations) =
         (network.open_channels(view.epoch).await?, network.operations.clone());
+    // An epoch may last for months, and the view would keep a whole old state in memory.
+    drop(view);
     let run = async move |context| session.run(context, channels, operations).await;
     // Aborting the task also stops its descendants, which are the actors.
     let result = context.child("session").spawn(run).abort_on_drop().join().await;

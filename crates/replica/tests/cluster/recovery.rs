@@ -150,3 +150,15 @@ async fn votes_and_blocks_of_the_first_release_survive_the_upgrade() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_task_keeps_the_state_from_which_a_node_started() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    let mut first_views = Vec::new();
+    for index in 0..5 {
+        cluster.start_node(index).await;
+        first_views.push(std::sync::Arc::downgrade(&cluster.get_replica(index).get_view()));
+    }
+    wait_until(|| (0..4).all(|index| cluster.get_replica(index).is_voting())).await;
+    wait_until(|| first_views.iter().all(|view| view.strong_count() == 0)).await;
+}

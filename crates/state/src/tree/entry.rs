@@ -1,4 +1,4 @@
-//! A key and its value, in 56 bytes.
+//! A key and its value, in 48 bytes.
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -8,8 +8,9 @@ use tovana_protocol::Digest;
 use crate::node::{self, MAX_INLINE_BYTES};
 use crate::{Key, Preimage};
 
-/// What fits beside the tag and the length in three words. An account has 16 bytes.
-const MAX_SHORT_BYTES: usize = 22;
+/// What fits beside the tag and the length in two words. An account has 16 bytes, and ends with
+/// two zeros until its nonce reaches 2^48.
+const STORED_BYTES: usize = 14;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -19,7 +20,11 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Value {
-    Short { length: u8, bytes: [u8; MAX_SHORT_BYTES] },
+    /// A value that fits in a leaf, and has only zeros after `prefix`.
+    Short {
+        length: u8,
+        prefix: [u8; STORED_BYTES],
+    },
     Long(Arc<LongValue>),
 }
 
@@ -30,7 +35,7 @@ pub(super) struct LongValue {
     bytes: Box<[u8]>,
 }
 
-const _: () = assert!(size_of::<Entry>() == 56);
+const _: () = assert!(size_of::<Entry>() == 48);
 
 impl Entry {
     pub fn new(key: Key, value: &[u8]) -> Self {
@@ -43,27 +48,32 @@ impl Entry {
         {
             return node::encode_hashed_leaf(&self.key, digest);
         }
-        node::encode_leaf(&self.key, self.value.as_bytes())
+        self.value.read(|bytes| node::encode_leaf(&self.key, bytes))
     }
 }
 
 impl Value {
     #[inline]
     pub fn new(value: &[u8]) -> Self {
-        if value.len() > MAX_SHORT_BYTES {
+        let (start, rest) = value.split_at(value.len().min(STORED_BYTES));
+        if value.len() > MAX_INLINE_BYTES || rest.iter().any(|byte| *byte != 0) {
             let digest = (value.len() > MAX_INLINE_BYTES).then(|| node::hash_value(value));
             return Self::Long(Arc::new(LongValue { digest, bytes: value.into() }));
         }
-        let mut bytes = [0; MAX_SHORT_BYTES];
-        bytes[..value.len()].copy_from_slice(value);
-        Self::Short { length: value.len() as u8, bytes }
+        let mut prefix = [0; STORED_BYTES];
+        prefix[..start.len()].copy_from_slice(start);
+        Self::Short { length: value.len() as u8, prefix }
     }
 
     #[inline]
-    pub fn as_bytes(&self) -> &[u8] {
+    pub fn read<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {
         match self {
-            Self::Short { length, bytes } => &bytes[..usize::from(*length)],
-            Self::Long(value) => &value.bytes,
+            Self::Short { length, prefix } => {
+                let mut bytes = [0; MAX_INLINE_BYTES];
+                bytes[..STORED_BYTES].copy_from_slice(prefix);
+                read(&bytes[..usize::from(*length)])
+            }
+            Self::Long(value) => read(&value.bytes),
         }
     }
 }

@@ -68,8 +68,10 @@ impl Tree {
     }
 
     /// Iterates in ascending order of key.
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, &[u8])> {
-        NodeRef::new(&self.root, 0).list_entries().map(|entry| (&entry.key, entry.value.as_bytes()))
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, Vec<u8>)> {
+        NodeRef::new(&self.root, 0)
+            .list_entries()
+            .map(|entry| (&entry.key, entry.value.read(<[u8]>::to_vec)))
     }
 
     /// Hashes the nodes that changed. Every clone that shares a node shares its digest.
@@ -84,7 +86,7 @@ impl Tree {
             match node.get_kind() {
                 NodeKind::Empty => return Proof { siblings, leaf: None },
                 NodeKind::Leaf(entry) => {
-                    let leaf = Leaf { key: entry.key, value: entry.value.as_bytes().to_vec() };
+                    let leaf = Leaf { key: entry.key, value: entry.value.read(<[u8]>::to_vec) };
                     return Proof { siblings, leaf: Some(leaf) };
                 }
                 NodeKind::Branch(children) => {
@@ -158,7 +160,7 @@ impl ReadStore for Tree {
     }
 
     fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        self.find_value(key).map(|value| read(value.as_bytes()))
+        self.find_value(key).map(|value| value.read(read))
     }
 }
 

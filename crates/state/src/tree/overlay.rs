@@ -80,7 +80,7 @@ impl ReadStore for Overlay {
 
     fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
         match self.writes.get(key) {
-            Some(value) => value.as_ref().map(|value| read(value.as_bytes())),
+            Some(value) => value.as_ref().map(|value| value.read(read)),
             None => self.tree.read(key, read),
         }
     }

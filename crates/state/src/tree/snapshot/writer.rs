@@ -41,10 +41,11 @@ impl Tree {
 fn encode_chunk(node: NodeRef, chunk: &mut Vec<u8>) -> bool {
     chunk.clear();
     node.list_entries().all(|entry| {
-        let value = entry.value.as_bytes();
         chunk.extend_from_slice(&entry.key.0);
-        chunk.extend_from_slice(&(value.len() as u32).to_le_bytes());
-        chunk.extend_from_slice(value);
+        entry.value.read(|value| {
+            chunk.extend_from_slice(&(value.len() as u32).to_le_bytes());
+            chunk.extend_from_slice(value);
+        });
         chunk.len() <= MAX_CHUNK_BYTES
     })
 }
