@@ -43,7 +43,7 @@ pub async fn follow_peers(
     loop {
         for peer in peers.list_shuffled() {
             participation.wait_for_stall(STALL_TIMEOUT).await;
-            match follow_peer(&chain, &peers, &peer, &participation).await {
+            match follow_chain(&chain, &peers, &peer, &participation).await {
                 Ok(()) => {}
                 Err(SyncError::Store(error)) => return error,
                 Err(error) => {
@@ -56,7 +56,8 @@ pub async fn follow_peers(
     }
 }
 
-async fn follow_peer(
+/// Begins with `peer`, and returns at the first error, empty response or end of an epoch.
+async fn follow_chain(
     chain: &Arc<Chain>,
     peers: &Peers,
     peer: &Peer,
@@ -90,16 +91,22 @@ async fn download_responses(
     cursor: &Cursor,
     output: Output<Vec<EncodedCommit>>,
 ) {
-    let deadline = Instant::now() + PEER_ROTATION_INTERVAL;
+    let (mut peer, mut deadline) = (peer.clone(), Instant::now() + PEER_ROTATION_INTERVAL);
     let mut next_query = Some(cursor.build_query());
     while let Some(query) = next_query
         && let Ok(permit) = output.reserve().await
     {
-        let response: Result<Vec<EncodedCommit>, _> = peers.fetch(peer, COMMITS_PATH, &query).await;
+        // Changing the peer here keeps the later stages busy.
+        if Instant::now() >= deadline {
+            peer = peers.list_shuffled().pop().unwrap_or(peer);
+            deadline = Instant::now() + PEER_ROTATION_INTERVAL;
+        }
+        let response: Result<Vec<EncodedCommit>, _> =
+            peers.fetch(&peer, COMMITS_PATH, &query).await;
         let last = response.as_ref().ok().and_then(|commits| commits.last());
         next_query = (last.map(|commit| &commit.record.certified.header))
             .filter(|header| !cursor.is_ended_by(header))
-            .filter(|_| Instant::now() < deadline && participation.is_stalled(STALL_TIMEOUT))
+            .filter(|_| participation.is_stalled(STALL_TIMEOUT))
             .map(|header| CommitQuery {
                 height: header.height,
                 segment_count: header.segment_count,
