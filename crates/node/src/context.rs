@@ -75,6 +75,7 @@ impl Context {
             genesis: genesis.clone(),
             load_genesis_state: genesis_state.load.clone(),
             data_directory: data_directory.join("replica"),
+            own_address: keys.get_address(),
             peers: peers.watch_directory(),
             consensus: config.p2p_listen.map(|listen_address| ConsensusConfig {
                 key: keys.identity.clone(),

@@ -24,6 +24,8 @@ pub struct Config {
     /// Called only if there is no usable snapshot on disk.
     pub load_genesis_state: GenesisLoader,
     pub data_directory: PathBuf,
+    /// The entry of `peers`, if any, that is this node.
+    pub own_address: Address,
     /// Operators and candidates for a seat.
     pub peers: watch::Receiver<Vec<Peer>>,
     /// `None` for a node that never votes.

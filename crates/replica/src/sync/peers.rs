@@ -42,13 +42,15 @@ pub enum RequestError {
 pub struct Peers {
     client: reqwest::Client,
     directory: watch::Receiver<Vec<Peer>>,
-    own_address: Option<Address>,
+    own_address: Address,
+    is_operator: bool,
 }
 
 impl Peers {
     pub fn new(
         directory: watch::Receiver<Vec<Peer>>,
-        own_address: Option<Address>,
+        own_address: Address,
+        is_operator: bool,
     ) -> reqwest::Result<Self> {
         let client = reqwest::Client::builder()
             .no_proxy()
@@ -56,12 +58,12 @@ impl Peers {
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(READ_TIMEOUT)
             .build()?;
-        Ok(Self { client, directory, own_address })
+        Ok(Self { client, directory, own_address, is_operator })
     }
 
     /// Whether this node has a consensus key.
     pub fn is_operator(&self) -> bool {
-        self.own_address.is_some()
+        self.is_operator
     }
 
     pub fn watch_directory(&self) -> watch::Receiver<Vec<Peer>> {
@@ -71,7 +73,7 @@ impl Peers {
     /// Lists the other replicas in a random order, which spreads the load.
     pub fn list_shuffled(&self) -> Vec<Peer> {
         let mut peers = self.directory.borrow().clone();
-        peers.retain(|peer| Some(peer.address) != self.own_address);
+        peers.retain(|peer| peer.address != self.own_address);
         peers.shuffle(&mut rand::rng());
         peers
     }
