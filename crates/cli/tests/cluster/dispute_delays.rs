@@ -28,7 +28,7 @@ async fn start_devnet(fixture: &Fixture, misbehaviour: &str) -> anyhow::Result<D
     .await
 }
 
-async fn wait_for_log(devnet: &Devnet, node: NodeId, message: &str) -> anyhow::Result<()> {
+pub async fn wait_for_log(devnet: &Devnet, node: NodeId, message: &str) -> anyhow::Result<()> {
     let read_log = || std::fs::read_to_string(devnet.config.get_log_file(node));
     wait_until(&format!("{node} logs {message:?}"), TIMEOUT, async || {
         Ok(read_log()?.contains(message))

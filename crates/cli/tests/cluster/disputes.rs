@@ -23,6 +23,7 @@ use tovana_protocol::base::Txid;
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Action, Amount, Endpoint, SignedAction};
 
+use crate::dispute_delays::wait_for_log;
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
 pub const CHEATER: NodeId = NodeId::Operator(0);
@@ -53,6 +54,22 @@ async fn wait_for_dispute(
 
 fn to_outpoint(txid: Txid, vout: u32) -> OutPoint {
     OutPoint::new(txid.to_bitcoin(), vout)
+}
+
+/// The first Assert is answered at one confirmation, and the watcher then loses its disk.
+async fn lose_disk_after_early_select(run: &Run, challenge_txid: Txid) -> anyhow::Result<()> {
+    let wait_for_spend = async |outpoint| {
+        let get_spend = async || Ok(run.base.get_spend(outpoint).await?);
+        wait_for("the next move is broadcast", TIMEOUT, get_spend).await
+    };
+    let commit_vout = challenge::get_commit_vouts(StageId::FIRST).start;
+    let assert = wait_for_spend(to_outpoint(challenge_txid, commit_vout)).await?;
+    run.devnet.base_admin.mine_blocks(1).await?;
+    wait_for_spend(OutPoint::new(assert.txid, assert::SELECT_VOUT)).await?;
+    run.devnet.kill_nodes(&[WATCHER]);
+    run.devnet.erase_data(WATCHER)?;
+    run.devnet.start_node(WATCHER)?;
+    wait_for_log(&run.devnet, WATCHER, "recovered the labels of Asserts from a peer").await
 }
 
 /// Plays to the Disprove, and kills the watcher as each of several answers falls due.
@@ -113,6 +130,7 @@ async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk() {
         })
         .await?;
         run.devnet.base_admin.mine_blocks(run.get_parameters().confirmations).await?;
+        lose_disk_after_early_select(run, challenge_txid).await?;
         play_with_crashes(run, challenge_txid).await?;
 
         let forfeit_height = wait_for_dispute(&run.devnet, |_| true).await?.forfeit_height;

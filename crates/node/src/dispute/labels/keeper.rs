@@ -145,6 +145,7 @@ async fn fetch_labels(context: Context, peer: Address, channel: ChannelId, event
     let mut labels = retry_with_backoff("fetching labels", fetch).await;
     labels.truncate(MAX_ASSERTS_PER_CHANNEL);
     if !labels.is_empty() {
+        tracing::info!(%channel, %peer, "recovered the labels of Asserts from a peer");
         events.push(Event::Restored(labels));
     }
 }
