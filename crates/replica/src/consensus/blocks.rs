@@ -4,10 +4,11 @@
 //! recent ones, so an operator that is further behind relies on the HTTP follower.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::types::View;
 use commonware_cryptography::ed25519::PublicKey;
@@ -48,6 +49,8 @@ struct Entry {
     block: SetOnce<Arc<Block>>,
     /// Held by the one waiter that sends requests.
     requester: tokio::sync::Mutex<()>,
+    /// Shared by all responses. Copies would fill the send queue of a peer that never reads.
+    response: OnceLock<Bytes>,
 }
 
 pub struct BlockStore {
@@ -65,6 +68,14 @@ impl BlockId {
 
     pub fn from_parent(child: &Header) -> Self {
         Self { view: child.parent_view, digest: child.parent }
+    }
+}
+
+impl Entry {
+    fn encode_response(&self, id: BlockId) -> Option<Bytes> {
+        let block = self.block.get()?;
+        let build = || encode(&Message::Response(id, block.encode().into())).into();
+        Some(self.response.get_or_init(build).clone())
     }
 }
 
@@ -132,9 +143,9 @@ impl BlockStore {
         while let Ok((peer, bytes)) = receiver.recv().await {
             match decode(bytes.as_ref()) {
                 Ok(Message::Request(id)) => {
-                    if let Some(block) = self.get_block(id) {
-                        let response = Message::Response(id, block.encode().into());
-                        self.send_message(Recipients::One(peer), &response);
+                    let entry = self.entries.lock().get(&id).cloned();
+                    if let Some(response) = entry.and_then(|entry| entry.encode_response(id)) {
+                        self.sender.clone().send(Recipients::One(peer), response, false);
                     }
                 }
                 Ok(Message::Response(id, encoded)) if self.is_missing(id) => {
@@ -158,7 +169,8 @@ impl BlockStore {
             peers.shuffle(&mut rand::rng());
             let recipients = peers.iter().take(PEERS_PER_REQUEST).cloned().collect();
             tracing::debug!(view = id.view, "requesting a block");
-            self.send_message(Recipients::Some(recipients), &Message::Request(id));
+            let request = encode(&Message::Request(id));
+            self.sender.clone().send(Recipients::Some(recipients), request, false);
         }
     }
 
@@ -169,8 +181,27 @@ impl BlockStore {
     fn get_entry(&self, id: BlockId) -> Arc<Entry> {
         Arc::clone(self.entries.lock().entry(id).or_default())
     }
+}
 
-    fn send_message(&self, recipients: Recipients<PublicKey>, message: &Message) {
-        self.sender.clone().send(recipients, encode(message), false);
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn repeated_requests_for_a_block_share_one_response() {
+        let header = Header::from_genesis(&TestNetwork::start().genesis);
+        let block = Block::new(header, 0, Vec::new()).unwrap();
+        let (id, entry) = (BlockId { view: 1, digest: block.get_digest() }, Entry::default());
+        assert_eq!(entry.encode_response(id), None);
+
+        entry.block.set(Arc::new(block)).unwrap();
+        let responses = [(); 2].map(|()| entry.encode_response(id).unwrap());
+        assert_eq!(responses[0].as_ptr(), responses[1].as_ptr());
+        let Ok(Message::Response(_, encoded)) = decode(&responses[0]) else {
+            panic!("no response")
+        };
+        assert_eq!(Block::decode(encoded).unwrap().get_digest(), id.digest);
     }
 }

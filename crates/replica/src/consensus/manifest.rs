@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_protocol::{BaseHeight, Digest, Header, MAX_SEGMENT_OPERATIONS, Segment};
+use tovana_protocol::{
+    BaseHeight, Digest, Header, MAX_OPERATION_BYTES, MAX_SEGMENT_OPERATIONS, Segment,
+};
 
 use super::Block;
 use super::block::MAX_BLOCK_BYTES;
@@ -106,7 +108,12 @@ fn expand_parts(parts: Vec<Part>, batches: &[Batch]) -> Option<Segment> {
         match part {
             Part::Range { batch_index, start, count } => {
                 let batch = batches.get(usize::from(batch_index))?;
-                operations.extend_from_slice(batch.get(start.into()..)?.get(..count.into())?);
+                let range = batch.get(start.into()..)?.get(..count.into())?;
+                // A batch is not verified, so one entry may be as large as the whole batch.
+                if range.iter().any(|operation| operation.len() > MAX_OPERATION_BYTES) {
+                    return None;
+                }
+                operations.extend_from_slice(range);
             }
             Part::Inline(operation) => operations.push(operation),
         }
@@ -126,6 +133,15 @@ mod tests {
     use tovana_protocol::{OperationId, decode, encode};
 
     use super::*;
+
+    #[test]
+    fn a_reference_to_an_oversized_operation_is_not_expanded() {
+        let batches =
+            [Arc::new(vec![vec![0; MAX_OPERATION_BYTES], vec![0; MAX_OPERATION_BYTES + 1]])];
+        let expand =
+            |start| expand_parts(vec![Part::Range { batch_index: 0, start, count: 1 }], &batches);
+        assert_eq!([0, 1].map(|start| expand(start).is_some()), [true, false]);
+    }
 
     #[test]
     fn a_manifest_rebuilds_its_own_block_and_a_mutated_one_no_other_body() {
