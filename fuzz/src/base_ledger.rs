@@ -16,7 +16,7 @@ use tovana_protocol::base::{self, Transaction};
 use tovana_protocol::{decode, encode};
 
 use crate::Target;
-use crate::story::STORY;
+use crate::fixture::FIXTURE;
 
 /// Settlement's parser agrees with the `bitcoin` crate, which the base ledger uses.
 pub const TRANSACTION: Target = Target {
@@ -33,7 +33,7 @@ pub const TRANSACTION: Target = Target {
         }
         actual.is_some()
     },
-    list_seeds: || STORY.transactions.iter().map(Transaction::encode).collect(),
+    list_seeds: || FIXTURE.transactions.iter().map(Transaction::encode).collect(),
 };
 
 /// The input is a script and its arguments. They spend an output that commits to that script.

@@ -1,4 +1,4 @@
-//! A ledger in mid-life, and valid inputs for it. Seeds come from here.
+//! A ledger with vaults and members, and valid inputs for it. Seeds come from here.
 
 use std::sync::LazyLock;
 
@@ -9,7 +9,7 @@ use tovana_protocol::{
     Segment, encode, merkle,
 };
 
-pub struct Story {
+pub struct Fixture {
     pub network: TestNetwork,
     /// Unsigned, so that a mutated one can be signed again.
     pub actions: Vec<(Actor, Action)>,
@@ -18,14 +18,14 @@ pub struct Story {
     pub receipt: Receipt,
 }
 
-pub static STORY: LazyLock<Story> = LazyLock::new(build_story);
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(build_fixture);
 
 const USER: Actor = Actor::User(0);
 const OPERATOR: Actor = Actor::Operator(0);
 const WATCHER: Actor = Actor::Watcher(0);
 const AMOUNT: Amount = Amount(70_000);
 
-fn build_story() -> Story {
+fn build_fixture() -> Fixture {
     let mut network = TestNetwork::start();
     let vault = network.deposit(OPERATOR, AMOUNT);
     let (withdrawal, connector) = network.build_withdrawal(USER, AMOUNT);
@@ -73,7 +73,7 @@ fn build_story() -> Story {
         network.build_repay(OPERATOR, &vault),
     ];
     transactions.extend(tags.iter().map(|tag| network.build_tagged(Vec::new(), tag)));
-    Story { network, actions, operations, transactions, receipt }
+    Fixture { network, actions, operations, transactions, receipt }
 }
 
 fn execute_with_receipt(network: &mut TestNetwork) -> Receipt {

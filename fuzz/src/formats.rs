@@ -11,7 +11,7 @@ use tovana_protocol::{Address, Digest, Genesis, Operation, Receipt, Segment, dec
 use tovana_state::Proof;
 
 use crate::Target;
-use crate::story::STORY;
+use crate::fixture::FIXTURE;
 
 /// Whatever decodes has no second encoding, and no forged receipt or state proof verifies.
 pub const RECORDS: Target = Target {
@@ -30,15 +30,15 @@ pub const RECORDS: Target = Target {
         .any(Option::is_some)
     },
     list_seeds: || {
-        let network = &STORY.network;
-        let tags = STORY.transactions.iter().filter_map(Tag::from_transaction);
+        let network = &FIXTURE.network;
+        let tags = FIXTURE.transactions.iter().filter_map(Tag::from_transaction);
         let records = [
             encode(&network.genesis),
-            encode(&STORY.receipt),
+            encode(&FIXTURE.receipt),
             encode(&network.state.prove(&Digest::ZERO)),
         ];
         (tags.map(|tag| tag.to_output().script).chain(records))
-            .chain(STORY.operations.iter().map(encode))
+            .chain(FIXTURE.operations.iter().map(encode))
             .chain(network.quorum.segments.iter().map(encode))
             .collect()
     },
@@ -54,11 +54,11 @@ pub const TEXT: Target = Target {
             || text.parse::<Address>().is_ok()
     },
     list_seeds: || {
-        let signed = STORY.actions.iter().cloned();
-        let signed = signed.map(|(actor, action)| STORY.network.sign_action(actor, action));
-        let operations = signed.chain(STORY.operations.clone()).map(|it| serde_json::to_vec(&it));
+        let signed = FIXTURE.actions.iter().cloned();
+        let signed = signed.map(|(actor, action)| FIXTURE.network.sign_action(actor, action));
+        let operations = signed.chain(FIXTURE.operations.clone()).map(|it| serde_json::to_vec(&it));
         let address = Address([1; 32]).to_string().into_bytes();
-        (operations.chain([serde_json::to_vec(&STORY.receipt), Ok(address)]))
+        (operations.chain([serde_json::to_vec(&FIXTURE.receipt), Ok(address)]))
             .map(|seed| seed.expect("every format has a JSON form"))
             .collect()
     },
@@ -81,7 +81,7 @@ pub const FRAMES: Target = Target {
         Frame::Block { height: 7, bytes: vec![1; 80].into() }.encode_into(&mut blocks);
         Frame::Finality { height: 2, signature: [9; 64] }.encode_into(&mut blocks);
         Frame::Tip { height: 7 }.encode_into(&mut blocks);
-        let Receipt { proof, certified_header, .. } = STORY.receipt.clone();
+        let Receipt { proof, certified_header, .. } = FIXTURE.receipt.clone();
         let segments = vec![SegmentReceipts {
             segment_proof: proof.segment_proof,
             operation_proofs: vec![(0, proof.operation_proof)],
@@ -112,7 +112,7 @@ fn decode_canonical<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> Optio
 }
 
 fn check_receipt(receipt: &Receipt) {
-    let network = &STORY.network;
+    let network = &FIXTURE.network;
     if receipt.verify(&network.config.network_id, &network.genesis.get_committee()).is_ok() {
         let operation = encode(&receipt.operation);
         let mut logged = network.quorum.segments.iter().flat_map(Segment::get_operations);
@@ -121,7 +121,7 @@ fn check_receipt(receipt: &Receipt) {
 }
 
 fn check_state_proof(proof: &Proof) {
-    if let Ok(value) = proof.verify(&STORY.network.state.compute_root(), &Digest::ZERO) {
+    if let Ok(value) = proof.verify(&FIXTURE.network.state.compute_root(), &Digest::ZERO) {
         assert_eq!(value, None, "a proof gives a value to an absent key");
     }
 }

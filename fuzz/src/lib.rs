@@ -3,9 +3,10 @@
 //! `fuzz/run.sh` drives them with libFuzzer. The tests of this crate run every seed input.
 
 mod base_ledger;
+mod fixture;
 mod formats;
+mod proposal;
 mod side_ledger;
-mod story;
 
 pub struct Target {
     pub name: &'static str,
@@ -24,7 +25,9 @@ pub const TARGETS: &[Target] = &[
     base_ledger::TAPSCRIPT,
     base_ledger::MEMPOOL,
     side_ledger::LEDGER,
-    side_ledger::BLOCK,
+    proposal::BLOCK,
+    proposal::MANIFEST,
+    proposal::SHARDS,
 ];
 
 #[cfg(test)]

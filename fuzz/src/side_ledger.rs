@@ -1,17 +1,14 @@
-//! What a user, a member or a leader can put in front of the side ledger.
+//! What a user or a member can submit to the side ledger.
 
 use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::Transaction;
-use tovana_protocol::{Action, Digest, Domain, Header, Segment, decode, encode};
-use tovana_replica::Block;
+use tovana_protocol::{Action, Segment, decode, encode};
 
 use crate::Target;
-use crate::story::STORY;
+use crate::fixture::FIXTURE;
 
 /// Long enough for every window to pass, and short enough to keep a run fast.
 const MAX_EMPTY_BLOCKS: u32 = 4_000;
@@ -22,27 +19,12 @@ pub const LEDGER: Target = Target {
     name: "ledger",
     check_input: |input| decode(input).map(run_steps).is_ok(),
     list_seeds: || {
-        let actions = STORY.actions.iter().map(|(actor, it)| Step::Sign(*actor, it.clone()));
-        let operations = STORY.operations.iter().map(|it| Step::Execute(encode(it)));
-        let transactions = STORY.transactions.iter().map(|it| Step::Mine(it.encode()));
+        let actions = FIXTURE.actions.iter().map(|(actor, it)| Step::Sign(*actor, it.clone()));
+        let operations = FIXTURE.operations.iter().map(|it| Step::Execute(encode(it)));
+        let transactions = FIXTURE.transactions.iter().map(|it| Step::Mine(it.encode()));
         let steps: Vec<_> = actions.chain(operations).chain(transactions).collect();
         let pairs = steps.iter().map(|step| encode(&vec![step, &Step::Wait(10)]));
         pairs.chain([encode(&steps)]).collect()
-    },
-};
-
-/// A proposal that decodes has no second encoding.
-pub const BLOCK: Target = Target {
-    name: "block",
-    check_input: |input| {
-        Block::decode(input.to_vec()).map(|block| assert_eq!(block.encode(), input)).is_ok()
-    },
-    list_seeds: || {
-        let quorum = &STORY.network.quorum;
-        let digests: Vec<_> = quorum.segments.iter().map(Segment::compute_digest).collect();
-        let body_digest = Digest::hash_value(Domain::BlockBody, &(1u64, digests));
-        let header = Header { body_digest, ..quorum.header.clone() };
-        vec![Bytes::from(encode(&(header, 1u64, &quorum.segments))).encode().to_vec()]
     },
 };
 
@@ -55,7 +37,7 @@ enum Step {
 }
 
 fn run_steps(steps: Vec<Step>) {
-    let mut network = STORY.network.clone();
+    let mut network = FIXTURE.network.clone();
     let last_height = network.get_height().add_blocks(MAX_EMPTY_BLOCKS);
     let mut spent = HashSet::new();
     for step in steps {

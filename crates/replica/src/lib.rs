@@ -31,6 +31,8 @@ use tovana_chain::run_blocking;
 pub use api::{LedgerWithoutQuorum, build_router};
 pub use config::{Config, ConsensusConfig, GenesisLoader, Peer, SettledLedger, Tuning};
 pub use consensus::{Block, Interceptor};
+#[doc(hidden)] // For the fuzz targets.
+pub use consensus::{Coding, Commitment, Manifest, ShardSets};
 pub use error::{Failure, FetchError, StoreError, SubmitError};
 pub use replica::Replica;
 pub use sync::build_segment_router;
