@@ -13,7 +13,7 @@ use tovana_bridge::MAX_DEPOSIT_VAULTS;
 use tovana_protocol::{Amount, MAX_STAGE_COUNT, Vault};
 
 use super::disputes::{
-    WATCHER, deposit_vaults, file_false_claims, is_resolved, require_defeat, wait_for_claims,
+    WATCHER, file_false_claims, is_resolved, make_deposits, require_defeat, wait_for_claims,
 };
 use super::eviction::Evictor;
 use super::fee_reserve::FeeReserve;
@@ -89,8 +89,8 @@ impl Flood {
         let mut measurements = Measurements::default();
         let mut report = Run::execute(options, config, async |run| {
             run.set_block_interval(FULL_BLOCK_INTERVAL_MS).await?;
-            let vaults = self.deposit_vaults(run).await?;
-            self.run_flood(run, &vaults, &mut measurements).await
+            let signed_vaults = self.deposit_vaults(run).await?;
+            self.run_flood(run, &signed_vaults, &mut measurements).await
         })
         .await?;
         self.check_goals(&measurements, &mut report);
@@ -134,21 +134,33 @@ impl Flood {
         self.claims_per_cheater * self.cheaters.len()
     }
 
-    /// The depositors are the last accounts, which the load does not use.
-    async fn deposit_vaults(&self, run: &Run) -> anyhow::Result<Vec<Vault>> {
-        let vault_amount = run.get_parameters().max_vault_amount.0;
-        let indexes: Vec<_> = (0..self.vault_count).collect();
-        let amounts = indexes
-            .chunks(MAX_DEPOSIT_VAULTS as usize)
-            .map(|it| Amount(vault_amount * it.len() as u64));
-        deposit_vaults(run, &(0..run.options.account_count).rev().zip(amounts).collect::<Vec<_>>())
-            .await
+    /// Returns the vaults that each cheater can claim. A busy machine leaves a signer out of some
+    /// vaults, so this deposits more until every cheater has signed enough.
+    async fn deposit_vaults(&self, run: &Run) -> anyhow::Result<Vec<Vec<Vault>>> {
+        let mut signed_vaults = vec![Vec::new(); self.cheaters.len()];
+        // The load does not use the last accounts.
+        let mut depositors = (0..run.options.account_count).rev();
+        let mut missing_count = self.vault_count;
+        while missing_count > 0 {
+            let amounts = split_into_deposits(missing_count, run.get_parameters().max_vault_amount);
+            let deposits: Vec<_> = depositors.by_ref().zip(amounts).collect();
+            for record in make_deposits(run, &deposits).await? {
+                for (cheater, vaults) in self.cheaters.iter().zip(&mut signed_vaults) {
+                    if record.signers.contains(&run.devnet.get_address(*cheater)) {
+                        vaults.extend_from_slice(&record.vaults);
+                    }
+                }
+            }
+            let min_count = signed_vaults.iter().map(Vec::len).min().unwrap_or(usize::MAX);
+            missing_count = self.claims_per_cheater.saturating_sub(min_count);
+        }
+        Ok(signed_vaults)
     }
 
     async fn run_flood(
         &self,
         run: &Run,
-        vaults: &[Vault],
+        signed_vaults: &[Vec<Vault>],
         measurements: &mut Measurements,
     ) -> anyhow::Result<()> {
         let parameters = run.get_parameters();
@@ -160,7 +172,7 @@ impl Flood {
         run.devnet.kill_nodes(&[WATCHER]);
 
         let mut rng = run.options.build_rng();
-        let filings = self.cheaters.iter().map(|cheater| {
+        let filings = self.cheaters.iter().zip(signed_vaults).map(|(cheater, vaults)| {
             file_false_claims(
                 run,
                 *cheater,
@@ -189,6 +201,13 @@ impl Flood {
         run.devnet.base_admin.set_congestion(None).await?;
         load.stop().await
     }
+}
+
+/// The amounts of the fewest deposits that create `vault_count` full vaults.
+fn split_into_deposits(vault_count: usize, vault_amount: Amount) -> impl Iterator<Item = Amount> {
+    let limit = MAX_DEPOSIT_VAULTS as usize;
+    let counts = (0..vault_count).step_by(limit).map(move |start| limit.min(vault_count - start));
+    counts.map(move |count| Amount(vault_amount.0 * count as u64))
 }
 
 /// Transfers for longer than the flood can last, and withdrawals until the Forfeit. Deposits start

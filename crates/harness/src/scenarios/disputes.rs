@@ -11,7 +11,7 @@ use tovana_protocol::{Action, Amount, MAX_STAGE_COUNT, Operation, SecretKey, Sig
 use super::Run;
 use crate::check::{Claim, ClaimOutcome, Report, list_claims};
 use crate::devnet::NodeId;
-use crate::history::{Outcome, Record, TransferRecord, get_unix_time_us};
+use crate::history::{DepositRecord, Outcome, Record, TransferRecord, get_unix_time_us};
 use crate::load::Users;
 use crate::misbehaviour::FileFalseClaims;
 use crate::wait::wait_until;
@@ -51,6 +51,14 @@ pub async fn set_game_schedule(
 
 /// Makes one deposit for each `(account_index, amount)`, and returns their vaults.
 pub async fn deposit_vaults(run: &Run, deposits: &[(u64, Amount)]) -> anyhow::Result<Vec<Vault>> {
+    Ok(make_deposits(run, deposits).await?.into_iter().flat_map(|record| record.vaults).collect())
+}
+
+/// Makes one deposit for each `(account_index, amount)`, and fails unless all are credited.
+pub async fn make_deposits(
+    run: &Run,
+    deposits: &[(u64, Amount)],
+) -> anyhow::Result<Vec<DepositRecord>> {
     let users = Users::new(&run.client, &run.history)?;
     let coins = users.fund_deposits(deposits).await?;
     let flows = deposits
@@ -62,13 +70,15 @@ pub async fn deposit_vaults(run: &Run, deposits: &[(u64, Amount)]) -> anyhow::Re
     let core_count = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let open_deposit_count =
         (MAX_OPEN_VAULTS_PER_CORE * core_count).div_ceil(vault_counts.max().unwrap_or(1).max(1));
-    let mut records = stream::iter(flows).buffered(open_deposit_count as usize);
-    let mut vaults = Vec::new();
-    while let Some(record) = records.try_next().await? {
+    let check_record = async |record: DepositRecord| {
         ensure!(record.error.is_none(), "a deposit failed: {}", record.error.unwrap_or_default());
-        vaults.extend(record.vaults);
-    }
-    Ok(vaults)
+        Ok(record)
+    };
+    stream::iter(flows)
+        .buffered(open_deposit_count as usize)
+        .and_then(check_record)
+        .try_collect()
+        .await
 }
 
 /// Gives `vault`, which `account_index` deposited, to `operator` the honest way: the depositor pays
