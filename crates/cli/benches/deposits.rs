@@ -15,8 +15,9 @@ use tovana_protocol::{Amount, DepositPurpose};
 
 const SINGLE_SAMPLE_COUNT: usize = 20;
 const DROPOUT_SAMPLE_COUNT: usize = 5;
-/// Enough to give each coordinator a full batch.
-const MAX_OPEN_REQUESTS: usize = 2_560;
+/// On 32 cores this gives each of 40 coordinators a full batch. A fixed count would keep requests
+/// queued past their timeout on a smaller machine.
+const MAX_OPEN_REQUESTS_PER_CORE: usize = 80;
 
 #[derive(Parser)]
 struct Arguments {
@@ -89,10 +90,11 @@ impl Bench {
 
     async fn measure_throughput(&self, deposit_count: usize) -> anyhow::Result<()> {
         let requests = self.build_requests(deposit_count).await?;
+        let core_count = std::thread::available_parallelism()?.get();
         let start = Instant::now();
         let signer_counts: Vec<_> = stream::iter(requests.into_iter().enumerate())
             .map(|(index, request)| self.certify_deposit(index, request))
-            .buffer_unordered(MAX_OPEN_REQUESTS)
+            .buffer_unordered(MAX_OPEN_REQUESTS_PER_CORE * core_count)
             .try_collect()
             .await?;
         let elapsed = start.elapsed();
