@@ -36,7 +36,7 @@ pub async fn enforce_deadlines(
             Ok(()) = views.changed() => {}
             _ = timer.tick() => {
                 let deadline = leaders.pacemaker.lock().check_deadline(Instant::now());
-                if is_missed(&deadline, chain) {
+                if is_missed(&deadline, chain, leaders) {
                     leaders.pacemaker.lock().record_own_objection(deadline.term);
                 }
             }
@@ -63,10 +63,11 @@ fn record_objections(leaders: &Leaders, peer: &PublicKey, bytes: &[u8]) -> Optio
     Some(())
 }
 
-fn is_missed(deadline: &Deadline, chain: &Chain) -> bool {
-    let mempool = &chain.mempool;
+fn is_missed(deadline: &Deadline, chain: &Chain, leaders: &Leaders) -> bool {
+    let (mempool, abandoned_views) = (&chain.mempool, leaders.abandoned_views.lock().clone());
     let is_waiting = |limit| has_executable(chain, mempool.list_owned(), ..limit);
-    let is_unproposed = |range| has_executable(chain, mempool.list_unproposed(), range);
+    let is_unproposed =
+        |range| has_executable(chain, mempool.list_unproposed(&abandoned_views), range);
     deadline.waiting_limit.is_some_and(is_waiting)
         || deadline.unproposed_range.clone().is_some_and(is_unproposed)
 }

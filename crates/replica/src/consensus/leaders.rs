@@ -1,5 +1,6 @@
 //! Tracks who leads, and tells the [`Pacemaker`] what the engine does.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use commonware_consensus::Viewable;
@@ -28,6 +29,8 @@ pub struct Leaders {
     pub pacemaker: Mutex<Pacemaker>,
     /// The view that the engine is in.
     pub current_view: watch::Sender<View>,
+    /// The views after the last certified block that a nullification has skipped.
+    pub abandoned_views: Mutex<Range<u64>>,
 }
 
 fn get_term(view: View) -> u64 {
@@ -67,6 +70,9 @@ impl Leaders {
         }
         pacemaker.enter_term(get_term(next_view), self.elect(next_view).get() as usize, now);
         self.clock.set_slowdown(pacemaker.get_slowdown());
+        let mut abandoned = self.abandoned_views.lock();
+        let bound = if payload.is_some() { &mut abandoned.start } else { &mut abandoned.end };
+        *bound = next_view.get().max(*bound);
         if next_view > *self.current_view.borrow() {
             self.clock.set_expired(false);
             self.current_view.send_replace(next_view);

@@ -275,6 +275,7 @@ impl Session {
                 std::time::Instant::now(),
             )
             .into(),
+            abandoned_views: (0..0).into(),
             current_view: watch::Sender::new(self.get_floor_view().next()),
         }
     }

@@ -18,6 +18,7 @@ mod submission;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -145,9 +146,12 @@ impl Mempool {
         })
     }
 
-    /// Lists the owned operations that no proposal has held, each sender's in nonce order.
-    pub fn list_unproposed(&self) -> Vec<Arc<Pending>> {
-        self.list_owned_where(|entry| entry.proposed_view.is_none())
+    /// Lists the owned operations that no proposal holds, except one of `abandoned_views`. Each
+    /// sender's are in nonce order.
+    pub fn list_unproposed(&self, abandoned_views: &Range<u64>) -> Vec<Arc<Pending>> {
+        self.list_owned_where(|entry| {
+            entry.proposed_view.is_none_or(|view| abandoned_views.contains(&view))
+        })
     }
 
     fn list_owned_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {
