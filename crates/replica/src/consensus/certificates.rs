@@ -25,6 +25,8 @@ use super::activity::Certificate;
 pub const MAX_QUEUED_CERTIFICATES: usize = 256;
 /// Longer than the time between two finalizations under load.
 const HOLD_TIME: Duration = Duration::from_millis(150);
+/// While no certificate forms, the last one is repeated for the peers that may have lost it.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 const IMMEDIATE_RECIPIENT_COUNT: usize = 2;
 
 #[derive(Default)]
@@ -56,6 +58,7 @@ pub async fn relay_certificates(
 ) {
     let peers = Vec::from_iter(scheme.participants().iter().cloned());
     let mut held = HeldCertificates::default();
+    let mut last_message = None;
     loop {
         let message = tokio::select! {
             message = messages.recv() => message,
@@ -63,8 +66,15 @@ pub async fn relay_certificates(
                 sender.send(Recipients::All, due, true);
                 continue;
             }
+            () = tokio::time::sleep(REPEAT_INTERVAL) => {
+                if let Some(last) = &last_message {
+                    sender.send(Recipients::All, IoBuf::clone(last), true);
+                }
+                continue;
+            }
         };
         let Some(message) = message else { return };
+        last_message = Some(message.clone());
         match Certificate::decode_cfg(message.clone(), &scheme.certificate_codec_config()) {
             Ok(Certificate::Notarization(notarization)) => held.hold(notarization.view(), message),
             Ok(Certificate::Finalization(finalization)) => {

@@ -2,22 +2,28 @@
 //!
 //! An objection is a plain message that binds nobody. A nullify vote would: it bars its operator
 //! from voting for that view's block, so with a third down, one mistaken vote stalls the term.
+//! Each node repeats its objections at a fixed interval, so that message is also its heartbeat.
 
 use std::time::{Duration, Instant};
 
+use commonware_consensus::types::View;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver, Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
+use tokio::time::{MissedTickBehavior, interval};
 use tovana_protocol::{decode, encode};
 
 use super::leaders::Leaders;
 use super::network::Channel;
-use super::pacemaker::{Deadline, MAX_LISTED_OBJECTIONS};
+use super::pacemaker::{Deadline, HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
 use crate::chain::Chain;
 use crate::mempool::has_executable;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Firing the timeout again repeats the nullify vote. The engine's own retries slow down with its
+/// clock, so they could come half a minute after a partition has healed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(800);
 const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_LISTED_OBJECTIONS * size_of::<u64>();
 
 /// Exchanges objections, and fires the engine's timeout in each view of a term that is over.
@@ -27,39 +33,47 @@ pub async fn enforce_deadlines(
     (mut sender, mut receiver): Channel,
 ) -> ! {
     let mut views = leaders.current_view.subscribe();
-    let mut timer = tokio::time::interval(CHECK_INTERVAL);
-    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let (mut sent_terms, mut ended_view) = (Vec::new(), None);
+    let [mut check_timer, mut heartbeat_timer] = [CHECK_INTERVAL, HEARTBEAT_INTERVAL].map(interval);
+    check_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut sent_terms, mut last_expiry) = (None, None);
     loop {
         tokio::select! {
             Ok((peer, bytes)) = receiver.recv() => drop(record_objections(leaders, &peer, bytes.as_ref())),
             Ok(()) = views.changed() => {}
-            _ = timer.tick() => {
-                let deadline = leaders.pacemaker.lock().check_deadline(Instant::now());
-                if is_missed(&deadline, chain, leaders) {
-                    leaders.pacemaker.lock().record_own_objection(deadline.term);
-                }
-            }
+            _ = check_timer.tick() => check_leader(chain, leaders),
+            _ = heartbeat_timer.tick() => sent_terms = None,
         }
         // The view changes only under this lock, so the next leader's term cannot end by mistake.
         let pacemaker = leaders.pacemaker.lock();
         let (terms, view) = (pacemaker.list_own_objections(), *views.borrow());
-        if pacemaker.is_term_over() && ended_view.replace(view) != Some(view) {
+        let is_due =
+            |(ended, time): (View, Instant)| ended != view || time.elapsed() >= RETRY_INTERVAL;
+        if pacemaker.is_term_over() && last_expiry.is_none_or(is_due) {
+            last_expiry = Some((view, Instant::now()));
             leaders.clock.set_expired(true);
         }
         drop(pacemaker);
-        if !terms.is_empty() && terms != sent_terms {
+        if sent_terms.as_ref().is_none_or(|sent: &Vec<u64>| !sent.ends_with(&terms)) {
             sender.send(Recipients::All, encode(&terms), true);
-            sent_terms = terms;
+            sent_terms = Some(terms);
         }
+    }
+}
+
+fn check_leader(chain: &Chain, leaders: &Leaders) {
+    let now = Instant::now();
+    leaders.pacemaker.lock().detect_offline_operators(now);
+    let deadline = leaders.pacemaker.lock().check_deadline(now);
+    if is_missed(&deadline, chain, leaders) {
+        leaders.pacemaker.lock().record_own_objection(deadline.term);
     }
 }
 
 fn record_objections(leaders: &Leaders, peer: &PublicKey, bytes: &[u8]) -> Option<()> {
     let operator = leaders.scheme.participants().index(peer)?.get() as usize;
     let terms: Vec<u64> = decode(bytes.get(..MAX_MESSAGE_BYTES).unwrap_or(bytes)).ok()?;
-    let mut pacemaker = leaders.pacemaker.lock();
-    terms.into_iter().for_each(|term| pacemaker.record_objection(term, operator));
+    leaders.pacemaker.lock().record_heartbeat(operator, &terms, Instant::now());
     Some(())
 }
 

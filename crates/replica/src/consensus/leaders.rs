@@ -1,7 +1,7 @@
 //! Tracks who leads, and tells the [`Pacemaker`] what the engine does.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::elector::{Elector, RoundRobinElector};
@@ -37,7 +37,37 @@ fn get_term(view: View) -> u64 {
     view.term_index(TERM_LENGTH)
 }
 
+/// Lists `view`, and the first view of each later term.
+fn list_term_starts(view: View) -> impl Iterator<Item = View> {
+    std::iter::successors(Some(view), |view| Some(view.next_term_start(TERM_LENGTH)))
+}
+
 impl Leaders {
+    pub fn new(
+        first_round: Round,
+        scheme: Scheme,
+        elector: RoundRobinElector<Scheme>,
+        operation_timeout: Duration,
+    ) -> Self {
+        let (epoch, operator_count) = (first_round.epoch(), scheme.participants().len());
+        let term_starts = list_term_starts(View::new(1)).take(operator_count);
+        let mut order = vec![0; operator_count];
+        for view in term_starts {
+            let leader = elector.elect(Round::new(epoch, view), ());
+            order[get_term(view) as usize % operator_count] = leader.get() as usize;
+        }
+        let own_index = scheme.me().map_or(0, |membership| membership.index().get() as usize);
+        Self {
+            epoch,
+            scheme,
+            elector,
+            clock: EngineClock::default(),
+            pacemaker: Pacemaker::new(order, own_index, operation_timeout, Instant::now()).into(),
+            current_view: watch::Sender::new(first_round.view()),
+            abandoned_views: Mutex::default(),
+        }
+    }
+
     pub fn record_activity(&self, activity: &Activity, blocks: &BlockStore) {
         let (view, now) = (activity.view(), Instant::now());
         let payload = match activity {
@@ -68,7 +98,7 @@ impl Leaders {
         if let Activity::Finalization(_) = activity {
             pacemaker.record_finalization(now);
         }
-        pacemaker.enter_term(get_term(next_view), self.elect(next_view).get() as usize, now);
+        pacemaker.enter_term(get_term(next_view), now);
         self.clock.set_slowdown(pacemaker.get_slowdown());
         let mut abandoned = self.abandoned_views.lock();
         let bound = if payload.is_some() { &mut abandoned.start } else { &mut abandoned.end };
@@ -79,13 +109,14 @@ impl Leaders {
         }
     }
 
-    /// Returns the next two leaders that are not suspended, without this operator.
+    /// Returns the next two leaders that are not skipped, without this operator.
     pub fn list_upcoming(&self) -> Vec<PublicKey> {
         let view = *self.current_view.borrow();
         let pacemaker = self.pacemaker.lock();
         let own_index = self.scheme.me().map(|membership| membership.index());
-        std::iter::successors(Some(view), |view| Some(view.next_term_start(TERM_LENGTH)))
-            .filter(|view| !pacemaker.is_suspended(get_term(*view)))
+        list_term_starts(view)
+            .take(self.scheme.participants().len())
+            .filter(|view| !pacemaker.should_skip(get_term(*view)))
             .take(2)
             .map(|view| self.elect(view))
             .filter(|leader| Some(*leader) != own_index)

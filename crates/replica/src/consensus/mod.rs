@@ -114,6 +114,7 @@ pub fn run_operator(
     let runtime_config = RuntimeConfig::new()
         .with_worker_threads(chain.tuning.consensus_threads.get())
         .with_tcp_nodelay(Some(true))
+        .with_read_write_timeout(network::CONNECTION_TIMEOUT)
         .with_storage_directory(placeholder.as_ref().map_or(&*directory, |dir| dir.path()));
     let interceptor = interceptor.unwrap_or_else(|| Arc::new(interceptor::Honest));
     let address = key.get_address();

@@ -27,6 +27,10 @@ const MAX_PEERS: usize = MAX_OPERATORS + 16;
 /// A block and its framing.
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 4_096;
 
+/// A silent connection is replaced after this time, because TCP's retransmissions back off for as
+/// long again as a partition lasted.
+pub const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub type Sender = lookup::Sender<PublicKey, Context>;
 pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use commonware_consensus::simplex::elector::{Config as _, RoundRobin};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::types::{Epoch, TermLength, View as ConsensusView, ViewDelta};
+use commonware_consensus::types::{Epoch, Round, TermLength, View as ConsensusView, ViewDelta};
 use commonware_cryptography::Sha256;
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_p2p::Sender as _;
@@ -14,7 +14,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{IoBufs, Spawner, Supervisor};
 use commonware_utils::{NZU32, NZUsize, NonZeroDuration};
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{broadcast, mpsc};
 use tovana_protocol::Header;
 
 use super::activity::ActivityRecorder;
@@ -23,14 +23,13 @@ use super::automaton::Automaton;
 use super::blocks::BlockStore;
 use super::broadcast::Broadcaster;
 use super::certificates::{MAX_QUEUED_CERTIFICATES, relay_certificates};
-use super::clock::{EngineClock, EngineContext};
+use super::clock::EngineContext;
 use super::convert::{Finalization, to_consensus_digest, to_finalization};
 use super::deadlines::enforce_deadlines;
 use super::delivery::{Delivery, MAX_QUEUED_FINALIZATIONS, RETAINED_VIEWS};
 use super::journal::{BUFFER_BYTES, Barrier, GatedSender, Sections, build_page_cache};
 use super::leaders::Leaders;
 use super::network::{Channel, Channels, Network};
-use super::pacemaker::Pacemaker;
 use super::pacing::Pacer;
 use super::speculation::Speculation;
 use super::storage::Storage;
@@ -261,23 +260,12 @@ impl Session {
     }
 
     fn build_leaders(&self, elector: RoundRobin<Sha256>) -> Leaders {
-        let participants = self.scheme.participants();
-        let timeout = Duration::from_millis(self.operator.chain.tuning.operation_timeout_ms);
-        Leaders {
-            epoch: self.epoch,
-            scheme: self.scheme.clone(),
-            elector: elector.build(participants),
-            clock: EngineClock::default(),
-            pacemaker: Pacemaker::new(
-                participants.len(),
-                self.get_own_index() as usize,
-                timeout,
-                std::time::Instant::now(),
-            )
-            .into(),
-            abandoned_views: (0..0).into(),
-            current_view: watch::Sender::new(self.get_floor_view().next()),
-        }
+        Leaders::new(
+            Round::new(self.epoch, self.get_floor_view().next()),
+            self.scheme.clone(),
+            elector.build(self.scheme.participants()),
+            Duration::from_millis(self.operator.chain.tuning.operation_timeout_ms),
+        )
     }
 
     /// Leaders take turns in a shuffled order, so that neighbouring keys do not fail in a row.

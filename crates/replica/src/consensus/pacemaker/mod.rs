@@ -5,9 +5,12 @@
 //!   whose blocks are empty or nearly so.
 //! - **Agreement.** A term is over once more than a third object to it, so one of them is honest.
 //! - **Suspension.** A leader whose term failed under load is skipped for some turns. See [`suspensions`].
-//! - **Backoff.** When most terms fail, the timeouts are too short for the load or the network.
+//! - **Heartbeats.** A leader that sends none is skipped without a timeout.
+//! - **Backoff.** When most terms time out, the timeouts are too short for the load or the network.
 //!   They double, and shrink again once blocks are final.
 
+mod backoff;
+mod heartbeats;
 #[cfg(test)]
 mod schedules;
 mod suspensions;
@@ -18,14 +21,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use self::backoff::Backoff;
+pub use self::heartbeats::HEARTBEAT_INTERVAL;
+use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats};
 use self::suspensions::Suspensions;
 
 /// Objections to suspended leaders go out this many terms ahead, so that skipping waits for none.
 pub const MAX_LISTED_OBJECTIONS: usize = 8;
-/// Failed terms in excess of completed ones. Faulty leaders are too few to explain as many.
-const FAILURES_PER_DOUBLING: u32 = 6;
-const MAX_SLOWDOWN: u32 = 32;
-const HALVING_INTERVAL: Duration = Duration::from_secs(5);
 /// A term that fails longer than this after the last operations has harmed nobody.
 const LOAD_MEMORY: Duration = Duration::from_secs(3);
 const SAMPLE_COUNT: usize = 64;
@@ -55,7 +57,8 @@ struct Sample {
 #[derive(Debug)]
 struct Term {
     index: u64,
-    is_own: bool,
+    /// Whether this node objected to it from the start.
+    is_skipped: bool,
     start: Instant,
     /// When its leader last certified operations, or else `start`.
     last_progress: Instant,
@@ -64,7 +67,8 @@ struct Term {
 
 #[derive(Debug)]
 pub struct Pacemaker {
-    operator_count: usize,
+    /// The leader of each term of a turn.
+    leaders: Vec<usize>,
     own_index: usize,
     /// Half of `operation_timeout_ms`: a round trip to the leader, and a little more.
     base_timeout: Duration,
@@ -77,26 +81,24 @@ pub struct Pacemaker {
     last_operations: Option<Instant>,
     suspensions: Suspensions,
     last_own_failure: Option<u64>,
-    failure_count: u32,
-    slowdown: u32,
-    last_slowdown_change: Instant,
+    heartbeats: Heartbeats,
+    backoff: Backoff,
 }
 
 impl Pacemaker {
     pub fn new(
-        operator_count: usize,
+        leaders: Vec<usize>,
         own_index: usize,
         operation_timeout: Duration,
         now: Instant,
     ) -> Self {
         let median = Sample { interval: Duration::ZERO, operation_count: 0 };
         Self {
-            operator_count,
             own_index,
             base_timeout: operation_timeout / 2,
             term: Term {
                 index: 0,
-                is_own: true,
+                is_skipped: true,
                 start: now,
                 last_progress: now,
                 has_failed: false,
@@ -104,43 +106,44 @@ impl Pacemaker {
             objections: BTreeMap::new(),
             samples: vec![median; SAMPLE_COUNT].into(),
             median,
-            suspensions: Suspensions::new(operator_count as u64),
+            suspensions: Suspensions::new(leaders.len() as u64),
             last_operations: None,
             last_own_failure: None,
-            failure_count: 0,
-            slowdown: 1,
-            last_slowdown_change: now,
+            heartbeats: Heartbeats::new(leaders.len(), now),
+            backoff: Backoff::new(now),
+            leaders,
         }
     }
 
     /// The factor by which all timeouts are longer than configured.
     pub fn get_slowdown(&self) -> u32 {
-        self.slowdown
+        self.backoff.get_slowdown()
     }
 
-    pub fn is_suspended(&self, term: u64) -> bool {
-        self.suspensions.is_suspended(term)
+    /// Whether the leader of `term` is suspended or offline.
+    pub fn should_skip(&self, term: u64) -> bool {
+        self.suspensions.is_suspended(term) || self.heartbeats.is_offline(self.get_leader(term))
     }
 
     /// Whether this node may vote for its first proposal of `term` before the parent is certified.
     /// That saves a round trip, but loses the term if the outgoing leader withholds the parent.
     pub fn trusts_predecessor(&self, term: u64) -> bool {
-        let distrust_terms = DISTRUST_TURNS * self.operator_count as u64;
+        let distrust_terms = DISTRUST_TURNS * self.leaders.len() as u64;
         !self.suspensions.has_failed(term.saturating_sub(1))
             && self.last_own_failure.is_none_or(|failure| term > failure + distrust_terms)
     }
 
-    pub fn enter_term(&mut self, index: u64, leader: usize, now: Instant) {
+    pub fn enter_term(&mut self, index: u64, now: Instant) {
         if index <= self.term.index {
             return;
         }
         if !self.term.has_failed {
             self.suspensions.record_success(self.term.index);
-            self.failure_count = self.failure_count.saturating_sub(1);
+            self.backoff.record_success();
         }
         self.objections.retain(|term, _| *term >= index);
-        let is_own = leader == self.own_index;
-        self.term = Term { index, is_own, start: now, last_progress: now, has_failed: false };
+        let is_skipped = self.should_skip(index);
+        self.term = Term { index, is_skipped, start: now, last_progress: now, has_failed: false };
     }
 
     pub fn record_operations(&mut self, term: u64, operation_count: usize, now: Instant) {
@@ -162,6 +165,20 @@ impl Pacemaker {
         }
     }
 
+    /// `terms` replace the operator's earlier objections to future terms.
+    pub fn record_heartbeat(&mut self, operator: usize, terms: &[u64], now: Instant) {
+        self.heartbeats.record_arrival(operator, now);
+        for (_, objectors) in self.objections.range_mut(self.term.index + 1..) {
+            objectors.remove(&operator);
+        }
+        terms.iter().for_each(|term| self.record_objection(*term, operator));
+    }
+
+    pub fn detect_offline_operators(&mut self, now: Instant) {
+        self.heartbeats.record_arrival(self.own_index, now);
+        self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.get_slowdown(), now);
+    }
+
     pub fn record_own_objection(&mut self, term: u64) {
         self.record_objection(term, self.own_index);
     }
@@ -175,45 +192,43 @@ impl Pacemaker {
     pub fn is_term_over(&self) -> bool {
         let objectors = self.objections.get(&self.term.index).into_iter().flatten();
         let other_count = objectors.filter(|operator| **operator != self.own_index).count();
-        other_count + usize::from(self.is_opposed(self.term.index)) > (self.operator_count - 1) / 3
+        other_count + usize::from(self.is_opposed(self.term.index)) > (self.leaders.len() - 1) / 3
     }
 
     pub fn record_finalization(&mut self, now: Instant) {
-        if self.slowdown > 1 && now >= self.last_slowdown_change + HALVING_INTERVAL {
-            self.set_slowdown(self.slowdown / 2, now);
-        }
+        self.backoff.record_finalization(now);
     }
 
     pub fn record_nullification(&mut self, term: u64, now: Instant) {
-        if term != self.term.index {
+        if term != self.term.index || std::mem::replace(&mut self.term.has_failed, true) {
             return;
         }
-        self.term.has_failed = true;
-        if self.suspensions.is_suspended(term) {
+        if self.term.is_skipped {
             return;
         }
-        if self.last_operations.is_some_and(|time| now < time + LOAD_MEMORY) {
-            if self.term.is_own {
+        // Only a term that used up the present timeouts, with a leader that usually completes
+        // its terms, is evidence that they are too short.
+        let slowdown = self.get_slowdown();
+        let is_timeout = now >= self.term.start + self.base_timeout * slowdown
+            && !self.suspensions.has_failed(term);
+        if self.last_operations.is_some_and(|time| now < time + LOAD_MEMORY * slowdown) {
+            if self.get_leader(term) == self.own_index {
                 self.last_own_failure = Some(term);
             } else {
                 self.suspensions.record_failure(term);
             }
         }
-        // A term that fails sooner had a dead or a dishonest leader, not a slow machine.
-        self.failure_count += u32::from(now >= self.term.start + self.base_timeout / 2);
-        if self.failure_count == FAILURES_PER_DOUBLING {
-            self.failure_count = 0;
-            self.suspensions.clear();
-            self.set_slowdown(MAX_SLOWDOWN.min(2 * self.slowdown), now);
+        if is_timeout && self.backoff.record_timeout(now) {
+            self.suspensions.lift_first_suspensions();
         }
     }
 
     pub fn check_deadline(&self, now: Instant) -> Deadline {
         let term = &self.term;
-        if term.is_own || self.is_opposed(term.index) {
+        if self.get_leader(term.index) == self.own_index || self.is_opposed(term.index) {
             return Deadline { term: term.index, ..Deadline::default() };
         }
-        let timeout = self.base_timeout.max(3 * self.median.interval) * self.slowdown;
+        let timeout = self.base_timeout.max(3 * self.median.interval) * self.get_slowdown();
         let get_past = |quarters: u32| now.checked_sub(timeout * quarters / 4);
         let is_late = get_past(4) >= Some(term.start) && !self.is_busy();
         // An operation that several leaders have left out says nothing about this one.
@@ -225,8 +240,12 @@ impl Pacemaker {
         }
     }
 
+    fn get_leader(&self, term: u64) -> usize {
+        self.leaders[(term % self.leaders.len() as u64) as usize]
+    }
+
     fn is_opposed(&self, term: u64) -> bool {
-        self.suspensions.is_suspended(term)
+        self.should_skip(term)
             || self
                 .objections
                 .get(&term)
@@ -240,9 +259,5 @@ impl Pacemaker {
 
     fn find_median<T: Ord + Copy>(&self, read: impl Fn(&Sample) -> T) -> T {
         *self.samples.iter().map(read).collect::<Vec<_>>().select_nth_unstable(SAMPLE_COUNT / 2).1
-    }
-
-    fn set_slowdown(&mut self, slowdown: u32, now: Instant) {
-        (self.slowdown, self.last_slowdown_change) = (slowdown, now);
     }
 }

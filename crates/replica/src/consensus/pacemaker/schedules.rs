@@ -7,6 +7,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tovana_simulation::{Coverage, Random, run_schedules};
 
+use super::backoff::{HALVING_INTERVAL, MAX_SLOWDOWN};
 use super::*;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_millis(400);
@@ -21,6 +22,8 @@ struct Committee {
     pacemakers: Vec<Option<Pacemaker>>,
     /// The chance that the faulty operators vote against a term, or stall their own.
     fault_probability: f64,
+    /// Whether the faulty operators have stopped sending heartbeats.
+    have_crashed: bool,
     term: u64,
     now: Instant,
     random: Random,
@@ -30,12 +33,13 @@ impl Committee {
     fn new(mut random: Random) -> Self {
         let (count, now) = (*[4, 7, 10, 16].choose(&mut random).unwrap(), Instant::now());
         let faulty = (0..count).sample(&mut random, (count - 1) / 3);
-        let create = |index| Pacemaker::new(count, index, OPERATION_TIMEOUT, now);
+        let create = |index| Pacemaker::new((0..count).collect(), index, OPERATION_TIMEOUT, now);
         Self {
             pacemakers: (0..count)
                 .map(|index| (!faulty.contains(&index)).then(|| create(index)))
                 .collect(),
             fault_probability: *[0.0, 0.5, 1.0].choose(&mut random).unwrap(),
+            have_crashed: false,
             term: 0,
             now,
             random,
@@ -46,19 +50,38 @@ impl Committee {
         (self.pacemakers.len() - 1) / 3
     }
 
-    /// Runs the next term, in which a block takes `delay`. Returns whether it certified any.
+    fn exchange_heartbeats(&mut self) {
+        let is_online = |index: &usize| !self.have_crashed || self.pacemakers[*index].is_some();
+        let senders: Vec<_> = (0..self.pacemakers.len()).filter(is_online).collect();
+        for node in self.pacemakers.iter_mut().flatten() {
+            senders.iter().for_each(|sender| node.heartbeats.record_arrival(*sender, self.now));
+            node.detect_offline_operators(self.now);
+        }
+    }
+
+    fn is_leader_correct(&self) -> bool {
+        self.pacemakers[self.term as usize % self.pacemakers.len()].is_some()
+    }
+
+    fn get_max_slowdown(&self) -> u32 {
+        self.pacemakers.iter().flatten().map(Pacemaker::get_slowdown).max().unwrap()
+    }
+
+    /// Runs the next term, in which a block takes `delay` and a nullification half of that.
+    /// Returns whether it certified any block.
     fn run_term(&mut self, delay: Duration, miss_probability: f64) -> bool {
+        self.exchange_heartbeats();
         self.term += 1;
-        let (term, leader) = (self.term, self.term as usize % self.pacemakers.len());
+        let term = self.term;
         let is_faulty = self.random.random_bool(self.fault_probability);
-        let is_stalled = is_faulty && self.pacemakers[leader].is_none();
-        let tolerated_count = if is_faulty { 0 } else { self.count_faults() };
+        let is_stalled = is_faulty && !self.is_leader_correct();
+        let tolerated_count = if is_faulty && !self.have_crashed { 0 } else { self.count_faults() };
         let (absent, mut present): (Vec<_>, Vec<_>) = self
             .pacemakers
             .iter_mut()
             .flatten()
             .partition(|_| self.random.random_bool(miss_probability));
-        present.iter_mut().for_each(|node| node.enter_term(term, leader, self.now));
+        present.iter_mut().for_each(|node| node.enter_term(term, self.now));
 
         let (start, mut objection_count) = (self.now, absent.len());
         while objection_count <= tolerated_count && (is_stalled || self.now < start + delay) {
@@ -69,6 +92,7 @@ impl Committee {
             self.now += TICK;
         }
         if objection_count > tolerated_count {
+            self.now += delay / 2;
             present.iter_mut().for_each(|node| node.record_nullification(term, self.now));
             return false;
         }
@@ -86,7 +110,7 @@ impl Committee {
         let (count, now) = (self.pacemakers.len(), self.now);
         let index = self.random.random_range(0..count);
         if let Some(node) = &mut self.pacemakers[index] {
-            *node = Pacemaker::new(count, index, OPERATION_TIMEOUT, now);
+            *node = Pacemaker::new((0..count).collect(), index, OPERATION_TIMEOUT, now);
         }
     }
 
@@ -94,7 +118,7 @@ impl Committee {
         let count = self.pacemakers.len() as u64;
         for (index, node) in self.pacemakers.iter().enumerate() {
             let Some(node) = node else { continue };
-            let terms = (self.term + 1..=self.term + count).filter(|term| node.is_suspended(*term));
+            let terms = (self.term + 1..=self.term + count).filter(|term| node.should_skip(*term));
             let leaders: Vec<_> = terms.map(|term| (term % count) as usize).collect();
             assert!(2 * leaders.len() < self.pacemakers.len() && !leaders.contains(&index));
             let suspends_correct = leaders.iter().any(|leader| self.pacemakers[*leader].is_some());
@@ -124,13 +148,42 @@ fn every_correct_leader_completes_its_terms_once_the_network_is_stable() {
         let delay = TICK * *[1, 4, 12, 60].choose(&mut committee.random).unwrap();
         for index in 0..(RECOVERY_TURNS + CHECKED_TURNS) * count {
             let has_succeeded = committee.run_term(delay, 0.0);
-            let is_correct = committee.pacemakers[(committee.term % count) as usize].is_some();
-            let must_succeed = is_correct && index >= RECOVERY_TURNS * count;
+            let must_succeed = committee.is_leader_correct() && index >= RECOVERY_TURNS * count;
             assert!(
                 has_succeeded || !must_succeed,
                 "term {} failed at delay {delay:?}",
                 committee.term
             );
+        }
+    });
+}
+
+/// Overload raises the timeouts while a third of the operators is down. Their terms must not cost
+/// those timeouts, nor keep them raised afterwards.
+#[test]
+fn crashed_leaders_neither_cost_nor_raise_the_timeouts() {
+    run_schedules(100..=1_000, &["timeouts raised"], |random, coverage| {
+        let mut committee = Committee::new(random);
+        let count = committee.pacemakers.len();
+        (committee.have_crashed, committee.fault_probability) = (true, 1.0);
+        committee.now += 2 * HEARTBEAT_TIMEOUT;
+        let mut run_checked_term = |delay: Duration| {
+            let start = committee.now;
+            committee.run_term(delay, 0.0);
+            let duration = committee.now - start;
+            let is_quick = duration <= delay / 2 + TICK;
+            assert!(is_quick || committee.is_leader_correct(), "a skip took {duration:?}");
+            (committee.now, committee.get_max_slowdown())
+        };
+
+        let overload = [600, 2_000, 5_000].map(Duration::from_millis);
+        let (end, slowdown) =
+            (0..count).flat_map(|_| overload).map(&mut run_checked_term).last().unwrap();
+        coverage.record_case_if(slowdown > 1, "timeouts raised");
+        let recovery = end + 2 * HALVING_INTERVAL * MAX_SLOWDOWN.ilog2();
+        for _ in 0..100 {
+            let (now, slowdown) = run_checked_term(6 * TICK);
+            assert!(now < recovery || slowdown == 1, "slowdown is still {slowdown}");
         }
     });
 }

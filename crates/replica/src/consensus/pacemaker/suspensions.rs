@@ -58,8 +58,11 @@ impl Suspensions {
         self.remove_entry(term);
     }
 
-    pub fn clear(&mut self) {
-        self.entries.clear();
+    /// Gives the leaders that have failed only once a trial in their next turn.
+    pub fn lift_first_suspensions(&mut self) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.period == MIN_TRIAL_PERIOD) {
+            entry.end_term %= self.operator_count;
+        }
     }
 
     fn remove_entry(&mut self, term: u64) -> Option<Suspension> {

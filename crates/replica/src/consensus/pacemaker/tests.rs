@@ -1,3 +1,4 @@
+use super::backoff::{HALVING_INTERVAL, MAX_SLOWDOWN};
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_millis(200);
@@ -11,17 +12,17 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let now = Instant::now();
-        Self { pacemaker: Pacemaker::new(7, 0, 2 * TIMEOUT, now), now }
+        Self { pacemaker: Pacemaker::new((0..7).collect(), 0, 2 * TIMEOUT, now), now }
     }
 
     fn enter_term(&mut self, term: u64) {
-        self.pacemaker.enter_term(term, term as usize % 7, self.now);
+        self.pacemaker.enter_term(term, self.now);
     }
 
     fn fail_term(&mut self, term: u64) {
         self.enter_term(term);
         self.pacemaker.record_operations(term, 1, self.now);
-        self.now += TIMEOUT;
+        self.now += TIMEOUT * self.pacemaker.get_slowdown();
         self.pacemaker.record_nullification(term, self.now);
     }
 
@@ -86,11 +87,33 @@ fn failing_neighbours_are_tried_ever_more_rarely_and_in_different_turns() {
             fixture.enter_term(term);
             continue;
         };
-        turns.extend((!fixture.pacemaker.is_suspended(term)).then_some(term / 7));
+        turns.extend((!fixture.pacemaker.should_skip(term)).then_some(term / 7));
         fixture.fail_term(term);
     }
     assert_eq!(trials, [[0, 3, 7, 15, 31], [0, 2, 6, 14, 30]]);
     assert_eq!(fixture.pacemaker.get_slowdown(), 1);
+}
+
+#[test]
+fn a_leader_without_heartbeats_is_skipped_unless_half_have_none() {
+    for (online_operators, expected_terms) in [(1..4, vec![4, 5, 6]), (1..3, vec![])] {
+        let Fixture { mut pacemaker, now } = Fixture::new();
+        let now = now + 2 * HEARTBEAT_TIMEOUT;
+        online_operators.for_each(|operator| pacemaker.record_heartbeat(operator, &[], now));
+        pacemaker.detect_offline_operators(now);
+        assert_eq!(pacemaker.list_own_objections(), expected_terms);
+    }
+}
+
+#[test]
+fn a_heartbeat_withdraws_objections_only_to_future_terms() {
+    let Fixture { mut pacemaker, now } = Fixture::new();
+    pacemaker.enter_term(1, now);
+    (1..4).for_each(|operator| pacemaker.record_heartbeat(operator, &[1, 2], now));
+    pacemaker.record_heartbeat(1, &[], now);
+    assert!(pacemaker.is_term_over());
+    pacemaker.enter_term(2, now);
+    assert!(!pacemaker.is_term_over());
 }
 
 #[test]
@@ -99,7 +122,7 @@ fn a_failure_without_load_suspends_nobody() {
     fixture.certify_blocks(1, TIMEOUT, 1);
     fixture.enter_term(2);
     fixture.pacemaker.record_nullification(2, fixture.now + LOAD_MEMORY);
-    assert!(!fixture.pacemaker.is_suspended(9));
+    assert!(!fixture.pacemaker.should_skip(9));
 }
 
 #[test]
@@ -116,9 +139,7 @@ fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
     let mut fixture = Fixture::new();
     for term in 1..100 {
         fixture.fail_term(term);
-        assert!(
-            (1..=7).filter(|offset| fixture.pacemaker.is_suspended(term + offset)).count() <= 3
-        );
+        assert!((1..=7).filter(|offset| fixture.pacemaker.should_skip(term + offset)).count() <= 3);
     }
     assert_eq!(fixture.pacemaker.get_slowdown(), MAX_SLOWDOWN);
     for _ in 0..MAX_SLOWDOWN.ilog2() {
