@@ -12,11 +12,10 @@ use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction, Txid};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tovana_base::{BLOCK_SLOT_COUNT, FeeMarket, FinalityRecord, Rejection};
-use tovana_protocol::base::{FinalizedBlock, TransactionPosition};
-use tovana_protocol::{BaseHeight, Signature};
+use tovana_base::{BLOCK_SLOT_COUNT, FeeMarket, Rejection};
+use tovana_protocol::BaseHeight;
 
-use crate::{Coin, ToProtocol};
+use crate::Coin;
 
 /// The longest silence on a connection. The block stream has a heartbeat well within it.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -77,20 +76,6 @@ impl BaseClient {
         fetch_optional_raw(self.get(&format!("/block/{hash}/raw"))).await
     }
 
-    /// The caller verifies the signature.
-    pub async fn get_finalized_block(
-        &self,
-        height: BaseHeight,
-    ) -> Result<Option<FinalizedBlock>, ClientError> {
-        let record = fetch_optional_json(self.get(&format!("/tovana/finality/{height}"))).await?;
-        Ok(record.map(|record: FinalityRecord| FinalizedBlock {
-            height,
-            hash: record.hash.to_protocol(),
-            transaction_count: record.transaction_count,
-            signature: Signature(record.signature.serialize()),
-        }))
-    }
-
     /// Returns a confirmed or mempool transaction.
     pub async fn get_transaction(&self, txid: Txid) -> Result<Option<Transaction>, ClientError> {
         fetch_optional_raw(self.get(&format!("/tx/{txid}/raw"))).await
@@ -102,22 +87,6 @@ impl BaseClient {
     ) -> Result<Option<BaseHeight>, ClientError> {
         let status: Status = fetch_json(self.get(&format!("/tx/{txid}/status"))).await?;
         Ok(status.block_height)
-    }
-
-    pub async fn get_position(
-        &self,
-        txid: Txid,
-    ) -> Result<Option<TransactionPosition>, ClientError> {
-        #[derive(Deserialize)]
-        struct Proof {
-            block_height: BaseHeight,
-            pos: u32,
-        }
-        let proof = fetch_optional_json(self.get(&format!("/tx/{txid}/merkle-proof"))).await?;
-        Ok(proof.map(|proof: Proof| TransactionPosition {
-            height: proof.block_height,
-            index: proof.pos,
-        }))
     }
 
     pub async fn get_spend(&self, outpoint: OutPoint) -> Result<Option<Spend>, ClientError> {
@@ -212,13 +181,6 @@ async fn send_optional(request: RequestBuilder) -> Result<Option<Response>, Clie
 
 async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
     Ok(check_status(request.send().await?).await?.json().await?)
-}
-
-async fn fetch_optional_json<T: DeserializeOwned>(
-    request: RequestBuilder,
-) -> Result<Option<T>, ClientError> {
-    let Some(response) = send_optional(request).await? else { return Ok(None) };
-    Ok(Some(response.json().await?))
 }
 
 async fn fetch_optional_raw<T: Decodable>(

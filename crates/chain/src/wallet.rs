@@ -125,12 +125,9 @@ impl Draft {
     pub fn sign(self, key: &BaseKey, coins: &[Coin], change_count: u64) -> FundedTransaction {
         let change = sum_amounts([self.sum_inputs(), sum_coins(coins)]) - self.sum_costs();
         let to_wallet = |value| TxOut { value, script_pubkey: key.build_script() };
-        let shares = (0..change_count).map(|index| {
-            to_wallet(
-                change / change_count
-                    + if index == 0 { change % change_count } else { Amount::ZERO },
-            )
-        });
+        let mut shares = vec![to_wallet(change / change_count); change_count as usize];
+        shares[0].value += change % change_count;
+
         let mut output = self.outputs;
         let has_tag = output.last().is_some_and(|last| last.script_pubkey.is_op_return());
         let change_vout = output.len() - usize::from(has_tag);

@@ -27,7 +27,7 @@ pub struct Broadcast {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Finalized(Confirmation),
-    /// A finalized transaction spent one of its inputs, or it is invalid or was cancelled.
+    /// A finalized transaction spent one of its inputs, or it is invalid.
     Conflicted,
 }
 

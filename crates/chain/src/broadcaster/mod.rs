@@ -110,24 +110,6 @@ impl Broadcaster {
         .await
     }
 
-    /// Stops sending a transaction. If it is in the mempool, it may still confirm.
-    pub async fn cancel(&self, txid: Txid) {
-        if self.registry.contains(&txid) {
-            self.send_request(Request::Cancel(txid));
-            let registry = Arc::clone(&self.registry);
-            if let Err(error) =
-                run_blocking(move || registry.finish(&[(txid, Outcome::Conflicted)])).await
-            {
-                tracing::error!(%error, %txid, "cannot remove a cancelled broadcast from disk");
-            }
-        }
-    }
-
-    /// Whether `txid` is submitted and has no outcome yet.
-    pub fn is_pending(&self, txid: &Txid) -> bool {
-        self.registry.contains(txid)
-    }
-
     /// Waits for the outcome of a transaction that was submitted.
     pub async fn wait_for_outcome(&self, txid: Txid) -> Outcome {
         if let Some(mut outcome) = self.registry.subscribe(&txid) {
@@ -155,17 +137,16 @@ impl Broadcaster {
     /// anchor. Its coins stay reserved until it is submitted or released. If they are not final
     /// yet, this waits until they are, so that no reorg can invalidate the transaction.
     pub async fn fund(&self, outputs: Vec<TxOut>) -> Result<FundedTransaction, FundingError> {
-        let report_unavailable =
-            |error: &dyn ToString| FundingError::Unavailable(error.to_string());
+        let to_funding_error = |error: &dyn ToString| FundingError::Unavailable(error.to_string());
         loop {
             let (sender, receiver) = oneshot::channel();
             self.send_request(Request::Fund(outputs.clone(), sender));
-            let funded = receiver.await.map_err(|error| report_unavailable(&error))??;
+            let funded = receiver.await.map_err(|error| to_funding_error(&error))??;
             match self.wait_for_final_inputs(&funded.transaction).await {
                 Ok(true) => return Ok(funded),
                 result => {
                     self.release(&funded.transaction);
-                    result.map_err(|error| report_unavailable(&error))?;
+                    result.map_err(|error| to_funding_error(&error))?;
                 }
             }
         }

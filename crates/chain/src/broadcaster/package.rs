@@ -13,6 +13,8 @@ use crate::{BaseKey, Coin};
 
 /// A cheater can evict a child by double-spending one parent, so more would delay too many.
 const PARENTS_PER_CHILD: usize = 8;
+/// Includes the parents that have no anchor.
+const MAX_PARENT_COUNT: usize = 4 * PARENTS_PER_CHILD;
 /// Keeps a package well below the base ledger's request limit.
 const MAX_PARENT_BYTES: usize = 4 << 20;
 
@@ -134,7 +136,7 @@ fn count_next_group(queue: &Queue, ready: &[(Txid, Option<BaseHeight>)]) -> usiz
         byte_count += job.broadcast.transaction.total_size();
         if anchor_count == PARENTS_PER_CHILD
             || byte_count > MAX_PARENT_BYTES
-            || index + 1 == 4 * PARENTS_PER_CHILD
+            || index + 1 == MAX_PARENT_COUNT
         {
             return index + 1;
         }

@@ -122,7 +122,7 @@ impl PostJob {
         (Self { post, progress, bid, latest_txid, txids, first_inputs }, handle)
     }
 
-    /// Reads the post's fate from the chain, and tells the handle.
+    /// Reads the post's confirmation or conflict from the chain, and sends it to the handle.
     pub fn update_progress(&self, follower: &Follower) -> Result<(), StoreError> {
         let mut progress = Ok(None);
         for (input, _) in &self.post.inputs {

@@ -59,11 +59,8 @@ impl Registry {
 
     pub fn finish(&self, outcomes: &[(Txid, Outcome)]) -> Result<(), StoreError> {
         let result = self.database.write(|batch| {
-            // After a crash the chain shows again that a transaction is final, but not that it
-            // was cancelled.
-            if outcomes.iter().all(|(_, outcome)| *outcome != Outcome::Conflicted) {
-                batch.skip_sync()?;
-            }
+            // After a crash, the next round finds each outcome again.
+            batch.skip_sync()?;
             outcomes.iter().try_for_each(|(txid, _)| batch.remove(BROADCASTS, &txid.to_protocol()))
         });
         let mut senders = self.outcomes.lock();

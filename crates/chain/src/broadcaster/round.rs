@@ -1,4 +1,4 @@
-//! One round of broadcasts: price the packages, fund them, send them, and learn from the replies.
+//! One round of broadcasts: price the packages, fund them, send them, and apply the replies.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -57,11 +57,13 @@ impl Worker {
 
         packages.sort_by_key(|package| package.level);
         for level in packages.chunk_by(|left, right| left.level == right.level) {
-            let send = async |package: &Package| match &package
-                .list_transactions(&self.queue, &unknown)[..]
-            {
-                [] => Ok(()),
-                transactions => client.broadcast_package(transactions).await,
+            let send = async |package: &Package| {
+                let transactions = package.list_transactions(&self.queue, &unknown);
+                if transactions.is_empty() {
+                    Ok(())
+                } else {
+                    client.broadcast_package(&transactions).await
+                }
             };
             for (package, reply) in level.iter().zip(join_all(level.iter().map(send)).await) {
                 self.apply_reply(package, reply, budget.tip);
@@ -103,15 +105,12 @@ impl Worker {
         let winning_rate = market.compute_winning_rate(count_slots(bids.len()));
         let balance = self.update_status(&coins, winning_rate);
         let pool = CoinPool::new(self.list_free_coins(coins));
+        let has_few_coins = pool.count_coins() < MIN_COIN_COUNT + 2 * package_count;
         Budget {
             tip: BaseHeight(market.tip_height),
             winning_rate,
             balance: balance.to_sat(),
-            change_count: if pool.count_coins() < MIN_COIN_COUNT + 2 * package_count {
-                2
-            } else {
-                1
-            },
+            change_count: if has_few_coins { 2 } else { 1 },
             pool,
             reused_coins: HashSet::new(),
         }
@@ -123,33 +122,12 @@ impl Worker {
         budget: &mut Budget,
     ) -> Result<Option<Payment>, StoreError> {
         let bids = package.list_bids(&self.queue, &self.posts);
-        let rates = bids
-            .iter()
-            .map(|bid| bid.compute_next_rate(budget.winning_rate, package.deadline, budget.tip));
-        // An urgent package may take half of the balance. Any other leaves enough for all the rest.
-        let slot_count = if is_urgent(package.deadline, budget.tip) {
-            2 * package.count_slots() as u64
-        } else {
-            self.count_pending_slots().max(2)
-        };
-        let fee_rate = rates.max().unwrap_or(0).min((budget.balance / slot_count).max(1));
+        let fee_rate = self.compute_fee_rate(package, &bids, budget);
         let Some((draft, anchor_keys)) = package.build_draft(&self.queue, &self.posts, fee_rate)
         else {
             return Ok(None);
         };
-        let mut coins = Vec::new();
-        for coin in bids.iter().flat_map(|bid| &bid.coins) {
-            match (self.follower.get_spend(&coin.outpoint)?, &package.subject) {
-                // It confirmed during this round. With other coins, it would confirm a second time.
-                (Some(spend), Subject::Post(index))
-                    if self.posts[*index].has_version(&spend.txid) =>
-                {
-                    return Ok(None);
-                }
-                (None, _) if budget.reused_coins.insert(coin.outpoint) => coins.push(*coin),
-                _ => {}
-            }
-        }
+        let Some(mut coins) = self.reuse_coins(package, &bids, budget)? else { return Ok(None) };
         if coins.is_empty() && budget.pool.count_coins() > MAX_COIN_COUNT {
             budget.pool.select_smallest(&mut coins, MERGED_COIN_COUNT);
         }
@@ -165,6 +143,42 @@ impl Worker {
         }
         let txid = funded.transaction.compute_txid();
         Ok(Some(Payment { transaction: funded.transaction, txid, coins, fee_rate }))
+    }
+
+    fn compute_fee_rate(&self, package: &Package, bids: &[&Bid], budget: &Budget) -> u64 {
+        let Budget { winning_rate, tip, balance, .. } = *budget;
+        let rates =
+            bids.iter().map(|bid| bid.compute_next_rate(winning_rate, package.deadline, tip));
+        // An urgent package may take half of the balance. Any other leaves enough for all the rest.
+        let slot_count = if is_urgent(package.deadline, tip) {
+            2 * package.count_slots() as u64
+        } else {
+            self.count_pending_slots().max(2)
+        };
+        rates.max().unwrap_or(0).min((balance / slot_count).max(1))
+    }
+
+    /// Returns the unspent coins of the earlier offers, or `None` if a post confirmed during this
+    /// round. With other coins, it would confirm a second time.
+    fn reuse_coins(
+        &self,
+        package: &Package,
+        bids: &[&Bid],
+        budget: &mut Budget,
+    ) -> Result<Option<Vec<Coin>>, StoreError> {
+        let mut coins = Vec::new();
+        for coin in bids.iter().flat_map(|bid| &bid.coins) {
+            match (self.follower.get_spend(&coin.outpoint)?, &package.subject) {
+                (Some(spend), Subject::Post(index))
+                    if self.posts[*index].has_version(&spend.txid) =>
+                {
+                    return Ok(None);
+                }
+                (None, _) if budget.reused_coins.insert(coin.outpoint) => coins.push(*coin),
+                _ => {}
+            }
+        }
+        Ok(Some(coins))
     }
 
     fn apply_reply(&mut self, package: &Package, reply: Result<(), ClientError>, tip: BaseHeight) {

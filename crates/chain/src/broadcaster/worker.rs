@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tovana_protocol::BaseHeight;
 
+use super::bid::Bid;
 use super::package::count_slots;
 use super::post::PostJob;
 use super::queue::Queue;
@@ -18,8 +19,8 @@ use super::{Broadcast, BroadcasterStatus, Outcome};
 use crate::task::run_blocking;
 use crate::wallet::{sum_amounts, sum_coins};
 use crate::{
-    BaseKey, ClientError, Coin, Follower, FundedTransaction, FundingError, StoreError,
-    fund_transaction,
+    BaseKey, ClientError, Coin, Confirmation, Follower, FundedTransaction, FundingError,
+    StoreError, fund_transaction,
 };
 
 /// With their fee children, these take 90% of a block. More would only outbid each other.
@@ -31,7 +32,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Request {
     Submit(Vec<(Txid, Broadcast)>),
-    Cancel(Txid),
     Post(Box<PostJob>),
     Fund(Vec<TxOut>, oneshot::Sender<Result<FundedTransaction, FundingError>>),
     Release(Vec<OutPoint>),
@@ -121,7 +121,7 @@ impl Worker {
                     self.queue.insert(txid, broadcast);
                 }
             }
-            Request::Cancel(txid) => drop(self.queue.remove(&txid)),
+
             Request::Post(job) => self.posts.push(*job),
             Request::Fund(outputs, reply) => {
                 let result = self.fund_outputs(outputs).await;
@@ -163,18 +163,12 @@ impl Worker {
             if let (Some(job), Outcome::Finalized(confirmation)) =
                 (self.queue.remove(txid), outcome)
             {
-                let (height, deadline) = (confirmation.position.height, job.broadcast.deadline);
-                self.status.send_modify(|status| {
-                    status.record_confirmation(job.bid.fee_share, height, deadline)
-                });
+                record_confirmation(&self.status, &job.bid, confirmation, job.broadcast.deadline);
             }
         }
         for job in self.posts.extract_if(.., |job| job.is_finished()) {
-            if let Ok(Some(confirmation)) = *job.progress.borrow() {
-                let (height, deadline) = (confirmation.position.height, job.post.deadline);
-                self.status.send_modify(|status| {
-                    status.record_confirmation(job.bid.fee_share, height, deadline)
-                });
+            if let Ok(Some(confirmation)) = &*job.progress.borrow() {
+                record_confirmation(&self.status, &job.bid, confirmation, job.post.deadline);
             }
         }
         if !finished.is_empty() {
@@ -243,11 +237,17 @@ impl Worker {
     }
 }
 
-impl BroadcasterStatus {
-    fn record_confirmation(&mut self, fee: u64, height: BaseHeight, deadline: Option<BaseHeight>) {
-        self.fees_paid = sum_amounts([self.fees_paid, Amount::from_sat(fee)]);
-        let margin_blocks = deadline.map(|deadline| i64::from(deadline.0) - i64::from(height.0));
-        self.min_deadline_margin_blocks =
-            self.min_deadline_margin_blocks.into_iter().chain(margin_blocks).min();
-    }
+fn record_confirmation(
+    status: &watch::Sender<BroadcasterStatus>,
+    bid: &Bid,
+    confirmation: &Confirmation,
+    deadline: Option<BaseHeight>,
+) {
+    let height = i64::from(confirmation.position.height.0);
+    let margin_blocks = deadline.map(|deadline| i64::from(deadline.0) - height);
+    status.send_modify(|status| {
+        status.fees_paid = sum_amounts([status.fees_paid, Amount::from_sat(bid.fee_share)]);
+        status.min_deadline_margin_blocks =
+            status.min_deadline_margin_blocks.into_iter().chain(margin_blocks).min();
+    });
 }

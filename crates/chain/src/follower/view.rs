@@ -50,14 +50,17 @@ impl View {
     }
 
     pub fn get_confirmation(&self, txid: &Txid) -> Option<Confirmation> {
-        self.index.positions.get(txid).map(|position| self.confirm(*txid, *position))
+        self.index.positions.get(txid).map(|position| self.build_confirmation(*txid, *position))
     }
 
     pub fn get_spend(&self, outpoint: &OutPoint) -> Option<Confirmation> {
-        self.index.spends.get(outpoint).map(|(txid, position)| self.confirm(*txid, *position))
+        self.index
+            .spends
+            .get(outpoint)
+            .map(|(txid, position)| self.build_confirmation(*txid, *position))
     }
 
-    fn confirm(&self, txid: Txid, position: TransactionPosition) -> Confirmation {
+    fn build_confirmation(&self, txid: Txid, position: TransactionPosition) -> Confirmation {
         Confirmation {
             txid,
             position,

@@ -30,12 +30,8 @@ async fn transaction_is_final_at_six_confirmations_across_reorgs() {
     assert_eq!(follower.get_spend(&root).unwrap(), Some(confirmation));
     assert_eq!(follower.get_transaction(&txid).unwrap(), Some(transaction));
 
-    let block = follower.get_finalized_block(confirmation.position.height).unwrap().unwrap();
-    assert_eq!(
-        fixture.client.get_finalized_block(block.height).await.unwrap(),
-        Some(block.finality)
-    );
-    assert_eq!(fixture.client.get_position(txid).await.unwrap(), Some(confirmation.position));
+    let height = fixture.client.get_confirmation_height(txid).await.unwrap();
+    assert_eq!(height, Some(confirmation.position.height));
 }
 
 #[tokio::test]
