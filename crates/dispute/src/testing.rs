@@ -19,13 +19,9 @@ impl Selector for LongestPath {
 }
 
 fn list_longest_calls(stage: StageId) -> Vec<CallId> {
-    let stages: Vec<_> = StageId::iterate_all().collect();
-    let mut depths = vec![0; stages.len()];
-    let get_depth = |depths: &[usize], call: CallId| depths[usize::from(call.get_callee().0)];
-    for (index, stage) in stages.into_iter().enumerate().rev() {
-        let callee_depths = stage.iterate_calls().map(|call| get_depth(&depths, call));
-        depths[index] = 1 + callee_depths.max().unwrap_or(0);
-    }
-    let expected_depth = depths[usize::from(stage.0)] - 1;
-    stage.iterate_calls().filter(|call| get_depth(&depths, *call) == expected_depth).collect()
+    let path_length = stage.get_path_length() - 1;
+    stage
+        .iterate_calls()
+        .filter(|call| call.get_callee().get_path_length() == path_length)
+        .collect()
 }

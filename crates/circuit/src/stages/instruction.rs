@@ -18,33 +18,49 @@ use crate::bits::{DIGEST_BITS, pack_integer};
 use crate::builder::{Builder, Callee};
 use crate::stage::{Kind, Level, Signal, Span, Stage};
 
+/// Reads the memory as it was before the instruction.
+struct Reader {
+    read: Callee,
+    root: Leaf,
+}
+
+impl Reader {
+    fn read_leaf(&self, builder: &mut Builder, address: &Word) -> Leaf {
+        let leaf = builder.add_call(self.read, &[&self.root, get_leaf_index(address)]);
+        extend_bits(&leaf, Signal::ZERO)
+    }
+
+    fn read_register(&self, builder: &mut Builder, index: &[Signal]) -> Word {
+        let value = split_words(&builder.add_wires(32))[0];
+        builder.require_call(
+            self.read,
+            &[&self.root, &pad_leaf_index(index)],
+            &pad_register(&value),
+        );
+        value
+    }
+}
+
 pub(super) fn build_stage(memory: Memory, preimage: Callee, multiply_divide: Callee) -> Stage {
     let span = Span { level: Level::Instruction, length: 1 };
     let mut stage = Builder::new("instruction", Kind::Instruction, Some(span));
     let builder = &mut stage;
     let root = builder.add_input::<DIGEST_BITS>();
-    let read_leaf = |builder: &mut Builder, address: &Word| -> Leaf {
-        extend_bits(&builder.add_call(memory.read, &[&root, get_leaf_index(address)]), Signal::ZERO)
-    };
-    let read_register = |builder: &mut Builder, index: &[Signal]| {
-        let value = split_words(&builder.add_wires(32))[0];
-        builder.require_call(memory.read, &[&root, &pad_leaf_index(index)], &pad_register(&value));
-        value
-    };
+    let reader = Reader { read: memory.read, root };
 
     let pc_index = create_leaf_index(PC_REGISTER);
-    let pc = read_register(builder, &pc_index);
+    let pc = reader.read_register(builder, &pc_index);
     require_valid_pc(builder, &pc);
-    let code = read_leaf(builder, &pc);
+    let code = reader.read_leaf(builder, &pc);
     let word = select_word(builder, &code, &pc);
     let fields = Fields::decode(builder, word);
     let immediate = fields.decode_immediate(builder);
-    let (rs1, rs2) = (read_register(builder, &fields.rs1), read_register(builder, &fields.rs2));
+    let [rs1, rs2] = [fields.rs1, fields.rs2].map(|index| reader.read_register(builder, &index));
 
     let target = build_target(builder, &fields, pc, rs1, immediate);
     let next_pc = builder.add_words(pc, create_word(4));
     require_valid_address(builder, &fields, &target);
-    let leaf = read_leaf(builder, &target);
+    let leaf = reader.read_leaf(builder, &target);
 
     let is_immediate = fields.test_opcode(builder, &[opcode::OP_IMM]);
     let operand = builder.choose_bits(is_immediate, immediate, rs2);

@@ -43,15 +43,7 @@ pub(super) fn build_stage() -> Stage {
     let is_multiplication = builder.add_gate([is_division], |[is_division]| !is_division);
     builder.require_zero_if(is_multiplication, &remainder);
     builder.require_equal_if(is_division, &product, &extend_bits::<64>(&left, Signal::ZERO));
-    let has_divisor = builder.test_any(&right);
-    let (_, is_reduced) = builder.subtract_words(remainder, right);
-    // Division by zero gives a quotient of all ones.
-    for bit in quotient {
-        let inputs = [is_division, has_divisor, is_reduced, bit];
-        builder.require(inputs, |[is_division, has_divisor, is_reduced, bit]| {
-            !is_division || if has_divisor { is_reduced } else { bit }
-        });
-    }
+    let has_divisor = require_reduced(&mut builder, is_division, [right, quotient, remainder]);
 
     builder.begin_section("sign of the result");
     let operation = &funct3[1..];
@@ -67,6 +59,24 @@ pub(super) fn build_stage() -> Stage {
     let is_high = |funct3| usize::from(matches!(funct3, 1..=3));
     let result = builder.select_bits(&funct3, |funct3| split_words(&signed)[is_high(funct3)]);
     builder.finish(&result)
+}
+
+/// Requires `remainder < divisor` in a division. Returns whether `divisor` is not zero.
+fn require_reduced(
+    builder: &mut Builder,
+    is_division: Signal,
+    [divisor, quotient, remainder]: [Word; 3],
+) -> Signal {
+    let has_divisor = builder.test_any(&divisor);
+    let (_, is_reduced) = builder.subtract_words(remainder, divisor);
+    // Division by zero gives a quotient of all ones.
+    for bit in quotient {
+        let inputs = [is_division, has_divisor, is_reduced, bit];
+        builder.require(inputs, |[is_division, has_divisor, is_reduced, bit]| {
+            !is_division || if has_divisor { is_reduced } else { bit }
+        });
+    }
+    has_divisor
 }
 
 /// An array multiplier. `left * right + addend` always fits 64 bits.

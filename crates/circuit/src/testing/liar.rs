@@ -102,13 +102,7 @@ impl Forgery<'_> {
         if fault != Some(Fault::Port) {
             assignment.write_wires(&stage.outputs, outputs);
         }
-        // A stage without calls already has a wrong gate: the one that drives the false output.
-        let has_choice = fault == Some(Fault::Gate) && !stage.calls.is_empty();
-        let is_interior =
-            |gate: &Gate| gate.output.is_some_and(|wire| !stage.outputs.contains(&wire));
-        let wrong_gate = (0..stage.gates.len())
-            .filter(|&index| has_choice && is_interior(&stage.gates[index]))
-            .choose(&mut self.rng);
+        let wrong_gate = self.choose_wrong_gate(fault);
         // The preimage stage compares its call's output, so its lie must move into the advice.
         let has_false_call = fault.is_none() && stage.kind != Kind::Preimage;
         let false_call = self.choose_false_call().filter(|_| has_false_call);
@@ -133,6 +127,16 @@ impl Forgery<'_> {
             }
         }
         Ok(assignment.into_values())
+    }
+
+    fn choose_wrong_gate(&mut self, fault: Option<Fault>) -> Option<usize> {
+        let Stage { gates, calls, outputs, .. } = self.turn.stage;
+        // A stage without calls already has a wrong gate: the one that drives the false output.
+        let has_choice = fault == Some(Fault::Gate) && !calls.is_empty();
+        let is_interior = |gate: &Gate| gate.output.is_some_and(|wire| !outputs.contains(&wire));
+        (0..gates.len())
+            .filter(|&index| has_choice && is_interior(&gates[index]))
+            .choose(&mut self.rng)
     }
 
     /// Returns the true outputs with one bit inverted for `false_call`, and arbitrary ones where

@@ -5,14 +5,13 @@ use std::rc::Rc;
 
 use bitcoin::Transaction;
 use tovana_base::Reorg;
+use tovana_circuit::StageId;
 use tovana_circuit::testing::Lie;
-use tovana_circuit::{Asserter, StageId};
-use tovana_dispute::setup::derive_labels;
-use tovana_dispute::{AssertLabels, Inclusion, MoveKind, Outcome};
+use tovana_dispute::{AssertLabels, MoveKind, Outcome};
 use tovana_keys::ToProtocol;
-use tovana_protocol::{BaseHeight, decode, encode};
+use tovana_protocol::{decode, encode};
 
-use crate::support::{Fixture, PARAMETERS, Party, Simulation, get_claimant_keys};
+use crate::support::{Fixture, PARAMETERS, Party, Simulation};
 
 type Store = Rc<RefCell<Vec<AssertLabels>>>;
 
@@ -21,10 +20,7 @@ fn start_watcher(fixture: &Fixture, store: &Store) -> Party {
     let (mut challenger, store) = (fixture.build_challenger(fixture.build_player()), store.clone());
     store.borrow().iter().for_each(|labels| challenger.restore_labels(labels));
     Party::new(move |simulation| {
-        let height = simulation.ledger.get_tip_height();
-        for transaction in simulation.ledger.get_block(height).unwrap().txdata {
-            let txid = transaction.compute_txid().to_protocol();
-            let inclusion = Inclusion { txid, height: BaseHeight(height) };
+        for (inclusion, transaction) in simulation.list_tip_transactions() {
             if let Some(labels) = challenger.observe_transaction(inclusion, &transaction) {
                 challenger.mark_stored(labels.stage);
                 store.borrow_mut().push(labels);
@@ -34,19 +30,13 @@ fn start_watcher(fixture: &Fixture, store: &Store) -> Party {
     })
 }
 
-fn sign_first_assert(fixture: &Fixture, lie: Lie) -> Transaction {
-    let (keys, assertion) = (get_claimant_keys(), fixture.build_liar(lie).assert_stage(&[], None));
-    let labels = derive_labels(&keys, &fixture.offer);
-    fixture.graph.sign_assert(&labels, &assertion.unwrap(), None, &keys.claim)
-}
-
 /// Gives the first Assert 5 confirmations and its Select 4. Returns both.
 fn answer_first_assert(simulation: &mut Simulation, store: &Store) -> [Transaction; 2] {
     let fixture = Fixture::get_guilty();
     let mut watcher = start_watcher(fixture, store);
     watcher.play(simulation);
     simulation.finalize_mempool();
-    let assert = sign_first_assert(fixture, Lie::deepest(7));
+    let assert = fixture.sign_false_assert(Lie::deepest(7), &[], None);
     simulation.ledger.submit_transaction(assert.clone()).unwrap();
     for _ in 0..5 {
         simulation.ledger.mine_block();
@@ -58,7 +48,7 @@ fn answer_first_assert(simulation: &mut Simulation, store: &Store) -> [Transacti
 #[test]
 fn every_answer_confirms_in_the_block_after_its_assert() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(1)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(1));
     let mut watcher = start_watcher(fixture, &Store::default());
     let transcript = simulation.run_game(fixture, |simulation| {
         cheater.play(simulation);
@@ -75,14 +65,14 @@ fn a_restarted_watcher_disproves_a_witness_that_was_replaced_under_its_select() 
     let (fixture, mut simulation, store) =
         (Fixture::get_guilty(), Simulation::new(), Store::default());
     let [_, select] = answer_first_assert(&mut simulation, &store);
-    let replacements = vec![sign_first_assert(fixture, Lie::deepest(8)), select];
+    let replacements = vec![fixture.sign_false_assert(Lie::deepest(8), &[], None), select];
     simulation.ledger.reorganize(&Reorg { depth: 5, replacements, ..Reorg::default() }).unwrap();
     simulation.finalize_mempool();
     assert!(simulation.read_transcript(fixture).unwrap().rounds[0].select.is_some());
 
-    let mut forgetful_watcher = start_watcher(fixture, &Store::default());
-    forgetful_watcher.take_moves(&simulation);
-    assert!(forgetful_watcher.find_move(MoveKind::Disprove).is_none());
+    let mut watcher_without_labels = start_watcher(fixture, &Store::default());
+    watcher_without_labels.take_moves(&simulation);
+    assert!(watcher_without_labels.find_move(MoveKind::Disprove).is_none());
     start_watcher(fixture, &store).play(&mut simulation);
     simulation.finalize_mempool();
     assert!(simulation.read_transcript(fixture).unwrap().disprove.is_some());
@@ -93,13 +83,9 @@ fn the_game_goes_on_from_an_assert_that_a_reorg_removed_for_good() {
     let (fixture, mut simulation, store) =
         (Fixture::get_guilty(), Simulation::new(), Store::default());
     let [first_assert, select] = answer_first_assert(&mut simulation, &store);
-    let (keys, mut liar) = (get_claimant_keys(), fixture.build_liar(Lie::deepest(7)));
-    let history = [fixture.graph.read_assert(StageId::FIRST, &first_assert).unwrap().assertion];
-    let selection = fixture.graph.read_select(StageId::FIRST, &select).unwrap();
-    let assertion = liar.assert_stage(&history, Some(selection.call)).unwrap();
-    let labels = derive_labels(&keys, &fixture.offer);
-    let second_assert =
-        fixture.graph.sign_assert(&labels, &assertion, Some(&selection), &keys.claim);
+    let second_assert = fixture.sign_second_assert(Lie::deepest(7), [&first_assert, &select]);
+    let second_stage =
+        fixture.graph.find_asserted_stage(second_assert.compute_txid().to_protocol());
 
     let mut simulation = Simulation::new();
     Party::build_honest_challenger(fixture).play(&mut simulation);
@@ -110,7 +96,7 @@ fn the_game_goes_on_from_an_assert_that_a_reorg_removed_for_good() {
     assert!(matches!(transcript.outcome, Some(Outcome::Forfeited(_))));
     let [round] = transcript.rounds[..] else { panic!("{transcript:?}") };
     let delay_blocks = round.select.unwrap().height.count_blocks_since(round.assert.height);
-    assert_eq!((round.stage, delay_blocks), (assertion.stage, PARAMETERS.confirmations));
+    assert_eq!((round.stage, delay_blocks), (second_stage.unwrap(), PARAMETERS.confirmations));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::support::{Fixture, Party, Simulation, UnreliableChain};
 #[test]
 fn a_failure_at_any_read_is_an_error_and_loses_no_move() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(11)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(11));
     simulation.start_game(fixture, [&mut cheater, &mut Party::build_honest_challenger(fixture)]);
 
     let mut challenger = fixture.build_challenger(fixture.build_player());

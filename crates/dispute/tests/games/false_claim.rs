@@ -10,7 +10,7 @@ use crate::support::{Fixture, PARAMETERS, Party, Simulation};
 fn the_deepest_lie_is_disproved_and_its_claim_rejected() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
     let claims = simulation.file_claims(fixture, &[5]);
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(1)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(1));
     let mut watcher = Party::build_honest_challenger(fixture);
 
     let early_plan = fixture.build_rejecter().plan_rejects(&simulation, claims.clone()).unwrap();
@@ -39,7 +39,7 @@ fn the_deepest_lie_is_disproved_and_its_claim_rejected() {
 fn a_random_lie_is_disproved_although_the_mempool_drops_transactions() {
     for seed in 0..3 {
         let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-        let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::random(seed)));
+        let mut cheater = Party::build_cheater(fixture, Lie::random(seed));
         let mut watcher = Party::build_honest_challenger(fixture);
         let transcript = simulation.run_game(fixture, |simulation| {
             watcher.play(simulation);

@@ -27,7 +27,7 @@ fn build_child(parent: &Move, key: Option<&BaseKey>) -> Transaction {
 fn only_the_watcher_can_spend_the_anchor_of_its_move() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
     let claims = simulation.file_claims(fixture, &[5]);
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(12)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(12));
     let mut watcher = Party::build_honest_challenger(fixture);
     simulation.run_game(fixture, |simulation| {
         cheater.play(simulation);

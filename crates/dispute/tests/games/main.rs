@@ -1,6 +1,7 @@
 //! Whole games, on the base ledger's own consensus rules. Each module is named after a failure.
 
 mod challenge_flood;
+mod changed_graph;
 mod early_select;
 mod failed_read;
 mod false_claim;

@@ -1,11 +1,10 @@
 //! The cheater moves earlier than the order of play suggests.
 
+use tovana_circuit::StageId;
 use tovana_circuit::testing::Lie;
-use tovana_circuit::{Asserter, StageId};
-use tovana_dispute::setup::derive_labels;
 use tovana_dispute::{FinalizedChain, MoveKind};
 
-use crate::support::{Fixture, Party, Simulation, get_claimant_keys};
+use crate::support::{Fixture, Party, Simulation};
 
 #[test]
 fn an_assert_in_the_block_of_the_challenge_is_answered() {
@@ -13,10 +12,7 @@ fn an_assert_in_the_block_of_the_challenge_is_answered() {
     let mut watcher = Party::build_honest_challenger(fixture);
     watcher.play(&mut simulation);
 
-    let keys = get_claimant_keys();
-    let assertion = fixture.build_liar(Lie::deepest(9)).assert_stage(&[], None).unwrap();
-    let labels = derive_labels(&keys, &fixture.offer);
-    let assert = fixture.graph.sign_assert(&labels, &assertion, None, &keys.claim);
+    let assert = fixture.sign_false_assert(Lie::deepest(9), &[], None);
     simulation.ledger.submit_transaction(assert).unwrap();
     simulation.finalize_mempool();
     watcher.play(&mut simulation);
@@ -30,21 +26,15 @@ fn an_assert_in_the_block_of_the_challenge_is_answered() {
 #[test]
 fn an_assert_that_overtakes_its_select_is_answered_too_after_a_restart() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(9)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(9));
     let mut watcher = Party::build_honest_challenger(fixture);
     let transcript = simulation.start_game(fixture, [&mut cheater, &mut watcher]);
     watcher.take_moves(&simulation);
 
     // The cheater reads the selection from a Select that never confirms.
     let select = &watcher.find_move(MoveKind::Select(StageId::FIRST)).unwrap().transaction;
-    let selection = fixture.graph.read_select(StageId::FIRST, select).unwrap();
     let first_assert = simulation.get_transaction(transcript.rounds[0].assert.txid).unwrap();
-    let history = [fixture.graph.read_assert(StageId::FIRST, &first_assert).unwrap().assertion];
-    let mut liar = fixture.build_liar(Lie::deepest(9));
-    let assertion = liar.assert_stage(&history, Some(selection.call)).unwrap();
-    let keys = get_claimant_keys();
-    let labels = derive_labels(&keys, &fixture.offer);
-    let assert = fixture.graph.sign_assert(&labels, &assertion, Some(&selection), &keys.claim);
+    let assert = fixture.sign_second_assert(Lie::deepest(9), [&first_assert, select]);
     simulation.ledger.submit_transaction(assert).unwrap();
     simulation.finalize_mempool();
 

@@ -10,7 +10,7 @@ fn both_watchers_win_and_the_second_rejects_what_the_first_left() {
     let fixtures = [Fixture::get_guilty(), Fixture::get_second_guilty()];
     let mut simulation = Simulation::new();
     let claims = fixtures.map(|fixture| simulation.file_claims(fixture, &[1, 2, 3, 4]));
-    let mut cheaters = fixtures.map(|it| Party::from_asserter(it, it.build_liar(Lie::random(10))));
+    let mut cheaters = fixtures.map(|it| Party::build_cheater(it, Lie::random(10)));
     let mut watchers = fixtures.map(Party::build_honest_challenger);
     simulation.run_game(fixtures[1], |simulation| {
         cheaters.iter_mut().chain(&mut watchers).for_each(|party| party.play(simulation));

@@ -17,7 +17,7 @@ fn replace_first_assert(simulation: &mut Simulation, watcher: &mut Party) -> (Pa
     watcher.play(simulation);
     simulation.finalize_mempool();
     let [first, second] = [7, 8].map(|seed| {
-        let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(seed)));
+        let mut cheater = Party::build_cheater(fixture, Lie::deepest(seed));
         cheater.take_moves(simulation);
         cheater
     });
@@ -67,15 +67,12 @@ fn a_watcher_that_saw_both_witnesses_disproves_at_once() {
 #[test]
 fn an_answer_that_is_computed_early_is_the_same_and_is_revealed_only_at_finality() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::random(1)));
+    let mut cheater = Party::build_cheater(fixture, Lie::random(1));
     let mut watcher = Party::build_honest_challenger(fixture);
     let mut challenger = fixture.build_challenger(fixture.build_player());
     let mut observer = Party::new(move |simulation| {
-        let height = simulation.ledger.get_tip_height();
-        for transaction in simulation.ledger.get_block(height).unwrap().txdata {
-            let txid = transaction.compute_txid().to_protocol();
-            challenger
-                .observe_transaction(Inclusion { txid, height: BaseHeight(height) }, &transaction);
+        for (inclusion, transaction) in simulation.list_tip_transactions() {
+            challenger.observe_transaction(inclusion, &transaction);
         }
         challenger.take_move(simulation)
     });

@@ -21,7 +21,7 @@ fn restart_party(party: &mut Party, mut restarted: Party, simulation: &Simulatio
 #[test]
 fn both_parties_repeat_their_moves_after_a_restart_at_every_stage() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-    let build_cheater = || Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(6)));
+    let build_cheater = || Party::build_cheater(fixture, Lie::deepest(6));
     let (mut cheater, mut watcher) = (build_cheater(), Party::build_honest_challenger(fixture));
     let (mut assert_count, mut select_count) = (0, 0);
 

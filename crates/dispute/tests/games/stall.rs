@@ -8,7 +8,7 @@ use crate::support::{Fixture, PARAMETERS, Party, Simulation};
 #[test]
 fn no_dismiss_becomes_valid_during_a_stall_at_any_stage() {
     let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(2)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(2));
     let mut watcher = Party::build_honest_challenger(fixture);
     let transcript = simulation.run_game(fixture, |simulation| {
         // Each Assert waits until the previous Dismiss has had its chance.
@@ -26,7 +26,7 @@ fn no_dismiss_becomes_valid_during_a_stall_at_any_stage() {
 fn a_cheater_that_stops_for_good_forfeits() {
     for round_count in [0, 1, 4] {
         let (fixture, mut simulation) = (Fixture::get_guilty(), Simulation::new());
-        let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(3)));
+        let mut cheater = Party::build_cheater(fixture, Lie::deepest(3));
         let mut watcher = Party::build_honest_challenger(fixture);
         let transcript = simulation.run_game(fixture, |simulation| {
             let may_assert = simulation.count_rounds(fixture) < round_count;

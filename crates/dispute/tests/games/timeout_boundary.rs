@@ -23,7 +23,7 @@ fn check_first_valid_height(
 
 fn start_game(simulation: &mut Simulation) -> (Party, Party) {
     let fixture = Fixture::get_guilty();
-    let mut cheater = Party::from_asserter(fixture, fixture.build_liar(Lie::deepest(4)));
+    let mut cheater = Party::build_cheater(fixture, Lie::deepest(4));
     let mut watcher = Party::build_honest_challenger(fixture);
     simulation.start_game(fixture, [&mut cheater, &mut watcher]);
     cheater.take_moves(simulation);

@@ -9,7 +9,6 @@ use crate::{Program, opcode};
 pub enum Function {
     Add = 0,
     ShiftLeft = 1,
-    SetLess = 3,
     Xor = 4,
     ShiftRight = 5,
     Or = 6,

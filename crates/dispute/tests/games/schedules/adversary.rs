@@ -5,9 +5,8 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tovana_bridge::{Reject, sign_branch, sign_claim};
 use tovana_circuit::testing::{Fault, Lie};
-use tovana_circuit::{Asserter, Assertion, CallId, Selection, StageId};
+use tovana_circuit::{Assertion, CallId, Selection, StageId};
 use tovana_dispute::Selector;
-use tovana_dispute::setup::derive_labels;
 use tovana_dispute::testing::LongestPath;
 use tovana_dispute::{FalseClaim, FinalizedChain};
 use tovana_protocol::{BaseHeight, MAX_STAGE_COUNT, VaultIndex};
@@ -85,19 +84,16 @@ impl Cheater {
         miner: &mut Miner,
         random: &mut Random,
     ) {
-        let (fixture, keys) = (Fixture::get_guilty(), get_claimant_keys());
-        let (graph, labels) = (&fixture.graph, derive_labels(&keys, &fixture.offer));
-        let call = selection.map(|selection| selection.call);
-        let stage = call.map_or(StageId::FIRST, CallId::get_callee);
+        let fixture = Fixture::get_guilty();
+        let stage = selection.map_or(StageId::FIRST, |selection| selection.call.get_callee());
         let other_lie = Lie { seed: random.random(), ..self.lie };
         let other_lie = random.random_bool(self.equivocation_probability).then_some(other_lie);
         for lie in other_lie.into_iter().chain([self.lie]) {
-            let assertion = fixture.build_liar(lie).assert_stage(&self.history, call).unwrap();
-            let assert = graph.sign_assert(&labels, &assertion, selection.as_ref(), &keys.claim);
-            miner.submit_hostile(assert);
+            miner.submit_hostile(fixture.sign_false_assert(lie, &self.history, selection.as_ref()));
         }
         let signatures = &fixture.confirmation.dismiss_signatures[usize::from(stage.0)];
-        miner.submit_hostile(graph.sign_dismiss(stage, signatures, &keys.claim));
+        let claim_key = get_claimant_keys().claim;
+        miner.submit_hostile(fixture.graph.sign_dismiss(stage, signatures, &claim_key));
         self.open_stage = Some(stage);
     }
 }

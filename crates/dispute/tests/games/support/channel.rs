@@ -4,9 +4,9 @@ use std::sync::LazyLock;
 
 use tovana_base::{Ledger, build_genesis_block};
 use tovana_circuit::testing::{Liar, Lie, ToyTrace};
-use tovana_circuit::{Asserter, Player, Statement};
+use tovana_circuit::{Asserter, Assertion, Player, Selection, StageId, Statement};
 use tovana_dispute::graph::Graph;
-use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation, Offer};
+use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation, Offer, derive_labels};
 use tovana_dispute::{Challenger, Claimant, FalseClaim, Rejecter, Selector};
 use tovana_keys::{Keys, ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, TxOut};
@@ -112,6 +112,30 @@ impl Fixture {
 
     pub fn build_liar(&self, lie: Lie) -> Liar<ToyTrace> {
         Liar::new(self.get_statement(), self.trace.clone(), lie)
+    }
+
+    /// Signs the Assert with which `lie` answers `selection`, or else the first one.
+    pub fn sign_false_assert(
+        &self,
+        lie: Lie,
+        history: &[Assertion],
+        selection: Option<&Selection>,
+    ) -> bitcoin::Transaction {
+        let (keys, call) = (get_claimant_keys(), selection.map(|selection| selection.call));
+        let assertion = self.build_liar(lie).assert_stage(history, call).unwrap();
+        let labels = derive_labels(&keys, &self.offer);
+        self.graph.sign_assert(&labels, &assertion, selection, &keys.claim)
+    }
+
+    /// Signs the Assert with which `lie` answers the Select of the first stage.
+    pub fn sign_second_assert(
+        &self,
+        lie: Lie,
+        [assert, select]: [&bitcoin::Transaction; 2],
+    ) -> bitcoin::Transaction {
+        let history = [self.graph.read_assert(StageId::FIRST, assert).unwrap().assertion];
+        let selection = self.graph.read_select(StageId::FIRST, select).unwrap();
+        self.sign_false_assert(lie, &history, Some(&selection))
     }
 
     pub fn build_claimant<A: Asserter>(&self, asserter: A) -> Claimant<A> {

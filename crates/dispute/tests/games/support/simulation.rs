@@ -3,10 +3,11 @@
 use bitcoin::Transaction;
 use tovana_base::Ledger;
 use tovana_bridge::{Reject, sign_branch, sign_claim};
+use tovana_circuit::testing::Lie;
 use tovana_circuit::{Asserter, StageId};
 use tovana_dispute::{
     ChainError, FalseClaim, FinalizedChain, GameError, Inclusion, Move, MoveKind, Outcome,
-    Selector, Transcript,
+    Transcript,
 };
 use tovana_keys::{ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, Txid};
@@ -41,13 +42,13 @@ impl Party {
         Self::new(move |chain| claimant.take_move(chain))
     }
 
-    pub fn from_selector(fixture: &Fixture, selector: impl Selector + 'static) -> Self {
-        let mut challenger = fixture.build_challenger(selector);
-        Self::new(move |chain| challenger.take_move(chain))
+    pub fn build_cheater(fixture: &Fixture, lie: Lie) -> Self {
+        Self::from_asserter(fixture, fixture.build_liar(lie))
     }
 
     pub fn build_honest_challenger(fixture: &Fixture) -> Self {
-        Self::from_selector(fixture, fixture.build_player())
+        let mut challenger = fixture.build_challenger(fixture.build_player());
+        Self::new(move |chain| challenger.take_move(chain))
     }
 
     pub fn take_moves(&mut self, simulation: &Simulation) {
@@ -94,6 +95,13 @@ impl Simulation {
 
     pub fn get_next_height(&self) -> u32 {
         self.ledger.get_tip_height() + 1
+    }
+
+    pub fn list_tip_transactions(&self) -> impl Iterator<Item = (Inclusion, Transaction)> {
+        let height = BaseHeight(self.ledger.get_tip_height());
+        let transactions = self.ledger.get_block(height.0).unwrap().txdata.into_iter();
+        transactions
+            .map(move |it| (Inclusion { txid: it.compute_txid().to_protocol(), height }, it))
     }
 
     pub fn mine_until_next_height(&mut self, height: u32) {
