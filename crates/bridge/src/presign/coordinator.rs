@@ -128,7 +128,7 @@ impl Coordinator {
                 // and exclusions would only shrink the signer set once it is gone.
                 let is_widespread = faults.len() > max_faulty_count;
                 for fault in &faults {
-                    self.learn_from_refusal(fault);
+                    self.apply_refusal(fault);
                     if fault.kind.is_proven() || !is_widespread {
                         self.exclusions.record_fault(fault, now);
                     }
@@ -138,7 +138,7 @@ impl Coordinator {
         }
     }
 
-    fn learn_from_refusal(&mut self, fault: &Fault) {
+    fn apply_refusal(&mut self, fault: &Fault) {
         match &fault.kind {
             // The allocator verifies `highest`. A forged one costs its sender an exclusion.
             FaultKind::Refused(Refusal::IndexUsed { highest }) => {

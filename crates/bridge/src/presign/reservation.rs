@@ -62,7 +62,7 @@ impl Reservation {
 
     /// Replaces `highest` with `self` if that ends higher, and returns whether it did.
     pub fn replace_if_higher(&self, highest: &mut Option<Self>) -> bool {
-        let is_higher = self.get_indexes().end > get_end(highest.as_ref());
+        let is_higher = self.get_indexes().end > get_end_index(highest.as_ref());
         if is_higher {
             *highest = Some(self.clone());
         }
@@ -75,7 +75,7 @@ impl Reservation {
     }
 }
 
-pub(super) fn get_end(reservation: Option<&Reservation>) -> u32 {
+pub(super) fn get_end_index(reservation: Option<&Reservation>) -> u32 {
     reservation.map_or(0, |reservation| reservation.get_indexes().end)
 }
 

@@ -86,7 +86,8 @@ impl Exclusions {
             });
         }
         signers.sort_by_key(get_end_time);
-        signers.truncate(signers.partition_point(|m| get_end_time(m) <= now).max(roster.quorum));
+        let eligible_count = signers.partition_point(|member| get_end_time(member) <= now);
+        signers.truncate(eligible_count.max(roster.quorum));
         signers.extend_from_slice(&roster.watchers);
         signers.sort_by_key(|member| member.address);
         Ok(signers)

@@ -90,7 +90,7 @@ impl Signer {
         vault_count: u32,
         highest: Option<Reservation>,
     ) -> Answer {
-        require(environment.get_member(&coordinator).is_some(), "the coordinator is no member")?;
+        require(environment.get_member(&coordinator).is_some(), "the sender is not a member")?;
         require((1..=MAX_BATCH_VAULTS).contains(&vault_count), "vault_count is out of range")?;
         let highest = highest.filter(|highest| highest.is_authentic(&self.config, environment));
         let height = environment.get_base_height();
@@ -112,14 +112,20 @@ impl Signer {
         proposal: Proposal,
     ) -> Answer {
         let reservation = &proposal.reservation;
-        require(reservation.coordinator == coordinator, "the reservation is another's")?;
+        require(
+            reservation.coordinator == coordinator,
+            "reservation.coordinator is not the sender",
+        )?;
         require(reservation.is_authentic(&self.config, environment), "the reservation is invalid")?;
         self.state.lock().check_unused(reservation)?;
         let signers = self.build_signer_set(&proposal.signers)?;
         let own = &signers.get_members()[self.find_own_index(&signers)?];
-        require(*own == self.keys.build_member(own.role, own.claim_root), "own keys are wrong")?;
+        require(
+            *own == self.keys.build_member(own.role, own.claim_root),
+            "the recipient's keys are wrong",
+        )?;
         let is_registered = environment.get_member(&own.address).is_none_or(|known| known == *own);
-        require(is_registered, "own role or claim root is wrong")?;
+        require(is_registered, "the recipient's role or claim root is wrong")?;
         let claim_tree = own.get_claim_tree();
         let batch = Batch::new(&self.config, proposal, signers)?;
         self.check_claimants(&batch, |_, claimant| {
@@ -149,16 +155,16 @@ impl Signer {
         aggregate_nonces: &[NonceBytes],
         rejects: Vec<Vec<ChannelRejects>>,
     ) -> Answer {
-        let is_proposed = |session: &Session| matches!(session, Session::Proposed(nonces) if nonces.is_listed(first_nonces));
+        let is_proposed = |session: &Session| session.has_listed_nonces(first_nonces);
         let Some(Session::Proposed(nonces)) =
             self.state.lock().take_session(session_id, is_proposed)
         else {
             return Err(Refusal::UnknownSession);
         };
         let batch = nonces.get_batch();
-        let has_shape = rejects.len() == batch.get_members().len()
+        let matches_batch = rejects.len() == batch.get_members().len()
             && rejects.iter().all(|channels| is_well_formed(channels, batch.vaults.len()));
-        require(has_shape, "rejects does not match the batch")?;
+        require(matches_batch, "rejects does not match the batch")?;
         self.check_claimants(batch, |index, claimant| {
             check_claimant(environment, batch, claimant, &rejects[index])
         })?;
@@ -196,9 +202,9 @@ impl Signer {
         let own_index = self.find_own_index(&batch.signers)?;
         let is_attested =
             attestations.len() == rejects.len() && attestations[own_index] == attestation;
-        require(is_attested, "own attestation is missing")?;
+        require(is_attested, "attestations lacks the recipient's")?;
         let is_claimable = batch.verify_repay_signatures(&repay_signatures, own_index);
-        require(is_claimable, "an own Repay signature is invalid")?;
+        require(is_claimable, "a Repay signature for the recipient is invalid")?;
         let proposal = batch.proposal.clone();
         let graph = BatchGraph { proposal, rejects, attestations, repay_signatures };
         let digest = batch.build_statement(&graph).compute_signed_digest(&self.config.network_id);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tovana_protocol::{Address, BaseHeight, Digest, Signature, VaultIndex};
 
 use super::batch::Batch;
-use super::musig::SecretNonces;
-use super::reservation::{Allowance, UsedIndexes, get_end, get_index_limit};
+use super::musig::{NonceBytes, SecretNonces};
+use super::reservation::{Allowance, UsedIndexes, get_end_index, get_index_limit};
 use super::{ChannelRejects, Refusal, Reservation};
 use crate::SignerSet;
 
@@ -31,10 +31,17 @@ pub(super) struct State {
     sessions: BTreeMap<Address, VecDeque<(Digest, Session)>>,
 }
 
+impl Session {
+    /// Whether it waits for a Sign request, and `first_nonces` lists its nonces.
+    pub fn has_listed_nonces(&self, first_nonces: &[NonceBytes]) -> bool {
+        matches!(self, Self::Proposed(nonces) if nonces.is_listed(first_nonces))
+    }
+}
+
 impl State {
     pub fn new(highest: Option<Reservation>) -> Self {
         Self {
-            used_indexes: UsedIndexes::from_floor(get_end(highest.as_ref())),
+            used_indexes: UsedIndexes::from_floor(get_end_index(highest.as_ref())),
             highest,
             last_signers: None,
             allowances: BTreeMap::new(),
@@ -49,7 +56,7 @@ impl State {
         vault_count: u32,
         height: BaseHeight,
     ) -> Result<VaultIndex, Refusal> {
-        let first_index = get_end(self.highest.as_ref());
+        let first_index = get_end_index(self.highest.as_ref());
         let is_admitted = first_index.saturating_add(vault_count) <= get_index_limit(height)
             && self.allowances.entry(coordinator).or_default().try_consume(vault_count, height);
         if is_admitted { Ok(VaultIndex(first_index)) } else { Err(Refusal::RateLimited) }

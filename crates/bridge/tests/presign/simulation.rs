@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tovana_bridge::presign::{Attempt, Coordinator, NonceBytes, Progress, Request, Response};
+use tovana_bridge::presign::{
+    Attempt, Coordinator, NonceBytes, Progress, Refusal, Request, Response,
+};
 use tovana_bridge::{DepositResponse, DepositTerms};
 use tovana_protocol::{Digest, VaultIndex};
-use tovana_simulation::{Random, run_schedules};
+use tovana_simulation::{Coverage, Random, run_schedules};
 
 use crate::cluster::{Cluster, Disk, build_terms};
 use crate::faulty_signer::{RESPONSE_FAULTS, inject_fault};
@@ -35,9 +37,10 @@ struct Round {
     undelivered: Vec<usize>,
 }
 
-struct Simulation {
+struct Simulation<'a> {
     cluster: Cluster,
     rng: Random,
+    coverage: &'a Coverage,
     now: Duration,
     has_faults: bool,
     sent_requests: Vec<(usize, Request)>,
@@ -51,11 +54,12 @@ struct Simulation {
     certified_indexes: BTreeSet<VaultIndex>,
 }
 
-impl Simulation {
-    fn new(rng: Random) -> Self {
+impl<'a> Simulation<'a> {
+    fn new(rng: Random, coverage: &'a Coverage) -> Self {
         Self {
             cluster: Cluster::new(MEMBER_COUNT - 1, 1),
             rng,
+            coverage,
             now: Duration::ZERO,
             has_faults: true,
             sent_requests: Vec::new(),
@@ -180,7 +184,8 @@ impl Simulation {
                 for fault in faults.iter().filter(|fault| fault.kind.is_proven()) {
                     let is_guilty =
                         [self.cluster.find_index(&fault.signer), task.node].contains(&BYZANTINE);
-                    assert!(is_guilty, "a correct coordinator framed a correct node: {fault}");
+                    assert!(is_guilty, "a correct coordinator blamed a correct node: {fault}");
+                    self.coverage.record_case("proven fault");
                 }
             }
         }
@@ -224,6 +229,10 @@ impl Simulation {
                 let index = self.proposal_indexes[&digest];
                 assert!(self.signed_indexes[recipient].insert(index), "index {index} signed twice");
             }
+            Response::Refused(Refusal::IndexUsed { .. }) => self.coverage.record_case("used index"),
+            Response::Refused(Refusal::UnknownSession) => {
+                self.coverage.record_case("unknown session")
+            }
             _ => {}
         }
         response
@@ -255,5 +264,8 @@ impl Simulation {
 
 #[test]
 fn every_schedule_is_safe_and_ends_with_all_deposits_certified() {
-    run_schedules(2_000..=2_000, &[], |random, _| Simulation::new(random).run());
+    let cases = ["proven fault", "used index", "unknown session"];
+    run_schedules(2_000..=2_000, &cases, |random, coverage| {
+        Simulation::new(random, coverage).run()
+    });
 }
