@@ -6,7 +6,7 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::{
     Action, Amount, Application, DepositPurpose, FormatVersion, InclusionProof, Operation, Receipt,
-    Segment, encode, merkle,
+    Segment, VaultIndex, Withdrawal, encode, merkle,
 };
 
 pub struct Fixture {
@@ -32,20 +32,7 @@ fn build_fixture() -> Fixture {
     let position = network.mine_block(vec![connector]);
     let receipt = execute_with_receipt(&mut network);
 
-    let endpoint = USER.build_endpoint();
-    let application =
-        Application { member: USER.build_member(), endpoint: endpoint.clone(), approvals: vec![] };
-    let actions = vec![
-        (USER, Action::Withdraw(withdrawal.clone().into())),
-        (USER, Action::Transfer { recipient: WATCHER.get_address(), amount: AMOUNT }),
-        (OPERATOR, Action::Redeem { vault_indexes: vec![vault.index] }),
-        (USER, Action::Join(application.into())),
-        (Actor::User(1), Action::BondWatcher { endpoint: endpoint.clone() }),
-        (WATCHER, Action::Announce { endpoint }),
-        (Actor::Operator(1), Action::Leave),
-        (Actor::Operator(1), Action::ReleaseStake),
-    ];
-
+    let actions = list_actions(&withdrawal, vault.index);
     let (new_vault, deposit) =
         network.build_deposit(USER.get_address(), AMOUNT, DepositPurpose::Balance);
     let operations = vec![
@@ -55,15 +42,7 @@ fn build_fixture() -> Fixture {
         receipt.operation.clone(),
     ];
 
-    let segment_count = network.quorum.header.segment_count;
-    let mut tags = vec![
-        Tag::Checkpoint(network.quorum.sign_checkpoint(0).into()),
-        Tag::PaidDemand { checkpoint_index: 0 },
-        Tag::LeaseRenewal(network.sign_renewal(WATCHER)),
-        Tag::Operations(operations.iter().map(encode).collect()),
-    ];
-    let posts = network.quorum.build_posts(0, 0..segment_count);
-    tags.extend(posts.into_iter().map(Tag::PostedSegments));
+    let tags = list_tags(&network, &operations);
     let mut transactions = vec![
         deposit,
         network.build_payout(OPERATOR, &[withdrawal]),
@@ -74,6 +53,35 @@ fn build_fixture() -> Fixture {
     ];
     transactions.extend(tags.iter().map(|tag| network.build_tagged(Vec::new(), tag)));
     Fixture { network, actions, operations, transactions, receipt }
+}
+
+fn list_actions(withdrawal: &Withdrawal, vault_index: VaultIndex) -> Vec<(Actor, Action)> {
+    let endpoint = USER.build_endpoint();
+    let application =
+        Application { member: USER.build_member(), endpoint: endpoint.clone(), approvals: vec![] };
+    vec![
+        (USER, Action::Withdraw(withdrawal.clone().into())),
+        (USER, Action::Transfer { recipient: WATCHER.get_address(), amount: AMOUNT }),
+        (OPERATOR, Action::Redeem { vault_indexes: vec![vault_index] }),
+        (USER, Action::Join(application.into())),
+        (Actor::User(1), Action::BondWatcher { endpoint: endpoint.clone() }),
+        (WATCHER, Action::Announce { endpoint }),
+        (Actor::Operator(1), Action::Leave),
+        (Actor::Operator(1), Action::ReleaseStake),
+    ]
+}
+
+fn list_tags(network: &TestNetwork, operations: &[Operation]) -> Vec<Tag> {
+    let segment_count = network.quorum.header.segment_count;
+    let mut tags = vec![
+        Tag::Checkpoint(network.quorum.sign_checkpoint(0).into()),
+        Tag::PaidDemand { checkpoint_index: 0 },
+        Tag::LeaseRenewal(network.sign_renewal(WATCHER)),
+        Tag::Operations(operations.iter().map(encode).collect()),
+    ];
+    let posts = network.quorum.build_posts(0, 0..segment_count);
+    tags.extend(posts.into_iter().map(Tag::PostedSegments));
+    tags
 }
 
 fn execute_with_receipt(network: &mut TestNetwork) -> Receipt {

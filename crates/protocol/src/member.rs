@@ -36,7 +36,7 @@ pub struct Member {
     pub claim_key: OutputKey,
     /// Receives repayments.
     pub payout_key: OutputKey,
-    /// The zero-value output under which the claim tree hangs. It identifies the claimant.
+    /// The zero-value output that is the root of the claim tree. It identifies the claimant.
     pub claim_root: OutPoint,
 }
 

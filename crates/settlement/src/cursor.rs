@@ -1,4 +1,4 @@
-//! Where settlement stands between two steps, and the preimage of its state digest.
+//! Settlement's position between two steps, and the preimage of its state digest.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_ledger::ImportCursor;

@@ -5,12 +5,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{OutPoint, Transaction, TxOut, Txid, absolute, relative};
+use bitcoin::{OutPoint, Sequence, Transaction, TxOut, Txid, absolute, relative};
 
 use super::Ledger;
 use super::block::compute_median_time;
 use super::candidate::{Candidate, VerifiedPackage, check_structure};
-use super::chain::list_spent_outpoints;
+use super::chain::{Coin, list_spent_outpoints};
 use super::mempool::Entry;
 use crate::script::is_spendable;
 use crate::{MAX_PACKAGE_TRANSACTIONS, RejectReason, Rejection};
@@ -180,12 +180,10 @@ impl Ledger {
 
     /// Checks that the inputs are unspent on the chain and that the next block may spend them.
     fn check_context(&self, transaction: &Transaction) -> Result<(), RejectReason> {
-        let (tip_height, next_height) = (self.get_tip_height(), self.chain.get_next_height());
-        let median_time = compute_median_time(tip_height);
         let lock_time = transaction.lock_time.to_consensus_u32();
         let limit = match transaction.lock_time {
-            absolute::LockTime::Blocks(_) => next_height,
-            absolute::LockTime::Seconds(_) => median_time,
+            absolute::LockTime::Blocks(_) => self.chain.get_next_height(),
+            absolute::LockTime::Seconds(_) => compute_median_time(self.get_tip_height()),
         };
         if transaction.is_lock_time_enabled() && lock_time >= limit {
             return Err(RejectReason::LockTime { lock_time });
@@ -198,21 +196,27 @@ impl Ledger {
                     Some(spender) => RejectReason::SpentInput { outpoint, spender },
                     None => RejectReason::MissingInput { outpoint },
                 })?;
-            let coin_height = coin.height.unwrap_or(next_height);
-            let is_mature = match input.sequence.to_relative_lock_time() {
-                Some(relative::LockTime::Blocks(blocks)) => {
-                    next_height - coin_height >= blocks.value().into()
-                }
-                Some(relative::LockTime::Time(intervals)) => {
-                    let age = median_time - compute_median_time(coin_height.saturating_sub(1));
-                    age >= u32::from(intervals.value()) * 512
-                }
-                None => true,
-            };
-            if enforces_bip68 && !is_mature {
+            if enforces_bip68 && !self.is_mature(&coin, input.sequence) {
                 return Err(RejectReason::RelativeLockTime { input_index });
             }
         }
         Ok(())
+    }
+
+    /// Whether the next block meets the relative timelock in `sequence` (BIP 68).
+    fn is_mature(&self, coin: &Coin, sequence: Sequence) -> bool {
+        let next_height = self.chain.get_next_height();
+        let coin_height = coin.height.unwrap_or(next_height);
+        match sequence.to_relative_lock_time() {
+            Some(relative::LockTime::Blocks(blocks)) => {
+                next_height - coin_height >= blocks.value().into()
+            }
+            Some(relative::LockTime::Time(intervals)) => {
+                let start_time = compute_median_time(coin_height.saturating_sub(1));
+                let age_seconds = compute_median_time(self.get_tip_height()) - start_time;
+                age_seconds >= u32::from(intervals.value()) * 512
+            }
+            None => true,
+        }
     }
 }

@@ -37,13 +37,13 @@ pub(crate) struct ScriptIndex {
 }
 
 impl ScriptIndex {
-    fn record(&mut self, position: Position) {
+    fn push_position(&mut self, position: Position) {
         if self.history.last() != Some(&position) {
             self.history.push(position);
         }
     }
 
-    fn forget(&mut self, position: Position) {
+    fn pop_position(&mut self, position: Position) {
         self.history.pop_if(|last| *last == position);
     }
 }
@@ -112,13 +112,13 @@ impl Chain {
             for outpoint in list_spent_outpoints(transaction) {
                 self.spenders.insert(outpoint, position);
                 if let Some(script_index) = self.remove_coin(&outpoint) {
-                    script_index.record(position);
+                    script_index.push_position(position);
                 }
             }
             for (output, vout) in transaction.output.iter().zip(0..) {
                 if is_spendable(&output.script_pubkey) {
                     let outpoint = OutPoint { txid: *txid, vout };
-                    self.insert_coin(outpoint, output.clone(), height).record(position);
+                    self.insert_coin(outpoint, output.clone(), height).push_position(position);
                 }
             }
         }
@@ -134,7 +134,7 @@ impl Chain {
             let position = self.positions.remove(txid).expect("a connected transaction is indexed");
             for vout in 0..transaction.output.len() as u32 {
                 if let Some(script_index) = self.remove_coin(&OutPoint { txid: *txid, vout }) {
-                    script_index.forget(position);
+                    script_index.pop_position(position);
                 }
             }
             for outpoint in list_spent_outpoints(transaction) {
@@ -142,7 +142,7 @@ impl Chain {
                 let Position { height, index } = self.positions[&outpoint.txid];
                 let mut parent = self.blocks[height as usize].decode_transaction(index as usize);
                 let output = parent.output.swap_remove(outpoint.vout as usize);
-                self.insert_coin(outpoint, output, height).forget(position);
+                self.insert_coin(outpoint, output, height).pop_position(position);
             }
         }
         self.heights.remove(&stored.hash);

@@ -51,9 +51,9 @@ impl Standby {
     pub fn build_package(&self, end: Txid, is_known: impl Fn(&Txid) -> bool) -> Vec<Candidate> {
         let (mut package, mut visited, mut stack) =
             (Vec::new(), HashSet::new(), vec![(end, false)]);
-        while let Some((txid, has_parents)) = stack.pop() {
+        while let Some((txid, are_parents_added)) = stack.pop() {
             let Some((candidate, _)) = self.entries.get(&txid) else { continue };
-            if has_parents {
+            if are_parents_added {
                 package.push(candidate.clone());
             } else if visited.len() < crate::MAX_PACKAGE_TRANSACTIONS
                 && !is_known(&txid)

@@ -66,21 +66,22 @@ impl Miner {
 
     pub fn run(mut self, commands: &Receiver<Command>) -> Result<(), NodeError> {
         loop {
-            let interval = self.clock.get_interval(self.get_tip_height() + 1);
-            let interval = interval.unwrap_or(Duration::MAX);
             // A command does not delay a block that is due.
-            let timeout = interval.saturating_sub(self.last_block_time.elapsed());
-            match commands.recv_timeout(timeout) {
+            match commands.recv_timeout(self.compute_time_to_block()) {
                 Ok(Command::Run(command)) => command(&mut self)?,
                 Ok(Command::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            let interval = self.clock.get_interval(self.get_tip_height() + 1);
-            if interval.is_some_and(|interval| self.last_block_time.elapsed() >= interval) {
+            if self.compute_time_to_block().is_zero() {
                 self.mine_block();
                 self.publish_blocks()?;
             }
         }
+    }
+
+    fn compute_time_to_block(&self) -> Duration {
+        let interval = self.clock.get_interval(self.get_tip_height() + 1);
+        interval.unwrap_or(Duration::MAX).saturating_sub(self.last_block_time.elapsed())
     }
 
     pub fn get_tip_height(&self) -> u32 {

@@ -2,8 +2,8 @@
 
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::Hash;
-use bitcoin::{Address, Network, Txid};
-use esplora_client::Builder;
+use bitcoin::{Address, Block, Network, Txid};
+use esplora_client::{AsyncClient, Builder};
 use tovana_base::{BaseConfig, BaseNode};
 
 use crate::fixture::*;
@@ -34,6 +34,27 @@ async fn esplora_client_reads_and_broadcasts() {
     assert_eq!(client.get_address_utxos(&address).await.unwrap().len(), 2);
 
     let height = node.get_admin().mine_blocks(1).await.unwrap();
+    let block = check_block_routes(&client, height, txid).await;
+    check_merkle_routes(&client, &block, txid).await;
+
+    assert_eq!(client.get_tx(&txid).await.unwrap(), Some(single));
+    assert_eq!(client.get_tx(&Txid::all_zeros()).await.unwrap(), None);
+    assert_eq!(client.get_tx_info(&txid).await.unwrap().unwrap().fee.to_sat(), 700);
+    let genesis_txid = coins[0].outpoint.txid;
+    let status = client.get_output_status(&genesis_txid, 0).await.unwrap().unwrap();
+    assert_eq!((status.txid, status.vin), (Some(txid), Some(0)));
+    assert_eq!(client.get_tx_outspends(&genesis_txid).await.unwrap()[0], status);
+
+    assert_eq!(client.get_scripthash_txs(script, None).await.unwrap().len(), 4);
+    assert_eq!(client.get_address_txs(&address, Some(txid)).await.unwrap()[0].txid, genesis_txid);
+    assert_eq!(client.get_scripthash_utxos(script).await.unwrap().len(), 2);
+    let statistics = client.get_address_stats(&address).await.unwrap().chain_stats;
+    assert_eq!((statistics.funded_txo_count, statistics.spent_txo_count), (5, 3));
+    assert_eq!(client.get_scripthash_stats(script).await.unwrap().chain_stats, statistics);
+}
+
+/// Returns the tip, whose first transaction after the coinbase has `txid`.
+async fn check_block_routes(client: &AsyncClient, height: u32, txid: Txid) -> Block {
     let hash = client.get_tip_hash().await.unwrap();
     assert_eq!(client.get_height().await.unwrap(), height);
     assert_eq!(client.get_block_hash(height).await.unwrap(), hash);
@@ -47,15 +68,10 @@ async fn esplora_client_reads_and_broadcasts() {
     assert_eq!(client.get_txid_at_block_index(&hash, 1).await.unwrap(), Some(txid));
     let transactions = client.get_block_txs(&hash, None).await.unwrap();
     assert_eq!(transactions.iter().map(|row| row.to_tx()).collect::<Vec<_>>(), block.txdata);
+    block
+}
 
-    assert_eq!(client.get_tx(&txid).await.unwrap(), Some(single));
-    assert_eq!(client.get_tx(&Txid::all_zeros()).await.unwrap(), None);
-    assert_eq!(client.get_tx_info(&txid).await.unwrap().unwrap().fee.to_sat(), 700);
-    let genesis_txid = coins[0].outpoint.txid;
-    let status = client.get_output_status(&genesis_txid, 0).await.unwrap().unwrap();
-    assert_eq!((status.txid, status.vin), (Some(txid), Some(0)));
-    assert_eq!(client.get_tx_outspends(&genesis_txid).await.unwrap()[0], status);
-
+async fn check_merkle_routes(client: &AsyncClient, block: &Block, txid: Txid) {
     let proof = client.get_merkle_proof(&txid).await.unwrap().unwrap();
     let root = proof.merkle.iter().enumerate().fold(txid, |node, (level, sibling)| {
         let pair = if (proof.pos >> level) % 2 == 0 { (node, *sibling) } else { (*sibling, node) };
@@ -64,11 +80,4 @@ async fn esplora_client_reads_and_broadcasts() {
     assert_eq!(root.to_raw_hash(), block.header.merkle_root.to_raw_hash());
     let merkle_block = client.get_merkle_block(&txid).await.unwrap().unwrap();
     merkle_block.extract_matches(&mut Vec::new(), &mut Vec::new()).unwrap();
-
-    assert_eq!(client.get_scripthash_txs(script, None).await.unwrap().len(), 4);
-    assert_eq!(client.get_address_txs(&address, Some(txid)).await.unwrap()[0].txid, genesis_txid);
-    assert_eq!(client.get_scripthash_utxos(script).await.unwrap().len(), 2);
-    let statistics = client.get_address_stats(&address).await.unwrap().chain_stats;
-    assert_eq!((statistics.funded_txo_count, statistics.spent_txo_count), (5, 3));
-    assert_eq!(client.get_scripthash_stats(script).await.unwrap().chain_stats, statistics);
 }

@@ -1,4 +1,4 @@
-//! What members ask for: to join, to leave, to be reached, and to count as connected.
+//! Members' operations: joining, leaving, endpoints, heartbeats and lease renewals.
 
 use alloc::vec::Vec;
 

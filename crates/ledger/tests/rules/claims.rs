@@ -10,18 +10,18 @@ use crate::assert_refused;
 const AMOUNT: Amount = Amount(70_000);
 const CLAIMANT: Actor = Operator(0);
 
-fn redeem(
+fn redeem_vaults(
     network: &mut TestNetwork,
     claimant: Actor,
-    it: &[VaultIndex],
+    indexes: &[VaultIndex],
 ) -> Result<(), LedgerError> {
-    network.execute_action(claimant, Action::Redeem { vault_indexes: it.into() })
+    network.execute_action(claimant, Action::Redeem { vault_indexes: indexes.into() })
 }
 
 /// Returns a vault that the claimant has redeemed with its whole balance.
 pub fn assign_vault(network: &mut TestNetwork, claimant: Actor) -> Vault {
     let vault = network.deposit(claimant, AMOUNT);
-    redeem(network, claimant, &[vault.index]).unwrap();
+    redeem_vaults(network, claimant, &[vault.index]).unwrap();
     vault
 }
 
@@ -102,7 +102,7 @@ fn slashed_operator_neither_blocks_nor_signs_deposits() {
     let mut network = TestNetwork::start();
     assert!(!mine_claim(&mut network, CLAIMANT, VaultIndex(900_000)));
     let vault = network.deposit(CLAIMANT, AMOUNT);
-    assert_refused(redeem(&mut network, CLAIMANT, &[vault.index]), "wrong_status");
+    assert_refused(redeem_vaults(&mut network, CLAIMANT, &[vault.index]), "wrong_status");
 
     let (vault, _) = network.build_deposit(User(0).get_address(), AMOUNT, DepositPurpose::Balance);
     let signers = [network.list_seated_actors(), vec![CLAIMANT]].concat();
@@ -146,7 +146,7 @@ fn rejected_true_claim_restores_the_balance_and_frees_the_vault() {
     network.mine_block(vec![reject]);
     assert_eq!(network.get_balance(CLAIMANT), AMOUNT);
     assert_eq!(network.state.list_free_vaults().next().unwrap().vault, vault);
-    assert_refused(redeem(&mut network, CLAIMANT, &[vault.index]), "already_claimed");
+    assert_refused(redeem_vaults(&mut network, CLAIMANT, &[vault.index]), "already_claimed");
 }
 
 #[test]
@@ -161,7 +161,7 @@ fn each_invalid_redeem_has_its_own_code() {
     network
         .execute_operation(&network.certify_vault(&vault, &signers, network.get_height()))
         .unwrap();
-    assert_refused(redeem(&mut network, Operator(2), &[vault.index]), "vault_not_free");
+    assert_refused(redeem_vaults(&mut network, Operator(2), &[vault.index]), "vault_not_free");
     network.mine_block(vec![deposit]);
     for (indexes, code) in [
         (&[][..], "redeem_count_out_of_range"),
@@ -171,9 +171,9 @@ fn each_invalid_redeem_has_its_own_code() {
         (&[vault.index], "not_a_signer"),
         (&[free, unaffordable], "insufficient_balance"),
     ] {
-        assert_refused(redeem(&mut network, CLAIMANT, indexes), code);
+        assert_refused(redeem_vaults(&mut network, CLAIMANT, indexes), code);
     }
-    assert_refused(redeem(&mut network, User(0), &[free]), "not_a_member");
+    assert_refused(redeem_vaults(&mut network, User(0), &[free]), "not_a_member");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod claims;
 mod deposits;
 mod membership;
 mod random_schedules;
+mod stakes;
 mod transfers;
 mod withdrawals;
 

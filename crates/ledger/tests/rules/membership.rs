@@ -1,16 +1,15 @@
+//! Joining, leaving, and the seats at an epoch boundary.
+
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE, TestNetwork};
-use tovana_ledger::{
-    Ledger, LedgerError, MAX_STANDING_WATCHERS, MemberStatus, Queries, write_genesis_state,
-};
-use tovana_protocol::base::{OutPoint, Tag};
+use tovana_ledger::{LedgerError, MAX_STANDING_WATCHERS, MemberStatus, Queries};
+use tovana_protocol::base::Tag;
 use tovana_protocol::{
-    Action, Amount, Application, BaseHeight, Committee, Operation, Parameters, Vault, VaultIndex,
+    Action, Amount, Application, BaseHeight, Committee, Operation, Parameters, VaultIndex,
 };
-use tovana_state::Tree;
 
 use crate::assert_refused;
-use crate::claims::{assign_vault, mine_claim};
+use crate::claims::mine_claim;
 
 pub fn build_application(network: &TestNetwork, actor: Actor, approvers: &[Actor]) -> Application {
     let member = actor.build_member();
@@ -19,14 +18,18 @@ pub fn build_application(network: &TestNetwork, actor: Actor, approvers: &[Actor
     Application { member, endpoint: actor.build_endpoint(), approvals }
 }
 
-fn join(network: &mut TestNetwork, actor: Actor, approvers: &[Actor]) -> Result<(), LedgerError> {
+fn apply_for_seat(
+    network: &mut TestNetwork,
+    actor: Actor,
+    approvers: &[Actor],
+) -> Result<(), LedgerError> {
     let application = Box::new(build_application(network, actor, approvers));
     network.execute_action(actor, Action::Join(application))
 }
 
-fn fund_and_join(network: &mut TestNetwork, actor: Actor) {
+pub fn fund_and_join(network: &mut TestNetwork, actor: Actor) {
     network.deposit(actor, network.config.parameters.operator_stake);
-    join(network, actor, &[]).unwrap();
+    apply_for_seat(network, actor, &[]).unwrap();
 }
 
 fn get_next_boundary(network: &TestNetwork) -> BaseHeight {
@@ -35,7 +38,7 @@ fn get_next_boundary(network: &TestNetwork) -> BaseHeight {
     )
 }
 
-fn finish_epoch(network: &mut TestNetwork) {
+pub fn finish_epoch(network: &mut TestNetwork) {
     network.mine_until(get_next_boundary(network));
 }
 
@@ -45,7 +48,7 @@ fn assert_committee(network: &TestNetwork, indexes: impl IntoIterator<Item = u32
     assert_eq!(network.state.get_committee(), expected);
 }
 
-fn start_network(operator_count: u32) -> TestNetwork {
+pub fn start_network(operator_count: u32) -> TestNetwork {
     let mut network = TestNetwork::from_parameters(Parameters::default(), operator_count, 1);
     network.fund_genesis();
     network
@@ -65,7 +68,7 @@ fn newcomer_takes_the_seat_of_a_leaver_at_the_boundary() {
     network.mine_block(Vec::new());
     assert_committee(&network, 1..5);
     assert_eq!(network.get_member(Operator(0)).status, MemberStatus::Left { height });
-    assert_refused(join(&mut network, Operator(0), &[]), "already_member");
+    assert_refused(apply_for_seat(&mut network, Operator(0), &[]), "already_member");
 
     // A certificate that was signed just before the boundary still registers.
     let (vault, _) = network.build_deposit(
@@ -134,79 +137,19 @@ fn operator_is_replaced_only_after_the_silence_timeout() {
 }
 
 #[test]
-fn stake_is_released_only_after_the_delay_and_the_claims() {
-    let mut network = start_network(5);
-    let (leaver, parameters) = (Operator(0), network.config.parameters.clone());
-    let vault = assign_vault(&mut network, leaver);
-    network.settle_log();
-    let release = |network: &mut TestNetwork| network.execute_action(leaver, Action::ReleaseStake);
-    assert_refused(release(&mut network), "wrong_status");
-    network.execute_action(leaver, Action::Leave).unwrap();
-    finish_epoch(&mut network);
-    network.mine_until(network.get_height().add_blocks(parameters.certificate_lifetime - 1));
-    assert_refused(release(&mut network), "stake_locked");
-    assert!(mine_claim(&mut network, leaver, vault.index));
-    assert_refused(release(&mut network), "claims_unresolved");
-    network.mine_block(vec![network.build_repay(leaver, &vault)]);
-    release(&mut network).unwrap();
-    assert_eq!(network.get_balance(leaver).0, parameters.operator_stake.0 / 2);
-    assert_refused(release(&mut network), "nothing_to_release");
-
-    // The retained half still answers for a false claim.
-    assert!(!mine_claim(&mut network, leaver, VaultIndex(0)));
-    assert_eq!(network.state.get_totals().reserve.0, parameters.operator_stake.0 / 2);
-}
-
-#[test]
-fn rollover_pays_its_fee_and_unlocks_the_leavers() {
-    let mut network = TestNetwork::start();
-    let (survivor, parameters) = (Watcher(0), network.config.parameters.clone());
-    let old_vaults: Vec<_> = network.state.list_free_vaults().collect();
-    for index in 0..2 {
-        assert!(!network.state.needs_rollover(&old_vaults[0].signer_set));
-        fund_and_join(&mut network, Operator(4 + index));
-        network.execute_action(Operator(index), Action::Leave).unwrap();
-        finish_epoch(&mut network);
-    }
-    assert!(network.state.needs_rollover(&old_vaults[0].signer_set));
-    let release_height = network.get_height().add_blocks(parameters.certificate_lifetime);
-
-    let leaver = Operator(0).get_address();
-    let listed: Vec<_> = (network.state.list_free_vaults())
-        .filter(|record| network.state.get_signers(&record.signer_set).contains(&leaver))
-        .map(|record| record.vault)
-        .collect();
-    for vault in &listed {
-        network.deposit(survivor, vault.amount);
-        network
-            .execute_action(survivor, Action::Redeem { vault_indexes: vec![vault.index] })
-            .unwrap();
-    }
-    network.settle_log();
-    for vault in &listed {
-        assert!(mine_claim(&mut network, survivor, vault.index));
-        network.mine_block(vec![network.build_repay(survivor, vault)]);
-    }
-    assert_eq!(network.get_balance(survivor).0, parameters.rollover_fee.0 * listed.len() as u64);
-    network.mine_until(release_height);
-    network.execute_action(Operator(0), Action::ReleaseStake).unwrap();
-    assert_eq!(network.get_member(Operator(0)).stake, Amount::ZERO);
-}
-
-#[test]
 fn cosigning_watcher_needs_a_quorum_and_every_live_watcher() {
     let mut network = TestNetwork::start();
     network.deposit(Watcher(1), network.config.parameters.watcher_stake);
     let approvers = [Watcher(0), Operator(0), Operator(1), Operator(2)];
-    assert_refused(join(&mut network, Watcher(1), &approvers[..3]), "no_quorum");
-    assert_refused(join(&mut network, Watcher(1), &approvers[1..]), "missing_watcher");
+    assert_refused(apply_for_seat(&mut network, Watcher(1), &approvers[..3]), "no_quorum");
+    assert_refused(apply_for_seat(&mut network, Watcher(1), &approvers[1..]), "missing_watcher");
     let approvals = build_application(&network, Watcher(2), &approvers).approvals;
     let misused = Application { approvals, ..build_application(&network, Watcher(1), &[]) };
     assert_refused(
         network.execute_action(Watcher(1), Action::Join(misused.into())),
         "invalid_signature",
     );
-    join(&mut network, Watcher(1), &approvers).unwrap();
+    apply_for_seat(&mut network, Watcher(1), &approvers).unwrap();
     network.mine_block(Vec::new());
     assert_eq!(network.state.get_roster(network.get_height()).unwrap().live_watchers.len(), 2);
 
@@ -233,7 +176,7 @@ fn each_invalid_application_has_its_own_code() {
         change(&mut application);
         assert_refused(network.execute_action(User(0), Action::Join(application.into())), code);
     }
-    assert_refused(join(&mut network, Operator(4), &[]), "insufficient_balance");
+    assert_refused(apply_for_seat(&mut network, Operator(4), &[]), "insufficient_balance");
 }
 
 #[test]
@@ -264,54 +207,4 @@ fn standing_watcher_bonds_without_a_vote_and_pays_for_frivolous_challenges() {
         STARTING_BALANCE.saturating_sub(parameters.channel_bond)
     );
     bond(&mut network, User(1)).unwrap();
-}
-
-#[test]
-fn leaving_before_or_after_a_false_claim_saves_no_stake() {
-    for leaves_first in [false, true] {
-        let mut network = start_network(5);
-        let (cheater, parameters) = (Operator(0), network.config.parameters.clone());
-        if leaves_first {
-            network.execute_action(cheater, Action::Leave).unwrap();
-            finish_epoch(&mut network);
-        }
-        assert!(!mine_claim(&mut network, cheater, VaultIndex(0)));
-        assert_refused(network.execute_action(cheater, Action::Leave), "wrong_status");
-        network.mine_until(network.get_height().add_blocks(parameters.certificate_lifetime));
-        assert_refused(network.execute_action(cheater, Action::ReleaseStake), "wrong_status");
-        assert_eq!(network.get_balance(cheater), Amount::ZERO);
-        assert_eq!(network.state.get_totals().reserve, parameters.operator_stake);
-    }
-}
-
-/// A Repay moves a whole vault to a member, and looks like a deposit to that member's key.
-#[test]
-fn moving_a_vault_mints_nothing_even_with_a_certificate_for_its_new_output() {
-    let (mut network, survivor) = (TestNetwork::start(), Watcher(0));
-    let totals = network.state.get_totals();
-    let old_vault = assign_vault(&mut network, survivor);
-    network.settle_log();
-    assert!(mine_claim(&mut network, survivor, old_vault.index));
-
-    let repay = network.build_repay(survivor, &old_vault);
-    let moved = Vault {
-        index: VaultIndex(1_000),
-        outpoint: OutPoint { txid: repay.compute_txid(), vout: 0 },
-        key: repay.outputs[0].get_key().unwrap(),
-        amount: repay.outputs[0].amount,
-        ..old_vault
-    };
-    assert_eq!(moved.amount, old_vault.amount);
-    let certificate =
-        network.certify_vault(&moved, &network.list_seated_actors(), network.get_height());
-    network.execute_operation(&certificate).unwrap();
-    network.mine_block(vec![repay]);
-    assert_eq!(network.state.get_totals(), totals);
-
-    let mut rescanned = Tree::default();
-    let config = write_genesis_state(&mut rescanned, &network.genesis, &network.balances).unwrap();
-    for (index, segment) in (0..).zip(&network.quorum.segments) {
-        Ledger::new(&config, &mut rescanned, &mut network.chain).execute_segment(index, segment);
-    }
-    assert_eq!(rescanned.compute_root(), network.state.compute_root());
 }

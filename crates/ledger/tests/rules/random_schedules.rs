@@ -58,7 +58,7 @@ impl Simulation {
         }
     }
 
-    fn pick_actor(&mut self) -> Actor {
+    fn choose_actor(&mut self) -> Actor {
         match self.random.random_range(0..18) {
             index @ ..7 => Operator(index),
             index @ ..9 => Watcher(index - 7),
@@ -67,7 +67,7 @@ impl Simulation {
     }
 
     fn run_step(&mut self) {
-        let (actor, other) = (self.pick_actor(), self.pick_actor());
+        let (actor, other) = (self.choose_actor(), self.choose_actor());
         let amount = Amount(10u64.pow(self.random.random_range(0..10)));
         match self.random.random_range(0..100) {
             0..8 => self.submit(actor, Action::Transfer { recipient: other.get_address(), amount }),

@@ -18,8 +18,12 @@ const TOTAL: Amount = Amount(51_000);
 const OWNER: Actor = User(0);
 const PAYER: Actor = Operator(0);
 
-fn withdraw(network: &mut TestNetwork, sender: Actor, it: &Withdrawal) -> Result<(), LedgerError> {
-    network.execute_action(sender, Action::Withdraw(Box::new(it.clone())))
+fn withdraw(
+    network: &mut TestNetwork,
+    sender: Actor,
+    terms: &Withdrawal,
+) -> Result<(), LedgerError> {
+    network.execute_action(sender, Action::Withdraw(Box::new(terms.clone())))
 }
 
 fn prove_connector(

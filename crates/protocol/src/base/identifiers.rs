@@ -65,7 +65,7 @@ pub struct OutPoint {
     pub vout: u32,
 }
 
-/// Where a transaction stands in the finalized chain. The coinbase has index 0.
+/// The position of a transaction in the finalized chain. The coinbase has index 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]

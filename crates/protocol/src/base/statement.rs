@@ -19,7 +19,7 @@ pub struct LeaseRenewal {
     pub signature: Signature,
 }
 
-/// A challenger's statement that its stake or standing bond answers for one dispute channel.
+/// A challenger's statement that its stake or standing bond is at risk in one dispute channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]

@@ -1,4 +1,4 @@
-//! Tags: the `OP_RETURN` output by which a base transaction speaks to the side ledger.
+//! Tags: the `OP_RETURN` output through which a base transaction passes data to the side ledger.
 //!
 //! A tag is the last output. Its script is `OP_RETURN` and one minimal push of `TVNA`, the format
 //! version and the encoded [`Tag`]. Anyone can write any tag, so readers authenticate it.

@@ -56,7 +56,7 @@ fn list_chain_txids(ledger: &Ledger, path: &ScriptPath) -> impl ExactSizeIterato
     history[..end].iter().rev().map(|position| ledger.chain.get_txid(*position))
 }
 
-fn summarize(ledger: &Ledger, script_hash: ScriptHash, txids: &[Txid]) -> Value {
+fn summarize_transactions(ledger: &Ledger, script_hash: ScriptHash, txids: &[Txid]) -> Value {
     let is_match = |output: &TxOut| hash_script(&output.script_pubkey) == script_hash;
     let (mut funded, mut spent) = (Vec::new(), Vec::new());
     for transaction in txids.iter().filter_map(|txid| ledger.get_transaction(txid)) {
@@ -84,8 +84,8 @@ pub async fn get_statistics(state: State, Path(path): Path<ScriptPath>) -> Reply
     Ok(Json(json!({
         "address": path.address,
         "scripthash": script_hash,
-        "chain_stats": summarize(&ledger, script_hash, &confirmed.collect::<Vec<_>>()),
-        "mempool_stats": summarize(&ledger, script_hash, &list_mempool_txids(&ledger, script_hash)),
+        "chain_stats": summarize_transactions(&ledger, script_hash, &confirmed.collect::<Vec<_>>()),
+        "mempool_stats": summarize_transactions(&ledger, script_hash, &list_mempool_txids(&ledger, script_hash)),
     })))
 }
 

@@ -15,16 +15,16 @@ use crate::Ledger;
 use crate::ledger::block::StoredBlock;
 use crate::ledger::chain::{Position, list_spent_outpoints};
 
-fn report_missing(txid: &Txid) -> HttpError {
+fn build_not_found_error(txid: &Txid) -> HttpError {
     HttpError::NotFound(format!("transaction {txid}"))
 }
 
 fn find_transaction(ledger: &Ledger, txid: &Txid) -> Reply<Transaction> {
-    ledger.get_transaction(txid).ok_or_else(|| report_missing(txid))
+    ledger.get_transaction(txid).ok_or_else(|| build_not_found_error(txid))
 }
 
 fn find_block(ledger: &Ledger, txid: &Txid) -> Reply<(Position, Arc<StoredBlock>)> {
-    let position = ledger.chain.get_position(txid).ok_or_else(|| report_missing(txid))?;
+    let position = ledger.chain.get_position(txid).ok_or_else(|| build_not_found_error(txid))?;
     Ok((position, Arc::clone(&ledger.chain.list_blocks()[position.height as usize])))
 }
 
