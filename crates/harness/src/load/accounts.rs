@@ -1,32 +1,32 @@
 //! The keys and nonces of the accounts that a schedule uses.
 
-use std::collections::HashMap;
-
 use anyhow::{Context as _, ensure};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rayon::prelude::*;
 use tovana_client::api::MAX_LISTED_ACCOUNTS;
 use tovana_client::{Client, Devnet};
-use tovana_protocol::{Action, Address, Amount, NetworkId, SecretKey, SignedAction};
+use tovana_protocol::{Action, Address, Amount, NetworkId, SignedAction};
 
 use super::nonces::Nonces;
+use super::signer::RandomizedSigner;
 use super::{Request, RequestKind};
 
-/// Deriving a key costs as much as signing, and keeping one costs 300 bytes.
-const MIN_REQUESTS_TO_CACHE_KEY: u8 = 8;
 const CONCURRENT_READ_COUNT: usize = 16;
 
-/// Indexed by devnet account index. Entries of unused accounts are zero.
+/// Indexed by devnet account index.
 pub(super) struct Accounts {
-    devnet: Devnet,
     network_id: NetworkId,
-    addresses: Vec<Address>,
+    /// `None` for an account that the schedule does not use.
+    signers: Vec<Option<RandomizedSigner>>,
     pub nonces: Nonces,
-    keys: HashMap<u64, SecretKey>,
 }
 
-/// For each account, `None` if it is unused, or else its saturated number of requests.
-type Usage = Vec<Option<u8>>;
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Usage {
+    Unused,
+    Recipient,
+    Sender,
+}
 
 impl Accounts {
     /// Derives the keys and reads the nonces in advance, so that neither counts as latency. Also
@@ -41,7 +41,8 @@ impl Accounts {
             anyhow::Ok((Self::derive(devnet, network_id, &usage), usage, deposits))
         };
         let (accounts, usage, deposits) = tokio::task::spawn_blocking(derive_accounts).await??;
-        let senders: Vec<_> = (0..usage.len()).filter(|&index| usage[index] > Some(0)).collect();
+        let is_sender = |index: &usize| usage[*index] == Usage::Sender;
+        let senders: Vec<_> = (0..usage.len()).filter(is_sender).collect();
         let reads: Vec<_> = (senders.chunks(MAX_LISTED_ACCOUNTS))
             .map(|indexes| accounts.read_nonces(client, indexes))
             .collect();
@@ -49,25 +50,17 @@ impl Accounts {
         Ok((accounts, deposits))
     }
 
-    fn derive(devnet: Devnet, network_id: NetworkId, usage: &Usage) -> Self {
-        let derive_key = |index: usize| devnet.derive_account_key(index as u64);
-        let derive_address = |(index, count): (usize, &Option<u8>)| {
-            count.map_or(Address([0; 32]), |_| derive_key(index).get_address())
+    fn derive(devnet: Devnet, network_id: NetworkId, usage: &[Usage]) -> Self {
+        let derive_signer = |(index, usage): (usize, &Usage)| {
+            (*usage != Usage::Unused)
+                .then(|| RandomizedSigner::new(&devnet.derive_account_key(index as u64)))
         };
-        let busy_indexes = (0..usage.len())
-            .into_par_iter()
-            .filter(|&index| usage[index] >= Some(MIN_REQUESTS_TO_CACHE_KEY));
-        Self {
-            devnet,
-            network_id,
-            addresses: usage.par_iter().enumerate().map(derive_address).collect(),
-            nonces: Nonces::new(usage.len()),
-            keys: busy_indexes.map(|index| (index as u64, derive_key(index))).collect(),
-        }
+        let signers = usage.par_iter().enumerate().map(derive_signer).collect();
+        Self { network_id, signers, nonces: Nonces::new(usage.len()) }
     }
 
     async fn read_nonces(&self, client: &Client, indexes: &[usize]) -> anyhow::Result<()> {
-        let addresses = indexes.iter().map(|&index| self.addresses[index]).collect();
+        let addresses = indexes.iter().map(|&index| self.get_address(index as u64)).collect();
         let nonces =
             client.list_nonces(&addresses).await.context("cannot read the senders' nonces")?;
         for (&index, nonce) in indexes.iter().zip(nonces) {
@@ -77,15 +70,15 @@ impl Accounts {
     }
 
     pub fn get_address(&self, index: u64) -> Address {
-        self.addresses[index as usize]
+        self.get_signer(index).address
     }
 
     pub fn sign_action(&self, index: u64, nonce: u64, action: Action) -> SignedAction {
-        let sign = |key| SignedAction::sign(&self.network_id, key, nonce, action);
-        match self.keys.get(&index) {
-            Some(key) => sign(key),
-            None => sign(&self.devnet.derive_account_key(index)),
-        }
+        self.get_signer(index).sign_action(&self.network_id, nonce, action)
+    }
+
+    fn get_signer(&self, index: u64) -> &RandomizedSigner {
+        self.signers[index as usize].as_ref().expect("the schedule uses the account")
     }
 }
 
@@ -97,18 +90,17 @@ pub(super) fn get_devnet(client: &Client) -> anyhow::Result<Devnet> {
 fn scan_requests(
     requests: impl Iterator<Item = Request>,
     account_count: u64,
-) -> anyhow::Result<(Usage, Vec<(u64, Amount)>)> {
-    let (mut usage, mut deposits) = (vec![None; account_count as usize], Vec::new());
-    let mut add_requests = |index: u64, count: u8| {
+) -> anyhow::Result<(Vec<Usage>, Vec<(u64, Amount)>)> {
+    let (mut usage, mut deposits) = (vec![Usage::Unused; account_count as usize], Vec::new());
+    let mut record_usage = |index: u64, role: Usage| {
         ensure!(index < account_count, "account index is {index}; the devnet has {account_count}");
-        let total: &mut u8 = usage[index as usize].get_or_insert(0);
-        *total = total.saturating_add(count);
+        usage[index as usize] = role.max(usage[index as usize]);
         Ok(())
     };
     for request in requests {
-        add_requests(request.sender, 1)?;
+        record_usage(request.sender, Usage::Sender)?;
         match request.kind {
-            RequestKind::Transfer { recipient } => add_requests(recipient, 0)?,
+            RequestKind::Transfer { recipient } => record_usage(recipient, Usage::Recipient)?,
             RequestKind::Deposit => deposits.push((request.sender, request.amount)),
             RequestKind::Withdraw => {}
         }

@@ -7,6 +7,7 @@
 mod accounts;
 mod bridge_workload;
 mod nonces;
+mod signer;
 mod trace;
 mod transfers;
 mod users;
