@@ -23,6 +23,11 @@ const MAX_RECEIPT_AGE: Duration = Duration::from_secs(2);
 const MAX_LAG_BLOCKS: u64 = 3;
 /// A node whose receipts name blocks this much older than another node's has fallen behind.
 const MAX_LAG_MS: u64 = 400;
+/// Tens of thousands of submissions that each retried every second would saturate the client.
+const RETRY_SPACING: Duration = Duration::from_micros(200);
+/// A mempool keeps an operation for 30 s. If the next request came later than that, a sender's
+/// queued nonces would expire in turn, and each gap would hold up all the later ones.
+pub(crate) const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(8);
 
 pub(crate) struct Directory {
     /// Operators first.
@@ -37,6 +42,8 @@ pub(crate) struct Directory {
     newest_timestamp_ms: AtomicU64,
     /// The operators that are asked first. Empty until they are measured.
     nearby_indexes: Mutex<Vec<usize>>,
+    /// The earliest time of the next delayed retry of any submission.
+    next_retry_time: Mutex<Instant>,
 }
 
 /// One pass over the nodes, in which each is selected once.
@@ -63,6 +70,7 @@ impl Directory {
             last_receipts: Mutex::new(vec![None; nodes.len()]),
             newest_timestamp_ms: AtomicU64::new(0),
             nearby_indexes: Mutex::default(),
+            next_retry_time: Mutex::new(Instant::now()),
             nodes,
         }
     }
@@ -155,6 +163,17 @@ impl Directory {
     pub fn record_latency(&self, latency: Duration) {
         let mut average = self.average_latency.lock();
         *average = (*average * 63 + latency.min(MAX_HEDGE_DELAY)) / 64;
+    }
+
+    /// Returns when to retry: after `delay`, and behind the retries that are already waiting.
+    pub fn reserve_retry_time(&self, delay: Duration) -> Instant {
+        let now = Instant::now();
+        if delay.is_zero() {
+            return now;
+        }
+        let mut next_time = self.next_retry_time.lock();
+        *next_time = (*next_time + RETRY_SPACING).clamp(now, now + MAX_ATTEMPT_INTERVAL);
+        (now + delay).max(*next_time)
     }
 
     /// How long to wait for one node before also asking another. It follows the latency, so that

@@ -18,14 +18,13 @@ use tovana_protocol::{CertifiedHeader, InclusionProof, OperationId, encode};
 
 use self::attempt::Attempt;
 use crate::api::{ApiError, ErrorCode};
-use crate::directory::{Rotation, compute_overload_delay, compute_retry_delay};
+use crate::directory::{
+    MAX_ATTEMPT_INTERVAL, Rotation, compute_overload_delay, compute_retry_delay,
+};
 use crate::{Client, ClientError, NodeError};
 
 /// The hedge delay doubles this many times, so a stalled network gets few repeated requests.
 const MAX_HEDGE_DOUBLINGS: u32 = 3;
-/// A mempool keeps an operation for 30 s. If the next request came later than that, a sender's
-/// queued nonces would expire in turn, and each gap would hold up all the later ones.
-const MAX_HEDGE_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a node that is up to date may leave operations unanswered, in case it censors them.
 const MAX_HEDGE_DEFERRAL: Duration = Duration::from_millis(1_500);
 const DEFERRAL_STEP: Duration = Duration::from_millis(50);
@@ -214,7 +213,7 @@ impl Submission {
             let now = Instant::now();
             let factor = 1 << self.hedge_count.min(MAX_HEDGE_DOUBLINGS);
             self.next_attempt_time =
-                now + MAX_HEDGE_INTERVAL.min(directory.get_hedge_delay() * factor);
+                now + MAX_ATTEMPT_INTERVAL.min(directory.get_hedge_delay() * factor);
             self.silent_node = Some((selection.index, now));
             self.awaited_node = self.silent_node;
         }
@@ -230,7 +229,7 @@ impl Submission {
     /// Stops waiting for the newest attempt, which stays open.
     fn schedule_attempt(&mut self, delay: Duration) {
         (self.silent_node, self.awaited_node) = (None, None);
-        self.next_attempt_time = Instant::now() + delay;
+        self.next_attempt_time = self.client.directory.reserve_retry_time(delay);
     }
 
     /// A failed attempt is replaced only if it was the newest, so attempts do not multiply.

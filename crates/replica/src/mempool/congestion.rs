@@ -4,6 +4,9 @@
 //! is high until this node's operations are late in block after block. It then falls to what the
 //! chain executes of them in [`TARGET_DELAY`], and stays there while anything is refused.
 //!
+//! Only operations that could execute when they arrived count as late. The others also wait for
+//! their sender's earlier nonces, and refusing more would only hold those up.
+//!
 //! Senders share the limit by dynamic thresholds (Choudhury and Hahne, 1998): the less room is
 //! left, the fewer operations one sender may queue. So the busiest senders are refused first.
 
@@ -16,8 +19,8 @@ const MIN_LATE_TIME: Duration = Duration::from_millis(300);
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// The limit stays for this long after the last sign of congestion, so that it does not oscillate.
 const HOLD_TIME: Duration = Duration::from_secs(1);
-/// Covers the operations that arrive during a change of leader.
-const MIN_LIMIT: usize = 1_024;
+/// Covers one of 40 nodes' share of 25 s of outage at 3,000 operations a second.
+const MIN_LIMIT: usize = 2_048;
 /// A sender may queue this many times the room that is left.
 const SENDER_FACTOR: usize = 16;
 
@@ -31,12 +34,29 @@ pub struct Congestion {
     refusing_until: Option<Instant>,
 }
 
+/// The owned operations of one commit.
+#[derive(Default)]
+pub struct CommitSample {
+    weight: usize,
+    total_delay: Duration,
+    delay_count: u32,
+}
+
 /// The most weight of owned operations that may wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limit {
     shared: usize,
     /// For a sender with nothing else in the mempool.
     first_operation: usize,
+}
+
+impl CommitSample {
+    /// `delay` is `None` for an operation that arrived ahead of its nonce.
+    pub fn add_operation(&mut self, weight: usize, delay: Option<Duration>) {
+        self.weight += weight;
+        self.total_delay += delay.unwrap_or_default();
+        self.delay_count += u32::from(delay.is_some());
+    }
 }
 
 impl Limit {
@@ -55,10 +75,10 @@ impl Congestion {
         Self { max_weight, commits, late_since, congested_until, refusing_until }
     }
 
-    /// Records a commit whose owned operations had `weight`, and waited `mean_delay`.
-    pub fn record_commit(&mut self, weight: usize, mean_delay: Duration, now: Instant) {
+    pub fn record_commit(&mut self, sample: &CommitSample, now: Instant) {
         while self.commits.pop_front_if(|(time, _)| now >= *time + RATE_WINDOW).is_some() {}
-        self.commits.push_back((now, weight));
+        self.commits.push_back((now, sample.weight));
+        let Some(mean_delay) = sample.total_delay.checked_div(sample.delay_count) else { return };
         self.late_since = (mean_delay > TARGET_DELAY).then(|| self.late_since.unwrap_or(now));
         if self.late_since.is_some_and(|start| now >= start + MIN_LATE_TIME) {
             self.congested_until = Some(now + HOLD_TIME);
@@ -102,15 +122,26 @@ mod tests {
     #[test]
     fn the_limit_falls_only_after_several_late_commits_and_holds_while_it_refuses() {
         let (mut now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
-        congestion.record_commit(5_000, 2 * TARGET_DELAY, now);
+        let mut sample = CommitSample::default();
+        sample.add_operation(5_000, Some(2 * TARGET_DELAY));
+        congestion.record_commit(&sample, now);
         assert_eq!(congestion.get_limit(now).shared, MAX_WEIGHT);
         now += MIN_LATE_TIME;
-        congestion.record_commit(5_000, 2 * TARGET_DELAY, now);
+        congestion.record_commit(&sample, now);
         assert_eq!(congestion.get_limit(now).shared, 7_000);
 
         congestion.record_refusal(now + HOLD_TIME / 2);
         assert_eq!(congestion.get_limit(now + HOLD_TIME).shared, MIN_LIMIT);
         assert_eq!(congestion.get_limit(now + 2 * HOLD_TIME).shared, MAX_WEIGHT);
+    }
+
+    #[test]
+    fn operations_that_waited_for_earlier_nonces_are_no_sign_of_congestion() {
+        let (now, mut congestion) = (Instant::now(), Congestion::new(MAX_WEIGHT));
+        let mut sample = CommitSample::default();
+        sample.add_operation(5_000, None);
+        (0..9).for_each(|index| congestion.record_commit(&sample, now + MIN_LATE_TIME * index));
+        assert_eq!(congestion.get_limit(now + MIN_LATE_TIME * 8).shared, MAX_WEIGHT);
     }
 
     #[test]

@@ -31,7 +31,7 @@ use self::admission::{Candidate, Readiness};
 pub use self::admission::{admit_forwarded, has_executable};
 pub use self::batches::Batch;
 use self::batches::BatchCache;
-use self::congestion::{Congestion, Limit};
+use self::congestion::{CommitSample, Congestion, Limit};
 pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};
 pub use self::pending::{Pending, encode_batches, split_batches};
@@ -179,14 +179,13 @@ impl Mempool {
         segments: impl Iterator<Item = &'a Arc<CheckedSegment>>,
     ) {
         let now = Instant::now();
-        let (mut owned_weight, mut total_delay, mut copies) = (0, Duration::ZERO, Vec::new());
+        let (mut sample, mut copies) = (CommitSample::default(), Vec::new());
         for (segment_index, checked) in (first_index..).zip(segments) {
             let mut removed = self.remove_segment(checked);
             for (index, entry) in removed.extract_if(.., |(_, entry)| entry.source.is_none()) {
                 let Pending { id, arrival, .. } = *entry.pending;
-                let weight = entry.pending.get_weight() as u32;
-                owned_weight += weight;
-                total_delay += now.saturating_duration_since(arrival) * weight;
+                let delay = entry.was_executable.then(|| now.saturating_duration_since(arrival));
+                sample.add_operation(entry.pending.get_weight(), delay);
                 let nonce = entry.pending.get_slot().1;
                 let used = LedgerError::NonceUsed { nonce, expected: nonce.saturating_add(1) };
                 let is_same = id == checked.hashed.operation_ids[index];
@@ -199,9 +198,7 @@ impl Mempool {
             // Freeing takes longer than removing, and the next commit would wait for it.
             rayon::spawn(|| drop(copies));
         }
-        if let Some(mean_delay) = total_delay.checked_div(owned_weight) {
-            self.contents.lock().congestion.record_commit(owned_weight as usize, mean_delay, now);
-        }
+        self.contents.lock().congestion.record_commit(&sample, now);
     }
 
     /// Returns the entries with their indexes in `segment`, so that they are freed without the lock.
@@ -257,7 +254,9 @@ impl Mempool {
                         contents.unsent.push(Arc::clone(&pending));
                     }
                     contents.queues.remove(slot);
-                    contents.queues.insert(pending, None, vec![waiter]);
+                    let entry = contents.queues.insert(pending, None);
+                    entry.waiters = vec![waiter];
+                    entry.was_executable = readiness == Readiness::Executable;
                 }
             }
         }
@@ -282,7 +281,7 @@ impl Mempool {
         let queues = &mut self.contents.lock().queues;
         for (peer, pending) in operations {
             if has_forwarding_room(queues, peer) && queues.get_mut(pending.get_slot()).is_none() {
-                queues.insert(pending, Some(peer), Vec::new());
+                queues.insert(pending, Some(peer));
             }
         }
         self.insertions.send_replace(());

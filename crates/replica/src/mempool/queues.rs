@@ -28,6 +28,8 @@ pub struct Entry {
     /// The view of the last proposal that held the operation.
     pub proposed_view: Option<u64>,
     pub waiters: Vec<Waiter>,
+    /// It is owned and arrived with no earlier nonce outstanding, so only the chain delays it.
+    pub was_executable: bool,
     /// It has waited so long that it is probably blocked by a gap in the nonces.
     is_stale: bool,
     /// Copies from `pending`, which is rarely in the cache.
@@ -103,7 +105,7 @@ impl Queues {
     }
 
     /// The slot of `pending` must be free.
-    pub fn insert(&mut self, pending: Arc<Pending>, source: Source, waiters: Vec<Waiter>) {
+    pub fn insert(&mut self, pending: Arc<Pending>, source: Source) -> &mut Entry {
         let ((sender, nonce), arrival) = (pending.get_slot(), pending.arrival);
         let weight = pending.get_weight();
         *self.weights.entry(source).or_default() += weight;
@@ -118,14 +120,15 @@ impl Queues {
             source,
             refreshed: arrival,
             proposed_view: None,
-            waiters,
+            waiters: Vec::new(),
+            was_executable: false,
             is_stale: false,
             nonce,
             weight,
             rank,
         };
         let queue = self.entries.entry(sender).or_insert_with(|| VecDeque::with_capacity(1));
-        queue.insert(find_nonce(queue, nonce).unwrap_or_else(|index| index), entry);
+        queue.insert_mut(find_nonce(queue, nonce).unwrap_or_else(|index| index), entry)
     }
 
     pub fn remove(&mut self, (sender, nonce): Slot) -> Option<Entry> {
