@@ -143,23 +143,23 @@ impl Generator {
             stop.run_until_cancelled(tokio::time::sleep(delay)).await;
         }
         let (start, start_us) = (Instant::now(), get_unix_time_us());
-        let _fillers = AbortOnDropHandle::new(tokio::spawn(self.sender.clone().fill_gaps()));
         let mut ticks = tokio::time::interval(self.options.batch_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut requests = requests.peekable();
-        while requests.peek().is_some() && !stop.is_cancelled() {
+        while !self.tasks.is_empty() || requests.peek().is_some() && !stop.is_cancelled() {
             ticks.tick().await;
             let elapsed = start.elapsed();
-            while let Some(request) = requests.next_if(|request| request.offset <= elapsed) {
+            let is_due = |request: &Request| request.offset <= elapsed && !stop.is_cancelled();
+            while let Some(request) = requests.next_if(is_due) {
                 self.start_request(request, start_us + request.offset.as_micros() as u64);
             }
             (0..self.batches.len()).for_each(|affinity| self.send_batch(affinity));
+            for (fillers, affinity) in self.sender.take_fillers() {
+                self.tasks.spawn(self.sender.clone().send_transfers(fillers, affinity));
+            }
             while let Some(result) = self.tasks.try_join_next() {
                 result??;
             }
-        }
-        while let Some(result) = self.tasks.join_next().await {
-            result??;
         }
         self.sender.stop_retries();
         Ok(())

@@ -180,20 +180,17 @@ impl TransferSender {
         }
     }
 
-    /// Sends a minimal transfer for each refused nonce that blocks an idle sender's later ones.
-    pub async fn fill_gaps(self: Arc<Self>) {
-        loop {
-            let start = Instant::now();
-            tokio::time::sleep(FILLER_DELAY).await;
-            for (sender, nonces) in self.accounts.nonces.take_idle_gaps(start) {
-                for nonces in Vec::from_iter(nonces).chunks(MAX_BATCH_OPERATIONS) {
-                    let fillers = nonces.iter().map(|nonce| self.build_filler(sender, *nonce));
-                    tokio::spawn(
-                        self.clone().send_transfers(fillers.collect(), self.get_affinity(sender)),
-                    );
-                }
+    /// Returns, with their affinity, batches of minimal transfers for the refused nonces that block
+    /// an idle sender's later ones.
+    pub fn take_fillers(&self) -> Vec<(Vec<Transfer>, usize)> {
+        let mut batches = Vec::new();
+        for (sender, nonces) in self.accounts.nonces.take_idle_gaps(Instant::now() - FILLER_DELAY) {
+            for nonces in Vec::from_iter(nonces).chunks(MAX_BATCH_OPERATIONS) {
+                let fillers = nonces.iter().map(|nonce| self.build_filler(sender, *nonce));
+                batches.push((fillers.collect(), self.get_affinity(sender)));
             }
         }
+        batches
     }
 
     fn build_filler(&self, sender: u64, nonce: u64) -> Transfer {
