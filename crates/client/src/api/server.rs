@@ -20,7 +20,9 @@ use tokio::task::JoinSet;
 
 use super::{ApiError, ErrorCode, MAX_REQUEST_BYTES};
 
-const MAX_STREAMS_PER_CONNECTION: u32 = 1_024;
+/// After an outage, thousands of requests may wait for an earlier nonce. If they took every stream,
+/// the request with that nonce would queue behind them until their timeout.
+const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
 
@@ -104,7 +106,7 @@ pub async fn serve_router(mut listener: TcpListener, router: Router) -> Infallib
     builder
         .http2()
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-        .max_pending_accept_reset_streams(4 * MAX_STREAMS_PER_CONNECTION as usize);
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
     let mut connections = JoinSet::new();
     loop {
         let (stream, _) = Listener::accept(&mut listener).await;
