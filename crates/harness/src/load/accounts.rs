@@ -21,6 +21,9 @@ pub(super) struct Accounts {
     pub nonces: Nonces,
 }
 
+/// The account index and the amount of each deposit.
+type Deposits = Vec<(u64, Amount)>;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Usage {
     Unused,
@@ -29,12 +32,11 @@ enum Usage {
 }
 
 impl Accounts {
-    /// Derives the keys and reads the nonces in advance, so that neither counts as latency. Also
-    /// returns the account and amount of each deposit.
+    /// Derives the keys and reads the nonces in advance, so that neither counts as latency.
     pub async fn prepare(
         client: &Client,
         requests: impl Iterator<Item = Request> + Send + 'static,
-    ) -> anyhow::Result<(Self, Vec<(u64, Amount)>)> {
+    ) -> anyhow::Result<(Self, Deposits)> {
         let (devnet, network_id) = (get_devnet(client)?, *client.get_network_id());
         let derive_accounts = move || {
             let (usage, deposits) = scan_requests(requests, devnet.account_count)?;
@@ -90,7 +92,7 @@ pub(super) fn get_devnet(client: &Client) -> anyhow::Result<Devnet> {
 fn scan_requests(
     requests: impl Iterator<Item = Request>,
     account_count: u64,
-) -> anyhow::Result<(Vec<Usage>, Vec<(u64, Amount)>)> {
+) -> anyhow::Result<(Vec<Usage>, Deposits)> {
     let (mut usage, mut deposits) = (vec![Usage::Unused; account_count as usize], Vec::new());
     let mut record_usage = |index: u64, role: Usage| {
         ensure!(index < account_count, "account index is {index}; the devnet has {account_count}");

@@ -195,7 +195,7 @@ mod tests {
 
     use super::*;
 
-    /// The marshal caches blocks by digest, so a second body for a digest could displace the first.
+    /// Operators cache blocks by digest, so a second body for a digest could displace the first.
     #[test]
     fn a_mutated_block_fails_to_decode_or_has_another_digest() {
         let header = Header::from_genesis(&TestNetwork::start().genesis);
