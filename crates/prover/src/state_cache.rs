@@ -123,8 +123,10 @@ mod tests {
     #[test]
     fn only_unshared_nodes_count_against_the_limit() {
         for (write_count, expected) in [(5, 8), (10_000, 2)] {
-            let mut cache = StateCache::new(2_000_000);
-            build_states(write_count).into_iter().for_each(|state| cache.insert(state));
+            let states = build_states(write_count);
+            let state_bytes = states[0].settlement.ledger.count_unshared_bytes(&Tree::default());
+            let mut cache = StateCache::new(state_bytes * 5 / 2);
+            states.into_iter().for_each(|state| cache.insert(state));
             assert_eq!(cache.entries.len(), expected, "{write_count} writes a state");
             let nearest = cache.find_nearest(Position { height: BaseHeight(8), step_count: 1 });
             assert_eq!(nearest.unwrap().get_height(), BaseHeight(7));
