@@ -125,7 +125,8 @@ mod tests {
         for (write_count, expected) in [(5, 8), (10_000, 2)] {
             let states = build_states(write_count);
             let state_bytes = states[0].settlement.ledger.count_unshared_bytes(&Tree::default());
-            let mut cache = StateCache::new(state_bytes * 5 / 2);
+            // States that differ in every value still share their keys, which are half of the bytes.
+            let mut cache = StateCache::new(state_bytes * 7 / 4);
             states.into_iter().for_each(|state| cache.insert(state));
             assert_eq!(cache.entries.len(), expected, "{write_count} writes a state");
             let nearest = cache.find_nearest(Position { height: BaseHeight(8), step_count: 1 });

@@ -79,6 +79,19 @@ fn version_1_is_read_from_files_only() {
 }
 
 #[test]
+fn versions_that_differ_in_every_value_share_their_keys() {
+    let original = build_tree(20_000, &[0; 16]);
+    let mut changed = original.clone();
+    (0..20_000).for_each(|index| changed.set(derive_key(index), &[1]));
+    let loaded = original.read_related_snapshot(encode_snapshot(&changed).as_slice()).unwrap();
+    for tree in [changed, loaded] {
+        let key_bytes = 20_000 * 32;
+        let total_bytes = tree.count_unshared_bytes(&Tree::default());
+        assert!(tree.count_unshared_bytes(&original) < total_bytes - key_bytes);
+    }
+}
+
+#[test]
 fn related_snapshot_shares_unchanged_subtrees() {
     let original = build_tree(20_000, &[0; 16]);
     let mut changed = original.clone();

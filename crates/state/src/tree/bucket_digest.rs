@@ -4,34 +4,34 @@
 
 use tovana_protocol::Digest;
 
-use super::subtree::BUCKET_CAPACITY;
-use super::{Entry, to_sort_key};
+use super::bucket::{BUCKET_CAPACITY, BucketSlice};
+use super::to_sort_key;
 use crate::Key;
 use crate::node::{encode_branch, get_side};
 
 /// `entries` are a bucket at `top_depth`, or the part of one below a node at that depth.
-pub(super) fn compute_bucket_digest(entries: &[Entry], top_depth: usize) -> Digest {
+pub(super) fn compute_bucket_digest(entries: BucketSlice, top_depth: usize) -> Digest {
     // A node's digest and its number of entries are kept at the index of its first entry.
     let (mut digests, mut lengths) = ([Digest::ZERO; BUCKET_CAPACITY], [1; BUCKET_CAPACITY]);
-    for (digest, entry) in digests.iter_mut().zip(entries) {
-        *digest = entry.encode_leaf().compress();
+    for (digest, (key, value)) in digests.iter_mut().zip(entries.iter()) {
+        *digest = value.encode_leaf(key).compress();
     }
     // The depth of the branch between each entry and the next.
     let mut split_depths = [None; BUCKET_CAPACITY];
-    for (split_depth, [left, right]) in split_depths.iter_mut().zip(entries.array_windows()) {
-        *split_depth = Some(count_common_bits(&left.key, &right.key));
+    for (split_depth, [left, right]) in split_depths.iter_mut().zip(entries.keys.array_windows()) {
+        *split_depth = Some(count_common_bits(left, right));
     }
     let end_depth = split_depths.iter().flatten().max().map_or(0, |depth| depth + 1);
     for depth in (top_depth..end_depth).rev() {
         let mut index = 0;
-        while index < entries.len() {
+        while index < entries.keys.len() {
             let next = index + lengths[index];
             if split_depths[next - 1] == Some(depth) {
                 digests[index] = encode_branch(&[digests[index], digests[next]]).compress();
                 lengths[index] += lengths[next];
             } else if lengths[index] > 1 {
                 let mut children = [Digest::ZERO; 2];
-                children[get_side(&entries[index].key, depth)] = digests[index];
+                children[get_side(&entries.keys[index], depth)] = digests[index];
                 digests[index] = encode_branch(&children).compress();
             }
             index += lengths[index];

@@ -1,4 +1,4 @@
-//! A key and its value, in 48 bytes.
+//! A key and its value. An account takes 16 bytes, with no allocation.
 
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -35,20 +35,11 @@ pub(super) struct LongValue {
     bytes: Box<[u8]>,
 }
 
-const _: () = assert!(size_of::<Entry>() == 48);
+const _: () = assert!(size_of::<Value>() == 16);
 
 impl Entry {
     pub fn new(key: Key, value: &[u8]) -> Self {
         Self { key, value: Value::new(value) }
-    }
-
-    pub(super) fn encode_leaf(&self) -> Preimage {
-        if let Value::Long(value) = &self.value
-            && let Some(digest) = &value.digest
-        {
-            return node::encode_hashed_leaf(&self.key, digest);
-        }
-        self.value.read(|bytes| node::encode_leaf(&self.key, bytes))
     }
 }
 
@@ -63,6 +54,15 @@ impl Value {
         let mut prefix = [0; STORED_BYTES];
         prefix[..start.len()].copy_from_slice(start);
         Self::Short { length: value.len() as u8, prefix }
+    }
+
+    pub fn encode_leaf(&self, key: &Key) -> Preimage {
+        if let Self::Long(value) = self
+            && let Some(digest) = &value.digest
+        {
+            return node::encode_hashed_leaf(key, digest);
+        }
+        self.read(|bytes| node::encode_leaf(key, bytes))
     }
 
     #[inline]

@@ -5,10 +5,11 @@ use alloc::vec::Vec;
 use rayon::prelude::*;
 use tovana_protocol::Digest;
 
-use super::Entry;
+use super::bucket::BucketSlice;
 use super::bucket_digest::compute_bucket_digest;
-use super::subtree::{Content, Subtree, split_by_side};
-use crate::{Preimage, node};
+use super::entry::Value;
+use super::subtree::{Content, Subtree};
+use crate::{Key, Preimage, node};
 
 /// Subtrees at this depth are the unit of parallel hashing.
 const PARALLEL_HASH_DEPTH: usize = 8;
@@ -55,12 +56,12 @@ pub(super) struct NodeRef<'a> {
 #[derive(Clone, Copy)]
 enum Target<'a> {
     Subtree(&'a Subtree),
-    Entries(&'a [Entry]),
+    Entries(BucketSlice<'a>),
 }
 
 pub(super) enum NodeKind<'a> {
     Empty,
-    Leaf(&'a Entry),
+    Leaf(&'a Key, &'a Value),
     Branch([NodeRef<'a>; 2]),
 }
 
@@ -74,31 +75,31 @@ impl<'a> NodeRef<'a> {
         let entries = match self.target {
             Target::Entries(entries) => entries,
             Target::Subtree(subtree) => match &subtree.content {
-                Content::Bucket(entries) => entries,
+                Content::Bucket(bucket) => bucket.as_slice(),
                 Content::Branch(children) => {
                     return NodeKind::Branch(children.each_ref().map(|it| Self::new(it, depth)));
                 }
             },
         };
-        match entries {
+        match entries.keys {
             [] => NodeKind::Empty,
-            [entry] => NodeKind::Leaf(entry),
+            [key] => NodeKind::Leaf(key, &entries.values[0]),
             _ => NodeKind::Branch(
-                split_by_side(entries, self.depth, |entry| &entry.key)
+                (entries.split_by_side(self.depth))
                     .map(|half| Self { depth, target: Target::Entries(half) }),
             ),
         }
     }
 
     /// Lists the entries below this node, in ascending order of key.
-    pub fn list_entries(self) -> impl Iterator<Item = &'a Entry> {
+    pub fn list_entries(self) -> impl Iterator<Item = (&'a Key, &'a Value)> {
         let mut stack = alloc::vec![self.target];
         let buckets = core::iter::from_fn(move || {
             loop {
                 match stack.pop()? {
                     Target::Entries(entries) => return Some(entries),
                     Target::Subtree(subtree) => match &subtree.content {
-                        Content::Bucket(entries) => return Some(entries),
+                        Content::Bucket(bucket) => return Some(bucket.as_slice()),
                         Content::Branch(children) => {
                             stack.extend(children.iter().rev().map(Target::Subtree));
                         }
@@ -106,14 +107,14 @@ impl<'a> NodeRef<'a> {
                 }
             }
         });
-        buckets.flatten()
+        buckets.flat_map(BucketSlice::iter)
     }
 
     /// Returns `None` for an empty subtree.
     pub fn compute_preimage(self) -> Option<Preimage> {
         match self.get_kind() {
             NodeKind::Empty => None,
-            NodeKind::Leaf(entry) => Some(entry.encode_leaf()),
+            NodeKind::Leaf(key, value) => Some(value.encode_leaf(key)),
             NodeKind::Branch([left, right]) => {
                 Some(node::encode_branch(&[left.compute_digest(), right.compute_digest()]))
             }
@@ -124,7 +125,7 @@ impl<'a> NodeRef<'a> {
         match self.target {
             Target::Entries(entries) => compute_bucket_digest(entries, self.depth),
             Target::Subtree(subtree) => *subtree.digest.get_or_init(|| match &subtree.content {
-                Content::Bucket(entries) => compute_bucket_digest(entries, self.depth),
+                Content::Bucket(bucket) => compute_bucket_digest(bucket.as_slice(), self.depth),
                 Content::Branch(children) => {
                     let hash_child = |child| Self::new(child, self.depth + 1).compute_digest();
                     node::encode_branch(&children.each_ref().map(hash_child)).compress()

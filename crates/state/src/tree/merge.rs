@@ -1,9 +1,8 @@
 //! Applies sorted writes to a subtree. Each node is copied at most once, and only if it is shared.
 
 use alloc::sync::Arc;
-use alloc::vec::Vec;
 
-use super::entry::{Entry, Value};
+use super::entry::Value;
 use super::hashing::NodeRef;
 use super::prefetch::{prefetch_paths, prefetch_reference_count};
 use super::subtree::{Content, Subtree, concatenate_buckets, split_by_side};
@@ -78,39 +77,15 @@ fn merge_with(
             }
             change
         }
-        Content::Bucket(entries) => {
-            let applied_count = overwrite_entries(entries, writes);
+        Content::Bucket(bucket) => {
+            let applied_count = bucket.overwrite_values(writes);
             if applied_count == writes.len() {
                 return 0;
             }
-            let merged = merge_entries(entries, &writes[applied_count..]);
-            let change = merged.len() as i64 - entries.len() as i64;
+            let merged = bucket.merge_entries(&writes[applied_count..]);
+            let change = merged.len() as i64 - bucket.len() as i64;
             *subtree = Subtree::build(&merged, depth);
             change
         }
     }
-}
-
-/// Applies the leading writes that only replace a value, as most do, and returns their number.
-fn overwrite_entries(entries: &mut Arc<[Entry]>, writes: &[Write]) -> usize {
-    let overwrite_entry = |(key, value): &Write| {
-        let (value, index) = (value.as_ref()?, entries.iter().position(|it| it.key == *key)?);
-        Arc::make_mut(entries)[index].value = value.clone();
-        Some(())
-    };
-    writes.iter().map_while(overwrite_entry).count()
-}
-
-fn merge_entries(entries: &[Entry], writes: &[Write]) -> Vec<Entry> {
-    let mut merged = Vec::with_capacity(entries.len() + writes.len());
-    let mut entries = entries.iter().peekable();
-    for (key, value) in writes {
-        while let Some(entry) = entries.next_if(|entry| entry.key < *key) {
-            merged.push(entry.clone());
-        }
-        entries.next_if(|entry| entry.key == *key);
-        merged.extend(value.clone().map(|value| Entry { key: *key, value }));
-    }
-    merged.extend(entries.cloned());
-    merged
 }

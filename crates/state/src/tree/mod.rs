@@ -1,5 +1,6 @@
 //! The native backend: the whole tree in memory, with structural sharing and lazy hashing.
 
+mod bucket;
 mod bucket_digest;
 mod entry;
 mod hashing;
@@ -17,6 +18,7 @@ use core::{fmt, mem};
 use rayon::prelude::*;
 use tovana_protocol::{Digest, Domain};
 
+use self::bucket::Bucket;
 pub use self::entry::Entry;
 use self::entry::Value;
 use self::hashing::{NodeKind, NodeRef};
@@ -71,7 +73,7 @@ impl Tree {
     pub fn iter(&self) -> impl Iterator<Item = (&Key, Vec<u8>)> {
         NodeRef::new(&self.root, 0)
             .list_entries()
-            .map(|entry| (&entry.key, entry.value.read(<[u8]>::to_vec)))
+            .map(|(key, value)| (key, value.read(<[u8]>::to_vec)))
     }
 
     /// Hashes the nodes that changed. Every clone that shares a node shares its digest.
@@ -85,8 +87,8 @@ impl Tree {
         loop {
             match node.get_kind() {
                 NodeKind::Empty => return Proof { siblings, leaf: None },
-                NodeKind::Leaf(entry) => {
-                    let leaf = Leaf { key: entry.key, value: entry.value.read(<[u8]>::to_vec) };
+                NodeKind::Leaf(key, value) => {
+                    let leaf = Leaf { key: *key, value: value.read(<[u8]>::to_vec) };
                     return Proof { siblings, leaf: Some(leaf) };
                 }
                 NodeKind::Branch(children) => {
@@ -123,10 +125,7 @@ impl Tree {
         loop {
             match &subtree.content {
                 Content::Branch(children) => subtree = &children[get_side(key, depth)],
-                // A linear scan lets the processor fetch the bucket's cache lines concurrently.
-                Content::Bucket(entries) => {
-                    return Some(&entries.iter().find(|entry| entry.key == *key)?.value);
-                }
+                Content::Bucket(bucket) => return bucket.find_value(key),
             }
             depth += 1;
         }
@@ -178,7 +177,7 @@ impl Store for Tree {
 
 impl Drop for Tree {
     fn drop(&mut self) {
-        let content = mem::replace(&mut self.root.content, Content::Bucket(Arc::default()));
+        let content = mem::replace(&mut self.root.content, Content::Bucket(Bucket::default()));
         if let Content::Branch(children) = content
             && let Some(children) = Arc::into_inner(children)
         {

@@ -8,6 +8,7 @@ use alloc::vec;
 use alloc::vec::Vec;
 use core::hint::black_box;
 
+use super::entry::Value;
 use super::subtree::{Content, Subtree};
 use crate::Key;
 use crate::node::get_side;
@@ -32,21 +33,28 @@ pub(super) fn prefetch_paths<'a>(
                 *subtree = &children[side];
                 true
             }
-            Content::Bucket(entries) => {
-                buckets.push(&**entries);
+            Content::Bucket(bucket) => {
+                buckets.push(bucket);
                 false
             }
         });
         depth += 1;
     }
-    black_box(buckets.into_iter().flatten().fold(0, |checksum, entry| checksum ^ entry.key.0[0]));
+    for bucket in buckets {
+        black_box(bucket.keys.iter().fold(0, |checksum, key| checksum ^ key.0[0]));
+        prefetch_values(&bucket.values);
+    }
+}
+
+fn prefetch_values(values: &[Value]) {
+    black_box(values.iter().filter(|value| matches!(value, Value::Long(_))).count());
 }
 
 /// An atomic update waits for its cache line alone, but plain loads overlap.
 #[inline]
 pub(super) fn prefetch_reference_count(subtree: &Subtree) {
     black_box(match &subtree.content {
-        Content::Bucket(entries) => Arc::strong_count(entries),
+        Content::Bucket(bucket) => Arc::strong_count(&bucket.keys) ^ Arc::strong_count(&bucket.values),
         Content::Branch(children) => Arc::strong_count(children),
     });
 }
@@ -58,10 +66,10 @@ pub(super) fn release_nodes(children: [Subtree; 2]) {
         batch.extend(stack.drain(stack.len().saturating_sub(BRANCHES_PER_RELEASE)..).flatten());
         batch.iter().for_each(prefetch_reference_count);
         for subtree in &batch {
-            if let Content::Bucket(entries) = &subtree.content
-                && Arc::strong_count(entries) == 1
+            if let Content::Bucket(bucket) = &subtree.content
+                && Arc::strong_count(&bucket.values) == 1
             {
-                black_box(entries.iter().fold(0, |checksum, entry| checksum ^ entry.key.0[0]));
+                prefetch_values(&bucket.values);
             }
         }
         stack.extend(batch.drain(..).filter_map(|subtree| match subtree.content {

@@ -10,13 +10,11 @@ use std::sync::OnceLock;
 use tovana_protocol::Digest;
 
 use super::Entry;
+use super::bucket::{ALLOCATION_HEADER_BYTES, BUCKET_CAPACITY, Bucket};
 use crate::Key;
 use crate::node::get_side;
 
-pub(super) const BUCKET_CAPACITY: usize = 16;
 const MIN_PARALLEL_BUILD_ENTRIES: usize = 1 << 14;
-/// The two reference counts of an `Arc`.
-const ALLOCATION_HEADER_BYTES: usize = 2 * size_of::<usize>();
 
 #[derive(Clone)]
 pub(super) struct Subtree {
@@ -26,12 +24,12 @@ pub(super) struct Subtree {
 
 #[derive(Clone)]
 pub(super) enum Content {
-    Bucket(Arc<[Entry]>),
+    Bucket(Bucket),
     /// Holds at least two entries.
     Branch(Arc<[Subtree; 2]>),
 }
 
-const _: () = assert!(ALLOCATION_HEADER_BYTES + size_of::<[Subtree; 2]>() == 128);
+const _: () = assert!(ALLOCATION_HEADER_BYTES + size_of::<[Subtree; 2]>() == 160);
 
 impl Subtree {
     pub fn new(content: Content) -> Self {
@@ -41,7 +39,7 @@ impl Subtree {
     /// `entries` have strictly ascending keys that share their first `depth` bits.
     pub fn build(entries: &[Entry], depth: usize) -> Self {
         if entries.len() <= BUCKET_CAPACITY {
-            return Self::new(Content::Bucket(entries.into()));
+            return Self::new(Content::Bucket(Bucket::from_entries(entries)));
         }
         let [build_left, build_right] = split_by_side(entries, depth, |entry| &entry.key)
             .map(|half| move || Self::build(half, depth + 1));
@@ -65,30 +63,36 @@ impl Subtree {
 
     pub fn count_unshared_bytes(&self, other: Option<&Self>) -> usize {
         use Content::{Branch, Bucket};
-        let content_bytes = match (&self.content, other.map(|other| &other.content)) {
-            (Bucket(own), Some(Bucket(other))) if Arc::ptr_eq(own, other) => return 0,
-            (Branch(own), Some(Branch(other))) if Arc::ptr_eq(own, other) => return 0,
-            (Bucket(entries), _) => size_of_val(&**entries),
+        match (&self.content, other.map(|other| &other.content)) {
+            (Bucket(own), Some(Bucket(other))) => own.count_unshared_bytes(Some(other)),
+            (Bucket(own), _) => own.count_unshared_bytes(None),
+            (Branch(own), Some(Branch(other))) if Arc::ptr_eq(own, other) => 0,
             (Branch(children), _) => {
                 let count_side = |side: usize| {
                     children[side].count_unshared_bytes(other.and_then(|it| it.get_child(side)))
                 };
-                size_of_val(&**children) + count_side(0) + count_side(1)
+                ALLOCATION_HEADER_BYTES + size_of_val(&**children) + count_side(0) + count_side(1)
             }
-        };
-        ALLOCATION_HEADER_BYTES + content_bytes
+        }
     }
 
-    /// Replaces each hashed subtree with the one at the same position in `other`, if it is equal.
+    /// Replaces each hashed subtree, and the keys of each bucket, with those at the same position
+    /// in `other`, if they are equal.
     pub fn share_nodes(&mut self, other: &Self) {
         if self.is_hashed() && self.digest == other.digest {
             self.content = other.content.clone();
-        } else if let (Content::Branch(children), Content::Branch(other_children)) =
-            (&mut self.content, &other.content)
-        {
-            for (child, other) in Arc::make_mut(children).iter_mut().zip(&**other_children) {
-                child.share_nodes(other);
+            return;
+        }
+        match (&mut self.content, &other.content) {
+            (Content::Branch(children), Content::Branch(other_children)) => {
+                for (child, other) in Arc::make_mut(children).iter_mut().zip(&**other_children) {
+                    child.share_nodes(other);
+                }
             }
+            (Content::Bucket(own), Content::Bucket(other)) if own.keys == other.keys => {
+                own.keys = Arc::clone(&other.keys);
+            }
+            _ => {}
         }
     }
 
@@ -106,7 +110,7 @@ pub(super) fn concatenate_buckets(children: &[Subtree; 2]) -> Option<Content> {
         [Content::Bucket(left), Content::Bucket(right)]
             if left.len() + right.len() <= BUCKET_CAPACITY / 2 =>
         {
-            Some(Content::Bucket(left.iter().chain(&**right).cloned().collect()))
+            Some(Content::Bucket(left.concatenate(right)))
         }
         _ => None,
     }

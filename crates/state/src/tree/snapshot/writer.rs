@@ -27,7 +27,7 @@ impl Tree {
                     continue;
                 }
                 NodeKind::Branch(_) => {}
-                NodeKind::Empty | NodeKind::Leaf(_) => _ = encode_chunk(node, &mut chunk),
+                NodeKind::Empty | NodeKind::Leaf(..) => _ = encode_chunk(node, &mut chunk),
             }
             writer.write_all(&[CHUNK_TAG])?;
             writer.write_all(&(chunk.len() as u32).to_le_bytes())?;
@@ -40,9 +40,9 @@ impl Tree {
 /// Replaces `chunk` with the entries below `node`. Stops and returns `false` if they do not fit.
 fn encode_chunk(node: NodeRef, chunk: &mut Vec<u8>) -> bool {
     chunk.clear();
-    node.list_entries().all(|entry| {
-        chunk.extend_from_slice(&entry.key.0);
-        entry.value.read(|value| {
+    node.list_entries().all(|(key, value)| {
+        chunk.extend_from_slice(&key.0);
+        value.read(|value| {
             chunk.extend_from_slice(&(value.len() as u32).to_le_bytes());
             chunk.extend_from_slice(value);
         });
