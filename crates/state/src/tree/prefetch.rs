@@ -54,7 +54,9 @@ fn prefetch_values(values: &[Value]) {
 #[inline]
 pub(super) fn prefetch_reference_count(subtree: &Subtree) {
     black_box(match &subtree.content {
-        Content::Bucket(bucket) => Arc::strong_count(&bucket.keys) ^ Arc::strong_count(&bucket.values),
+        Content::Bucket(bucket) => {
+            Arc::strong_count(&bucket.keys) ^ Arc::strong_count(&bucket.values)
+        }
         Content::Branch(children) => Arc::strong_count(children),
     });
 }
