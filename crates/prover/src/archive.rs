@@ -17,6 +17,7 @@ pub trait Archive: Send + Sync {
     fn get_block_outline(&self, height: BaseHeight) -> Result<BlockOutline, HistoryError>;
     fn get_transaction(&self, position: TransactionPosition) -> Result<Transaction, HistoryError>;
     fn get_segment(&self, log: &LogId, index: u64) -> Result<ArchivedSegment, HistoryError>;
+    fn prove_segment(&self, log: &LogId, index: u64) -> Result<merkle::Proof, HistoryError>;
 }
 
 /// What a block hash commits to, down to the txids.
@@ -28,7 +29,6 @@ pub struct BlockOutline {
 
 pub struct ArchivedSegment {
     pub segment: Segment,
-    pub proof: merkle::Proof,
     /// Whether this node has already verified the signature of every action in the segment.
     pub has_valid_signatures: bool,
 }
@@ -85,7 +85,7 @@ impl<'a> ArchiveSource<'a> {
         log: &LogId,
         index: u64,
     ) -> Result<(LoadedSegment, Vec<Key>), HistoryError> {
-        let ArchivedSegment { segment, has_valid_signatures, .. } =
+        let ArchivedSegment { segment, has_valid_signatures } =
             self.archive.get_segment(log, index)?;
         let encoded = segment.get_operations().iter();
         let operations: Vec<_> = encoded.map(|bytes| Operation::decode(bytes).ok()).collect();

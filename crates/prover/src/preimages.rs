@@ -13,7 +13,7 @@ use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Settlement, Source};
 use tovana_state::{Key, PreimageMap, ReadStore, Store, Tree};
 
 use crate::archive::ArchiveSource;
-use crate::{Archive, ArchivedSegment, HistoryError, State};
+use crate::{Archive, HistoryError, State};
 
 /// Returns what the guest opens in the step after `state`.
 ///
@@ -104,7 +104,8 @@ impl RecordingSource<'_> {
     }
 
     fn insert_segment(&mut self, log: &LogId, index: u64) -> Result<Segment, HistoryError> {
-        let ArchivedSegment { segment, proof, .. } = self.archive.get_segment(log, index)?;
+        let segment = self.archive.get_segment(log, index)?.segment;
+        let proof = self.archive.prove_segment(log, index)?;
         self.insert_path(Domain::Segment, &encode(&segment.summarize()), &proof);
         Ok(segment)
     }

@@ -1,28 +1,50 @@
 //! Serves settlement from the base follower's blocks and the replica's segments.
 
+use parking_lot::Mutex;
 use tovana_chain::{FinalBlock, Follower, ToProtocol};
-use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition};
+use tovana_protocol::{BaseHeight, merkle};
 use tovana_prover::{Archive, ArchivedSegment, BlockOutline, HistoryError};
 use tovana_replica::{Replica, StoreError};
 use tovana_settlement::LogId;
 
 pub(super) struct NodeArchive {
-    pub base: Follower,
-    pub replica: Replica,
+    base: Follower,
+    replica: Replica,
+    /// The last log that was found to be a prefix of the replica's, which it then stays.
+    followed_log: Mutex<Option<LogId>>,
 }
 
 impl NodeArchive {
+    pub fn new(base: Follower, replica: Replica) -> Self {
+        Self { base, replica, followed_log: Mutex::default() }
+    }
+
     fn read_block(&self, height: BaseHeight) -> Result<FinalBlock, HistoryError> {
         let block = self.base.get_finalized_block(height).map_err(HistoryError::from_archive)?;
         block.ok_or(HistoryError::MissingBlock(height))
     }
 
     fn read_segment(&self, log: &LogId, index: u64) -> Result<Option<ArchivedSegment>, StoreError> {
+        if index < log.segment_count && self.follows_log(log)? {
+            let has_valid_signatures = self.replica.has_valid_signatures(index)?;
+            let stored = self.replica.get_segment(index)?;
+            return Ok(stored.map(|segment| ArchivedSegment { segment, has_valid_signatures }));
+        }
         let stored = self.replica.get_checkpoint_segment(log.root, log.segment_count, index)?;
-        let has_valid_signatures = self.replica.follows_log(log.root, log.segment_count)?
-            && self.replica.has_valid_signatures(index)?;
-        Ok(stored.map(|(segment, proof)| ArchivedSegment { segment, proof, has_valid_signatures }))
+        Ok(stored.map(|(segment, _)| ArchivedSegment { segment, has_valid_signatures: false }))
+    }
+
+    /// The replica's answer takes a Merkle proof, which costs more than reading a segment.
+    fn follows_log(&self, log: &LogId) -> Result<bool, StoreError> {
+        if *self.followed_log.lock() == Some(*log) {
+            return Ok(true);
+        }
+        let is_followed = self.replica.follows_log(log.root, log.segment_count)?;
+        if is_followed {
+            *self.followed_log.lock() = Some(*log);
+        }
+        Ok(is_followed)
     }
 }
 
@@ -49,5 +71,11 @@ impl Archive for NodeArchive {
     fn get_segment(&self, log: &LogId, index: u64) -> Result<ArchivedSegment, HistoryError> {
         let segment = self.read_segment(log, index).map_err(HistoryError::from_archive)?;
         segment.ok_or(HistoryError::MissingSegment { log_root: log.root, index })
+    }
+
+    fn prove_segment(&self, log: &LogId, index: u64) -> Result<merkle::Proof, HistoryError> {
+        let stored = self.replica.get_checkpoint_segment(log.root, log.segment_count, index);
+        let proof = stored.map_err(HistoryError::from_archive)?.map(|(_, proof)| proof);
+        proof.ok_or(HistoryError::MissingSegment { log_root: log.root, index })
     }
 }

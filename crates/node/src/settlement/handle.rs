@@ -85,7 +85,7 @@ impl SettlementHandle {
         let genesis = config.network.genesis.clone();
         let load_genesis =
             Box::new(move || Ok(State::from_genesis(&genesis, load_genesis_ledger()?)));
-        let archive = Arc::new(NodeArchive { base: base.clone(), replica: replica.clone() });
+        let archive = Arc::new(NodeArchive::new(base.clone(), replica.clone()));
         let directory = config.data_directory.join("settlement");
         let related = replica.get_view().state.clone();
         let history = Arc::new(History::open(&directory, archive, load_genesis, &related)?);

@@ -68,8 +68,12 @@ impl Archive for TestArchive {
 
     fn get_segment(&self, log: &LogId, index: u64) -> Result<ArchivedSegment, HistoryError> {
         let missing = HistoryError::MissingSegment { log_root: log.root, index };
-        let proof = self.log.prove(index, log.segment_count).ok_or(missing)?;
-        let segment = self.segments[index as usize].clone();
-        Ok(ArchivedSegment { segment, proof, has_valid_signatures: self.has_valid_signatures })
+        let segment = self.segments.get(index as usize).ok_or(missing)?.clone();
+        Ok(ArchivedSegment { segment, has_valid_signatures: self.has_valid_signatures })
+    }
+
+    fn prove_segment(&self, log: &LogId, index: u64) -> Result<merkle::Proof, HistoryError> {
+        let missing = HistoryError::MissingSegment { log_root: log.root, index };
+        self.log.prove(index, log.segment_count).ok_or(missing)
     }
 }
