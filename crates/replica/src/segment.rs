@@ -96,17 +96,23 @@ impl CheckedSegment {
         segments: &[Arc<HashedSegment>],
         list_verified: impl Fn(&Self) -> Vec<bool> + Sync,
     ) -> Vec<Arc<Self>> {
-        let check_chunk = |chunk: &[Arc<HashedSegment>]| {
-            let mut checked: Vec<Self> = chunk.iter().map(Self::decode).collect();
-            let unverified = checked.iter_mut().flat_map(|segment| {
-                let mut verified = list_verified(segment).into_iter();
-                segment.operations.iter_mut().filter(move |_| verified.next() != Some(true))
-            });
-            clear_invalid_actions(network_id, unverified.collect());
-            checked.into_iter().map(Arc::new).collect::<Vec<_>>()
-        };
-        let chunks: Vec<_> = segments.par_chunks(MIN_SEGMENTS_PER_JOB).map(check_chunk).collect();
-        chunks.concat()
+        let chunks = segments.par_chunks(MIN_SEGMENTS_PER_JOB);
+        chunks.flat_map_iter(|chunk| Self::check_batch(network_id, chunk, &list_verified)).collect()
+    }
+
+    /// As [`Self::check_all`], in one batch on the calling thread.
+    pub fn check_batch(
+        network_id: &NetworkId,
+        segments: &[Arc<HashedSegment>],
+        list_verified: impl Fn(&Self) -> Vec<bool>,
+    ) -> Vec<Arc<Self>> {
+        let mut checked: Vec<Self> = segments.iter().map(Self::decode).collect();
+        let unverified = checked.iter_mut().flat_map(|segment| {
+            let mut verified = list_verified(segment).into_iter();
+            segment.operations.iter_mut().filter(move |_| verified.next() != Some(true))
+        });
+        clear_invalid_actions(network_id, unverified.collect());
+        checked.into_iter().map(Arc::new).collect()
     }
 
     fn decode(hashed: &Arc<HashedSegment>) -> Self {

@@ -86,24 +86,27 @@ pub fn verify_actions<'a>(
     verdicts
 }
 
-/// Gives the result of [`CertifiedHeader::verify`] in a fifth of the time.
-pub fn verify_certificate(
-    certified: &CertifiedHeader,
+/// Gives the result of [`CertifiedHeader::verify`] on each header. All votes form one batch, in
+/// which an operator's key is decompressed and multiplied once.
+pub fn verify_certificates<'a>(
+    headers: impl IntoIterator<Item = &'a CertifiedHeader, IntoIter: Clone>,
     network_id: &NetworkId,
     committee: &Committee,
 ) -> Result<(), CertificateError> {
-    let (mut namespace, mut batch) = (Vec::new(), Vec::new());
-    certified.verify_with(network_id, committee, |signer: &Address, vote, signature| {
-        // The namespace of a vote is shorter than 128 bytes, so its length is one byte.
-        let (prefix, message) = vote[1..].split_at(usize::from(vote[0]));
-        prefix.clone_into(&mut namespace);
-        batch.push(SignedMessage::new(&signer.0, &signature.0, message.to_vec()));
-        true
-    })?;
+    let (mut headers, mut namespace, mut batch) = (headers.into_iter(), Vec::new(), Vec::new());
+    for certified in headers.clone() {
+        certified.verify_with(network_id, committee, |signer: &Address, vote, signature| {
+            // The namespace of a vote is shorter than 128 bytes, so its length is one byte.
+            let (prefix, message) = vote[1..].split_at(usize::from(vote[0]));
+            prefix.clone_into(&mut namespace);
+            batch.push(SignedMessage::new(&signer.0, &signature.0, message.to_vec()));
+            true
+        })?;
+    }
     if SignedMessage::verify_batch(&namespace, &batch) {
         return Ok(());
     }
-    certified.verify(network_id, committee)
+    headers.try_for_each(|certified| certified.verify(network_id, committee))
 }
 
 #[cfg(test)]

@@ -11,9 +11,14 @@ use super::peers::RequestError;
 use crate::chain::Chain;
 use crate::execution::Violation;
 use crate::segment::{CheckedSegment, HashedSegment};
-use crate::signatures::verify_certificate;
+use crate::signatures::verify_certificates;
 use crate::store::{Commit, Cursor, HeaderRecord};
 use crate::{Peer, StoreError, run_blocking};
+
+/// A signature costs less in a larger batch, and the other stages of catch-up fill the cores.
+const BATCHES_PER_RESPONSE: usize = 6;
+/// Keeps the short responses of a follower that is not behind in one batch.
+const MIN_BATCH_LENGTH: usize = 4;
 
 /// All but `Store` are the peer's fault.
 #[derive(Debug, thiserror::Error)]
@@ -89,19 +94,28 @@ fn verify_commits(
     let epoch_end =
         response.iter().position(|commit| cursor.is_ended_by(&commit.record.certified.header));
     response.truncate(epoch_end.map_or(usize::MAX, |index| index + 1));
+    split_batches(&response).try_for_each(|batch| {
+        let headers = batch.iter().map(|commit| &commit.record.certified);
+        verify_certificates(headers, network_id, &cursor.committee)
+    })?;
     let hash = |EncodedCommit { record, segments }| -> Result<_, SyncError> {
-        verify_certificate(&record.certified, network_id, &cursor.committee)?;
         Ok((record, HashedSegment::hash_all(segments)?))
     };
     let hashed: Vec<_> = response.into_par_iter().map(hash).collect::<Result<_, _>>()?;
     hashed.iter().try_for_each(|(record, segments)| cursor.advance(record, segments))?;
     let segments: Vec<_> = hashed.iter().flat_map(|(_, segments)| segments).cloned().collect();
-    let mut checked = CheckedSegment::check_all(network_id, &segments, |_| Vec::new()).into_iter();
+    let check_batch = |batch| CheckedSegment::check_batch(network_id, batch, |_| Vec::new());
+    let checked: Vec<_> = split_batches(&segments).flat_map_iter(check_batch).collect();
+    let mut checked = checked.into_iter();
     let commits = hashed.into_iter().map(|(record, segments)| Commit {
         record,
         segments: checked.by_ref().take(segments.len()).collect(),
     });
     Ok(commits.collect())
+}
+
+fn split_batches<T: Sync>(items: &[T]) -> impl ParallelIterator<Item = &[T]> {
+    items.par_chunks(items.len().div_ceil(BATCHES_PER_RESPONSE).max(MIN_BATCH_LENGTH))
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use super::messages::{EPOCHS_PATH, EpochQuery, SNAPSHOT_PATH, SnapshotQuery};
 use super::{Peers, RETRY_DELAY};
 use crate::chain::{Chain, Jump};
 use crate::execution::Violation;
-use crate::signatures::verify_certificate;
+use crate::signatures::verify_certificates;
 use crate::store::snapshot::Preamble;
 use crate::store::{Cursor, Gap, LogBatch};
 use crate::{Peer, StoreError, run_blocking};
@@ -91,7 +91,7 @@ fn read_snapshot(
     }
     let certified = &preamble.proof.certified;
     let committee_changes = follow_changes(chain, &mut cursor, changes, certified.header.epoch)?;
-    verify_certificate(certified, &chain.network_id, &cursor.committee)?;
+    verify_certificates([certified], &chain.network_id, &cursor.committee)?;
     cursor.height = SideHeight(certified.header.height.0.saturating_sub(1));
     cursor.log = preamble.log.clone();
     let snapshot = preamble.receive_tree(reader).map_err(SyncError::Snapshot)?;
@@ -108,7 +108,7 @@ fn follow_changes(
     changes.retain(|change| change.certified_header.header.epoch < epoch);
     for CommitteeChange { certified_header, next_committee } in &changes {
         let header = &certified_header.header;
-        verify_certificate(certified_header, &chain.network_id, &cursor.committee)?;
+        verify_certificates([certified_header], &chain.network_id, &cursor.committee)?;
         let digest = next_committee.compute_digest();
         Violation::check_field("next_committee", header.next_committee, digest)?;
         if header.epoch != cursor.epoch || !cursor.is_ended_by(header) {
