@@ -11,8 +11,9 @@ use crate::{StoreError, run_blocking};
 
 /// The index waits for this many segments, or for a reader, because large sorted runs are cheap.
 const MIN_SEGMENTS_PER_INDEX_RUN: u64 = 256;
-/// Bounds the memory of a run to 22 MB, and the time for which a reader waits.
-const MAX_SEGMENTS_PER_INDEX_RUN: u64 = 1_024;
+/// Bounds the memory of a run to 66 MB, and the time for which a reader waits. At 3,000 transfers
+/// a second, a segment is only a third full.
+const MAX_SEGMENTS_PER_INDEX_RUN: u64 = 3_072;
 /// Under a high load, a run waits this long to reach its largest size.
 const INDEX_RUN_DELAY: Duration = Duration::from_secs(3);
 /// Long enough for the readers of a view and for consensus to have released its state.
