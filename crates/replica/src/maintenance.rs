@@ -18,10 +18,6 @@ const MAX_SEGMENTS_PER_INDEX_RUN: u64 = 3_072;
 const INDEX_RUN_DELAY: Duration = Duration::from_secs(3);
 /// Long enough for the readers of a view and for consensus to have released its state.
 const STATE_RETENTION: Duration = Duration::from_millis(150);
-/// The next snapshot waits this many times as long as the last one took, whatever the load.
-const SNAPSHOT_DELAY_FACTOR: u32 = 30;
-/// Bounds the log that a restart replays after one slow write.
-const MAX_SNAPSHOT_DELAY: Duration = Duration::from_secs(60);
 
 /// Holds the last reference to each replaced state, so that its nodes are freed here and not on a
 /// thread that votes or answers. Never returns.
@@ -61,25 +57,5 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
             Ok(()) => chain.indexed_count.send_replace(end),
             Err(error) => return error,
         };
-    }
-}
-
-/// Returns only if the disk fails.
-pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
-    let mut requests = chain.next_snapshot.subscribe();
-    loop {
-        requests.wait_for(Option::is_some).await.ok();
-        let Some(snapshot) = chain.next_snapshot.send_replace(None) else { continue };
-        let (writer, start) = (Arc::clone(&chain), Instant::now());
-        let write = move || {
-            // A snapshot that is ahead of the log would be useless after a power loss.
-            writer.log.sync()?;
-            writer.save_snapshot(&snapshot)
-        };
-        if let Err(error) = run_blocking(write).await {
-            return error;
-        }
-        let delay = MAX_SNAPSHOT_DELAY.min(SNAPSHOT_DELAY_FACTOR * start.elapsed());
-        *chain.next_snapshot_time.lock() = Some(Instant::now() + delay);
     }
 }

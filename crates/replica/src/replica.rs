@@ -12,7 +12,7 @@ use tovana_chain::Follower;
 use tovana_client::api::CommitteeChange;
 use tovana_protocol::{Committee, Operation, OperationId, Receipt, Segment, encode};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{self, Participation};
 use crate::mempool::{self, Submission};
 use crate::sync::{self, Peers};
@@ -75,7 +75,7 @@ impl Replica {
         replica.spawn("eviction", mempool::evict_stale_operations(Arc::clone(&chain)));
         replica.spawn("release", maintenance::release_states(Arc::clone(&chain)));
         replica.spawn("indexer", maintenance::update_index(Arc::clone(&chain)));
-        replica.spawn("snapshots", maintenance::write_snapshots(Arc::clone(&chain)));
+        replica.spawn("snapshots", write_snapshots(Arc::clone(&chain)));
         if let Some(consensus) = config.consensus {
             let (directory, shared) = (config.data_directory.join("consensus"), share());
             let (failure, cancellation) = (replica.failure.clone(), replica.cancellation.clone());

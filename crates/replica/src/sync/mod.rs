@@ -3,6 +3,7 @@
 //! Requests are query strings and responses are Borsh. No peer is trusted: blocks are checked
 //! against certificates, and segments against the log root that the caller names.
 
+mod backfill;
 mod checkpoint;
 mod download;
 mod follower;
@@ -14,11 +15,11 @@ mod snapshot;
 
 use std::time::Duration;
 
+pub use self::backfill::fill_gaps;
 pub use self::follower::follow_peers;
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
 pub use self::server::{build_segment_router, build_sync_router};
-pub use self::snapshot::fill_gaps;
 
 /// The pause after a failed request, before the next peer is asked.
 const RETRY_DELAY: Duration = Duration::from_millis(20);

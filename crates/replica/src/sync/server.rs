@@ -122,7 +122,7 @@ async fn list_epochs(State(replica): State<Replica>, Query(query): Query<EpochQu
 
 async fn send_snapshot(State(replica): State<Replica>, Query(query): Query<SnapshotQuery>) -> Body {
     let open = move || {
-        let mut file = File::open(&replica.chain.snapshot_path).ok()?;
+        let mut file = File::open(&replica.chain.snapshots.path).ok()?;
         let header = Preamble::read(BufReader::new(&file)).ok()?.proof.certified.header;
         file.rewind().ok()?;
         (header.byte_count >= query.min_byte_count).then_some(file)

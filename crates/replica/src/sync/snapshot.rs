@@ -1,8 +1,7 @@
 //! Lets an operator that is far behind vote again without executing what it missed.
 //!
 //! It verifies the committee changes from its own head, then the snapshot against a certified
-//! state root, and continues from there. That leaves a gap in its log, which it fills afterwards,
-//! because settlement and history queries need every segment.
+//! state root, and continues from there. That leaves a gap in its log, which `backfill` closes.
 
 use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
@@ -11,15 +10,15 @@ use tovana_client::api::CommitteeChange;
 use tovana_ledger::schedule;
 use tovana_protocol::SideHeight;
 
+use super::Peers;
 use super::download::{SyncError, download_commits};
 use super::messages::{EPOCHS_PATH, EpochQuery, SNAPSHOT_PATH, SnapshotQuery};
-use super::{Peers, RETRY_DELAY};
 use crate::chain::{Chain, Jump};
 use crate::execution::Violation;
 use crate::signatures::verify_certificates;
+use crate::store::Cursor;
 use crate::store::snapshot::Preamble;
-use crate::store::{Cursor, Gap, LogBatch};
-use crate::{Peer, StoreError, run_blocking};
+use crate::{Peer, StoreError};
 
 /// A peer with nothing to offer costs a round trip, and executing the log always works.
 const MAX_PEER_ATTEMPTS: usize = 4;
@@ -118,45 +117,4 @@ fn follow_changes(
     }
     Violation::check_field("epoch", epoch, cursor.epoch)?;
     Ok(changes)
-}
-
-/// Downloads the segments that a snapshot skipped. Returns only if the disk fails.
-pub async fn fill_gaps(chain: Arc<Chain>, peers: Peers) -> StoreError {
-    loop {
-        for peer in peers.list_shuffled() {
-            let extent = chain.log.wait_for_extent(|extent| extent.gap.is_some()).await;
-            let Some(gap) = extent.gap else { continue };
-            match shrink_gap(&chain, &peers, &peer, gap).await {
-                Ok(()) => {}
-                Err(SyncError::Store(error)) => return error,
-                Err(error) => {
-                    tracing::debug!(url = peer.url, %error, "cannot download old segments")
-                }
-            }
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
-}
-
-async fn shrink_gap(
-    chain: &Arc<Chain>,
-    peers: &Peers,
-    peer: &Peer,
-    gap: Gap,
-) -> Result<(), SyncError> {
-    let (commits, mut start) = download_commits(chain, peers, peer, gap.start.clone()).await?;
-    if commits.last().is_some_and(|last| start.is_ended_by(&last.record.certified.header))
-        && let Some(change) = chain.log.get_committee_change(start.epoch)?
-    {
-        (start.epoch, start.committee) = (start.epoch + 1, change.next_committee);
-    }
-    let chain = Arc::clone(chain);
-    run_blocking(move || {
-        let mut batch = LogBatch::new(&chain.log);
-        batch.insert_commits(gap.start.log.accumulator, &commits);
-        let is_closed = start.log.get_segment_count() >= gap.end;
-        batch.set_gap((!is_closed).then_some(Gap { start, end: gap.end }));
-        Ok(batch.write()?)
-    })
-    .await
 }

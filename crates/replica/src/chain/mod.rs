@@ -3,11 +3,11 @@
 //! A commit writes the log, publishes the next [`View`], and only then wakes the clients that wait
 //! in the mempool, so a client that holds a receipt reads its effect.
 
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+mod recovery;
+mod snapshots;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -15,18 +15,16 @@ use tovana_chain::Follower;
 use tovana_client::api::CommitteeChange;
 use tovana_ledger::Queries;
 use tovana_protocol::{Genesis, NetworkId, SideHeight};
-use tovana_state::Tree;
 
-use crate::execution::{ChainState, Executor, LogState};
+use self::recovery::{load_state, replay_log};
+use self::snapshots::Snapshots;
+pub use self::snapshots::write_snapshots;
+use crate::execution::{ChainState, Executor};
 use crate::mempool::Mempool;
 use crate::metrics::Metrics;
 use crate::store::snapshot::Snapshot;
-use crate::store::{Commit, Cursor, Gap, HeaderRecord, Index, Log, LogBatch};
+use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
 use crate::{Config, StoreError, Tuning, View, get_unix_time_ms, run_blocking};
-
-const SEGMENTS_PER_REPLAY: u64 = 256;
-/// What replaying a segment costs besides its operations, in operations.
-const SEGMENT_WEIGHT: u64 = 16;
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -45,21 +43,15 @@ pub struct Chain {
     pub index: Index,
     pub mempool: Mempool,
     pub metrics: Metrics,
-    pub snapshot_path: PathBuf,
+    pub snapshots: Snapshots,
     /// The number of segments that `index` covers.
     pub indexed_count: watch::Sender<u64>,
     /// The number of segments that readers of `index` wait for.
     pub requested_count: watch::Sender<u64>,
-    /// The snapshot that waits to be written.
-    pub next_snapshot: watch::Sender<Option<Arc<Snapshot>>>,
-    /// No snapshot starts before this time. `None` while one is being written.
-    pub next_snapshot_time: Mutex<Option<Instant>>,
     view: watch::Sender<Arc<View>>,
     committee_changes: RwLock<Vec<CommitteeChange>>,
     start_time_ms: u64,
-    /// Serializes commits, and holds the weight of the log at the last snapshot.
-    snapshot_weight: Mutex<u64>,
-    snapshot_segment_count: Mutex<u64>,
+    commit_lock: Mutex<()>,
 }
 
 impl Chain {
@@ -79,7 +71,8 @@ impl Chain {
 
         let (path, load_genesis) = (snapshot_path.clone(), Arc::clone(&config.load_genesis_state));
         let state = run_blocking(move || load_state(&path, &*load_genesis, segment_count)).await?;
-        let snapshot_weight = Mutex::new(weigh_log(&state.log));
+        let snapshot_interval = config.tuning.snapshot_interval_operations;
+        let snapshots = Snapshots::new(snapshot_path, snapshot_interval, &state.log);
         let state = replay_log(&executor, state, segment_count).await?;
         executor.has_replayed_log.store(true, Ordering::Release);
 
@@ -94,17 +87,14 @@ impl Chain {
             // After a power loss the index may be ahead. The log grows back to the same segments.
             indexed_count: watch::Sender::new(index.get_segment_count()?),
             requested_count: watch::Sender::new(0),
-            next_snapshot: watch::Sender::new(None),
-            next_snapshot_time: Mutex::new(Some(Instant::now())),
             view: watch::Sender::new(Arc::new(view)),
             committee_changes: RwLock::new(committee_changes),
             start_time_ms: get_unix_time_ms(),
             executor,
             log,
             index,
-            snapshot_path,
-            snapshot_weight,
-            snapshot_segment_count: Mutex::new(0),
+            snapshots,
+            commit_lock: Mutex::default(),
         }))
     }
 
@@ -157,7 +147,7 @@ impl Chain {
         commits: &[Commit],
         state: ChainState,
     ) -> Result<bool, StoreError> {
-        let mut snapshot_weight = self.snapshot_weight.lock();
+        let _guard = self.commit_lock.lock();
         let previous = self.get_view();
         let (Some(first), Some(last)) = (commits.first(), commits.last()) else { return Ok(false) };
         if previous.header.height != previous_height {
@@ -166,7 +156,6 @@ impl Chain {
         let mut batch = LogBatch::new(&self.log);
         let (start, mut changes) = match jump {
             Some(jump) => {
-                *snapshot_weight = weigh_log(&jump.cursor.log);
                 self.prepare_jump(&mut batch, &previous, &jump)?;
                 (jump.cursor, jump.committee_changes)
             }
@@ -194,7 +183,7 @@ impl Chain {
         self.view.send_replace(Arc::new(view));
         self.mempool
             .remove_executed(first_index, commits.iter().flat_map(|commit| &commit.segments));
-        self.schedule_snapshot(&mut snapshot_weight, &previous, &first.record);
+        self.snapshots.schedule_if_due(&previous, &first.record);
         Ok(true)
     }
 
@@ -205,75 +194,11 @@ impl Chain {
         previous: &View,
         jump: &Jump,
     ) -> Result<(), StoreError> {
-        self.save_snapshot(&jump.snapshot)?;
+        self.snapshots.install_snapshot(&jump.snapshot)?;
         self.metrics.installed_snapshots.inc();
         batch.insert_peaks(&jump.cursor.log.accumulator);
         let end = jump.cursor.log.get_segment_count();
         batch.set_gap(Some(Gap { start: previous.get_cursor(), end }));
         Ok(())
     }
-
-    /// Does nothing if the snapshot on disk is newer. Blocks the thread.
-    pub fn save_snapshot(&self, snapshot: &Snapshot) -> Result<(), StoreError> {
-        let mut saved_count = self.snapshot_segment_count.lock();
-        if snapshot.state.log.get_segment_count() > *saved_count {
-            snapshot.save(&self.snapshot_path)?;
-            *saved_count = snapshot.state.log.get_segment_count();
-        }
-        Ok(())
-    }
-
-    /// A snapshot is due once replaying the log would cost about as much as writing one.
-    fn schedule_snapshot(&self, last_weight: &mut u64, previous: &View, next: &HeaderRecord) {
-        let interval = self.tuning.snapshot_interval_operations.max(previous.state.len() / 2);
-        let weight = weigh_log(&previous.log);
-        let is_proved = next.parent_state.segment_count == previous.header.segment_count;
-        if is_proved
-            && weight >= *last_weight + interval
-            && self.next_snapshot_time.lock().take_if(|time| *time <= Instant::now()).is_some()
-        {
-            *last_weight = weight;
-            let snapshot = Snapshot { proof: next.clone(), state: previous.get_chain_state() };
-            self.next_snapshot.send_replace(Some(Arc::new(snapshot)));
-        }
-    }
-}
-
-fn weigh_log(log: &LogState) -> u64 {
-    log.operation_count + SEGMENT_WEIGHT * log.get_segment_count()
-}
-
-/// A snapshot only saves time, so one that is damaged or ahead of the log is ignored.
-fn load_state(
-    path: &Path,
-    load_genesis: &dyn Fn() -> io::Result<Tree>,
-    segment_count: u64,
-) -> io::Result<ChainState> {
-    match Snapshot::load(path) {
-        Ok(snapshot) if snapshot.state.log.get_segment_count() <= segment_count => {
-            return Ok(snapshot.state);
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => tracing::warn!(%error, "ignoring an unreadable snapshot"),
-        Ok(_) => tracing::warn!(segment_count, "ignoring a snapshot that is ahead of the log"),
-    }
-    Ok(ChainState { tree: load_genesis()?, log: LogState::default() })
-}
-
-/// Executes the stored segments up to `segment_count`, and reads each range during the one before.
-async fn replay_log(
-    executor: &Arc<Executor>,
-    mut state: ChainState,
-    segment_count: u64,
-) -> Result<ChainState, StoreError> {
-    let (mut start, mut segments) = (state.log.get_segment_count(), Vec::new());
-    while state.log.get_segment_count() < segment_count {
-        let end = segment_count.min(start + SEGMENTS_PER_REPLAY);
-        let (execution, next_segments) = tokio::try_join!(
-            executor.execute(state, &segments),
-            executor.load_segments(start..end)
-        )?;
-        (state, segments, start) = (execution.state, next_segments, end);
-    }
-    Ok(state)
 }

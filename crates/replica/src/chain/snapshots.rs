@@ -1,0 +1,108 @@
+//! Decides when a snapshot is due, and writes it off the path of any receipt.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::Chain;
+use crate::execution::LogState;
+use crate::store::HeaderRecord;
+use crate::store::snapshot::Snapshot;
+use crate::{StoreError, View, run_blocking};
+
+/// What replaying a segment costs besides its operations, in operations.
+const SEGMENT_WEIGHT: u64 = 16;
+/// The next snapshot waits this many times as long as the last one took, whatever the load.
+const DELAY_FACTOR: u32 = 30;
+/// Bounds the log that a restart replays after one slow write.
+const MAX_DELAY: Duration = Duration::from_secs(60);
+
+pub struct Snapshots {
+    pub path: PathBuf,
+    min_interval_operations: u64,
+    schedule: Mutex<Schedule>,
+    /// The snapshot that waits to be written.
+    pending: watch::Sender<Option<Arc<Snapshot>>>,
+    /// Its lock admits one writer.
+    saved_segment_count: Mutex<u64>,
+}
+
+struct Schedule {
+    /// The weight of the log at the last snapshot.
+    last_weight: u64,
+    /// No snapshot starts before this time. `None` while one is being written.
+    next_time: Option<Instant>,
+}
+
+impl Snapshots {
+    /// `log` is that of the snapshot at `path`, or empty.
+    pub(super) fn new(path: PathBuf, min_interval_operations: u64, log: &LogState) -> Self {
+        let schedule = Schedule { last_weight: weigh_log(log), next_time: Some(Instant::now()) };
+        Self {
+            path,
+            min_interval_operations,
+            schedule: Mutex::new(schedule),
+            pending: watch::Sender::new(None),
+            saved_segment_count: Mutex::new(0),
+        }
+    }
+
+    /// A snapshot is due once replaying the log would cost about as much as writing one. `next` is
+    /// the first header after `previous`, and may prove its state.
+    pub(super) fn schedule_if_due(&self, previous: &View, next: &HeaderRecord) {
+        let interval = self.min_interval_operations.max(previous.state.len() / 2);
+        let (weight, mut schedule) = (weigh_log(&previous.log), self.schedule.lock());
+        let is_proved = next.parent_state.segment_count == previous.header.segment_count;
+        if is_proved
+            && weight >= schedule.last_weight + interval
+            && schedule.next_time.take_if(|time| *time <= Instant::now()).is_some()
+        {
+            schedule.last_weight = weight;
+            let snapshot = Snapshot { proof: next.clone(), state: previous.get_chain_state() };
+            self.pending.send_replace(Some(Arc::new(snapshot)));
+        }
+    }
+
+    /// Saves a peer's snapshot, from which the next interval counts. Blocks the thread.
+    pub(super) fn install_snapshot(&self, snapshot: &Snapshot) -> Result<(), StoreError> {
+        self.schedule.lock().last_weight = weigh_log(&snapshot.state.log);
+        self.save_snapshot(snapshot)
+    }
+
+    /// Does nothing if the snapshot on disk is newer.
+    fn save_snapshot(&self, snapshot: &Snapshot) -> Result<(), StoreError> {
+        let mut saved_count = self.saved_segment_count.lock();
+        if snapshot.state.log.get_segment_count() > *saved_count {
+            snapshot.save(&self.path)?;
+            *saved_count = snapshot.state.log.get_segment_count();
+        }
+        Ok(())
+    }
+}
+
+/// Returns only if the disk fails.
+pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
+    let mut requests = chain.snapshots.pending.subscribe();
+    loop {
+        requests.wait_for(Option::is_some).await.ok();
+        let Some(snapshot) = chain.snapshots.pending.send_replace(None) else { continue };
+        let (writer, start) = (Arc::clone(&chain), Instant::now());
+        let write = move || {
+            // A snapshot that is ahead of the log would be useless after a power loss.
+            writer.log.sync()?;
+            writer.snapshots.save_snapshot(&snapshot)
+        };
+        if let Err(error) = run_blocking(write).await {
+            return error;
+        }
+        let delay = MAX_DELAY.min(DELAY_FACTOR * start.elapsed());
+        chain.snapshots.schedule.lock().next_time = Some(Instant::now() + delay);
+    }
+}
+
+fn weigh_log(log: &LogState) -> u64 {
+    log.operation_count + SEGMENT_WEIGHT * log.get_segment_count()
+}
