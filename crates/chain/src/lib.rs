@@ -20,5 +20,6 @@ pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, Heights};
 pub use task::run_blocking;
 pub use tovana_base::{FeeMarket, RejectReason, Rejection};
+pub use tovana_keys::key_path::build_script;
 pub use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
 pub use wallet::{Coin, FundedTransaction, FundingError, fund_transaction};

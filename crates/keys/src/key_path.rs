@@ -5,11 +5,16 @@ use std::sync::LazyLock;
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{All, Message, Secp256k1, XOnlyPublicKey, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
-use bitcoin::{TapSighashType, Transaction, TxOut, Witness};
-use tovana_protocol::Signature;
-use tovana_protocol::base::OutputKey;
+use bitcoin::{ScriptBuf, TapSighashType, Transaction, TxOut, Witness};
+use tovana_protocol::base::{self, OutputKey};
+use tovana_protocol::{Amount, Signature};
 
 pub(crate) static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+
+/// Returns the script of an output that `key` owns.
+pub fn build_script(key: OutputKey) -> ScriptBuf {
+    ScriptBuf::from_bytes(base::TxOut::to_key(key, Amount::ZERO).script)
+}
 
 /// # Panics
 /// Unless `input_index` is an input and `spent` holds the output that each input spends.

@@ -4,12 +4,10 @@ use std::fmt;
 
 use bitcoin::secp256k1::{Keypair, Message, Parity, XOnlyPublicKey, ecdh};
 use bitcoin::{ScriptBuf, TapSighashType, Transaction};
-use tovana_protocol::base::{OutPoint, OutputKey, TxOut};
-use tovana_protocol::{
-    Address, Amount, Digest, Domain, Member, MusigKey, Role, SecretKey, Signature,
-};
+use tovana_protocol::base::{OutPoint, OutputKey};
+use tovana_protocol::{Address, Digest, Domain, Member, MusigKey, Role, SecretKey, Signature};
 
-use crate::key_path::{CONTEXT, build_witness, compute_sighash};
+use crate::key_path::{CONTEXT, build_script, build_witness, compute_sighash};
 
 /// A secp256k1 key that serves as a taproot output key, with no tweak and so no script path.
 #[derive(Clone, Copy)]
@@ -30,7 +28,7 @@ impl BaseKey {
     }
 
     pub fn build_script(&self) -> ScriptBuf {
-        ScriptBuf::from_bytes(TxOut::to_key(self.get_output_key(), Amount::ZERO).script)
+        build_script(self.get_output_key())
     }
 
     /// Signs deterministically under BIP 340, so a restarted party repeats its signatures.

@@ -1,6 +1,6 @@
 //! Files that a crash leaves either whole or unchanged.
 
-use std::fs::{File, Permissions};
+use std::fs::{DirEntry, File, Permissions};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -13,6 +13,14 @@ pub enum FileAccess {
     Public,
     /// For keys: never readable by another user, not even while it is written.
     OwnerOnly,
+}
+
+/// Returns no entries if `directory` does not exist.
+pub fn list_directory(directory: &Path) -> io::Result<Vec<DirEntry>> {
+    match directory.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.collect(),
+    }
 }
 
 /// Replaces `path` with what `write` produces, and syncs the file and its directory.

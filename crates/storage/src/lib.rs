@@ -4,4 +4,6 @@ mod database;
 mod file;
 
 pub use database::{Batch, Database, StorageError, Table};
-pub use file::{FileAccess, create_atomically, remove_partial_files, write_file_atomically};
+pub use file::{
+    FileAccess, create_atomically, list_directory, remove_partial_files, write_file_atomically,
+};
