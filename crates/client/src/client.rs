@@ -4,24 +4,16 @@ use std::hash::{BuildHasher as _, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tovana_protocol::{
-    Address, CertifiedHeader, FormatVersion, Member, NetworkId, Operation, OperationId, Parameters,
-    Receipt, Role, encode,
+    CertifiedHeader, FormatVersion, NetworkId, Operation, Parameters, Receipt, Role, encode,
 };
 
-use crate::api::route::{self, Route};
-use crate::api::{
-    Account, CommitteeQuery, ErrorCode, HistoryPage, HistoryQuery, MAX_COMMITTEE_CHANGES,
-    MemberStatus, StateProof,
-};
+use crate::api::{CommitteeQuery, MAX_COMMITTEE_CHANGES, route};
 use crate::base_ledger::BaseLedger;
 use crate::directory::Directory;
-use crate::node::{Connections, PathParameters};
-use crate::poll::Poll;
+use crate::node::Connections;
 use crate::task_counter::TaskCounter;
-use crate::{ClientError, Network, NodeClient, NodeEntry, NodeError, VerificationError, Verifier};
+use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -143,126 +135,6 @@ impl Client {
         })
     }
 
-    pub async fn get_account(&self, address: Address) -> Result<Account, ClientError> {
-        let ask = |node: NodeClient| async move {
-            node.call(&route::GET_ACCOUNT, &[&address], &()).await
-        };
-        let is_equal = |left: &Account, right: &Account| {
-            (left.address, left.balance, left.nonce) == (right.address, right.balance, right.nonce)
-        };
-        Poll::for_read(self, self.honest_threshold).run(self, ask, is_equal).await
-    }
-
-    /// Reads up to 1,024 nonces, for a load generator. Only two nodes must agree, because a wrong
-    /// nonce there costs a failed run, not money.
-    pub async fn list_nonces(&self, addresses: &Vec<Address>) -> Result<Vec<u64>, ClientError> {
-        let ask = |node: NodeClient| async move {
-            let accounts = node.call(&route::LIST_ACCOUNTS, &[], addresses).await?;
-            Ok(accounts.into_iter().map(|account| account.nonce).collect())
-        };
-        Poll::for_read(self, self.honest_threshold.min(2)).run(self, ask, Vec::eq).await
-    }
-
-    pub async fn list_history(
-        &self,
-        address: Address,
-        query: &HistoryQuery,
-    ) -> Result<HistoryPage, ClientError> {
-        let ask = |node: NodeClient| async move {
-            node.call(&route::LIST_HISTORY, &[&address], query).await
-        };
-        // A height and a time come from the first certified header that the node stores, so
-        // honest nodes may differ in them.
-        let get_content = |page: &HistoryPage| {
-            let entries = page
-                .entries
-                .iter()
-                .map(|entry| (entry.position, entry.id, entry.operation.compute_id()));
-            (entries.collect::<Vec<_>>(), page.next_before)
-        };
-        let is_equal =
-            |left: &HistoryPage, right: &HistoryPage| get_content(left) == get_content(right);
-        Poll::for_read(self, self.honest_threshold).run(self, ask, is_equal).await
-    }
-
-    pub async fn get_receipt(&self, id: OperationId) -> Result<Option<Receipt>, ClientError> {
-        let is_requested = |operation: &Operation| operation.compute_id() == id;
-        self.find_receipt(&route::GET_RECEIPT, &[&id], is_requested).await
-    }
-
-    pub async fn get_receipt_by_nonce(
-        &self,
-        sender: Address,
-        nonce: u64,
-    ) -> Result<Option<Receipt>, ClientError> {
-        let is_requested = |operation: &Operation| match operation {
-            Operation::Signed(action) => (action.sender, action.nonce) == (sender, nonce),
-            _ => false,
-        };
-        self.find_receipt(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], is_requested).await
-    }
-
-    /// Returns a verified proof of the operation against one node's newest state root.
-    pub async fn get_state_proof(&self, id: OperationId) -> Result<StateProof, ClientError> {
-        let ask = |node: NodeClient| async move {
-            let mut proof = node.call(&route::GET_STATE_PROOF, &[&id], &()).await?;
-            self.certify_header(&node, &mut proof.certified_header).await?;
-            self.verifier.verify_state_proof(id, &proof)?;
-            Ok(proof)
-        };
-        Poll::for_read(self, 1).run(self, ask, |_, _| true).await
-    }
-
-    /// Returns the network with its current members as the nodes, so that a network file stays
-    /// usable while operators are replaced.
-    pub async fn discover_nodes(&self) -> Result<Network, ClientError> {
-        let build_entry = |status: MemberStatus| {
-            let Member { address, role, .. } = status.member;
-            let known = self.network.find_node(&address);
-            let api_url = status.api_url.or_else(|| Some(known?.api_url.clone()))?;
-            let p2p_address = known.and_then(|node| node.p2p_address);
-            status.is_active.then_some(NodeEntry { address, role, api_url, p2p_address })
-        };
-        let ask = |node: NodeClient| async move {
-            let members = node.call(&route::LIST_MEMBERS, &[], &()).await?;
-            Ok(members.into_iter().filter_map(build_entry).collect())
-        };
-        let nodes = Poll::for_read(self, self.honest_threshold).run(self, ask, Vec::eq).await?;
-        Ok(Network { nodes, ..(*self.network).clone() })
-    }
-
-    /// Reads a route that has no proof, until `vote_count` nodes give the same answer. Pass
-    /// [`Self::get_honest_threshold`] for an answer that lying operators cannot choose.
-    pub async fn read_agreed<Request: Serialize, Body: DeserializeOwned + PartialEq>(
-        &self,
-        route: &Route<Request, Body>,
-        parameters: PathParameters<'_>,
-        request: &Request,
-        vote_count: usize,
-    ) -> Result<Body, ClientError> {
-        let ask = |node: NodeClient| async move { node.call(route, parameters, request).await };
-        Poll::for_read(self, vote_count).run(self, ask, Body::eq).await
-    }
-
-    async fn find_receipt(
-        &self,
-        route: &Route<(), Receipt>,
-        parameters: PathParameters<'_>,
-        is_requested: impl Fn(&Operation) -> bool + Copy,
-    ) -> Result<Option<Receipt>, ClientError> {
-        let ask = |node: NodeClient| async move {
-            let receipt = node.call(route, parameters, &()).await?;
-            if !is_requested(&receipt.operation) {
-                return Err(NodeError::from_invalid("the receipt is for another operation"));
-            }
-            self.verify_receipt(&node, receipt).await
-        };
-        match Poll::for_read(self, 1).run(self, ask, |_, _| true).await {
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
     pub(crate) async fn verify_receipt(
         &self,
         node: &NodeClient,
@@ -276,7 +148,7 @@ impl Client {
     }
 
     /// Replaces the certificate with the one that was verified, which the caller may pass on.
-    async fn certify_header(
+    pub(crate) async fn certify_header(
         &self,
         node: &NodeClient,
         certified: &mut CertifiedHeader,

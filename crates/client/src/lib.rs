@@ -13,6 +13,7 @@ mod network;
 mod node;
 mod payments;
 mod poll;
+mod queries;
 mod submission;
 mod task_counter;
 mod verifier;

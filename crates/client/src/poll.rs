@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{ApiError, ErrorCode};
-use crate::directory::compute_retry_delay;
+use crate::directory::{Directory, compute_retry_delay};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +44,29 @@ struct Vote<T> {
     is_from_watcher: bool,
 }
 
+/// How many nodes one pass asks. Each round asks twice as many as the last.
+struct Fanout {
+    /// The nodes that the current round has yet to ask.
+    missing_count: usize,
+    next_count: usize,
+}
+
+impl Fanout {
+    fn start_round(&mut self) {
+        self.missing_count = self.next_count;
+        self.next_count = self.next_count.saturating_mul(2);
+    }
+}
+
 impl Client {
+    /// Returns the first answer, for an `ask` that verifies it.
+    pub(crate) async fn ask_until_valid<T, Answer: Future<Output = Result<T, NodeError>>>(
+        &self,
+        ask: impl Fn(NodeClient) -> Answer,
+    ) -> Result<T, ClientError> {
+        Poll::for_read(self, 1).run(self, ask, |_, _| true).await
+    }
+
     /// Returns the first answer in one pass over the nodes.
     pub(crate) async fn ask_once<T, Answer: Future<Output = Result<T, NodeError>>>(
         &self,
@@ -79,7 +101,8 @@ impl Poll {
         let start = Instant::now();
         let mut pass_count = 0;
         loop {
-            match self.run_pass(client, start, &ask, &is_equal).await {
+            let tally = Tally::new(self.vote_count, client.get_honest_threshold(), &is_equal);
+            match self.run_pass(client, start, &ask, tally).await {
                 Err(ClientError::Unavailable { .. }) if start.elapsed() < self.timeout => {}
                 decision => return decision,
             }
@@ -102,29 +125,23 @@ impl Poll {
         client: &Client,
         start: Instant,
         ask: impl Fn(NodeClient) -> Answer,
-        is_equal: impl Fn(&T, &T) -> bool,
+        mut tally: Tally<T, impl Fn(&T, &T) -> bool>,
     ) -> Result<T, ClientError> {
         let directory = &client.directory;
         let mut rotation = directory.start_rotation(client.generate_affinity());
-        let mut tally = Tally {
-            answer_vote_count: self.vote_count,
-            refusal_vote_count: client.get_honest_threshold(),
-            is_equal,
-            votes: Vec::new(),
-            last_error: "too few nodes agree".to_owned(),
-        };
+
         let (mut requests, mut waiting_indexes) = (FuturesUnordered::new(), Vec::new());
-        let (mut width, mut missing_count) = (self.vote_count, self.vote_count);
+        let mut fanout = Fanout { missing_count: self.vote_count, next_count: self.vote_count };
         let mut hedge_factor = 1;
         loop {
-            while missing_count > 0
+            while fanout.missing_count > 0
                 && let Some(selection) = directory.select_node(&mut rotation)
             {
                 let answer = ask(directory.get_nodes()[selection.index].clone());
                 let answer = timeout(self.node_timeout, answer);
                 requests.push(async move { (selection.index, answer.await) });
                 waiting_indexes.push(selection.index);
-                missing_count -= usize::from(!selection.is_trial);
+                fanout.missing_count -= usize::from(!selection.is_trial);
             }
             let (index, answer) = tokio::select! {
                 answer = requests.next() => match answer {
@@ -133,40 +150,54 @@ impl Poll {
                 },
                 () = self.wait_for_hedge(client, hedge_factor) => {
                     waiting_indexes.drain(..).for_each(|index| directory.suspend_node(index));
-                    (missing_count, width) = (width, width.saturating_mul(2));
+                    fanout.start_round();
                     hedge_factor = MAX_HEDGE_FACTOR.min(2 * hedge_factor);
                     continue;
                 }
             };
             waiting_indexes.retain(|&waiting_index| waiting_index != index);
             let answer = answer.unwrap_or(Err(NodeError::Timeout(self.node_timeout)));
-            let answer = match answer {
-                Ok(answer) => Ok(answer),
-                Err(NodeError::Refused(refusal)) if !refusal.code.is_transient() => Err(refusal),
+            match record_answer(directory, index, answer).map(|vote| tally.add_vote(vote)) {
+                Ok(Some(decision)) => return decision.map_err(ClientError::Refused),
+                Ok(None) if waiting_indexes.is_empty() => fanout.start_round(),
+                Ok(None) => {}
                 Err(error) => {
-                    // A rate limit concerns one user, and the node still serves the others.
-                    if !matches!(&error, NodeError::Refused(refusal) if refusal.code == ErrorCode::RateLimited)
-                    {
-                        directory.suspend_node(index);
-                    }
                     tally.last_error = error.to_string();
-                    missing_count += 1;
-                    continue;
+                    fanout.missing_count += 1;
                 }
-            };
-            directory.restore_node(index);
-            let vote = Vote { answer, is_from_watcher: directory.is_watcher(index) };
-            if let Some(decision) = tally.add_vote(vote) {
-                return decision.map_err(ClientError::Refused);
-            }
-            if waiting_indexes.is_empty() {
-                (missing_count, width) = (width, width.saturating_mul(2));
             }
         }
     }
 }
 
+/// Suspends or restores the node at `index`, and returns its vote unless it failed.
+fn record_answer<T>(
+    directory: &Directory,
+    index: usize,
+    answer: Result<T, NodeError>,
+) -> Result<Vote<T>, NodeError> {
+    let answer = match answer {
+        Ok(answer) => Ok(answer),
+        Err(NodeError::Refused(refusal)) if !refusal.code.is_transient() => Err(refusal),
+        // A rate limit concerns one user, and the node still serves the others.
+        Err(error @ NodeError::Refused(ApiError { code: ErrorCode::RateLimited, .. })) => {
+            return Err(error);
+        }
+        Err(error) => {
+            directory.suspend_node(index);
+            return Err(error);
+        }
+    };
+    directory.restore_node(index);
+    Ok(Vote { answer, is_from_watcher: directory.is_watcher(index) })
+}
+
 impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
+    fn new(answer_vote_count: usize, refusal_vote_count: usize, is_equal: IsEqual) -> Self {
+        let last_error = "too few nodes agree".to_owned();
+        Self { answer_vote_count, refusal_vote_count, is_equal, votes: Vec::new(), last_error }
+    }
+
     /// Returns the answer if this vote decides it.
     fn add_vote(&mut self, vote: Vote<T>) -> Option<Result<T, ApiError>> {
         let agrees = |other: &&Vote<T>| match (&vote.answer, &other.answer) {

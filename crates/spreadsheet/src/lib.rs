@@ -4,6 +4,8 @@
 //! also tells the separator. Title rows above it, blank rows and other columns are ignored. A
 //! value that could be read in two ways is an error, never a guess.
 
+mod number;
+
 use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
@@ -11,6 +13,9 @@ use std::str::FromStr;
 use anyhow::{Context as _, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
 use tovana_protocol::Amount;
+
+pub use crate::number::parse_amount;
+use crate::number::{convert_to_amount, parse_integer};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROWS: usize = 20;
@@ -96,7 +101,8 @@ fn check_row_shape(
     let (cell_count, column_count) = (count_cells(record), count_cells(header));
     ensure!(
         cell_count <= column_count,
-        "the row has {cell_count} cells, but the header has {column_count}; check for a separator inside a value"
+        "the row has {cell_count} cells, but the header has {column_count}; check for a \
+         separator inside a value"
     );
     Ok(())
 }
@@ -165,49 +171,6 @@ impl Row<'_> {
     }
 }
 
-pub fn parse_amount(text: &str) -> anyhow::Result<Amount> {
-    parse_integer(text, None).and_then(convert_to_amount)
-}
-
-fn convert_to_amount(minor_units: u64) -> anyhow::Result<Amount> {
-    ensure!(minor_units > 0, "expected at least 1 minor unit");
-    Ok(Amount(minor_units))
-}
-
-/// Accepts digit groups only where they cannot be decimals: `1 500` and `1,500,000`, not `1,500`.
-/// Accepts `7.0`, as a data frame saves a column with empty cells, but not `7.00`, which suggests
-/// major units.
-fn parse_integer(text: &str, thousands_separator: Option<char>) -> anyhow::Result<u64> {
-    const EXPECTED: &str = "expected a whole number in plain digits, such as 1500";
-    let text = text.strip_suffix(".0").unwrap_or(text);
-    let Some(separator) = text.chars().find(|character| !character.is_ascii_digit()) else {
-        return text.parse().ok().context(EXPECTED);
-    };
-    ensure!(
-        !text.contains(['e', 'E']) || text.replace(',', ".").parse::<f64>().is_err(),
-        "scientific notation may have lost digits; format the column as a number with no decimals"
-    );
-    let groups: Vec<_> = text.split(separator).collect();
-    let is_grouped = (1..=3).contains(&groups[0].len())
-        && !text.starts_with('0')
-        && groups[1..].iter().all(|group| group.len() == 3);
-    let value = groups.concat().parse().ok().context(EXPECTED)?;
-    match separator {
-        ',' | '.' if !is_grouped => {
-            bail!("amounts are in minor units, with no decimals; {EXPECTED}")
-        }
-        ',' | '.' => ensure!(
-            groups.len() > 2 || thousands_separator == Some(separator),
-            "{separator:?} may mark thousands or decimals; write {value}, or pass --thousands-separator with a payroll file"
-        ),
-        _ => ensure!(
-            is_grouped && (separator.is_whitespace() || matches!(separator, '\'' | '’' | '_')),
-            EXPECTED
-        ),
-    }
-    Ok(value)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -224,7 +187,8 @@ mod tests {
         for text in [
             "paid_to,amount\na,1500000\nb,7.0",
             "Paid To;AMOUNT\r\na;1.500.000\r\n;\r\n\r\nb;7\r\n",
-            "sep=\t\nMay, 2027\n\nname\tamount\tpaid-to\t\nAnn\t1\u{a0}500\u{a0}000\t a \t\nBo\t7\tb",
+            "sep=\t\nMay, 2027\n\nname\tamount\tpaid-to\t\nAnn\t1\u{a0}500\u{a0}000\t a \
+             \t\nBo\t7\tb",
             "\"paid_to\",\"amount\"\r\"a\",\"1,500,000\"\r\"b\",\"7\"\r",
         ] {
             assert_eq!(parse_payments(text).unwrap(), expected, "{text:?}");
@@ -237,14 +201,6 @@ mod tests {
         {
             let error = parse_payments(&format!("paid_to,amount\r\n\r\na,1\r\nb,{amount}\r\n"));
             assert!(format!("{:#}", error.unwrap_err()).starts_with("line 4: "), "{amount}");
-        }
-    }
-
-    #[test]
-    fn stated_thousands_separator_resolves_only_its_own_ambiguity() {
-        assert_eq!(parse_integer("1,500", Some(',')).unwrap(), 1_500);
-        for text in ["1.500", "1,50", "0,500", "1,500.25"] {
-            assert!(parse_integer(text, Some(',')).is_err(), "{text}");
         }
     }
 

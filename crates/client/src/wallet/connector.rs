@@ -7,14 +7,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tovana_chain::{BaseKey, Coin, ToBitcoin as _, ToProtocol as _};
+use tovana_chain::{BaseKey, Coin, ToProtocol as _, build_script};
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, BaseHeight, Connector, Digest};
 
 use super::Wallet;
 use crate::api::{ConnectorRequest, SpareConnectorRequest, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
-use crate::poll::Poll;
 use crate::{Client, ClientError, NodeClient};
 
 /// How long a supplier has before another is asked.
@@ -133,7 +132,7 @@ impl Wallet {
     }
 
     async fn list_connector_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
-        let script = TxOut::to_key(key, Amount::ZERO).to_bitcoin().script_pubkey;
+        let script = build_script(key);
         self.client.retry_base_request(|| self.client.get_base_client().list_coins(&script)).await
     }
 
@@ -164,7 +163,5 @@ async fn request_connector(
     client: &Client,
     request: &ConnectorRequest,
 ) -> Result<Connector, ClientError> {
-    let ask =
-        |node: NodeClient| async move { node.call(&route::REQUEST_CONNECTOR, &[], request).await };
-    Poll::for_read(client, 1).run(client, ask, |_, _| true).await
+    client.read_agreed(&route::REQUEST_CONNECTOR, &[], request, 1).await
 }

@@ -7,20 +7,20 @@
 //! 4. The ledger credits the vaults at 6 confirmations.
 
 use std::cmp::Reverse;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{Transaction, TxOut};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tovana_bridge::MAX_DEPOSIT_INPUTS;
-use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _, fund_transaction};
+use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, BaseHeight, DepositPurpose, Operation, Vault};
 
 use super::Wallet;
-use super::posting::Posting;
-use crate::api::{DepositRequest, DepositResponse, DepositTerms, VaultState, route};
-use crate::base_ledger::{PollTimer, count_confirmations};
+use super::deposit_tracker::DepositTracker;
+use crate::api::{DepositRequest, DepositResponse, DepositTerms, route};
+use crate::base_ledger::count_confirmations;
 use crate::poll::Poll;
 use crate::{ClientError, NodeClient, NodeError};
 
@@ -29,9 +29,6 @@ use crate::{ClientError, NodeClient, NodeError};
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const HEDGE_DELAY_PER_VAULT: Duration = Duration::from_millis(250);
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(180);
-const FEE_BUMP_BLOCKS: u32 = 2;
-/// Keeps a short block interval from turning a busy moment into a base transaction per deposit.
-const IMPORT_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 /// A certified and registered deposit. It holds no signature that moves money.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,18 +55,6 @@ pub enum DepositProgress {
     Credited {
         tip: BaseHeight,
     },
-}
-
-/// A deposit from its broadcast to its credit.
-struct DepositTracker<'a, OnProgress> {
-    wallet: &'a Wallet,
-    deposit: &'a PendingDeposit,
-    transaction: Transaction,
-    on_progress: OnProgress,
-    confirmation_count: u32,
-    next_bump_height: BaseHeight,
-    overdue_time: Option<Instant>,
-    registrations: Vec<Posting>,
 }
 
 impl PendingDeposit {
@@ -147,23 +132,14 @@ impl Wallet {
         let tip = self.client.get_base_tip().await?;
         self.broadcast_deposit(&transaction).await?;
         on_progress(DepositProgress::Broadcast { txid: transaction.compute_txid().to_protocol() });
-        let mut tracker = DepositTracker {
-            wallet: self,
-            deposit,
-            transaction,
-            on_progress,
-            confirmation_count: 0,
-            next_bump_height: tip.add_blocks(FEE_BUMP_BLOCKS),
-            overdue_time: None,
-            registrations: list_registrations(&deposit.response).map(Posting::new).collect(),
-        };
-        let timer = PollTimer::start(&self.client);
-        while timer.finish_poll(tracker.poll_credit().await).await?.is_none() {}
-        Ok(())
+        DepositTracker::new(self, deposit, transaction, tip, on_progress).wait_for_credit().await
     }
 
     /// A rejection fails the deposit only once a conflicting spend is final.
-    async fn broadcast_deposit(&self, transaction: &Transaction) -> Result<(), ClientError> {
+    pub(super) async fn broadcast_deposit(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<(), ClientError> {
         let base = self.client.get_base_client();
         let Err(error) = self.client.retry_base_request(|| base.broadcast(transaction)).await
         else {
@@ -209,87 +185,7 @@ impl Wallet {
     }
 }
 
-impl<OnProgress: FnMut(DepositProgress)> DepositTracker<'_, OnProgress> {
-    async fn poll_credit(&mut self) -> Result<Option<()>, ClientError> {
-        let client = &self.wallet.client;
-        let height = client
-            .get_base_client()
-            .get_confirmation_height(self.transaction.compute_txid())
-            .await?;
-        let tip = client.get_base_tip().await?;
-        let Some(height) = height else {
-            self.rebroadcast(tip).await?;
-            return Ok(None);
-        };
-        let parameters = client.get_parameters();
-        let confirmation_count = count_confirmations(height, tip);
-        if self.confirmation_count != confirmation_count.min(parameters.confirmations) {
-            self.confirmation_count = confirmation_count.min(parameters.confirmations);
-            (self.on_progress)(DepositProgress::Confirmed {
-                confirmation_count: self.confirmation_count,
-            });
-        }
-        if let Ok(true) = self.is_credited().await {
-            let tip = client.get_base_tip().await?;
-            (self.on_progress)(DepositProgress::Credited { tip });
-            return Ok(Some(()));
-        }
-        // Operators that have stopped import nothing. A posted operation forces the import.
-        if confirmation_count > parameters.confirmations + parameters.fronting_timeout
-            && self.overdue_time.get_or_insert_with(Instant::now).elapsed() >= IMPORT_GRACE_PERIOD
-        {
-            for registration in &mut self.registrations {
-                registration.advance(self.wallet, tip).await?;
-            }
-        }
-        Ok(None)
-    }
-
-    /// One node is enough to say "not yet", so one is asked first.
-    async fn is_credited(&self) -> Result<bool, ClientError> {
-        let vote_count = self.wallet.client.get_honest_threshold();
-        Ok(self.read_credit(1).await? && self.read_credit(vote_count).await?)
-    }
-
-    /// The vaults of one transaction are credited together.
-    async fn read_credit(&self, vote_count: usize) -> Result<bool, ClientError> {
-        let vault = &self.deposit.response.certificates[0].vault;
-        let ask = |node: NodeClient| async move {
-            let status = node.call(&route::GET_VAULT, &[&vault.index], &()).await?;
-            Ok(status.vault == *vault && status.state != VaultState::Registered)
-        };
-        let client = &self.wallet.client;
-        Poll::for_single_pass(client, vote_count).run(client, ask, bool::eq).await
-    }
-
-    /// Raises the fee through a child, because another txid would have no presigned graph.
-    async fn rebroadcast(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        if tip < self.next_bump_height {
-            return Ok(());
-        }
-        let client = &self.wallet.client;
-        let base = client.get_base_client();
-        self.wallet.broadcast_deposit(&self.transaction).await?;
-        self.next_bump_height = tip.add_blocks(FEE_BUMP_BLOCKS);
-        let (txid, vout) =
-            (self.transaction.compute_txid(), self.deposit.response.certificates.len() as u32);
-        let amount = self.deposit.terms.change_amount;
-        let change =
-            Coin { outpoint: OutPoint { txid, vout }, amount: amount.to_bitcoin(), height: None };
-        let quote = client.quote_base_fee().await?;
-        let fee = quote.saturating_add(quote);
-        // Without enough change, or a higher fee than the last child's, the deposit just waits.
-        if let Ok(child) =
-            fund_transaction(&self.wallet.keys.payout, &[change], Vec::new(), fee.to_bitcoin())
-            && base.broadcast(&child.transaction).await.is_ok()
-        {
-            (self.on_progress)(DepositProgress::FeeBumped { fee });
-        }
-        Ok(())
-    }
-}
-
-fn list_registrations(response: &DepositResponse) -> impl Iterator<Item = Operation> {
+pub(super) fn list_registrations(response: &DepositResponse) -> impl Iterator<Item = Operation> {
     let certificates = response.certificates.iter().cloned();
     certificates.map(|certificate| Operation::RegisterVault(Box::new(certificate)))
 }

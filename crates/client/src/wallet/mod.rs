@@ -6,9 +6,11 @@
 
 mod connector;
 mod deposit;
+mod deposit_tracker;
 mod payroll;
 mod posting;
 mod withdrawal;
+mod withdrawal_tracker;
 
 use tovana_chain::Keys;
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};

@@ -7,16 +7,14 @@
 use futures::future::pending;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tovana_chain::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutputKey, Txid};
 use tovana_protocol::{
     Action, Amount, BaseHeight, Operation, Receipt, Signature, SignedAction, Withdrawal,
 };
 
-use super::posting::Posting;
+use super::withdrawal_tracker::WithdrawalTracker;
 use super::{SpareConnector, Wallet};
 use crate::api::{ApiError, ErrorCode, WithdrawalState, route};
-use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::{ClientError, NodeClient, NodeError};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,21 +50,12 @@ pub enum WithdrawalProgress {
 
 /// What a node's ledger says about a withdrawal.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+pub(super) enum Validity {
     /// It has executed, or still can.
     Valid,
     Unfunded,
     Superseded,
     Refunded,
-}
-
-struct WithdrawalTracker<'a> {
-    wallet: &'a Wallet,
-    pending: &'a PendingWithdrawal,
-    on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
-    posting: Option<Posting>,
-    last_payment: Option<(Txid, u32)>,
-    next_check_height: BaseHeight,
 }
 
 impl Wallet {
@@ -144,24 +133,9 @@ impl Wallet {
     ) -> Result<Txid, ClientError> {
         let on_progress = Mutex::new(on_progress);
         let on_progress = |progress| on_progress.lock()(progress);
-        let mut tracker = WithdrawalTracker {
-            wallet: self,
-            pending,
-            on_progress: &on_progress,
-            posting: None,
-            last_payment: None,
-            next_check_height: BaseHeight(0),
-        };
-        let wait_for_payout = async {
-            let timer = PollTimer::start(&self.client);
-            loop {
-                if let Some(txid) = timer.finish_poll(tracker.poll_payout().await).await? {
-                    return Ok(txid);
-                }
-            }
-        };
+        let tracker = WithdrawalTracker::new(self, pending, &on_progress);
         tokio::select! {
-            result = wait_for_payout => result,
+            result = tracker.wait_for_payout() => result,
             refusal = self.submit_withdrawal(pending, &on_progress), if !pending.is_forced => {
                 Err(ClientError::Refused(refusal))
             }
@@ -184,8 +158,8 @@ impl Wallet {
                     });
                 }
                 Err(ClientError::Refused(refusal)) => {
-                    match self.read_standing(pending_withdrawal).await {
-                        Ok(Standing::Unfunded | Standing::Superseded) => return refusal,
+                    match self.read_validity(pending_withdrawal).await {
+                        Ok(Validity::Unfunded | Validity::Superseded) => return refusal,
                         _ => break,
                     }
                 }
@@ -195,101 +169,30 @@ impl Wallet {
         pending().await
     }
 
-    async fn read_standing(&self, pending: &PendingWithdrawal) -> Result<Standing, ClientError> {
+    pub(super) async fn read_validity(
+        &self,
+        pending: &PendingWithdrawal,
+    ) -> Result<Validity, ClientError> {
         let (address, nonce) = (self.get_address(), pending.nonce);
         let required = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
         let ask = |node: NodeClient| async move {
             // In this order, a withdrawal that executes in between is not taken for superseded.
             let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
             match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
-                Ok(status) if status.state == WithdrawalState::Refunded => Ok(Standing::Refunded),
-                Ok(_) => Ok(Standing::Valid),
+                Ok(status) if status.state == WithdrawalState::Refunded => Ok(Validity::Refunded),
+                Ok(_) => Ok(Validity::Valid),
                 Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => {
                     Ok(if account.nonce > nonce {
-                        Standing::Superseded
+                        Validity::Superseded
                     } else if account.nonce == nonce && account.balance < required {
-                        Standing::Unfunded
+                        Validity::Unfunded
                     } else {
-                        Standing::Valid
+                        Validity::Valid
                     })
                 }
                 Err(error) => Err(error),
             }
         };
         self.client.restrict_to_watchers()?.ask_once(ask).await
-    }
-}
-
-impl WithdrawalTracker<'_> {
-    async fn poll_payout(&mut self) -> Result<Option<Txid>, ClientError> {
-        let client = &self.wallet.client;
-        let connector = self.pending.withdrawal.connector.outpoint;
-        let spend = client.get_base_client().get_spend(connector.to_bitcoin()).await?;
-        let tip = client.get_base_tip().await?;
-        if let Some(spend) = spend {
-            let required_count = client.get_parameters().confirmations;
-            let confirmation_count = spend
-                .height
-                .map_or(0, |height| count_confirmations(height, tip).min(required_count));
-            let txid = spend.txid.to_protocol();
-            if self.last_payment.replace((txid, confirmation_count))
-                != Some((txid, confirmation_count))
-            {
-                (self.on_progress)(WithdrawalProgress::Paid { txid, confirmation_count });
-            }
-            if confirmation_count == required_count {
-                return self.check_payment(txid).await;
-            }
-            if confirmation_count > 0 {
-                return Ok(None);
-            }
-        }
-        let fronting_timeout = client.get_parameters().fronting_timeout;
-        if self.pending.is_forced || tip >= self.pending.signed_height.add_blocks(fronting_timeout)
-        {
-            self.force_exit(tip).await?;
-        }
-        Ok(None)
-    }
-
-    /// A copy of the wallet may have signed the same spare, under the same nonce, into another
-    /// payment. Only one of the two withdrawals executes.
-    async fn check_payment(&self, txid: Txid) -> Result<Option<Txid>, ClientError> {
-        let base = self.wallet.client.get_base_client();
-        let Some(payout) = base.get_transaction(txid.to_bitcoin()).await? else { return Ok(None) };
-        let (payout, withdrawal) = (payout.to_protocol(), &self.pending.withdrawal);
-        let mut payments = payout.inputs.iter().zip(&payout.outputs);
-        let payment =
-            payments.find(|(input, _)| input.previous_output == withdrawal.connector.outpoint);
-        if payment.map(|(_, output)| output) != withdrawal.build_payment().as_ref() {
-            return Err(self.report_superseded());
-        }
-        Ok(Some(txid))
-    }
-
-    fn report_superseded(&self) -> ClientError {
-        let message = format_args!("another operation has used nonce {}", self.pending.nonce);
-        ClientError::Refused(ApiError::new(ErrorCode::NonceUsed, message))
-    }
-
-    async fn force_exit(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let posting = self.posting.get_or_insert_with(|| {
-            (self.on_progress)(WithdrawalProgress::Escalating { tip });
-            Posting::new(self.wallet.sign_withdrawal(self.pending).into())
-        });
-        if let Some(txid) = posting.advance(self.wallet, tip).await? {
-            (self.on_progress)(WithdrawalProgress::Posted { txid: txid.to_protocol() });
-        }
-        if tip < self.next_check_height {
-            return Ok(());
-        }
-        self.next_check_height =
-            tip.add_blocks(self.wallet.client.get_parameters().fronting_timeout);
-        let nonce = self.pending.nonce;
-        match self.wallet.read_standing(self.pending).await {
-            Ok(Standing::Superseded) => Err(self.report_superseded()),
-            Ok(Standing::Refunded) => Err(ClientError::Refunded { nonce }),
-            _ => Ok(()),
-        }
     }
 }
