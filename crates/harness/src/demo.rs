@@ -1,4 +1,4 @@
-//! The whole story on a small cluster, told step by step.
+//! A remittance, a repayment and a defeated false claim on a small cluster, printed step by step.
 
 use std::path::Path;
 use std::time::Duration;
@@ -29,7 +29,7 @@ const GAME_INTERVAL_MS: u64 = 130;
 const WAITING_INTERVAL_MS: u64 = 12;
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
-struct Story<'a> {
+struct Demo<'a> {
     run: &'a Run,
     users: Users,
     print_line: &'a dyn Fn(&str),
@@ -52,17 +52,17 @@ pub async fn run_demo(
     print_line("Starting a base ledger, 4 operators and 1 watcher, each as its own process.");
     let mut report = Run::execute(&options, config, async |run| {
         let users = Users::new(&run.client, &run.history)?.with_timeout(STEP_TIMEOUT);
-        let story = Story { run, users, print_line };
+        let demo = Demo { run, users, print_line };
         print_line(&format!(
             "  Their stakes are deposited. Explorer: {}",
             run.devnet.network.nodes[1].api_url
         ));
         run.set_block_interval(USER_INTERVAL_MS).await?;
-        story.deposit().await?;
-        story.transfer().await?;
-        story.withdraw().await?;
-        story.repay_operator().await?;
-        story.defeat_false_claim().await
+        demo.run_deposit().await?;
+        demo.run_transfer().await?;
+        demo.run_withdrawal().await?;
+        demo.repay_operator().await?;
+        demo.defeat_false_claim().await
     })
     .await?;
     require_defeat(&mut report, 1, 1);
@@ -70,30 +70,30 @@ pub async fn run_demo(
     Ok(report)
 }
 
-/// Formats and prints one line of a story.
-macro_rules! tell {
-    ($story:expr, $($format:tt)+) => { ($story.print_line)(&format!($($format)+)) };
+/// Formats and prints one line of the demo.
+macro_rules! print_step {
+    ($demo:expr, $($format:tt)+) => { ($demo.print_line)(&format!($($format)+)) };
 }
 
-impl Story<'_> {
-    async fn deposit(&self) -> anyhow::Result<()> {
-        tell!(self, "Deposit: the sender locks {AMOUNT} in a vault on the base ledger.");
+impl Demo<'_> {
+    async fn run_deposit(&self) -> anyhow::Result<()> {
+        print_step!(self, "Deposit: the sender locks {AMOUNT} in a vault on the base ledger.");
         let record = self.users.deposit(SENDER_INDEX, AMOUNT).await?;
         let Some(tip) = record.credited_tip else {
             bail!("the deposit failed: {:?}", record.error)
         };
-        tell!(
+        print_step!(
             self,
             "  {} signers presigned the only ways out of vault {}.",
             record.signers.len(),
             record.vaults[0].index
         );
-        tell!(self, "  Credited after 6 confirmations, at base height {tip}.");
+        print_step!(self, "  Credited after 6 confirmations, at base height {tip}.");
         Ok(())
     }
 
-    async fn transfer(&self) -> anyhow::Result<()> {
-        tell!(self, "Transfer: the sender pays the recipient on the side ledger.");
+    async fn run_transfer(&self) -> anyhow::Result<()> {
+        print_step!(self, "Transfer: the sender pays the recipient on the side ledger.");
         let kind = RequestKind::Transfer { recipient: RECIPIENT_INDEX };
         let request =
             Request { offset: Duration::ZERO, kind, sender: SENDER_INDEX, amount: AMOUNT };
@@ -105,29 +105,32 @@ impl Story<'_> {
         let address =
             self.run.devnet.config.get_accounts().derive_account_key(RECIPIENT_INDEX).get_address();
         let balance = client.get_account(address).await?.balance;
-        tell!(self, "  The receipt is verified. {address} holds {balance}.");
+        print_step!(self, "  The receipt is verified. {address} holds {balance}.");
         Ok(())
     }
 
-    async fn withdraw(&self) -> anyhow::Result<()> {
+    async fn run_withdrawal(&self) -> anyhow::Result<()> {
         let amount = AMOUNT.saturating_sub(self.run.get_parameters().min_withdrawal_fee);
-        tell!(self, "Withdrawal: the recipient takes {amount} back to the base ledger.");
+        print_step!(self, "Withdrawal: the recipient takes {amount} back to the base ledger.");
         let record = self.users.withdraw(RECIPIENT_INDEX, amount).await?;
         let Some(txid) = record.payout_txid else {
             bail!("the withdrawal failed: {:?}", record.error)
         };
-        tell!(self, "  An operator paid it from its own coins, in {txid}.");
+        print_step!(self, "  An operator paid it from its own coins, in {txid}.");
         Ok(())
     }
 
     async fn repay_operator(&self) -> anyhow::Result<()> {
-        tell!(self, "Repayment: that operator redeems its credit for the vault, and claims it.");
+        print_step!(
+            self,
+            "Repayment: that operator redeems its credit for the vault, and claims it."
+        );
         self.run.set_block_interval(WAITING_INTERVAL_MS).await?;
         let members = self.run.devnet.config.list_members();
         let claim =
             wait_for_claims(self.run, "an operator claims", &members, 1, |_| true).await?[0];
         let timeout = self.run.get_parameters().claim_timeout;
-        tell!(
+        print_step!(
             self,
             "  Claim at base height {}. Anyone may challenge it for {timeout} blocks.",
             claim.height
@@ -137,7 +140,7 @@ impl Story<'_> {
         let ClaimOutcome::Repaid { txid } = claim.outcome else {
             bail!("the true claim ended as {:?}", claim.outcome)
         };
-        tell!(
+        print_step!(
             self,
             "  The claim is true, so nobody did. The vault repaid the operator, in {txid}."
         );
@@ -146,7 +149,7 @@ impl Story<'_> {
 
     async fn defeat_false_claim(&self) -> anyhow::Result<()> {
         let (run, vault) = (self.run, self.get_first_vault().await?);
-        tell!(
+        print_step!(
             self,
             "False claim: {CHEATER} claims vault {}, worth {}, which it is not owed.",
             vault.index,
@@ -167,11 +170,11 @@ impl Story<'_> {
             claim.height.add_blocks(run.get_parameters().claim_timeout).count_blocks_since(height);
         let is_slashed = async || Ok(get_stake(run, CHEATER).await? == Amount::ZERO);
         wait_until("the cheater has lost its stake", STEP_TIMEOUT, is_slashed).await?;
-        tell!(
+        print_step!(
             self,
             "  Reject at base height {height}, {margin} blocks before the claim would have paid."
         );
-        tell!(
+        print_step!(
             self,
             "  The vault is untouched, and {CHEATER} has lost its stake of {stake} and its seat."
         );
@@ -181,7 +184,7 @@ impl Story<'_> {
     /// Prints each stage as it becomes final, until the watcher's Disprove.
     async fn follow_game(&self) -> anyhow::Result<()> {
         let dispute = self.wait_for_dispute(|_| true).await?;
-        tell!(
+        print_step!(
             self,
             "  The watcher challenges at base height {}. The cheater lies at every stage:",
             dispute.challenge.height
@@ -191,7 +194,7 @@ impl Story<'_> {
                 |dispute: &Dispute| dispute.rounds.len() > index || dispute.disprove.is_some();
             let dispute = self.wait_for_dispute(has_progress).await?;
             if let Some(round) = dispute.rounds.get(index) {
-                tell!(
+                print_step!(
                     self,
                     "    stage {:>2}  {:<28} asserted at {}",
                     index + 1,
@@ -199,7 +202,7 @@ impl Story<'_> {
                     round.assert.height
                 );
             } else if let Some(disprove) = dispute.disprove {
-                tell!(
+                print_step!(
                     self,
                     "  Disprove {} shows one wrong gate, with hash locks alone.",
                     disprove.txid

@@ -129,6 +129,6 @@ export function renderDisputes(disputes, tip) {
     createElement("h2", "Disputes"),
     disputes.length === 0 && createElement("p.muted", "No claim has been challenged."),
     disputes.slice(0, MAX_DRAWN_DISPUTES).map((dispute) => renderDispute(dispute, tip)),
-    disputes.slice(MAX_DRAWN_DISPUTES).map((it) => createElement("article", createTitle(it))),
+    disputes.slice(MAX_DRAWN_DISPUTES).map((old) => createElement("article", createTitle(old))),
   ];
 }

@@ -43,62 +43,33 @@ async fn get_metrics(State(context): State<Context>) -> impl IntoResponse {
 
 /// These are read at each scrape, so that a stalled service cannot leave them looking healthy.
 fn build_status_gauges(status: &NodeStatus) -> Registry {
-    let to_gauge = |value: u64| Some(value as f64);
-    let gauges = [
-        (
-            "node_ready",
-            "1 if the node has caught up with both ledgers",
-            to_gauge(status.is_ready.into()),
-        ),
-        (
-            "base_tip_height",
-            "The base ledger's newest block",
-            to_gauge(status.base_tip_height.0.into()),
-        ),
-        (
-            "import_lag_blocks",
-            "Final base blocks not yet imported",
-            to_gauge(status.import_lag_blocks.into()),
-        ),
+    let mut registry = Registry::with_prefix(crate::metrics::PREFIX);
+    let mut add_gauge =
+        |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
+    for (name, help, value) in [
+        ("node_ready", "1 if the node has caught up with both ledgers", status.is_ready.into()),
+        ("node_signing", "1 if the node signs vaults", status.is_signing.into()),
+        ("node_mirrored", "1 if the node has a mirror_dir", status.is_mirrored.into()),
+        ("base_tip_height", "The base ledger's newest block", status.base_tip_height.0.into()),
+        ("import_lag_blocks", "Final base blocks not imported", status.import_lag_blocks.into()),
         (
             "settlement_lag_blocks",
-            "Final base blocks not yet settled",
-            to_gauge(status.settlement_lag_blocks.into()),
+            "Final base blocks not settled",
+            status.settlement_lag_blocks.into(),
         ),
-        (
-            "lease_remaining_blocks",
-            "Blocks until the lease ends",
-            status.lease_remaining_blocks.map(f64::from),
-        ),
-        (
-            "base_fee_rate",
-            "The fee per slot that wins the next block",
-            to_gauge(status.base_fee_rate),
-        ),
-        ("base_balance", "Base coins for payouts and fees", to_gauge(status.base_balance.0)),
-        (
-            "required_fee_reserve",
-            "The cost of pending transactions at 4x fees",
-            to_gauge(status.required_fee_reserve.0),
-        ),
-        (
-            "min_deadline_margin_blocks",
-            "The fewest blocks left when a transaction confirmed",
-            status.min_deadline_margin_blocks.map(|blocks| blocks as f64),
-        ),
-        ("node_signing", "1 if the node signs vaults", to_gauge(status.is_signing.into())),
-        ("node_mirrored", "1 if the node has a mirror_dir", to_gauge(status.is_mirrored.into())),
-        (
-            "missing_graphs",
-            "Live vaults that the node signed and has no graph of",
-            to_gauge(status.missing_graph_count as u64),
-        ),
-    ];
-    let mut registry = Registry::with_prefix(crate::metrics::PREFIX);
-    for (name, help, value) in gauges {
-        if let Some(value) = value {
-            registry.register(name, help, ConstGauge::new(value));
-        }
+        ("base_fee_rate", "The fee per slot that wins the next block", status.base_fee_rate),
+        ("base_balance", "Base coins for payouts and fees", status.base_balance.0),
+        ("required_fee_reserve", "The pending cost at 4x fees", status.required_fee_reserve.0),
+        ("missing_graphs", "Signed live vaults with no graph", status.missing_graph_count as u64),
+    ] {
+        add_gauge(name, help, value as f64);
+    }
+    if let Some(block_count) = status.lease_remaining_blocks {
+        add_gauge("lease_remaining_blocks", "Blocks until the lease ends", block_count.into());
+    }
+    if let Some(block_count) = status.min_deadline_margin_blocks {
+        let help = "The fewest blocks left when a transaction confirmed";
+        add_gauge("min_deadline_margin_blocks", help, block_count as f64);
     }
     registry
 }

@@ -1,11 +1,10 @@
 //! The explorer page and the OpenAPI document. The page reads only the public API.
 
 use axum::Router;
-use axum::extract::State;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::routing::get;
 use tovana_client::api::server::Json;
-use tovana_client::api::{BaseStatus, build_openapi_document, route};
+use tovana_client::api::{build_openapi_document, route};
 
 use crate::{Context, Service};
 
@@ -26,10 +25,9 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/explorer/search.js", JAVASCRIPT, include_str!("../explorer/search.js")),
 ];
 
-pub(crate) fn build_services(context: &Context) -> Vec<Service> {
-    let mut router = Router::new()
-        .route(route::OPENAPI_PATH, get(async || Json(build_openapi_document())))
-        .route(route::GET_BASE_STATUS.path, get(get_base_status));
+pub(crate) fn build_services(_: &Context) -> Vec<Service> {
+    let mut router =
+        Router::new().route(route::OPENAPI_PATH, get(async || Json(build_openapi_document())));
     for &(path, media_type, text) in FILES {
         let headers = [
             (CONTENT_TYPE, media_type),
@@ -38,10 +36,5 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
         ];
         router = router.route(path, get((headers, text)));
     }
-    vec![Service::from_routes("explorer", router.with_state(context.clone()))]
-}
-
-async fn get_base_status(State(context): State<Context>) -> Json<BaseStatus> {
-    let heights = context.base.get_heights();
-    Json(BaseStatus { tip: heights.tip, finalized_height: heights.finalized })
+    vec![Service::from_routes("explorer", router)]
 }

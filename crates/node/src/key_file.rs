@@ -1,4 +1,4 @@
-//! The file that holds a node's seed.
+//! The files that hold a node's seed and the base ledger's finality key.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -17,13 +17,20 @@ struct KeyFile {
     seed: [u8; 32],
 }
 
-/// Refuses to replace an existing file, whose seed may be the only copy.
 pub fn create_key_file(path: &Path, seed: [u8; 32]) -> anyhow::Result<Keys> {
-    ensure!(!path.exists(), "key file {} already exists", path.display());
-    let text = toml::to_string(&KeyFile { version: FormatVersion::V1, seed })?;
-    write_file_atomically(path, FileAccess::OwnerOnly, |file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("cannot write key file {}", path.display()))?;
+    create_secret_file(path, &toml::to_string(&KeyFile { version: FormatVersion::V1, seed })?)?;
     Ok(Keys::from_seed(seed))
+}
+
+pub fn create_base_key_file(path: &Path, secret: [u8; 32]) -> anyhow::Result<()> {
+    create_secret_file(path, &format!("{}\n", hex::encode(secret)))
+}
+
+/// Refuses to replace an existing file, whose secret may be the only copy.
+fn create_secret_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    ensure!(!path.exists(), "key file {} already exists", path.display());
+    write_file_atomically(path, FileAccess::OwnerOnly, |file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write key file {}", path.display()))
 }
 
 pub fn read_key_file(path: &Path) -> anyhow::Result<Keys> {

@@ -3,9 +3,9 @@
 //! Renewal needs only the base ledger, so a watcher that lags behind the side ledger keeps its lease.
 
 use tovana_chain::Post;
-use tovana_ledger::Queries;
-use tovana_protocol::Address;
+use tovana_ledger::{MemberRecord, Queries};
 use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::{Address, BaseHeight, Parameters, Role};
 use tovana_state::Tree;
 
 use crate::{Context, NodeKind, Service};
@@ -17,17 +17,20 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     }
 }
 
+/// Returns the last base height of the lease, or `None` for an operator.
+pub(crate) fn get_lease_end(record: &MemberRecord, parameters: &Parameters) -> Option<BaseHeight> {
+    let is_watcher = record.member.role == Role::CosigningWatcher;
+    is_watcher.then(|| record.last_seen.add_blocks(parameters.cosigner_lease))
+}
+
 async fn renew_lease(context: Context) -> anyhow::Result<()> {
     let interval = context.genesis.parameters.lease_renewal_interval;
     loop {
         context.base.wait_until_synced().await;
         let tip = context.base.get_tip_height();
         let next_height = tip.add_blocks(interval);
-        let ledgers = [
-            context.replica.get_view().state.clone(),
-            context.settlement.get_view().ledger.clone(),
-        ];
-        let is_seated = is_seated_in_any(ledgers, &context.keys.get_address());
+
+        let is_seated = is_seated_in_any(context.list_ledgers(), &context.keys.get_address());
         // The next renewal supersedes one that is still unconfirmed, so the handle ends with it.
         let _handle = is_seated.then(|| {
             let renewal = LeaseRenewal::sign(&context.network_id, &context.keys.identity, tip);

@@ -27,6 +27,12 @@ impl Context {
             < self.settlement.get_view().ledger.get_imported_height()
     }
 
+    /// Returns the replica's copy and the settled one. The first is normally the newer, but a
+    /// colluding quorum can feed the replica a fork.
+    pub(crate) fn list_ledgers(&self) -> [Tree; 2] {
+        [self.replica.get_view().state.clone(), self.settlement.get_view().ledger.clone()]
+    }
+
     /// Returns the copy of the ledger that has imported more of the base chain.
     pub fn get_latest_ledger(&self) -> Tree {
         if self.is_head_behind() {

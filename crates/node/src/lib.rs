@@ -4,6 +4,7 @@
 //! lives in the pure crates below this one; a service feeds it events, persists, then dispatches.
 
 mod admin;
+mod blocking;
 mod config;
 mod context;
 pub mod dispute;
@@ -20,7 +21,7 @@ pub mod payout;
 pub mod peer;
 pub mod presign;
 mod query;
-mod repayment;
+pub mod repayment;
 mod service;
 mod services;
 pub mod settlement;

@@ -14,7 +14,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::{Address, FormatVersion, NetworkId, decode, encode};
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{FileAccess, list_directory, write_file_atomically};
 
 /// Tells records from the temporary files that a crash leaves.
 const FILE_PREFIX: &str = "record-";
@@ -159,10 +159,7 @@ fn build_path<K: BorshSerialize, V>(root: &Path, table: &MirrorTable<K, V>, key:
 
 fn list_keys<K: BorshDeserialize + Ord>(directory: &Path) -> io::Result<BTreeSet<K>> {
     let parse_key = |name: &str| decode(&hex::decode(name.strip_prefix(FILE_PREFIX)?).ok()?).ok();
-    let entries = match fs::read_dir(directory) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeSet::new()),
-        entries => entries?.collect::<io::Result<Vec<_>>>()?,
-    };
+    let entries = list_directory(directory)?;
     Ok(entries.iter().filter_map(|entry| parse_key(entry.file_name().to_str()?)).collect())
 }
 

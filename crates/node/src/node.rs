@@ -78,6 +78,7 @@ impl Node {
         };
         tasks.shutdown().await;
         context.replica.stop().await;
+        tracing::info!("node stopped");
         result
     }
 }

@@ -1,4 +1,4 @@
-//! Read-only routes over the bridge state of the finalized side ledger.
+//! Read-only routes over the bridge state of the finalized side ledger, and the base heights.
 
 use axum::Router;
 use axum::extract::State;
@@ -6,12 +6,14 @@ use axum::routing::get;
 use tovana_client::api::server::{ApiResult, Json, Path};
 use tovana_client::api::{self, ApiError, ErrorCode, route};
 use tovana_ledger::{Queries, VaultStatus, WithdrawalId, WithdrawalState};
-use tovana_protocol::{Address, Role, VaultIndex};
+use tovana_protocol::{Address, VaultIndex};
 
+use crate::lease::get_lease_end;
 use crate::{Context, Service};
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let routes = Router::new()
+        .route(route::GET_BASE_STATUS.path, get(get_base_status))
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
         .route(route::GET_VAULT.path, get(get_vault))
         .route(route::LIST_MEMBERS.path, get(list_members))
@@ -53,13 +55,11 @@ async fn get_vault(
 }
 
 async fn list_members(State(context): State<Context>) -> Json<Vec<api::MemberStatus>> {
-    let lease_blocks = context.genesis.parameters.cosigner_lease;
     let ledger = context.get_current_ledger();
     let members = ledger.list_members().map(|record| api::MemberStatus {
         stake: record.stake,
         is_active: record.has_seat(),
-        lease_end: (record.member.role == Role::CosigningWatcher)
-            .then(|| record.last_seen.add_blocks(lease_blocks)),
+        lease_end: get_lease_end(&record, &context.genesis.parameters),
         api_url: record.endpoint.map(|endpoint| endpoint.url),
         member: record.member,
     });
@@ -93,4 +93,9 @@ async fn list_claims(State(context): State<Context>) -> Json<Vec<api::ClaimStatu
         is_true: claim.is_true,
     });
     Json(claims.collect())
+}
+
+async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus> {
+    let heights = context.base.get_heights();
+    Json(api::BaseStatus { tip: heights.tip, finalized_height: heights.finalized })
 }

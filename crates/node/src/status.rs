@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tovana_chain::ToProtocol;
 use tovana_ledger::{MemberStatus, Queries};
-use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, Role, SideHeight};
+use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
 use crate::Context;
+use crate::lease::get_lease_end;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -55,9 +56,8 @@ impl Context {
         let (view, heights) = (self.replica.get_view(), self.base.get_heights());
         let (member, coins) = (view.state.get_member(&address), self.broadcaster.get_status());
         let imported_height = view.state.get_imported_height();
-        let lease_end = (member.as_ref())
-            .filter(|record| record.member.role == Role::CosigningWatcher)
-            .map(|record| record.last_seen.add_blocks(self.genesis.parameters.cosigner_lease));
+        let lease_end =
+            member.as_ref().and_then(|record| get_lease_end(record, &self.genesis.parameters));
         NodeStatus {
             address,
             network_id: self.network_id,

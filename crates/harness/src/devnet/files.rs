@@ -9,25 +9,19 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::process::Command;
 
 use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
 use tovana_base::FinalityKey;
 use tovana_chain::BaseKey;
 use tovana_client::Network;
-use tovana_node::genesis::{
-    BASE_GENESIS_FILE_NAME, Candidate, GenesisPlan, NETWORK_FILE_NAME, Participant,
-};
-use tovana_node::key_file::create_key_file;
+use tovana_node::genesis::{Candidate, GenesisPlan, NETWORK_FILE_NAME, Participant};
+use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::{Amount, Role};
 use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::{DevnetConfig, NodeAddresses, NodeId};
 
-const MAX_NODE_THREADS: usize = 8;
-/// The operators of a small devnet keep their priority, or other programs could starve them.
-const MAX_UNPRIORITIZED_MEMBERS: usize = 12;
 /// Each vault costs a signing round, so `max_vault_amount` grows to keep the bootstrap short.
 const MAX_ALLOCATION_VAULTS: u64 = 32;
 const MAX_ALLOCATION: Amount = Amount(10_000_000_000_000_000);
@@ -158,8 +152,7 @@ impl DevnetConfig {
         let seed = self.derive_seed(node);
         if node == NodeId::Base {
             let path = directory.join("base.key");
-            let write = |file: &mut dyn std::io::Write| writeln!(file, "{}", hex::encode(seed));
-            return Ok(write_file_atomically(&path, FileAccess::OwnerOnly, write)?);
+            return if path.exists() { Ok(()) } else { create_base_key_file(&path, seed) };
         }
         let key_file = directory.join("node.key");
         if !key_file.exists() {
@@ -179,54 +172,5 @@ impl DevnetConfig {
         }
         let write = |file: &mut dyn std::io::Write| file.write_all(text.as_bytes());
         Ok(write_file_atomically(&directory.join("node.toml"), FileAccess::Public, write)?)
-    }
-
-    pub(super) fn build_command(&self, node: NodeId, addresses: &NodeAddresses) -> Command {
-        let directory = self.get_node_directory(node);
-        let mut command = self.share_machine(node);
-        command.arg(node.split_kind().0);
-        if node == NodeId::Base {
-            let interval = (self.block_interval)
-                .map_or("manual".to_owned(), |interval| format!("{}ms", interval.as_millis()));
-            command
-                .arg("--genesis-block")
-                .arg(self.get_genesis_directory().join(BASE_GENESIS_FILE_NAME))
-                .arg("--key-file")
-                .arg(directory.join("base.key"))
-                .arg("--data-dir")
-                .arg(self.get_data_directory(node))
-                .args(["--listen", &addresses.api.to_string()])
-                .args(["--admin-listen", &addresses.admin.to_string()])
-                .args(["--block-interval", &interval]);
-            return command;
-        }
-        command.arg("--config").arg(directory.join("node.toml"));
-        if let Some(specification) = self.misbehaviours.get(&node) {
-            command.args(["--misbehave", specification]);
-        }
-        command
-    }
-
-    /// Returns the executable, set up for the node's share of a machine that runs every node.
-    fn share_machine(&self, node: NodeId) -> Command {
-        let mut command = Command::new(&self.executable);
-        if self.hosts.is_some() || node == NodeId::Base {
-            return command;
-        }
-        let core_count = std::thread::available_parallelism().map_or(2, usize::from);
-        let member_count = self.list_members().len();
-        // Dozens of nodes with a thread per core each would spend their time switching.
-        let mut thread_count = (2 * core_count / member_count).clamp(2, MAX_NODE_THREADS);
-        if matches!(node, NodeId::Watcher(_)) {
-            thread_count = MAX_NODE_THREADS;
-        } else if member_count > core_count.max(MAX_UNPRIORITIZED_MEMBERS) {
-            // In a real network, operators cannot take CPU time from a watcher or the base ledger.
-            command = Command::new("nice");
-            command.args(["-n", "10"]).arg(&self.executable);
-        }
-        for name in ["TOKIO_WORKER_THREADS", "RAYON_NUM_THREADS"] {
-            command.env(name, thread_count.to_string());
-        }
-        command
     }
 }

@@ -4,6 +4,7 @@
 
 mod addresses;
 mod bootstrap;
+mod command;
 mod config;
 mod files;
 mod links;
@@ -16,6 +17,7 @@ use anyhow::{Context as _, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tovana_base::AdminClient;
+use tovana_chain::BaseClient;
 use tovana_client::{Network, NodeClient};
 use tovana_node::peer::{PeerRequest, Peers};
 use tovana_protocol::{Address, SecretKey};
@@ -29,6 +31,7 @@ use self::process::NodeProcess;
 pub struct Devnet {
     pub config: DevnetConfig,
     pub network: Network,
+    pub base: BaseClient,
     pub base_admin: AdminClient,
     addresses: BTreeMap<NodeId, NodeAddresses>,
     processes: Mutex<BTreeMap<NodeId, NodeProcess>>,
@@ -72,6 +75,7 @@ impl Devnet {
         let base_admin = AdminClient::new(&format!("http://{}", addresses[&NodeId::Base].admin));
         Ok(Self {
             config,
+            base: BaseClient::new(&network.base_url),
             network,
             base_admin,
             addresses,
@@ -88,11 +92,24 @@ impl Devnet {
         self.addresses[&node]
     }
 
+    pub fn get_api_url(&self, node: NodeId) -> String {
+        format!("http://{}", self.addresses[&node].api)
+    }
+
     /// Returns a client of one node, which may be a spare that `network.toml` does not list.
     pub fn connect_node(&self, node: NodeId) -> anyhow::Result<NodeClient> {
         Ok(NodeClient::connect(
             self.config.build_candidate(node, &self.addresses[&node]).build_entry(),
         )?)
+    }
+
+    /// Returns a caller that signs with `key`, and knows every node, spare ones included.
+    pub fn connect_peers(&self, key: SecretKey) -> anyhow::Result<Peers> {
+        let peers = Peers::new(self.network.genesis.compute_network_id(), key)?;
+        for node in self.config.list_nodes() {
+            peers.insert(self.get_address(node), &self.get_api_url(node), None);
+        }
+        Ok(peers)
     }
 
     /// Sends a peer request under a throwaway key, as a scenario does to command a misbehaving node.
@@ -102,12 +119,8 @@ impl Devnet {
         request: &R,
         timeout: Duration,
     ) -> anyhow::Result<R::Response> {
-        let address = self.get_address(node);
-        let entry = self.config.build_candidate(node, &self.addresses[&node]).build_entry();
-        let peers =
-            Peers::new(self.network.genesis.compute_network_id(), SecretKey::from_seed([0; 32]))?;
-        peers.insert(address, &entry.api_url, None);
-        Ok(peers.call(&address, request, timeout).await?)
+        let peers = self.connect_peers(SecretKey::from_seed([0; 32]))?;
+        Ok(peers.call(&self.get_address(node), request, timeout).await?)
     }
 
     pub fn list_operators(&self) -> Vec<NodeId> {

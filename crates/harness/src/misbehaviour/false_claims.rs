@@ -3,19 +3,16 @@
 //! It files claims on request, and broadcasts each Repay, so a claim that nobody rejects steals
 //! its vault. In a game it asserts a false trace that is consistent down to one gate.
 
-use std::collections::HashSet;
-
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_bridge::{sign_branch, sign_claim, sign_repay};
 use tovana_chain::Broadcast;
 use tovana_circuit::StageId;
 use tovana_circuit::testing::{Fault, Liar, Lie};
 use tovana_ledger::Queries;
 use tovana_node::dispute::build_claimant_service;
 use tovana_node::peer::{self, PeerRequest};
+use tovana_node::repayment::ClaimBatch;
 use tovana_node::{Context, Node, Service};
-use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
 use tovana_protocol::{BaseHeight, Vault};
 
 use super::delayed::{Delayed, Pace};
@@ -84,25 +81,12 @@ fn add_liar(
 }
 
 fn build_broadcasts(context: &Context, vaults: &[Vault]) -> anyhow::Result<Vec<Broadcast>> {
-    let (address, key) = (context.keys.get_address(), context.keys.claim);
+    let address = context.keys.get_address();
     let member =
         context.replica.get_view().state.get_member(&address).context("not a member")?.member;
-    let (tree, claim_timeout) = (member.get_claim_tree(), context.genesis.parameters.claim_timeout);
-    let (mut broadcasts, mut groups) = (Vec::new(), HashSet::new());
+    let mut batch = ClaimBatch::new(context, &member);
     for vault in vaults {
-        let describe = || format!("cannot claim vault {}", vault.index);
-        if groups.insert(vault.index.0 / FAN_OUT_ARITY) {
-            let branch = sign_branch(&tree, vault.index, &key).with_context(describe)?;
-            broadcasts
-                .extend(branch.map(|it| Broadcast::new(it).with_anchor(FAN_OUT_ANCHOR_VOUT, key)));
-        }
-        let claim = sign_claim(&tree, vault.index, &key).with_context(describe)?;
-        broadcasts.push(Broadcast::new(claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
-        let signature =
-            context.graphs.get_repay_signature(&address, vault.index)?.with_context(describe)?;
-        let repay =
-            sign_repay(vault, &member, claim_timeout, &signature, &key).with_context(describe)?;
-        broadcasts.push(Broadcast::new(repay).with_open_anchor(repay::ANCHOR_VOUT));
+        batch.add_claim(vault)?.with_context(|| format!("vault {} has no graph", vault.index))?;
     }
-    Ok(broadcasts)
+    Ok(batch.into_broadcasts())
 }

@@ -15,7 +15,7 @@ use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SignRejects};
 use super::prefetcher::get_next_vault_index;
 use super::records::{AcceptedChannel, ChannelReceipt, MAX_CHANNEL_AGE_BLOCKS};
 use super::roles::{find_role, get_member};
-use super::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::{Context, Service, peer};
 
 /// A challenger's ledger may be ahead of the claimant's by this many pages of vaults.

@@ -10,7 +10,7 @@ use tovana_protocol::Address;
 use super::messages::CALL_TIMEOUT;
 use super::records::{ChannelKind, ChannelReceipt};
 use super::roles::{get_member, is_standing_watcher, list_signers};
-use super::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::peer::{self, PeerRequest};
 use crate::{Context, NodeKind, Service};
 
@@ -41,8 +41,9 @@ async fn announce_channels(context: Context) -> anyhow::Result<()> {
         if is_standing_watcher(&context, &context.keys.get_address()) {
             let request = &AnnounceChannels(list_newest_receipts(&context));
             let signers = list_signers(&context);
-            let calls =
-                signers.iter().map(|it| context.peers.call(&it.address, request, CALL_TIMEOUT));
+            let calls = signers
+                .iter()
+                .map(|signer| context.peers.call(&signer.address, request, CALL_TIMEOUT));
             futures::future::join_all(calls).await;
         }
         let _ = tokio::time::timeout(REPEAT_INTERVAL, changes.changed()).await;
@@ -53,7 +54,9 @@ fn list_newest_receipts(context: &Context) -> Vec<ChannelReceipt> {
     let channels = context.channels.list_held();
     let mut receipts: Vec<_> = channels.iter().map(|held| held.receipt).collect();
     receipts.retain(|receipt| receipt.terms.kind == ChannelKind::Primary);
-    receipts.sort_by_key(|it| (it.terms.claimant, std::cmp::Reverse(it.terms.start_height)));
+    receipts.sort_by_key(|receipt| {
+        (receipt.terms.claimant, std::cmp::Reverse(receipt.terms.start_height))
+    });
     receipts.dedup_by_key(|receipt| receipt.terms.claimant);
     receipts
 }

@@ -22,8 +22,9 @@ use super::prefetcher::store_single_signature;
 use super::records::{Channel, SeedSource};
 use super::roles::{get_member, list_signers};
 use super::seed_cipher::SeedCipher;
-use super::tasks::{retry_with_backoff, run_blocking};
+use super::tasks::retry_with_backoff;
 use crate::Context;
+use crate::blocking::run_blocking;
 
 /// The only services that a borrower's node needs.
 pub const BORROWER_SERVICES: &[&str] = &["settlement", "download", "challenger"];
@@ -79,7 +80,7 @@ pub async fn challenge_claim(
     drop(view);
 
     let mut channels = context.channels.list_held().into_iter();
-    let channel = match channels.find(|it| it.channel.get_claim_root() == claim.tree.root) {
+    let channel = match channels.find(|held| held.channel.get_claim_root() == claim.tree.root) {
         Some(held) => held.channel.clone(),
         None => borrow_channel(context, claim_txid, &claim, lender, &mut report).await?,
     };
@@ -135,7 +136,9 @@ async fn find_lender(
         Some(address) => vec![get_member(context, &address)?],
         None => list_signers(context),
     };
-    candidates.retain(|it| it.role == Role::CosigningWatcher && it.claim_root != claim.tree.root);
+    candidates.retain(|member| {
+        member.role == Role::CosigningWatcher && member.claim_root != claim.tree.root
+    });
     let mut refusals = String::new();
     for member in candidates {
         match context.peers.call(&member.address, &FindSpare { claim_txid }, CALL_TIMEOUT).await {
@@ -204,13 +207,14 @@ async fn follow_game(
     loop {
         let chain = ChainView::new(context);
         let challenge = chain.find_challenge(channel)?;
-        let transcript = challenge.map(|it| Transcript::read(&chain, it)).transpose()?;
-        if let Some(transcript) = transcript.filter(|it| Some(it) != reported.as_ref()) {
+        let transcript =
+            challenge.map(|challenge| Transcript::read(&chain, challenge)).transpose()?;
+        if let Some(transcript) = transcript.filter(|latest| Some(latest) != reported.as_ref()) {
             report(BorrowerEvent::GameAdvanced(reported.insert(transcript).clone()));
         }
         // The game is played to its end even if another challenger's Reject comes first, because
         // a Dismiss would cost the bond.
-        match (reported.as_ref().and_then(|it| it.outcome), chain.find_spender(connector)?) {
+        match (reported.as_ref().and_then(|game| game.outcome), chain.find_spender(connector)?) {
             (Some(Outcome::Dismissed(_)), _) => bail!("the claimant dismissed the challenge"),
             (Some(_), Some(spender)) => {
                 ensure!(spender.height < repay_height, "the Claim was not rejected in time");

@@ -85,7 +85,7 @@ async fn call_claimant<R: PeerRequest, T: Send + 'static>(
 
     let call = RelayCall { claimant, request: to_relayed(request) };
     let mut relays = JoinSet::new();
-    for signer in list_signers(context).into_iter().filter(|it| it.address != claimant) {
+    for signer in list_signers(context).into_iter().filter(|signer| signer.address != claimant) {
         let (context, call) = (context.clone(), call.clone());
         relays.spawn(async move {
             Ok(decode(&context.peers.call(&signer.address, &call, RELAY_TIMEOUT).await?)?)

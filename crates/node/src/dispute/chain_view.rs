@@ -30,7 +30,9 @@ impl ChainView {
 
     /// Returns `None` unless the channel's own Challenge is final.
     pub fn find_challenge(&self, channel: &Channel) -> Result<Option<Inclusion>, ChainError> {
-        Ok(self.find_spender(channel.get_root())?.filter(|it| it.txid == channel.challenge_txid))
+        Ok(self
+            .find_spender(channel.get_root())?
+            .filter(|spend| spend.txid == channel.challenge_txid))
     }
 
     /// Whether the channel's game has begun and has no outcome yet.
@@ -71,7 +73,10 @@ impl FinalizedChain for ChainView {
     fn find_spender(&self, outpoint: OutPoint) -> Result<Option<Inclusion>, ChainError> {
         let spend = self.follower.get_spend(&outpoint.to_bitcoin()).map_err(ChainError::new)?;
         Ok(spend
-            .map(|it| Inclusion { txid: it.txid.to_protocol(), height: it.position.height })
+            .map(|spend| Inclusion {
+                txid: spend.txid.to_protocol(),
+                height: spend.position.height,
+            })
             .filter(|inclusion| inclusion.height <= self.height))
     }
 

@@ -13,7 +13,8 @@ use super::games::play_moves;
 use super::labels::LabelKeeper;
 use super::records::{ChannelKind, HeldChannel};
 use super::rejects::{forecast_rejects, reject_false_claims};
-use super::tasks::{TaskSet, run_blocking};
+use super::tasks::TaskSet;
+use crate::blocking::run_blocking;
 use crate::{Context, Service};
 
 pub fn build_service(context: &Context) -> Service {

@@ -9,7 +9,8 @@ use tovana_dispute::Claimant;
 use super::chain_view::ChainView;
 use super::games::play_moves;
 use super::records::AcceptedChannel;
-use super::tasks::{TaskSet, run_blocking};
+use super::tasks::TaskSet;
+use crate::blocking::run_blocking;
 use crate::{Context, Service};
 
 /// `build_asserter` supplies the wire values of each game.

@@ -93,9 +93,9 @@ pub(super) fn list_standing_channels(
 
 fn find_own_channel(context: &Context, claimant: &Member) -> anyhow::Result<Option<FanOutTree>> {
     let mut channels = context.channels.list_held();
-    channels.retain(|it| {
-        it.channel.offer.terms.get_claim_tree() == claimant.get_claim_tree()
-            && it.channel.kind == ChannelKind::Primary
+    channels.retain(|held| {
+        held.channel.offer.terms.get_claim_tree() == claimant.get_claim_tree()
+            && held.channel.kind == ChannelKind::Primary
     });
     channels.sort_by_key(|held| held.channel.get_start_height());
     for held in channels.iter().rev() {

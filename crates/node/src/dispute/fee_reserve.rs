@@ -2,16 +2,16 @@
 
 use crate::Context;
 
-pub async fn warn_when_short(context: Context) -> anyhow::Result<()> {
+pub async fn watch_fee_reserve(context: Context) -> anyhow::Result<()> {
     let mut heights = context.base.subscribe();
-    let mut was_short = false;
+    let mut was_below_reserve = false;
     loop {
         let status = context.broadcaster.get_status();
         let (available, required) = (status.balance.to_sat(), status.required_fee_reserve.to_sat());
-        if available < required && !was_short {
+        if available < required && !was_below_reserve {
             tracing::warn!(available, required, "the base balance is below the fee reserve");
         }
-        was_short = available < required;
+        was_below_reserve = available < required;
         heights.changed().await?;
     }
 }

@@ -70,9 +70,8 @@ pub async fn play_moves(
 }
 
 pub async fn submit_moves(context: &Context, moves: Vec<Move>) -> anyhow::Result<()> {
-    let to_broadcast = |it: Move| {
-        let broadcast = Broadcast::new(it.transaction);
-        broadcast.with_anchor(it.anchor_vout, it.anchor_key).with_deadline(it.deadline)
+    let to_broadcast = |Move { transaction, anchor_vout, anchor_key, deadline, .. }| {
+        Broadcast::new(transaction).with_anchor(anchor_vout, anchor_key).with_deadline(deadline)
     };
     Ok(context.broadcaster.submit(moves.into_iter().map(to_broadcast).collect()).await?)
 }

@@ -20,7 +20,7 @@ use super::lender::is_lent;
 use super::loan::read_final_transaction;
 use super::prefetcher::is_prefetched;
 use super::records::ChannelKind;
-use super::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::{Context, Service};
 
 /// Keyed by the complement of the height, so that the newest comes first.

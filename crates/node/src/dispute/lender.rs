@@ -20,7 +20,7 @@ use super::loan::{
 use super::prefetcher::get_prefetched_signature;
 use super::records::{ChannelKind, HeldChannel};
 use super::seed_cipher::SeedCipher;
-use super::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::{Context, NodeKind, Service, peer};
 
 /// By bond txid. A loan is removed once the spend of its bond is final.

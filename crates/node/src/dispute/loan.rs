@@ -125,7 +125,8 @@ pub fn read_final_transaction(
     context: &Context,
     txid: Txid,
 ) -> anyhow::Result<(BaseHeight, bitcoin::Transaction)> {
-    let confirmation = context.base.get_confirmation(&txid.to_bitcoin())?.filter(|it| it.is_final);
+    let confirmation =
+        context.base.get_confirmation(&txid.to_bitcoin())?.filter(|found| found.is_final);
     let confirmation = confirmation.with_context(|| format!("transaction {txid} is not final"))?;
     Ok((confirmation.position.height, ChainView::new(context).get_transaction(txid)?))
 }

@@ -69,6 +69,6 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
         backup::build_service(context),
         labels::build_service(context),
         index::build_service(context),
-        Service::from_task("fee-reserve", fee_reserve::warn_when_short),
+        Service::from_task("fee-reserve", fee_reserve::watch_fee_reserve),
     ]
 }

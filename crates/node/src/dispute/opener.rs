@@ -24,7 +24,8 @@ use super::lender::is_lent;
 use super::messages::ConfirmChannel;
 use super::records::{Channel, ChannelKind, HeldChannel, REPLACEMENT_AGE_BLOCKS, SeedSource};
 use super::roles::{ChallengerRole, find_role, list_targets};
-use super::tasks::{TaskSet, retry_with_backoff, run_blocking};
+use super::tasks::{TaskSet, retry_with_backoff};
+use crate::blocking::run_blocking;
 use crate::{Context, Service};
 
 /// By nonce.

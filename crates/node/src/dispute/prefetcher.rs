@@ -15,7 +15,8 @@ use super::calls::request_rejects;
 use super::chain_view::ChainView;
 use super::messages::RejectPage;
 use super::records::HeldChannel;
-use super::tasks::{TaskSet, retry_with_backoff, run_blocking};
+use super::tasks::{TaskSet, retry_with_backoff};
+use crate::blocking::run_blocking;
 use crate::mirror::MirrorTable;
 use crate::{Context, Service};
 
@@ -76,7 +77,7 @@ async fn watch_channels(context: Context) -> anyhow::Result<()> {
     let mut tasks = TaskSet::new();
     let mut changes = context.channels.subscribe();
     loop {
-        for held in context.channels.list_held().into_iter().filter(|it| !it.is_borrowed()) {
+        for held in context.channels.list_held().into_iter().filter(|held| !held.is_borrowed()) {
             let context = context.clone();
             tasks.start(held.channel.id, async move {
                 retry_with_backoff("prefetching", || prefetch_pages(&context, &held)).await;

@@ -19,8 +19,8 @@ use super::chain_view::ChainView;
 use super::games::submit_moves;
 use super::prefetcher::get_prefetched_signature;
 use super::records::HeldChannel;
-use super::tasks::run_blocking;
 use crate::Context;
+use crate::blocking::run_blocking;
 use crate::peer::{self, PeerRequest};
 
 const CLAIM_OUTPUT_COUNT: usize = 3;
@@ -47,7 +47,10 @@ pub fn build_routes(context: &Context) -> Router {
         let count = indexes.len();
         anyhow::ensure!(count <= MAX_FETCHED_SIGNATURES, "{count} indexes exceed the limit");
         run_blocking(&context, move |context| {
-            indexes.iter().map(|it| find_signature(context, &claimant, &reject_tree, *it)).collect()
+            indexes
+                .iter()
+                .map(|index| find_signature(context, &claimant, &reject_tree, *index))
+                .collect()
         })
         .await
     })

@@ -22,7 +22,7 @@ use super::messages::{ConfirmChannel, MAX_CHANNEL_BYTES, OpenChannel, SETUP_TIME
 use super::prefetcher::get_last_page;
 use super::records::ChannelKind;
 use super::roles::{get_member, is_standing_watcher};
-use super::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::peer::{self, PeerRequest};
 use crate::{Context, Service};
 

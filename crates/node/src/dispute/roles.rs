@@ -66,7 +66,9 @@ pub fn list_signers(context: &Context) -> Vec<Member> {
     let view = context.replica.get_view();
     let records = view.state.list_members();
     records
-        .filter(|it| !matches!(it.status, MemberStatus::Slashed | MemberStatus::Left { .. }))
+        .filter(|record| {
+            !matches!(record.status, MemberStatus::Slashed | MemberStatus::Left { .. })
+        })
         .map(|record| record.member)
         .filter(|member| member.address != context.keys.get_address())
         .collect()
@@ -78,7 +80,7 @@ pub fn list_targets(context: &Context, role: ChallengerRole) -> Vec<Member> {
     let view = context.replica.get_view();
     let records = view.state.list_members();
     records
-        .filter(|it| !matches!(it.status, MemberStatus::Left { .. }) || it.stake.0 > 0)
+        .filter(|record| !matches!(record.status, MemberStatus::Left { .. }) || record.stake.0 > 0)
         .map(|record| record.member)
         .filter(|member| role != ChallengerRole::Operator || member.role != Role::Operator)
         .filter(|member| member.address != context.keys.get_address())

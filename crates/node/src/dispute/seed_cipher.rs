@@ -44,7 +44,7 @@ mod tests {
         // Several keys, so that points of both parities occur.
         for byte in 0..8 {
             let [lender, borrower, stranger] =
-                [0, 10, 20].map(|it| Keys::from_seed([it + byte; 32]));
+                [0, 10, 20].map(|offset| Keys::from_seed([offset + byte; 32]));
             let (seed, txid) = (ChannelSeed::derive(&lender, &Digest([1; 32])), Txid([2; 32]));
             let cipher = SeedCipher::new(&lender.claim, borrower.payout.get_output_key(), txid)?;
             let encrypted = cipher.encrypt_seed(&seed)?;

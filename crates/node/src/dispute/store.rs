@@ -148,7 +148,11 @@ impl Channels {
     }
 
     pub(super) fn insert_announced(&self, receipts: &[ChannelReceipt]) -> anyhow::Result<()> {
-        let rows = || receipts.iter().map(|it| ((it.terms.claimant, it.terms.challenger), *it));
+        let rows = || {
+            receipts
+                .iter()
+                .map(|receipt| ((receipt.terms.claimant, receipt.terms.challenger), *receipt))
+        };
         self.database.write(|batch| {
             rows().try_for_each(|(key, receipt)| batch.put(ANNOUNCED, &key, &receipt))
         })?;

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use tokio::task::{self, JoinSet};
 
-use crate::Context;
-
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 
@@ -50,15 +48,6 @@ impl<K: Copy + Eq + Hash + std::fmt::Display> TaskSet<K> {
         }
         self.running.len()
     }
-}
-
-/// Runs CPU-bound or blocking work for `context` off the async threads.
-pub async fn run_blocking<T: Send + 'static>(
-    context: &Context,
-    work: impl FnOnce(&Context) -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
-    let context = context.clone();
-    task::spawn_blocking(move || work(&context)).await?
 }
 
 /// Repeats `attempt` until it succeeds. For calls to a peer that may be down for a long time.

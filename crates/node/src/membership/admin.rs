@@ -89,7 +89,7 @@ async fn apply_change(
                 "an operator must give a consensus address, and a watcher must not"
             );
             let mut approvals: Vec<_> =
-                approvals.iter().map(|it| (it.approver, it.signature)).collect();
+                approvals.iter().map(|approval| (approval.approver, approval.signature)).collect();
             approvals.sort_unstable();
             approvals.dedup();
             let member = build_member(context).await?;
@@ -111,7 +111,8 @@ async fn apply_change(
 
 fn is_in_effect(change: &MembershipChange, status: &MembershipStatus) -> bool {
     let member_status = status.member.as_ref().map(|record| record.status);
-    let has_watcher_left = status.standing_watcher.as_ref().map(|it| it.left_height.is_some());
+    let has_watcher_left =
+        status.standing_watcher.as_ref().map(|watcher| watcher.left_height.is_some());
     match change {
         MembershipChange::Join { .. } => {
             matches!(member_status, Some(MemberStatus::Queued | MemberStatus::Seated))
@@ -166,7 +167,7 @@ async fn find_claim_root(context: &Context) -> anyhow::Result<Option<OutPoint>> 
     let finalized_height = context.base.get_finalized_height();
     let roots =
         (coins.iter().filter(|coin| coin.amount == bitcoin::Amount::ZERO)).filter_map(|coin| {
-            Some((coin.height.filter(|it| *it <= finalized_height)?, coin.outpoint))
+            Some((coin.height.filter(|height| *height <= finalized_height)?, coin.outpoint))
         });
     Ok(roots.min().map(|(_, outpoint)| outpoint.to_protocol()))
 }

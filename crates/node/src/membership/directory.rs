@@ -21,8 +21,12 @@ pub(super) async fn update_directory(context: Context) -> anyhow::Result<()> {
 
 /// A genesis member that never announced an endpoint keeps the one from the network file.
 fn insert_endpoints(context: &Context, ledger: Tree) {
-    let members = ledger.list_members().filter_map(|it| Some((it.member.address, it.endpoint?)));
-    let watchers = ledger.list_standing_watchers().into_iter().map(|it| (it.address, it.endpoint));
+    let members =
+        ledger.list_members().filter_map(|record| Some((record.member.address, record.endpoint?)));
+    let watchers = ledger
+        .list_standing_watchers()
+        .into_iter()
+        .map(|watcher| (watcher.address, watcher.endpoint));
     for (address, endpoint) in members.chain(watchers) {
         let p2p_address = endpoint.consensus_address.and_then(|text| text.parse().ok());
         context.peers.insert(address, &endpoint.url, p2p_address);

@@ -74,7 +74,9 @@ fn compute_deposit(context: &Context, ledger: &Tree, turn: u32) -> Amount {
 fn list_survivors(ledger: &Tree, signer_set: &Digest) -> Vec<Address> {
     let mut signers = ledger.get_signers(signer_set);
     let needs_rollover = ledger.needs_rollover(signer_set);
-    signers.retain(|it| needs_rollover && ledger.get_member(it).is_some_and(|it| it.has_seat()));
+    signers.retain(|signer| {
+        needs_rollover && ledger.get_member(signer).is_some_and(|record| record.has_seat())
+    });
     signers
 }
 

@@ -131,8 +131,8 @@ fn check_either_ledger(
     context: &Context,
     check: impl Fn(&Tree) -> Result<(), ApiError>,
 ) -> Result<(), ApiError> {
-    check(&context.replica.get_view().state)
-        .or_else(|error| check(&context.settlement.get_view().ledger).or(Err(error)))
+    let [head, settled] = context.list_ledgers();
+    check(&head).or_else(|error| check(&settled).or(Err(error)))
 }
 
 fn check_balance(ledger: &Tree, address: &Address, required: Amount) -> Result<(), ApiError> {

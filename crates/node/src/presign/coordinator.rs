@@ -1,24 +1,20 @@
 //! Takes batches from the queue, and retries each until it is certified or nobody waits for it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use tokio::time::{Instant, sleep_until};
-use tovana_bridge::presign::{Coordinator, Fault, Progress};
+use tovana_bridge::presign::{Coordinator, Progress};
 use tovana_bridge::{DepositResponse, DepositTerms};
-use tovana_client::api::SignerFault;
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, Operation};
+use tovana_protocol::Operation;
 
 use super::environment::get_roster;
 use super::round::run_round;
 use super::workers::run_job;
 use super::{bootstrap, build_config};
-use crate::{Context, Metrics};
+use crate::Context;
 
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// While deposits queue, signers have backlogs of different lengths. Giving up on a busy one would
@@ -124,33 +120,5 @@ async fn register_vaults(context: Context, response: DepositResponse) {
         if let Err(error) = context.replica.submit(operation).await {
             tracing::debug!(%vault_index, "cannot submit the registration: {error}");
         }
-    }
-}
-
-/// The faults that this coordinator has seen since it started.
-#[derive(Default)]
-pub(super) struct FaultLog {
-    faults: Mutex<BTreeMap<(Address, &'static str), SignerFault>>,
-    counters: Family<[(&'static str, String); 2], Counter>,
-}
-
-impl FaultLog {
-    pub fn register_metric(&self, metrics: &Metrics) {
-        let help = "Presigning rounds that a signer failed, by signer and fault";
-        metrics.register("presign_faults", help, self.counters.clone());
-    }
-
-    pub fn list_faults(&self) -> Vec<SignerFault> {
-        self.faults.lock().values().cloned().collect()
-    }
-
-    fn record_fault(&self, fault: &Fault) {
-        tracing::warn!("presigning failed: {fault}");
-        let (signer, code) = (fault.signer, fault.kind.get_code());
-        let labels = [("signer", signer.to_string()), ("fault", code.to_owned())];
-        let count = self.counters.get_or_create(&labels).inc() + 1;
-        let entry =
-            SignerFault { signer, code: code.to_owned(), count, message: fault.to_string() };
-        self.faults.lock().insert((signer, code), entry);
     }
 }

@@ -9,6 +9,7 @@ mod api;
 pub(crate) mod bootstrap;
 mod coordinator;
 mod environment;
+mod faults;
 mod funding;
 mod queue;
 mod rate_limit;
@@ -37,7 +38,7 @@ pub struct Presigning {
     missing_graph_count: AtomicUsize,
     calls: signer::CallLimiter,
     queue: queue::DepositQueue,
-    faults: coordinator::FaultLog,
+    faults: faults::FaultLog,
     workers: rayon::ThreadPool,
 }
 
@@ -48,7 +49,7 @@ impl Presigning {
             missing_graph_count: AtomicUsize::new(0),
             calls: signer::CallLimiter::default(),
             queue: queue::DepositQueue::default(),
-            faults: coordinator::FaultLog::default(),
+            faults: faults::FaultLog::default(),
             workers: workers::build_pool()?,
         })
     }

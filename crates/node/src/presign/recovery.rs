@@ -28,6 +28,7 @@ use tovana_state::Tree;
 use super::build_config;
 use super::environment::get_roster;
 use super::workers::run_job;
+use crate::blocking::run_blocking;
 use crate::peer::{self, PeerRequest};
 use crate::{Context, NodeKind};
 
@@ -59,7 +60,8 @@ pub(super) fn build_routes(context: &Context) -> Router {
         Ok(context.graphs.get_highest_reservation()?)
     };
     let get_graph = async |context: Context, _, GetGraph(index)| {
-        let graph = tokio::task::spawn_blocking(move || context.graphs.get_graph(index)).await??;
+        let graph =
+            run_blocking(&context, move |context| Ok(context.graphs.get_graph(index)?)).await?;
         Ok(graph.map(Arc::unwrap_or_clone))
     };
     peer::route(context, get_reservation).merge(peer::route(context, get_graph))
@@ -89,7 +91,7 @@ async fn check_watcher_disk(context: &Context) -> anyhow::Result<()> {
     context.settlement.wait_for_height(context.base.get_finalized_height()).await;
     context.replica.wait_until_synced().await;
     recover_graphs(context).await?;
-    let next_indexes = list_ledgers(context).map(|ledger| ledger.get_next_vault_index().0);
+    let next_indexes = context.list_ledgers().map(|ledger| ledger.get_next_vault_index().0);
     if let Some(last_index) = next_indexes.into_iter().max().and_then(|next| next.checked_sub(1)) {
         let (key, address) = (&context.keys.identity, context.keys.get_address());
         let floor = Reservation::sign(&context.network_id, key, address, VaultIndex(last_index), 1);
@@ -128,7 +130,9 @@ async fn recover_highest_reservation(context: &Context) -> anyhow::Result<Option
         {
             let Ok(reservation) = result else { continue };
             answered.insert(peer);
-            if let Some(reservation) = reservation.filter(|r| r.is_authentic(&config, context)) {
+            if let Some(reservation) =
+                reservation.filter(|found| found.is_authentic(&config, context))
+            {
                 reservation.replace_if_higher(&mut highest);
             }
         }
@@ -154,10 +158,10 @@ fn has_enough_answers(context: &Context, answered: &BTreeSet<Address>) -> bool {
 }
 
 async fn recover_graphs(context: &Context) -> anyhow::Result<()> {
-    let scan_context = context.clone();
-    let missing = tokio::task::spawn_blocking(move || {
-        let ledgers = list_ledgers(&scan_context);
-        BTreeSet::from_iter(ledgers.iter().flat_map(|it| list_missing_vaults(&scan_context, it)))
+    let missing = run_blocking(context, |context| {
+        let ledgers = context.list_ledgers();
+        let indexes = ledgers.iter().flat_map(|ledger| list_missing_vaults(context, ledger));
+        Ok(BTreeSet::from_iter(indexes))
     })
     .await?;
     // Peers that stall can make the fetches take arbitrarily long.
@@ -178,11 +182,6 @@ async fn recover_graphs(context: &Context) -> anyhow::Result<()> {
         );
     }
     Ok(())
-}
-
-/// The replica's ledger is the newer one, but a colluding quorum can feed it a fork.
-fn list_ledgers(context: &Context) -> [Tree; 2] {
-    [context.replica.get_view().state.clone(), context.settlement.get_view().ledger.clone()]
 }
 
 fn list_missing_vaults(context: &Context, state: &Tree) -> Vec<VaultIndex> {

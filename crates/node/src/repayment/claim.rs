@@ -5,14 +5,10 @@
 
 use std::collections::HashSet;
 
-use anyhow::Context as _;
-use bitcoin::Transaction;
-use tovana_bridge::{sign_branch, sign_claim, sign_repay};
-use tovana_chain::Broadcast;
 use tovana_ledger::Queries;
-use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
 use tovana_protocol::{Member, Vault};
 
+use super::batch::ClaimBatch;
 use super::sharing::{SharedRepay, share_repays};
 use crate::Context;
 
@@ -55,32 +51,10 @@ async fn submit_claims(
     member: &Member,
     vaults: &[Vault],
 ) -> anyhow::Result<Vec<SharedRepay>> {
-    let (tree, key) = (member.get_claim_tree(), context.keys.claim);
-    let claim_timeout = context.genesis.parameters.claim_timeout;
-    let (mut broadcasts, mut repays, mut branches) = (Vec::new(), Vec::new(), HashSet::new());
+    let (mut batch, mut repays) = (ClaimBatch::new(context, member), Vec::new());
     for vault in vaults {
-        let Some(signature) = context.graphs.get_repay_signature(&member.address, vault.index)?
-        else {
-            continue;
-        };
-        let describe = || format!("vault index {} is outside the claim tree", vault.index);
-        if branches.insert(vault.index.0 / FAN_OUT_ARITY) {
-            let nodes = sign_branch(&tree, vault.index, &key).with_context(describe)?;
-            broadcasts.extend(
-                nodes.map(|node| Broadcast::new(node).with_anchor(FAN_OUT_ANCHOR_VOUT, key)),
-            );
-        }
-        let claim = sign_claim(&tree, vault.index, &key).with_context(describe)?;
-        broadcasts.push(Broadcast::new(claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
-        let repay =
-            sign_repay(vault, member, claim_timeout, &signature, &key).with_context(describe)?;
-        repays.push(SharedRepay::new(vault.index, &repay));
-        broadcasts.push(wrap_repay(repay));
+        repays.extend(batch.add_claim(vault)?.map(|repay| SharedRepay::new(vault.index, &repay)));
     }
-    context.broadcaster.submit(broadcasts).await?;
+    context.broadcaster.submit(batch.into_broadcasts()).await?;
     Ok(repays)
-}
-
-pub(super) fn wrap_repay(repay: Transaction) -> Broadcast {
-    Broadcast::new(repay).with_open_anchor(repay::ANCHOR_VOUT)
 }

@@ -6,9 +6,12 @@
 //!
 //! Capital is idle for that whole time, so a claimant redeems as soon as it can afford a vault.
 
+mod batch;
 mod claim;
 mod redeem;
 pub(crate) mod sharing;
+
+pub use self::batch::ClaimBatch;
 
 use crate::{Context, Service};
 

@@ -19,8 +19,9 @@ use tovana_protocol::{Address, Amount, Member, Role, VaultIndex};
 use tovana_state::Tree;
 use tovana_storage::Table;
 
-use super::claim::wrap_repay;
+use super::batch::wrap_repay;
 use crate::Context;
+use crate::blocking::run_blocking;
 use crate::payout::list_successors;
 use crate::peer::{self, PeerRequest};
 
@@ -86,7 +87,7 @@ async fn deliver_repays(context: &Context, peer: &Address, request: &ShareRepays
 
 pub(super) fn build_routes(context: &Context) -> Router {
     peer::route(context, async |context: Context, sender, ShareRepays(repays)| {
-        tokio::task::spawn_blocking(move || store_repays(&context, sender, &repays)).await?
+        run_blocking(&context, move |context| store_repays(context, sender, &repays)).await
     })
 }
 

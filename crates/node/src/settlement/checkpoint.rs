@@ -9,8 +9,8 @@ use tovana_protocol::base::{Checkpoint, Tag};
 use super::SettledView;
 use super::download::load_log;
 use super::duty::{Duty, get_round_blocks};
-use super::execution::run_blocking;
 use crate::Context;
+use crate::blocking::run_blocking;
 
 /// Every 10 blocks by default. The previous checkpoint must be final before the next is built.
 fn get_checkpoint_interval(parameters: &Parameters) -> u32 {
@@ -44,10 +44,9 @@ fn is_on_duty(context: &Context, view: &SettledView) -> bool {
 
 /// Returns once settlement has seen this checkpoint, or another one that makes it obsolete.
 async fn post_checkpoint(context: &Context, start: LogPosition) -> anyhow::Result<()> {
-    let (worker, position) = (context.clone(), start.clone());
-    let Some(checkpoint) = run_blocking(move || build_checkpoint(&worker, &position)).await? else {
-        return Ok(());
-    };
+    let position = start.clone();
+    let checkpoint = run_blocking(context, move |context| build_checkpoint(context, &position));
+    let Some(checkpoint) = checkpoint.await? else { return Ok(()) };
     let slack = context.genesis.parameters.availability_window / 8;
     let post = Post::from_tag(&Tag::Checkpoint(Box::new(checkpoint)));
     let mut post = context

@@ -8,9 +8,9 @@ use futures::StreamExt;
 use tovana_ledger::schedule::CheckpointRecord;
 use tovana_protocol::merkle;
 
-use super::execution::run_blocking;
 use super::mirror::{restore_checkpoint, save_checkpoint};
 use crate::Context;
+use crate::blocking::run_blocking;
 
 const CONCURRENT_DOWNLOADS: usize = 8;
 /// Keeps a withheld checkpoint from causing a request to every peer for every base block.
@@ -68,14 +68,14 @@ async fn download_checkpoint(
     checkpoint: &CheckpointRecord,
 ) -> anyhow::Result<()> {
     let (segments, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
-    let (worker, record) = (context.clone(), checkpoint.clone());
-    run_blocking(move || restore_checkpoint(&worker, &record)).await?;
+    let record = checkpoint.clone();
+    run_blocking(context, move |context| restore_checkpoint(context, &record)).await?;
     context
         .replica
         .fetch_segments(checkpoint.log_root, segments.end, segments.start, weight)
         .await?;
-    let (worker, record) = (context.clone(), checkpoint.clone());
-    run_blocking(move || save_checkpoint(&worker, &record)).await?;
+    let record = checkpoint.clone();
+    run_blocking(context, move |context| save_checkpoint(context, &record)).await?;
     context.settlement.stored_checkpoints.lock().insert(checkpoint.index);
     Ok(())
 }

@@ -10,13 +10,13 @@ use tovana_state::Tree;
 use super::download::{fetch_checkpoint, is_stored};
 use super::mirror::save_checkpoint;
 use crate::Context;
+use crate::blocking::run_blocking;
 
 pub(super) async fn run(context: Context) -> anyhow::Result<()> {
     loop {
         let height = context.settlement.history.get_head().get_height().next();
         context.base.wait_for_finalized_block(height).await?;
-        let worker = context.clone();
-        match run_blocking(move || settle_next_height(&worker)).await {
+        match run_blocking(&context, settle_next_height).await {
             // The download service has not stored the checkpoint that settles now.
             Err(error)
                 if matches!(error.downcast_ref(), Some(HistoryError::MissingSegment { .. })) =>
@@ -27,12 +27,6 @@ pub(super) async fn run(context: Context) -> anyhow::Result<()> {
             result => result?,
         }
     }
-}
-
-pub(super) async fn run_blocking<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
-    work: impl FnOnce() -> Result<T, E> + Send + 'static,
-) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(work).await?.map_err(Into::into)
 }
 
 fn settle_next_height(context: &Context) -> anyhow::Result<()> {

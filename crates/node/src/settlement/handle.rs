@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tovana_chain::Follower;
 use tovana_ledger::schedule::{self, CheckpointRecord, Mode, Progress};
 use tovana_protocol::base::OutPoint;
@@ -164,8 +165,8 @@ impl SettlementHandle {
             Box::pin(async move {
                 views.wait_for(|view| view.height >= height).await.ok();
                 while let Some(history) = history.upgrade() {
-                    let replay = move || history.replay_to(Position::at_end(height));
-                    match super::execution::run_blocking(replay).await {
+                    let replay = move || anyhow::Ok(history.replay_to(Position::at_end(height))?);
+                    match spawn_blocking(replay).await.unwrap_or_else(|error| Err(error.into())) {
                         Ok(state) => return state.settlement.ledger,
                         Err(error) => {
                             tracing::warn!(%height, "cannot replay settlement: {error:#}")

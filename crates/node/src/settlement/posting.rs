@@ -15,8 +15,8 @@ use tovana_protocol::base::Tag;
 use super::SettledView;
 use super::download::{is_stored, load_log};
 use super::duty::{Duty, get_round_blocks};
-use super::execution::run_blocking;
 use crate::Context;
+use crate::blocking::run_blocking;
 
 /// The last post of a stripe is only partly filled, so a stripe spans many.
 const STRIPE_BYTES: u64 = 16 * MAX_POST_BYTES as u64;
@@ -42,10 +42,9 @@ pub(super) async fn run(context: Context) -> anyhow::Result<()> {
         rounds = tasks.iter().map(|(round, checkpoint)| (checkpoint.index, *round)).collect();
 
         let (sender, receiver) = mpsc::channel(1);
-        let worker = context.clone();
-        let produce = run_blocking(move || {
+        let produce = run_blocking(&context, move |context| {
             tasks.iter().try_for_each(|(round, checkpoint)| {
-                build_posts(&worker, checkpoint, *round, &sender)
+                build_posts(context, checkpoint, *round, &sender)
             })
         });
         tokio::try_join!(produce, confirm_posts(&context, receiver))?;

@@ -1,17 +1,16 @@
 //! Stores other nodes' backups: one directory for each owner, one file for each channel.
 
 use std::fs::{self, DirEntry};
-use std::io;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use axum::Router;
 use tovana_dispute::setup::ChannelId;
 use tovana_protocol::{Address, FormatVersion, decode, encode};
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{FileAccess, list_directory, write_file_atomically};
 
 use super::{Backup, FetchBackup, ListBackups};
-use crate::dispute::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::{Context, peer};
 
 const MAX_BYTES_PER_OWNER: u64 = 1 << 30;
@@ -33,7 +32,7 @@ pub fn build_routes(context: &Context) -> Router {
 }
 
 fn store_backup(context: &Context, owner: &Address, backup: &Backup) -> anyhow::Result<()> {
-    let files = list_files(context, owner)?;
+    let files = list_directory(&get_directory(context, owner))?;
     let sizes = files.iter().filter_map(|file| Some(file.metadata().ok()?.len()));
     let (file_count, byte_count) = (files.len(), sizes.sum::<u64>());
     ensure!(
@@ -49,14 +48,7 @@ fn store_backup(context: &Context, owner: &Address, backup: &Backup) -> anyhow::
 
 fn list_backups(context: &Context, owner: &Address) -> anyhow::Result<Vec<ChannelId>> {
     let parse_id = |file: &DirEntry| file.file_name().to_str()?.parse().ok().map(ChannelId);
-    Ok(list_files(context, owner)?.iter().filter_map(parse_id).collect())
-}
-
-fn list_files(context: &Context, owner: &Address) -> io::Result<Vec<DirEntry>> {
-    match fs::read_dir(get_directory(context, owner)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        entries => entries?.collect(),
-    }
+    Ok(list_directory(&get_directory(context, owner))?.iter().filter_map(parse_id).collect())
 }
 
 fn get_directory(context: &Context, owner: &Address) -> PathBuf {

@@ -12,10 +12,11 @@ use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, decode, encode};
 
 use super::{Backup, FetchBackup, ListBackups};
+use crate::blocking::run_blocking;
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
 use crate::dispute::roles::{find_role, list_signers};
-use crate::dispute::tasks::{retry_with_backoff, run_blocking};
+use crate::dispute::tasks::retry_with_backoff;
 use crate::{Context, NodeKind};
 
 const HELD_COPY_COUNT: usize = 3;
@@ -104,7 +105,8 @@ async fn fetch_backups(context: &Context, peer: Address) -> anyhow::Result<HashS
 
 /// Lists the channels of which `peer` should have a copy.
 fn list_assigned_ids(context: &Context, peer: &Address) -> Vec<ChannelId> {
-    let mut ids: Vec<_> = context.channels.list_accepted().iter().map(|it| it.channel.id).collect();
+    let mut ids: Vec<_> =
+        context.channels.list_accepted().iter().map(|accepted| accepted.channel.id).collect();
     if context.kind != NodeKind::Watcher {
         return ids;
     }

@@ -7,7 +7,7 @@ use tovana_protocol::{Address, BaseHeight};
 use tovana_storage::Table;
 
 use super::{FetchLabels, StoreLabels};
-use crate::dispute::tasks::run_blocking;
+use crate::blocking::run_blocking;
 use crate::{Context, Service, peer};
 
 /// Both by owner and channel.

@@ -37,7 +37,7 @@ pub struct LabelKeeper {
     /// Holds at most one event for each stage and one for each peer.
     events: Arc<Events>,
     observed_hashes: Vec<BlockHash>,
-    /// The digest of each stored Assert, and the block in which it was seen, until that height is final.
+    /// The digest of each stored Assert, and its block, until that height is final.
     stored: Vec<(Digest, BaseHeight, BlockHash)>,
     /// All are sent with each request, for a peer that missed an earlier one.
     final_digests: Vec<Digest>,
@@ -103,7 +103,9 @@ impl LabelKeeper {
         for event in events {
             match event {
                 Event::Stored(stage) => challenger.mark_stored(stage),
-                Event::Restored(all) => all.iter().for_each(|it| challenger.restore_labels(it)),
+                Event::Restored(all) => {
+                    all.iter().for_each(|labels| challenger.restore_labels(labels))
+                }
             }
         }
     }
@@ -111,9 +113,12 @@ impl LabelKeeper {
     fn store_labels(&mut self, labels: AssertLabels, block: &BaseBlock) -> anyhow::Result<()> {
         let (context, channel) = (&self.context, self.channel);
         let finalized_height = context.base.get_finalized_height();
-        for (digest, height, hash) in self.stored.extract_if(.., |it| it.1 <= finalized_height) {
+        for (digest, height, hash) in
+            self.stored.extract_if(.., |(_, height, _)| *height <= finalized_height)
+        {
             let final_block = context.base.get_finalized_block(height)?;
-            self.final_digests.extend(final_block.filter(|it| it.hash == hash).map(|_| digest));
+            self.final_digests
+                .extend(final_block.filter(|found| found.hash == hash).map(|_| digest));
         }
         self.stored.push((labels.compute_digest(), block.height, block.hash));
         let final_digests = self.final_digests.clone();

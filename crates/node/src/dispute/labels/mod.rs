@@ -51,8 +51,9 @@ impl StoreLabels {
     /// Never replaces labels by stage: a sender with a stale disk may not know the earlier ones.
     fn apply(&self, stored: Option<Vec<AssertLabels>>) -> anyhow::Result<Vec<AssertLabels>> {
         let mut stored = stored.unwrap_or_default();
-        stored
-            .retain(|it| *it != self.labels && !self.final_digests.contains(&it.compute_digest()));
+        stored.retain(|labels| {
+            *labels != self.labels && !self.final_digests.contains(&labels.compute_digest())
+        });
         let (channel, count) = (self.channel, stored.len());
         ensure!(count < MAX_ASSERTS_PER_CHANNEL, "channel {channel} has {count} stored Asserts");
         stored.push(self.labels.clone());
