@@ -1,8 +1,15 @@
 # Prometheus rules for the metrics on a node's admin port. docs/operating.md says what to do about
-# each alert. The thresholds suit the default parameters and 60-second base blocks.
+# each alert. The thresholds suit the default parameters and 60-second base blocks. The scrape job
+# must be named "tovana".
 groups:
   - name: tovana
     rules:
+      # A node that is down has no metrics, so none of the other rules fires for it.
+      - alert: TovanaNodeDown
+        expr: up{job="tovana"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The admin port {{ $labels.instance }} does not answer" }
       - alert: TovanaDeadlineMargin
         expr: tovana_min_deadline_margin_blocks < 10
         labels: { severity: page }
@@ -13,7 +20,8 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The node could not pay for its pending transactions at 4x fees" }
       - alert: TovanaBaseStalled
-        expr: changes(tovana_base_tip_height[10m]) == 0
+        expr: changes(tovana_base_tip_height[5m]) == 0
+        for: 5m
         labels: { severity: page }
         annotations: { summary: "The node has seen no base block for 10 minutes" }
       - alert: TovanaSettlementLag
@@ -53,7 +61,7 @@ groups:
         expr: time() - tovana_side_timestamp_seconds > 30
         for: 1m
         labels: { severity: ticket }
-        annotations: { summary: "The newest side block is {{ $value }} seconds old" }
+        annotations: { summary: "The newest side block is {{ $value | humanizeDuration }} old" }
       - alert: TovanaServiceRestarts
         expr: increase(tovana_service_restarts_total[10m]) > 5
         labels: { severity: ticket }
