@@ -2,13 +2,12 @@
 
 use anyhow::Context as _;
 use bitcoin::{Address, Network};
-use tovana_chain::{ToBitcoin as _, ToProtocol as _};
-use tovana_protocol::Amount;
-use tovana_protocol::base::{OutputKey, TxOut};
+use serde_json::{Value, json};
+use tovana_chain::{ToProtocol as _, build_script};
+use tovana_protocol::base::OutputKey;
 
 pub fn format_base_address(key: OutputKey) -> String {
-    let script = TxOut::to_key(key, Amount::ZERO).to_bitcoin().script_pubkey;
-    Address::from_script(&script, Network::Regtest)
+    Address::from_script(&build_script(key), Network::Regtest)
         .expect("a taproot script has an address")
         .to_string()
 }
@@ -22,4 +21,14 @@ pub fn parse_base_address(text: &str) -> anyhow::Result<OutputKey> {
     };
     parse_key()
         .context("expected a base ledger address that starts with bcrt1p and has a valid checksum")
+}
+
+/// Returns a party's side and base addresses, as JSON and as text.
+pub fn describe_addresses(
+    address: tovana_protocol::Address,
+    base_key: OutputKey,
+) -> (Value, String) {
+    let base_address = format_base_address(base_key);
+    let text = format!("Address       {address}\nBase address  {base_address}");
+    (json!({ "address": address, "base_address": base_address }), text)
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use serde::de::DeserializeOwned;
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
@@ -10,7 +10,14 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    parse_file(path, |text| Ok(toml::from_str(text)?))
+    parse_file(path, |text| {
+        // The parser's message would quote the secret.
+        let is_key_file = text
+            .parse::<toml::Table>()
+            .is_ok_and(|table| table.get("seed").is_some_and(toml::Value::is_str));
+        ensure!(!is_key_file, "it is a secret key file");
+        Ok(toml::from_str(text)?)
+    })
 }
 
 /// Skips the byte order mark that Windows editors add.

@@ -4,6 +4,7 @@ mod base_address;
 mod commands;
 mod files;
 mod http_url;
+mod output;
 mod process;
 
 use std::process::ExitCode;
@@ -32,6 +33,10 @@ enum Command {
     Demo(commands::demo::Arguments),
     /// Run a whole network on this machine, each node as its own process.
     Devnet(commands::devnet::Arguments),
+    /// Hold, send, deposit and withdraw money.
+    Wallet(commands::wallet::Arguments),
+    /// Borrow a spare dispute channel with any funded key, and defeat a false claim.
+    Challenge(commands::challenge::Arguments),
     /// Set up a real deployment, in which each party generates its own keys.
     #[command(subcommand)]
     Genesis(commands::genesis::Command),
@@ -45,24 +50,20 @@ enum Command {
     Watcher(commands::node::Arguments),
     /// Join, leave or inspect the seat of a running node.
     Member(commands::member::Arguments),
-    /// Hold, send, deposit and withdraw money.
-    Wallet(commands::wallet::Arguments),
-    /// Offer open-loop load to a devnet, and verify every receipt.
-    Bench(commands::bench::Arguments),
-    /// Print a completion script for a shell.
-    Completions { shell: clap_complete::Shell },
-    /// Print the OpenAPI document of the nodes' HTTP API.
-    Openapi,
     /// Show the state of a running operator or watcher.
     Status(commands::status::Arguments),
-    /// Run a named scenario on real processes, and check the promises.
-    Scenario(commands::scenario::Arguments),
-    /// Borrow a spare dispute channel with any funded key, and defeat a false claim.
-    Challenge(commands::challenge::Arguments),
+    /// Offer open-loop load to a devnet, and verify every receipt.
+    Bench(commands::bench::Arguments),
     /// Merge benchmark histories, add a devnet's final state and base chain, and check them.
     Audit(commands::audit::Arguments),
+    /// Run a named scenario on real processes, and check the promises.
+    Scenario(commands::scenario::Arguments),
     /// Check a recorded history against the promises.
     Check(commands::check::Arguments),
+    /// Print the OpenAPI document of the nodes' HTTP API.
+    Openapi,
+    /// Print a completion script for a shell.
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
@@ -70,21 +71,21 @@ impl Command {
         match self {
             Self::Demo(arguments) => commands::demo::run(arguments).await,
             Self::Devnet(arguments) => commands::devnet::run(arguments).await,
+            Self::Wallet(arguments) => commands::wallet::run(arguments).await,
+            Self::Challenge(arguments) => commands::challenge::run(arguments).await,
             Self::Genesis(command) => commands::genesis::run(command),
             Self::Key(arguments) => commands::key::run(&arguments),
-            Self::Status(arguments) => commands::status::run(arguments).await,
-            Self::Scenario(arguments) => commands::scenario::run(arguments).await,
-            Self::Challenge(arguments) => commands::challenge::run(arguments).await,
-            Self::Audit(arguments) => commands::audit::run(arguments).await,
-            Self::Check(arguments) => commands::check::run(&arguments),
-            Self::Member(arguments) => commands::member::run(arguments).await,
-            Self::Wallet(arguments) => commands::wallet::run(arguments).await,
-            Self::Bench(arguments) => commands::bench::run(arguments).await,
-            Self::Completions { shell } => commands::completions::run(shell, Arguments::command()),
-            Self::Openapi => commands::openapi::run(),
             Self::Base(arguments) => commands::base::run(arguments).await,
             Self::Operator(arguments) => commands::node::run(NodeKind::Operator, arguments).await,
             Self::Watcher(arguments) => commands::node::run(NodeKind::Watcher, arguments).await,
+            Self::Member(arguments) => commands::member::run(arguments).await,
+            Self::Status(arguments) => commands::status::run(arguments).await,
+            Self::Bench(arguments) => commands::bench::run(arguments).await,
+            Self::Audit(arguments) => commands::audit::run(arguments).await,
+            Self::Scenario(arguments) => commands::scenario::run(arguments).await,
+            Self::Check(arguments) => commands::check::run(&arguments),
+            Self::Openapi => commands::openapi::run(),
+            Self::Completions { shell } => commands::completions::run(shell, Arguments::command()),
         }
     }
 }
@@ -93,6 +94,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     match process::run_command(&arguments.process, arguments.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::SilentError>() => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

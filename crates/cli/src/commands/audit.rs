@@ -9,6 +9,8 @@ use tovana_harness::check::check_directory;
 use tovana_harness::history::{HISTORY_FILE_NAME, HistoryWriter};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
+use crate::output::print_result;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The network.toml of the devnet, which must be running with no load.
@@ -40,6 +42,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     audit_devnet(&Client::new(network)?, output_directory, &history, coverage).await?;
     let report = check_directory(output_directory)?;
     report.save(output_directory)?;
-    println!("{report}");
+    print_result(&report)?;
     report.into_result().map(drop)
 }

@@ -18,6 +18,7 @@ pub struct Arguments {
     /// The 32-byte secret that signs finality, as hex.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
+    /// Holds the chain. An existing one resumes from it.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
     /// Where to serve the Esplora routes and the block stream.

@@ -15,6 +15,7 @@ use tovana_harness::load::{
 };
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
+use crate::output::print_result;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
@@ -120,7 +121,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let report = check_directory(&arguments.output_directory)?;
     report.save(&arguments.output_directory)?;
-    println!("{report}");
+    print_result(&report)?;
     ensure!(report.violations.is_empty(), "the history breaks a promise");
     Ok(())
 }

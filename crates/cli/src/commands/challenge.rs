@@ -12,6 +12,7 @@ use tovana_node::{Config, Node, NodeKind};
 use tovana_protocol::Address;
 use tovana_protocol::base::Txid;
 
+use crate::output::print_progress;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
@@ -71,19 +72,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn print_event(event: BorrowerEvent, printed_count: &mut usize) {
     match event {
         BorrowerEvent::Verifying { height } => {
-            println!("Executing both ledgers up to base block {height}")
+            print_progress(format!("Executing both ledgers up to base block {height}"))
         }
         BorrowerEvent::BondPosted { lender, amount, txid } => {
-            println!("The Claim is false. Posted a bond of {amount} to {lender} in {txid}");
+            print_progress(format!(
+                "The Claim is false. Posted a bond of {amount} to {lender} in {txid}"
+            ));
         }
-        BorrowerEvent::ChannelBorrowed => println!("Verified the borrowed channel"),
+        BorrowerEvent::ChannelBorrowed => print_progress("Verified the borrowed channel"),
         BorrowerEvent::GameAdvanced(transcript) => {
             let lines = describe_moves(&transcript);
-            lines.iter().skip(*printed_count).for_each(|line| println!("{line}"));
+            lines.iter().skip(*printed_count).for_each(print_progress);
             *printed_count = lines.len();
         }
         BorrowerEvent::ClaimRejected(reject) => {
-            println!("block {}: Reject {} defeated the Claim", reject.height, reject.txid);
+            print_progress(format!(
+                "block {}: Reject {} defeated the Claim",
+                reject.height, reject.txid
+            ));
         }
     }
 }

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use tovana_harness::check::check_directory;
 
+use crate::output::print_result;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The output directory of a scenario or a benchmark.
@@ -13,6 +15,6 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let report = check_directory(&arguments.directory)?;
-    println!("{report}");
+    print_result(&report)?;
     report.into_result().map(drop)
 }

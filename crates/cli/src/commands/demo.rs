@@ -7,6 +7,7 @@ use anyhow::{Context as _, bail};
 use tempfile::TempDir;
 use tovana_harness::demo::run_demo;
 
+use crate::output::print_progress;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
@@ -20,7 +21,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let temporary_directory = TempDir::with_prefix("tovana-demo-")?;
     let directory = arguments.output_dir.as_deref().unwrap_or(temporary_directory.path());
     let (executable, start) = (std::env::current_exe()?, Instant::now());
-    let print_line = |line: &str| println!("[{:>3} s] {line}", start.elapsed().as_secs());
+    let print_line =
+        |line: &str| print_progress(format!("[{:>3} s] {line}", start.elapsed().as_secs()));
     let report = tokio::select! {
         report = run_demo(directory, &executable, &print_line) => report?,
         () = wait_for_shutdown() => bail!("interrupted"),

@@ -9,12 +9,15 @@ use tovana_harness::devnet::{Devnet, DevnetConfig, Hosts, NodeId};
 use tovana_harness::scenarios::build_short_parameters;
 use tovana_protocol::{Amount, Parameters};
 
+use crate::output::print_progress;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The number of operators, from 1 to 64.
     #[arg(long, value_name = "N", default_value_t = 4)]
     operators: usize,
+    /// The number of cosigning watchers, from 1 to 16.
     #[arg(long, value_name = "N", default_value_t = 1)]
     watchers: usize,
     /// The number of funded accounts.
@@ -35,7 +38,7 @@ pub struct Arguments {
     /// Shorten the protocol's waiting windows.
     #[arg(long)]
     short_windows: bool,
-    /// Make a node misbehave, as in operator-3=without:fronting. May be repeated.
+    /// Make a node misbehave, as in operator-3=without:payer. May be repeated.
     #[arg(long, value_name = "NODE=NAME", value_parser = parse_misbehaviour)]
     misbehave: Vec<(NodeId, String)>,
     /// Spread over machines: the hosts of the base ledger, each operator and each watcher, in that
@@ -52,8 +55,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let network_file = config.get_network_file();
     let serve = async {
         let devnet = Devnet::start(config).await?;
-        println!("The devnet is ready: {}", network_file.display());
-        println!("Explorer and API: {}", devnet.network.nodes[0].api_url);
+        print_progress(format!("The devnet is ready: {}", network_file.display()));
+        print_progress(format!("Explorer and API: {}", devnet.network.nodes[0].api_url));
         // Users kill nodes to see the rest carry on, so one exit does not stop the devnet.
         while !devnet.list_running_nodes().is_empty() {
             tracing::warn!("{:#}", devnet.wait_for_crash().await);

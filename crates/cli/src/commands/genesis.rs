@@ -1,24 +1,28 @@
 //! `tovana genesis`: sets up a network in which no party sees another's secret keys.
 
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Write as _;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 use tovana_chain::{BaseKey, ToBitcoin};
 use tovana_node::genesis::{Candidate, GenesisPlan, Participant};
-use tovana_node::key_file::create_key_file;
+use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, Parameters, Role};
-use tovana_storage::{FileAccess, write_file_atomically};
 
 use crate::base_address::parse_base_address;
 use crate::files::read_toml;
 use crate::http_url::parse_http_url;
+use crate::output::print_result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Generate the base ledger's finality key, and print its public key.
     NewBaseKey {
+        /// Receives the secret key.
         #[arg(long, value_name = "FILE")]
         key_file: PathBuf,
     },
@@ -52,6 +56,7 @@ pub struct Assemble {
     /// The public files of all operators and cosigning watchers, in any order.
     #[arg(required = true, value_name = "MEMBER_FILE")]
     members: Vec<PathBuf>,
+    /// Where nodes and wallets reach the base ledger, such as http://base.example:3000.
     #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     base_url: String,
     /// What `new-base-key` printed.
@@ -80,46 +85,63 @@ pub fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn create_base_key(path: &Path) -> anyhow::Result<()> {
-    ensure!(!path.exists(), "key file {} already exists", path.display());
-    let secret: [u8; 32] = rand::random();
-    write_file_atomically(path, FileAccess::OwnerOnly, |file| {
-        writeln!(file, "{}", hex::encode(secret))
-    })
-    .with_context(|| format!("cannot write key file {}", path.display()))?;
-    println!("{}", BaseKey::from_secret(&secret).get_output_key());
-    Ok(())
+    let secret = rand::random();
+    create_base_key_file(path, secret)?;
+    print_result(BaseKey::from_secret(&secret).get_output_key())
 }
 
+/// Creates both files or neither, and replaces none: a mistyped `output` may be a key file.
 fn create_member(arguments: NewMember) -> anyhow::Result<()> {
     let NewMember { key_file, api_url, p2p_address, watcher, output } = arguments;
     let role = if watcher { Role::CosigningWatcher } else { Role::Operator };
     let keys = create_key_file(&key_file, rand::random())?;
     let text = toml::to_string(&Candidate::new(&keys, role, api_url, p2p_address))?;
-    std::fs::write(&output, text).with_context(|| format!("cannot write {}", output.display()))?;
-    println!("{}", keys.get_address());
-    Ok(())
+    if let Err(error) = File::create_new(&output).and_then(|mut file| write!(file, "{text}")) {
+        std::fs::remove_file(key_file)?;
+        return Err(error).with_context(|| format!("cannot create --output {}", output.display()));
+    }
+    print_result(keys.get_address())
 }
 
 fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
-    let mut candidates: Vec<Candidate> =
-        arguments.members.iter().map(|path| read_toml(path)).collect::<Result<_, _>>()?;
-    candidates.sort_by_key(|candidate| candidate.address);
-    let parameters: Option<Parameters> =
-        arguments.parameters.as_deref().map(read_toml).transpose()?;
+    let candidates = read_candidates(&arguments.members)?;
+    let parameters: Parameters =
+        arguments.parameters.as_deref().map(read_toml).transpose()?.unwrap_or_default();
+    let (capital, stake) =
+        (arguments.capital, parameters.operator_stake.max(parameters.watcher_stake));
+    ensure!(capital > stake, "--capital is {capital}; expected more than the stake of {stake}");
     let plan = GenesisPlan {
         base_url: arguments.base_url,
         base_finality_key: arguments.base_public_key,
-        parameters: parameters.unwrap_or_default(),
+        parameters,
         participants: (candidates.into_iter())
-            .map(|candidate| Participant { candidate, capital: arguments.capital, is_seated: true })
+            .map(|candidate| Participant { candidate, capital, is_seated: true })
             .collect(),
         balances: Vec::new(),
         extra_outputs: arguments.coin.iter().map(ToBitcoin::to_bitcoin).collect(),
     };
     let files = plan.assemble()?;
     files.write_to(&arguments.output_dir)?;
-    println!("{}", files.network.genesis.compute_network_id());
-    Ok(())
+    print_result(files.network.genesis.compute_network_id())
+}
+
+/// Sorts them, so that the genesis does not depend on the order of `paths`.
+fn read_candidates(paths: &[PathBuf]) -> anyhow::Result<Vec<Candidate>> {
+    let (mut candidates, mut owners) = (Vec::new(), HashMap::new());
+    for path in paths {
+        let (candidate, name) = (read_toml::<Candidate>(path)?, path.display());
+        let url = &candidate.api_url;
+        let url = parse_http_url(url).with_context(|| format!("api_url in {name} is {url:?}"))?;
+        let p2p_address = candidate.p2p_address.map(|address| address.to_string());
+        for endpoint in p2p_address.into_iter().chain([url]) {
+            if let Some(owner) = owners.insert(endpoint.clone(), path) {
+                bail!("{} and {name} both publish {endpoint}", owner.display());
+            }
+        }
+        candidates.push(candidate);
+    }
+    candidates.sort_by_key(|candidate| candidate.address);
+    Ok(candidates)
 }
 
 fn parse_coin(text: &str) -> anyhow::Result<TxOut> {

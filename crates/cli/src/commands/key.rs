@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use serde_json::json;
 use tovana_node::key_file::{create_key_file, read_key_file};
 
-use crate::base_address::format_base_address;
+use crate::base_address::describe_addresses;
+use crate::output::print_result;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,12 +29,6 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         Command::New { key_file } => create_key_file(key_file, rand::random())?,
         Command::Show { key_file } => read_key_file(key_file)?,
     };
-    let address = keys.get_address();
-    let base_address = format_base_address(keys.payout.get_output_key());
-    if arguments.json {
-        println!("{}", json!({ "address": address, "base_address": base_address }));
-    } else {
-        println!("Address       {address}\nBase address  {base_address}");
-    }
-    Ok(())
+    let (value, text) = describe_addresses(keys.get_address(), keys.payout.get_output_key());
+    if arguments.json { print_result(value) } else { print_result(text) }
 }

@@ -10,6 +10,7 @@ use tovana_protocol::Endpoint;
 
 use crate::files::read_json;
 use crate::http_url::parse_http_url;
+use crate::output::print_result;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,7 +45,10 @@ enum Command {
     /// Print a watcher's application to cosign, for the members to approve.
     Apply,
     /// Print this member's approval of an application.
-    Approve { application: PathBuf },
+    Approve {
+        /// What `apply` printed.
+        application: PathBuf,
+    },
     /// Write a network.toml that lists the members seated now, for wallets and new nodes.
     ExportNetwork { file: PathBuf },
 }
@@ -86,8 +90,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.json {
         return print_json(&status);
     }
-    print_status(&status);
-    Ok(())
+    print_result(format_status(&status))
 }
 
 impl From<EndpointArguments> for Endpoint {
@@ -96,24 +99,22 @@ impl From<EndpointArguments> for Endpoint {
     }
 }
 
-fn print_status(status: &MembershipStatus) {
-    println!("address          {}", status.address);
-    println!("balance          {}", status.balance);
-    println!(
-        "base height      {} (next epoch at {})",
-        status.imported_height, status.next_epoch_height
-    );
-    println!("seat             {}", describe_seat(status));
-    if let Some(record) = &status.member {
-        println!("stake            {}", record.stake);
-        println!("unrepaid vaults  {}", record.assignment_count);
-    }
-    if let Some(watcher) = &status.standing_watcher {
-        println!("bond             {}", watcher.bond);
-    }
-    if let Some(reason) = &status.lock_reason {
-        println!("locked because   {reason}");
-    }
+fn format_status(status: &MembershipStatus) -> String {
+    let heights =
+        format!("{} (next epoch at {})", status.imported_height, status.next_epoch_height);
+    let member = status.member.as_ref();
+    let rows = [
+        ("address", Some(status.address.to_string())),
+        ("balance", Some(status.balance.to_string())),
+        ("base height", Some(heights)),
+        ("seat", Some(describe_seat(status))),
+        ("stake", member.map(|record| record.stake.to_string())),
+        ("unrepaid vaults", member.map(|record| record.assignment_count.to_string())),
+        ("bond", status.standing_watcher.as_ref().map(|watcher| watcher.bond.to_string())),
+        ("locked because", status.lock_reason.clone()),
+    ];
+    let lines = rows.into_iter().filter_map(|(name, value)| Some(format!("{name:<17}{}", value?)));
+    lines.collect::<Vec<_>>().join("\n")
 }
 
 fn describe_seat(status: &MembershipStatus) -> String {
@@ -132,6 +133,5 @@ fn describe_seat(status: &MembershipStatus) -> String {
 }
 
 fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
-    println!("{}", serde_json::to_string_pretty(value)?);
-    Ok(())
+    print_result(serde_json::to_string_pretty(value)?)
 }

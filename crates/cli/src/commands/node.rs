@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, bail};
 use serde::Deserialize;
 use tovana_client::Network;
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::key_file::read_key_file;
 use tovana_node::{Config, Node, NodeKind, Tuning};
+use tovana_protocol::Role;
 
 use crate::files::read_toml;
 use crate::process::wait_for_shutdown;
@@ -35,6 +36,7 @@ struct Options {
     /// The seed that `tovana genesis new-member` or `tovana key new` wrote.
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
+    /// Holds both ledgers, presigned transactions and dispute channels.
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// An existing directory on another device, for a second copy of presigned transactions and
@@ -61,6 +63,7 @@ pub async fn run(kind: NodeKind, arguments: Arguments) -> anyhow::Result<()> {
         options = options.merge_file(path)?;
     }
     let config = options.build_config(kind)?;
+    check_role(&config)?;
     let node = match &arguments.misbehave {
         None => Node::open(config).await?,
         Some(name) => tovana_harness::misbehaviour::open_node(name, config).await?,
@@ -102,6 +105,20 @@ impl Options {
             tuning: self.tuning,
             interceptor: None,
         })
+    }
+}
+
+/// The wrong command would start, and silently leave out the duties of the member's seat.
+fn check_role(config: &Config) -> anyhow::Result<()> {
+    let address = config.keys.get_address();
+    match (config.network.find_node(&address).map(|node| node.role), config.kind) {
+        (Some(Role::Operator), NodeKind::Watcher) => {
+            bail!("key_file belongs to operator {address}; run `tovana operator`")
+        }
+        (Some(Role::CosigningWatcher), NodeKind::Operator) => {
+            bail!("key_file belongs to watcher {address}; run `tovana watcher`")
+        }
+        _ => Ok(()),
     }
 }
 

@@ -1,9 +1,9 @@
 //! `tovana openapi`: the document that nodes serve, for code generators that have no node.
 
-use std::io::{self, Write as _};
-
 use tovana_client::api::build_openapi_document;
 
+use crate::output::print_result;
+
 pub fn run() -> anyhow::Result<()> {
-    Ok(writeln!(io::stdout(), "{:#}", build_openapi_document())?)
+    print_result(format!("{:#}", build_openapi_document()))
 }

@@ -6,6 +6,7 @@ use anyhow::bail;
 use clap::builder::PossibleValuesParser;
 use tovana_harness::scenarios::{Options, SCENARIO_NAMES, build_short_parameters, run_scenario};
 
+use crate::output::print_result;
 use crate::process::wait_for_shutdown;
 
 #[derive(clap::Args)]
@@ -62,7 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         report = run_scenario(&arguments.name, &options) => report?,
         () = wait_for_shutdown() => bail!("interrupted"),
     };
-    println!("{report}");
+    print_result(&report)?;
     report.into_result().map(drop)
 }
 

@@ -7,6 +7,8 @@ use anyhow::Context as _;
 use serde_json::Value;
 use tovana_node::{NodeStatus, STATUS_PATH};
 
+use crate::output::print_result;
+
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -14,6 +16,7 @@ pub struct Arguments {
     /// The node's `admin_listen` address.
     #[arg(value_name = "IP:PORT")]
     admin_address: SocketAddr,
+    /// Print the status as JSON.
     #[arg(long)]
     json: bool,
 }
@@ -30,13 +33,11 @@ pub async fn run(Arguments { admin_address, json }: Arguments) -> anyhow::Result
     match serde_json::to_value(&status)? {
         Value::Object(fields) if !json => {
             for (name, value) in fields.iter().filter(|(_, value)| !value.is_null()) {
-                println!(
-                    "{name:<28}{}",
-                    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
-                );
+                let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+                print_result(format!("{name:<28}{text}"))?;
             }
         }
-        value => println!("{value:#}"),
+        value => print_result(format!("{value:#}"))?,
     }
     anyhow::ensure!(status.is_ready, "the node is still catching up");
     Ok(())

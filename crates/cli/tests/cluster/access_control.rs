@@ -48,7 +48,7 @@ async fn peers_admin_routes_and_keys_are_protected() {
 }
 
 async fn check_peer_authentication(devnet: &Devnet) {
-    let url = format!("http://{}", devnet.get_listen_addresses(WATCHER).api);
+    let url = devnet.get_api_url(WATCHER);
     let call = async |network_id, key, recipient| {
         let (peers, recipient) =
             (Peers::new(network_id, key).unwrap(), devnet.get_address(recipient));

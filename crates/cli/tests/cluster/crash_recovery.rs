@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use tovana_chain::BaseClient;
 use tovana_client::api::route;
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::load::{Load, LoadOptions, Workload};
@@ -50,7 +49,7 @@ async fn a_watcher_follows_the_base_ledger_after_its_disk_was_full() {
     let read_height = async || {
         anyhow::Ok(watcher.call(&route::GET_BASE_STATUS, &[], &()).await?.finalized_height)
     };
-    let tip = BaseClient::new(&devnet.network.base_url).get_tip_height().await.unwrap();
+    let tip = devnet.base.get_tip_height().await.unwrap();
     devnet.base_admin.mine_blocks(6).await.unwrap();
     let has_followed = async || Ok(read_height().await? >= tip);
     tokio::select! {

@@ -1,6 +1,6 @@
 //! A real deployment, set up as docs/operating.md says: every party generates its own keys.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Output, Stdio};
@@ -57,6 +57,42 @@ fn build_node_line(node: NodeId, NodeAddresses { api, p2p, admin }: NodeAddresse
     )
 }
 
+/// Returns the network identifier.
+async fn create_genesis(shell: &Shell<'_>, addresses: &BTreeMap<NodeId, NodeAddresses>) -> String {
+    let base_key = shell.read_output("genesis new-base-key --key-file base.key").await;
+    for node in MEMBERS {
+        let NodeAddresses { api, p2p, .. } = addresses[&node];
+        let role = if node == NodeId::Watcher(0) {
+            "--watcher".into()
+        } else {
+            format!("--p2p-address {p2p}")
+        };
+        let line =
+            format!("genesis new-member --key-file {node}.key --api-url http://{api} {role}");
+        shell.expect_error(&format!("{line} --output base.key"), "--output base.key").await;
+        let line = format!("{line} --output {node}.toml");
+        shell.read_output(&line).await;
+        shell.expect_error(&line, "already exists").await;
+    }
+    let base = addresses[&NodeId::Base].api;
+    let assemble = format!(
+        "genesis assemble --base-url http://{base} --base-public-key {base_key} --output-dir genesis"
+    );
+    for (arguments, expected) in [
+        ("operator-0.toml", "0 cosigning watchers"),
+        ("operator-0.toml operator-0.toml watcher-0.toml", "both publish"),
+        ("operator-0.toml watcher-0.key", "it is a secret key file"),
+        ("operator-0.toml watcher-0.toml --capital 5", "--capital is 5"),
+    ] {
+        shell.expect_error(&format!("{assemble} {arguments}"), expected).await;
+    }
+    let ordered = format!("{assemble} operator-0.toml operator-1.toml watcher-0.toml");
+    let reordered = format!("{assemble} watcher-0.toml operator-1.toml operator-0.toml");
+    let network_id = shell.read_output(&ordered).await;
+    assert_eq!(shell.read_output(&reordered).await, network_id);
+    network_id
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn independent_parties_open_a_network_and_can_monitor_it() {
     let fixture = Fixture::acquire().await;
@@ -66,29 +102,7 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
         ports.assign_addresses(&[&[NodeId::Base], &MEMBERS[..]].concat(), None).unwrap();
     let base = addresses[&NodeId::Base].api;
 
-    let base_key = shell.read_output("genesis new-base-key --key-file base.key").await;
-    for node in MEMBERS {
-        let NodeAddresses { api, p2p, .. } = addresses[&node];
-        let role = if node == NodeId::Watcher(0) {
-            "--watcher".into()
-        } else {
-            format!("--p2p-address {p2p}")
-        };
-        let line = format!(
-            "genesis new-member --key-file {node}.key --api-url http://{api} {role} --output {node}.toml"
-        );
-        shell.read_output(&line).await;
-        shell.expect_error(&line, "already exists").await;
-    }
-    let assemble = format!(
-        "genesis assemble --base-url http://{base} --base-public-key {base_key} --output-dir genesis"
-    );
-    shell.expect_error(&format!("{assemble} operator-0.toml"), "0 cosigning watchers").await;
-    let network_id = shell
-        .read_output(&format!("{assemble} operator-0.toml operator-1.toml watcher-0.toml"))
-        .await;
-    let reordered = format!("{assemble} watcher-0.toml operator-1.toml operator-0.toml");
-    assert_eq!(shell.read_output(&reordered).await, network_id);
+    let network_id = create_genesis(&shell, &addresses).await;
 
     let _base = shell.spawn_line(&format!(
         "base --genesis-block genesis/base-genesis.hex --key-file base.key --data-dir base \
@@ -118,7 +132,12 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
         assert!(node.wait().await.unwrap().success(), "SIGTERM is a clean shutdown");
     }
     let line = build_node_line(NodeId::Watcher(0), watcher);
-    shell.expect_error(&line.replace("watcher-0.key", "operator-0.key"), "belongs to node").await;
+    for (old, new, expected) in [
+        ("--data-dir watcher-0", "--data-dir operator-0", "belongs to node"),
+        ("watcher-0.key", "operator-0.key", "run `tovana operator`"),
+    ] {
+        shell.expect_error(&line.replace(old, new), expected).await;
+    }
     std::fs::set_permissions(shell.0.join("watcher-0.key"), PermissionsExt::from_mode(0o644))
         .unwrap();
     shell.expect_error(&line, "chmod 600").await;

@@ -10,7 +10,6 @@ use tovana_client::api::{DepositRequest, DepositTerms, ErrorCode, route};
 use tovana_client::{Client, NodeError, PendingDeposit, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::peer::Peers;
 use tovana_node::presign::GetGraph;
 use tovana_protocol::{Address, Amount, DepositPurpose};
 
@@ -143,10 +142,7 @@ async fn a_signer_with_only_its_seed_recovers_its_graphs_and_repeats_no_index() 
 {
     let cluster = Cluster::start().await?;
     let peer_key = cluster.devnet.config.derive_keys(NodeId::Operator(3)).identity;
-    let peers = Peers::new(*cluster.client.get_network_id(), peer_key)?;
-    for node in &cluster.devnet.network.nodes {
-        peers.insert(node.address, &node.api_url, None);
-    }
+    let peers = cluster.devnet.connect_peers(peer_key)?;
     let mut next_index = 0;
     for (serial, node) in (0..).zip([NodeId::Operator(0), NodeId::Watcher(0), NodeId::Operator(1)])
     {

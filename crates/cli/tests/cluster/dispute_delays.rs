@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use tovana_chain::{BaseClient, ToBitcoin};
+use tovana_chain::ToBitcoin;
 use tovana_client::Client;
 use tovana_client::api::route;
 use tovana_dispute::graph::challenge;
@@ -16,7 +16,9 @@ use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, Vault};
 
-use crate::disputes::{BLOCK_INTERVAL, CHEATER, TIMEOUT, restart_as};
+use crate::dispute_steps::{
+    BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, find_challenge, get_cheater, restart_as,
+};
 use crate::support::Fixture;
 
 async fn start_devnet(fixture: &Fixture, misbehaviour: &str) -> anyhow::Result<Devnet> {
@@ -36,35 +38,13 @@ pub async fn wait_for_log(devnet: &Devnet, node: NodeId, message: &str) -> anyho
     .await
 }
 
-/// Waits until `outpoint` has a spender in the mempool, and makes that final.
-async fn finalize_spend(devnet: &Devnet, outpoint: OutPoint) -> anyhow::Result<bitcoin::Txid> {
-    let base = BaseClient::new(&devnet.network.base_url);
-    let get_spend = async || Ok(base.get_spend(outpoint).await?);
-    let spend = wait_for(&format!("{outpoint} is spent"), TIMEOUT, get_spend).await?;
-    devnet.base_admin.mine_blocks(devnet.config.parameters.confirmations).await?;
-    Ok(spend.txid)
-}
-
 /// Stops the base clock once the Claim has confirmed, and returns its claim connector.
 async fn file_false_claim(devnet: &Devnet, vault: &Vault) -> anyhow::Result<OutPoint> {
-    let mut members = devnet.network.genesis.members.iter();
-    let cheater = members.find(|it| it.address == devnet.get_address(CHEATER)).unwrap();
-    let leaf = cheater.get_claim_tree().compute_leaf(vault.index).unwrap();
+    let leaf = get_cheater(devnet)?.get_claim_tree().compute_leaf(vault.index).unwrap();
     devnet.call_node(CHEATER, &FileFalseClaims(vec![vault.clone()]), TIMEOUT).await?;
-    let claim_txid = finalize_spend(devnet, leaf.to_bitcoin()).await?;
+    let claim_txid = finalize_spend(devnet, &[leaf.to_bitcoin()]).await?;
     devnet.base_admin.set_block_interval(None).await?;
     Ok(OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT))
-}
-
-async fn find_challenge(devnet: &Devnet) -> anyhow::Result<Option<bitcoin::Txid>> {
-    let base = BaseClient::new(&devnet.network.base_url);
-    for channel in devnet.connect_node(WATCHER)?.call(&route::LIST_CHANNELS, &[], &()).await? {
-        let txid = channel.challenge_txid.to_bitcoin();
-        if base.get_transaction(txid).await?.is_some() {
-            return Ok(Some(txid));
-        }
-    }
-    Ok(None)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -96,15 +76,14 @@ async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signatur
     let challenge_txid =
         wait_for("the watcher challenges", TIMEOUT, async || find_challenge(&devnet).await).await?;
     devnet.base_admin.mine_blocks(parameters.game_timeout).await?;
-    finalize_spend(&devnet, OutPoint::new(challenge_txid, challenge::VERDICT_VOUT)).await?;
+    finalize_spend(&devnet, &[OutPoint::new(challenge_txid, challenge::VERDICT_VOUT)]).await?;
     wait_for_log(&devnet, WATCHER, "no node has their Reject signatures").await?;
 
     devnet.config.misbehaviours.remove(&peers[0]);
     devnet.restart_nodes(&peers[..1])?;
     devnet.base_admin.set_block_interval(Some(Duration::from_millis(200))).await?;
-    finalize_spend(&devnet, connector).await?;
-    let base = BaseClient::new(&devnet.network.base_url);
-    assert!(base.get_spend(vault.outpoint.to_bitcoin()).await?.is_none());
+    finalize_spend(&devnet, &[connector]).await?;
+    assert!(devnet.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_none());
     Ok(())
 }
 

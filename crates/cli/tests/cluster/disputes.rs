@@ -1,11 +1,9 @@
 //! Disputes on real processes. The scenarios cover the base clock; here blocks wait for each move,
 //! so that the tests pass at any speed.
 
-use std::time::Duration;
-
 use anyhow::{Context as _, ensure};
 use bitcoin::OutPoint;
-use tovana_chain::ToBitcoin;
+use tovana_chain::{ToBitcoin, ToProtocol as _};
 use tovana_circuit::StageId;
 use tovana_client::api::{Dispute, route};
 use tovana_client::{Client, Wallet};
@@ -24,22 +22,10 @@ use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Action, Amount, Endpoint, SignedAction};
 
 use crate::dispute_delays::wait_for_log;
+use crate::dispute_steps::{
+    BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, find_challenge, restart_as,
+};
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
-
-pub const CHEATER: NodeId = NodeId::Operator(0);
-pub const TIMEOUT: Duration = Duration::from_secs(180);
-pub const BLOCK_INTERVAL: Option<Duration> = Some(Duration::from_millis(100));
-
-/// Waits until one of `outpoints` has a spender in the mempool, and makes that final.
-async fn finalize_spend(run: &Run, outpoints: &[OutPoint]) -> anyhow::Result<()> {
-    wait_until("the next move is broadcast", TIMEOUT, async || {
-        let spends = outpoints.iter().map(|outpoint| run.base.get_spend(*outpoint));
-        Ok(futures::future::try_join_all(spends).await?.iter().any(Option::is_some))
-    })
-    .await?;
-    run.devnet.base_admin.mine_blocks(run.get_parameters().confirmations).await?;
-    Ok(())
-}
 
 /// Reads the only dispute from an honest operator, once it satisfies `condition`.
 async fn wait_for_dispute(
@@ -79,7 +65,8 @@ async fn play_with_crashes(run: &Run, challenge_txid: Txid) -> anyhow::Result<()
         let get_commit = |stage: &StageId| {
             to_outpoint(challenge_txid, challenge::get_commit_vouts(*stage).start)
         };
-        finalize_spend(run, &next_stages.iter().map(get_commit).collect::<Vec<_>>()).await?;
+        finalize_spend(&run.devnet, &next_stages.iter().map(get_commit).collect::<Vec<_>>())
+            .await?;
         if round_count % 8 == 1 {
             run.devnet.kill_nodes(&[WATCHER]);
             if round_count == 17 {
@@ -87,11 +74,12 @@ async fn play_with_crashes(run: &Run, challenge_txid: Txid) -> anyhow::Result<()
             }
             run.devnet.start_node(WATCHER)?;
         }
-        let dispute = wait_for_dispute(&run.devnet, |it| it.rounds.len() == round_count).await?;
+        let dispute =
+            wait_for_dispute(&run.devnet, |game| game.rounds.len() == round_count).await?;
         let round = dispute.rounds.last().context("no round")?;
         let disprove_output = to_outpoint(challenge_txid, challenge::DISPROVE_VOUT);
         finalize_spend(
-            run,
+            &run.devnet,
             &[to_outpoint(round.assert.txid, assert::SELECT_VOUT), disprove_output],
         )
         .await?;
@@ -99,7 +87,7 @@ async fn play_with_crashes(run: &Run, challenge_txid: Txid) -> anyhow::Result<()
             break;
         }
         next_stages =
-            StageId(round.stage_index).iterate_calls().map(|it| it.get_callee()).collect();
+            StageId(round.stage_index).iterate_calls().map(|call| call.get_callee()).collect();
         next_stages.dedup();
     }
     Ok(())
@@ -119,16 +107,9 @@ async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk() {
         run.devnet.base_admin.set_block_interval(None).await?;
         run.devnet.start_node(WATCHER)?;
 
-        let watcher = run.devnet.connect_node(WATCHER)?;
-        let challenge_txid = wait_for("the Challenge is broadcast", TIMEOUT, async || {
-            for channel in watcher.call(&route::LIST_CHANNELS, &[], &()).await? {
-                if run.base.get_transaction(channel.challenge_txid.to_bitcoin()).await?.is_some() {
-                    return Ok(Some(channel.challenge_txid));
-                }
-            }
-            Ok(None)
-        })
-        .await?;
+        let find = async || find_challenge(&run.devnet).await;
+        let challenge_txid =
+            wait_for("the Challenge is broadcast", TIMEOUT, find).await?.to_protocol();
         run.devnet.base_admin.mine_blocks(run.get_parameters().confirmations).await?;
         lose_disk_after_early_select(run, challenge_txid).await?;
         play_with_crashes(run, challenge_txid).await?;
@@ -136,8 +117,11 @@ async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk() {
         let forfeit_height = wait_for_dispute(&run.devnet, |_| true).await?.forfeit_height;
         let block_count = forfeit_height.count_blocks_since(run.base.get_tip_height().await?);
         run.devnet.base_admin.mine_blocks(block_count).await?;
-        finalize_spend(run, &[to_outpoint(challenge_txid, challenge::VERDICT_VOUT)]).await?;
-        finalize_spend(run, &[OutPoint::new(claim.txid, CLAIM_CONNECTOR_VOUT)]).await
+        finalize_spend(&run.devnet, &[to_outpoint(challenge_txid, challenge::VERDICT_VOUT)])
+            .await?;
+        finalize_spend(&run.devnet, &[OutPoint::new(claim.txid, CLAIM_CONNECTOR_VOUT)])
+            .await
+            .map(drop)
     });
     let mut report = report.await.unwrap();
     require_defeat(&mut report, 1, 1);
@@ -148,17 +132,12 @@ async fn bond_watcher(devnet: &Devnet, client: &Client, node: NodeId) -> anyhow:
     let mut wallet =
         Wallet::new(client.clone(), devnet.config.get_accounts().derive_account_keys(0));
     wallet.transfer(devnet.get_address(node), devnet.config.starting_balance).await?;
-    let url = format!("http://{}", devnet.get_listen_addresses(node).api);
+    let url = devnet.get_api_url(node);
     let action = Action::BondWatcher { endpoint: Endpoint { url, consensus_address: None } };
     let (network_id, key) =
         (devnet.network.genesis.compute_network_id(), devnet.config.derive_keys(node).identity);
     client.submit(&SignedAction::sign(&network_id, &key, 0, action).into()).await?;
     devnet.start_node(node)
-}
-
-pub fn restart_as(devnet: &mut Devnet, node: NodeId, misbehaviour: &str) -> anyhow::Result<()> {
-    devnet.config.misbehaviours.insert(node, misbehaviour.into());
-    devnet.restart_nodes(&[node])
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -201,7 +180,7 @@ async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyh
     })
     .await?;
     devnet.call_node(CHEATER, &FileFalseClaims(vaults), TIMEOUT).await?;
-    let dispute = wait_for_dispute(&devnet, |it| it.rounds.len() >= 2).await?;
+    let dispute = wait_for_dispute(&devnet, |game| game.rounds.len() >= 2).await?;
     let expected = (devnet.get_address(standing_watcher), Some(cheater));
     assert_eq!((dispute.challenger, dispute.claimant), expected);
 

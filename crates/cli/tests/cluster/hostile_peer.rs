@@ -53,14 +53,10 @@ impl<'a> HostilePeer<'a> {
     fn connect(run: &'a Run) -> Result<Self> {
         let (devnet, genesis) = (&run.devnet, &run.devnet.network.genesis);
         let network_id = genesis.compute_network_id();
-        let peers = Peers::new(network_id, devnet.config.derive_keys(SENDER).identity)?;
-        for node in RECIPIENTS {
-            let url = format!("http://{}", devnet.get_listen_addresses(node).api);
-            peers.insert(devnet.get_address(node), &url, None);
-        }
+        let peers = devnet.connect_peers(devnet.config.derive_keys(SENDER).identity)?;
         let members = genesis.members.iter();
-        let identifiers =
-            members.flat_map(|it| [it.address.0, it.claim_key.0, it.claim_root.txid.0]);
+        let identifiers = members
+            .flat_map(|member| [member.address.0, member.claim_key.0, member.claim_root.txid.0]);
         let identifiers = identifiers.chain([network_id.0]).collect();
         let generator = FieldGenerator { rng: run.options.build_rng(), identifiers };
         Ok(Self { run, peers, generator })

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tovana_chain::{BaseClient, Coin, Keys, ToBitcoin, fund_transaction};
+use tovana_chain::{Coin, Keys, ToBitcoin, fund_transaction};
 use tovana_client::Client;
 use tovana_client::api::{SettlementStatus, route};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
@@ -67,7 +67,7 @@ impl Cluster {
         let coin = Coin { outpoint: bitcoin::OutPoint::new(txid, 0), amount, height: None };
         let tag = Tag::Operations(vec![encode(operation)]).to_output().to_bitcoin();
         let funded = fund_transaction(&key, &[coin], vec![tag], amount / 2)?;
-        BaseClient::new(&self.devnet.network.base_url).broadcast(&funded.transaction).await?;
+        self.devnet.base.broadcast(&funded.transaction).await?;
         Ok(())
     }
 
@@ -85,8 +85,9 @@ impl Cluster {
 
     /// Lets the genesis deposits settle first, because forced progress needs an open ledger.
     async fn stop_checkpoints(&mut self) -> anyhow::Result<()> {
-        let height = BaseClient::new(&self.devnet.network.base_url).get_tip_height().await?;
-        self.wait_for_settlement("genesis has settled", |it| it.imported_height >= height).await?;
+        let height = self.devnet.base.get_tip_height().await?;
+        self.wait_for_settlement("genesis has settled", |status| status.imported_height >= height)
+            .await?;
         self.devnet.base_admin.set_block_interval(None).await?;
         let members = self.devnet.config.list_members();
         let misbehaviours = members.iter().map(|node| (*node, "without:checkpoint".into()));

@@ -30,7 +30,8 @@ async fn run_member(devnet: &Devnet, node: NodeId, arguments: &str) -> anyhow::R
 async fn wait_for_output(devnet: &Devnet, node: NodeId, arguments: &str, expected: &str) {
     let description = format!("`member {arguments}` on {node} prints {expected:?}");
     let poll = async || {
-        let output = run_member(devnet, node, arguments).await.unwrap_or_else(|it| it.to_string());
+        let output =
+            run_member(devnet, node, arguments).await.unwrap_or_else(|error| error.to_string());
         ensure!(output.contains(expected), "{output}");
         Ok(true)
     };
@@ -54,7 +55,7 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     let (operator, cosigner, standing) =
         (NodeId::Operator(4), NodeId::Watcher(1), NodeId::Watcher(2));
     [operator, cosigner, standing].into_iter().try_for_each(|node| devnet.start_node(node))?;
-    let build_url = |node| format!("--url http://{}", devnet.get_listen_addresses(node).api);
+    let build_url = |node| format!("--url {}", devnet.get_api_url(node));
     let p2p_address = devnet.get_listen_addresses(operator).p2p;
     let join = format!("join {} --p2p-address {p2p_address}", build_url(operator));
     wait_for_output(&devnet, operator, &join, &format!("send {STAKE} to tov1")).await;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use bitcoin::{Transaction, TxOut};
 use tovana_base::Reorg;
-use tovana_chain::BaseClient;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::{Amount, BaseHeight};
@@ -18,7 +17,7 @@ const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 /// Mines a block, and returns its transactions.
 async fn mine_block(devnet: &Devnet) -> Result<Vec<Transaction>> {
     let height = BaseHeight(devnet.base_admin.mine_blocks(1).await?);
-    let block = BaseClient::new(&devnet.network.base_url).get_block(height).await?;
+    let block = devnet.base.get_block(height).await?;
     Ok(block.context("the tip has no block")?.txdata)
 }
 
@@ -45,7 +44,9 @@ async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
     // A reorg removes the spare one block before it would be final.
     let spare_txid = wait_for("the spare confirms", TIMEOUT, async || {
         let mut transactions = mine_block(&devnet).await?.into_iter();
-        Ok(transactions.find(|it| is_connector(&it.output[0])).map(|it| it.compute_txid()))
+        Ok(transactions
+            .find(|found| is_connector(&found.output[0]))
+            .map(|found| found.compute_txid()))
     })
     .await?;
     admin.mine_blocks(4).await?;

@@ -110,6 +110,8 @@ async fn payroll_pays_each_row_once() {
         format_saved,
         ROW_COUNT,
     );
+    let quote = user.run_wallet(&["send", "--file", &file, "--dry-run"]).await;
+    assert_eq!(quote["in_flight_count"], ROW_COUNT - 1);
     user.run_wallet(&["send", "--file", &file]).await;
     assert_eq!(user.run_wallet(&["send", "--file", &file]).await["skipped_count"], ROW_COUNT);
     let copy = build_file("may (1).csv", "recipient,amount\n", format_clean, ROW_COUNT);

@@ -54,6 +54,11 @@ impl User {
         let output = self.build_command(arguments).output().await.unwrap();
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && message.contains(expected), "{arguments:?}: {message}");
+        let (is_usage_error, last_line) = (output.status.code() == Some(2), message.lines().last());
+        assert!(
+            is_usage_error || serde_json::from_str::<Value>(last_line.unwrap()).is_ok(),
+            "{message}"
+        );
     }
 
     pub fn start_command(&self, arguments: &[&str]) -> RunningCommand {

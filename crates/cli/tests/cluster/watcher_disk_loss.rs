@@ -1,37 +1,33 @@
 //! The only watcher loses its disk, and no operator helps it to recover.
 
 use std::fs;
-use std::time::Duration;
 
 use anyhow::ensure;
 use bitcoin::{OutPoint, Txid};
 use tovana_bridge::compute_claim_txid;
-use tovana_chain::{BaseClient, ToBitcoin};
+use tovana_chain::ToBitcoin;
 use tovana_client::Client;
 use tovana_client::api::route;
 use tovana_dispute::graph::challenge::VERDICT_VOUT;
-use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::history::HistoryWriter;
 use tovana_harness::load::Users;
 use tovana_harness::misbehaviour::FileFalseClaims;
 use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::peer::Peers;
 use tovana_node::peer::requests::GetHighestReservation;
 use tovana_node::{NodeStatus, STATUS_PATH};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, Vault};
 
+use crate::dispute_steps::{BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, get_cheater};
 use crate::support::{EXECUTABLE, Fixture};
-
-const CHEATER: NodeId = NodeId::Operator(0);
-const TIMEOUT: Duration = Duration::from_secs(180);
 
 async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
     Devnet::start(DevnetConfig {
         account_count: 1,
-        block_interval: Some(Duration::from_millis(100)),
+        block_interval: BLOCK_INTERVAL,
         parameters: build_short_parameters(),
         misbehaviours: [(CHEATER, "false-claims".into())].into(),
         ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)
@@ -62,18 +58,8 @@ async fn wait_for_watcher_status(
 }
 
 async fn wait_for_broadcast(devnet: &Devnet, txid: Txid) -> anyhow::Result<()> {
-    let base = BaseClient::new(&devnet.network.base_url);
-    let is_known = async || Ok(base.get_transaction(txid).await?.is_some());
+    let is_known = async || Ok(devnet.base.get_transaction(txid).await?.is_some());
     wait_until(&format!("{txid} is broadcast"), TIMEOUT, is_known).await
-}
-
-/// Waits until `outpoint` has a spender, and makes that final.
-async fn finalize_spend(devnet: &Devnet, outpoint: OutPoint) -> anyhow::Result<()> {
-    let base = BaseClient::new(&devnet.network.base_url);
-    let is_spent = async || Ok(base.get_spend(outpoint).await?.is_some());
-    wait_until(&format!("{outpoint} is spent"), TIMEOUT, is_spent).await?;
-    devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.confirmations).await?;
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -87,8 +73,10 @@ async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Resu
     devnet.kill_nodes(&[WATCHER]);
     fs::remove_dir_all(devnet.config.get_data_directory(WATCHER).join("settlement"))?;
     devnet.start_node(WATCHER)?;
-    wait_for_watcher_status(&devnet, "the watcher signs", |it| it.is_signing && it.is_mirrored)
-        .await?;
+    wait_for_watcher_status(&devnet, "the watcher signs", |status| {
+        status.is_signing && status.is_mirrored
+    })
+    .await?;
 
     let vault = deposit_vault(&devnet).await?;
     let watcher = devnet.connect_node(WATCHER)?;
@@ -101,8 +89,7 @@ async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Resu
     devnet.erase_data(WATCHER)?;
 
     let cheater = devnet.get_address(CHEATER);
-    let mut members = devnet.network.genesis.members.iter();
-    let claim_tree = members.find(|member| member.address == cheater).unwrap().get_claim_tree();
+    let claim_tree = get_cheater(&devnet)?.get_claim_tree();
     let claim_txid = compute_claim_txid(&claim_tree, vault.index).unwrap().to_bitcoin();
     devnet.call_node(CHEATER, &FileFalseClaims(vec![vault]), TIMEOUT).await?;
     wait_for_broadcast(&devnet, claim_txid).await?;
@@ -118,8 +105,8 @@ async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Resu
     let challenge_txid = channel.challenge_txid.to_bitcoin();
     wait_for_broadcast(&devnet, challenge_txid).await?;
     devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.game_timeout + 1).await?;
-    finalize_spend(&devnet, OutPoint::new(challenge_txid, VERDICT_VOUT)).await?;
-    finalize_spend(&devnet, OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT)).await
+    finalize_spend(&devnet, &[OutPoint::new(challenge_txid, VERDICT_VOUT)]).await?;
+    finalize_spend(&devnet, &[OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT)]).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -139,10 +126,9 @@ async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_inde
     }
     members.iter().try_for_each(|node| devnet.start_node(*node))?;
 
-    let peer_key = devnet.config.derive_keys(CHEATER).identity;
-    let peers = Peers::new(devnet.network.genesis.compute_network_id(), peer_key)?;
+    let peers = devnet.connect_peers(devnet.config.derive_keys(CHEATER).identity)?;
     let watcher = devnet.get_address(WATCHER);
-    peers.insert(watcher, &format!("http://{}", devnet.get_listen_addresses(WATCHER).api), None);
+
     let get_reservation =
         async || Ok(peers.call(&watcher, &GetHighestReservation, TIMEOUT).await?);
     let reservation = wait_for("the watcher has an index floor", TIMEOUT, get_reservation).await?;
@@ -153,7 +139,7 @@ async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_inde
     devnet.kill_nodes(&[CHEATER]);
     fs::rename(get_graph_file(CHEATER).with_extension("hidden"), get_graph_file(CHEATER))?;
     devnet.start_node(CHEATER)?;
-    wait_for_watcher_status(&devnet, "the watcher signs again", |it| it.is_signing).await?;
+    wait_for_watcher_status(&devnet, "the watcher signs again", |status| status.is_signing).await?;
     assert!(deposit_vault(&devnet).await?.index > vault.index);
     Ok(())
 }

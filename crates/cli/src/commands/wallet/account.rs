@@ -4,10 +4,10 @@ use std::pin::pin;
 
 use futures::StreamExt as _;
 use serde_json::json;
-use tovana_chain::{ToBitcoin as _, ToProtocol as _};
+use tovana_chain::{ToProtocol as _, build_script};
 use tovana_client::Client;
 use tovana_client::api::HistoryQuery;
-use tovana_protocol::base::{OutputKey, TxOut};
+use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount};
 
 use super::session::Session;
@@ -78,8 +78,7 @@ pub fn resolve_address(session: &Session, address: Option<Address>) -> anyhow::R
 }
 
 async fn read_base_balance(client: &Client, key: OutputKey) -> anyhow::Result<Amount> {
-    let script = TxOut::to_key(key, Amount::ZERO).to_bitcoin().script_pubkey;
-    let coins = client.get_base_client().list_coins(&script).await?;
+    let coins = client.get_base_client().list_coins(&build_script(key)).await?;
     Ok(coins
         .iter()
         .map(|coin| coin.amount.to_protocol())

@@ -8,6 +8,8 @@ use serde::Serialize;
 use serde_json::json;
 use tovana_client::ClientError;
 
+use crate::output::{self, SilentError};
+
 pub struct Console {
     pub uses_json: bool,
     pub skips_confirmation: bool,
@@ -15,7 +17,7 @@ pub struct Console {
 
 impl Console {
     pub fn print_result(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        Ok(writeln!(io::stdout(), "{}", self.format_line(value, text))?)
+        output::print_result(self.format_line(value, text))
     }
 
     /// A closed standard error must not interrupt a payment, so write errors are ignored.
@@ -38,16 +40,15 @@ impl Console {
         Ok(())
     }
 
-    /// With `--json`, also prints the error as a JSON line that has the network's error code.
-    pub fn format_error(&self, error: anyhow::Error) -> anyhow::Error {
-        if self.uses_json {
-            let code = error.downcast_ref().and_then(ClientError::get_code);
-            self.print_progress(
-                &json!({ "event": "error", "code": code, "message": format!("{error:#}") }),
-                "",
-            );
+    /// With `--json`, prints the error as a JSON line that has the network's error code.
+    pub fn report_error(&self, error: anyhow::Error) -> anyhow::Error {
+        if !self.uses_json || error.is::<SilentError>() {
+            return error;
         }
-        error
+        let code = error.downcast_ref().and_then(ClientError::get_code);
+        let value = json!({ "event": "error", "code": code, "message": format!("{error:#}") });
+        self.print_progress(&value, "");
+        SilentError.into()
     }
 
     fn format_line(&self, value: &impl Serialize, text: impl Display) -> String {

@@ -12,7 +12,7 @@ use tovana_spreadsheet::parse_amount;
 
 use super::history::{TransactionKind, record_transaction};
 use super::session::Session;
-use super::spare::stock_spare;
+use super::spare::ensure_spare;
 use super::store::{DEPOSITS, Store};
 use crate::base_address::parse_base_address;
 
@@ -76,13 +76,14 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
 
     let signer_count = deposit.response.signers.len();
     let text = format!(
-        "Certified by {signer_count} signers, and registered. If interrupted, run `tovana wallet resume`."
+        "Certified by {signer_count} signers, and registered. If interrupted, run `tovana wallet \
+         resume`."
     );
     session
         .console
         .print_progress(&json!({ "event": "registered", "signer_count": signer_count }), text);
     let finish = finish_deposit(session, &wallet, &store, &deposit);
-    tokio::join!(finish, stock_spare(&wallet, &store)).0
+    tokio::join!(finish, ensure_spare(&wallet, &store)).0
 }
 
 pub async fn resume_deposits(

@@ -92,7 +92,11 @@ pub async fn show_history(session: &Session, arguments: HistoryArguments) -> any
             (*timestamp_ms, description, format!("txid {txid}"))
         });
     let text = format_rows(operation_rows.chain(transaction_rows).collect(), next_before);
-    let value = json!({ "entries": entries, "base_transactions": transactions, "next_before": next_before });
+    let value = json!({
+        "entries": entries,
+        "base_transactions": transactions,
+        "next_before": next_before,
+    });
     session.console.print_result(&value, text)
 }
 

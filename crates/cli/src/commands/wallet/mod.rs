@@ -87,7 +87,7 @@ enum Command {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = Session::new(arguments.options)?;
     let result = run_command(&session, arguments.command).await;
-    result.map_err(|error| session.console.format_error(error))
+    result.map_err(|error| session.console.report_error(error))
 }
 
 async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> {

@@ -57,6 +57,11 @@ impl Payroll {
         self.list_unpaid().count()
     }
 
+    /// Counts the rows that an earlier run may have paid before it could save their receipts.
+    pub fn count_in_flight(&self) -> usize {
+        self.list_unpaid().filter(|entry| entry.nonce.is_some()).count()
+    }
+
     pub fn list_unpaid(&self) -> impl Iterator<Item = &PayrollEntry> {
         self.entries.iter().filter(|entry| entry.id.is_none())
     }
@@ -80,8 +85,9 @@ impl Payroll {
                 None => match &self.name {
                     None => bail!("the {earlier} is unfinished; run `tovana wallet resume` first"),
                     Some(name) => bail!(
-                        "payroll {name:?} has already sent {} to {}, and the file no longer has that row; \
-                         restore the row, or pass --name to pay the whole file as a new payroll",
+                        "payroll {name:?} has already sent {} to {}, and the file no longer \
+                         has that row; restore the row, or pass --name to pay the whole file as a \
+                         new payroll",
                         sent.amount,
                         sent.recipient
                     ),

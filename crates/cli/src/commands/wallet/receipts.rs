@@ -62,10 +62,17 @@ pub fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow:
     let (operation, header) =
         (&offline.receipt.operation, &offline.receipt.certified_header.header);
     let (id, height, timestamp_ms) = (operation.compute_id(), header.height, header.timestamp_ms);
-    let value = json!({ "is_valid": true, "id": id, "operation": operation, "height": height, "timestamp_ms": timestamp_ms });
+    let value = json!({
+        "is_valid": true,
+        "id": id,
+        "operation": operation,
+        "height": height,
+        "timestamp_ms": timestamp_ms,
+    });
     let (description, time) = (describe_operation(operation, None), format_time(timestamp_ms));
     let text = format!(
-        "Valid receipt: {description}\nId            {id}\nFinal by      side block {height}, {time}"
+        "Valid receipt: {description}\nId            {id}\nFinal by      side block {height}, \
+         {time}"
     );
     session.console.print_result(&value, text)
 }

@@ -100,7 +100,8 @@ impl Arguments {
 fn check_is_no_copy(payroll: &Payroll, store: &Store) -> anyhow::Result<()> {
     if let Some(other) = find_copy(store, payroll)? {
         bail!(
-            "the file has the same rows as {other}; pass --name with that name to finish it, or with a new one to pay again"
+            "the file has the same rows as {other}; pass --name with that name to finish it, or \
+             with a new one to pay again"
         );
     }
     Ok(())
@@ -110,16 +111,27 @@ fn build_quote(payroll: &Payroll) -> anyhow::Result<(serde_json::Value, String)>
     let total = Amount::checked_sum(payroll.list_unpaid().map(|entry| entry.amount));
     let total = total.with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
     let (unpaid_count, row_count) = (payroll.count_unpaid(), payroll.entries.len());
-    let text = match payroll.name {
+    let mut text = match payroll.name {
         None => format!("Sending a {payroll}. Fee: 0."),
         Some(_) => format!(
             "Paying {total} to {unpaid_count} of the {row_count} rows of {payroll}. Fee: 0."
         ),
     };
-    Ok((
-        json!({ "total": total, "fee": 0, "unpaid_count": unpaid_count, "row_count": row_count }),
-        text,
-    ))
+    let in_flight_count = payroll.count_in_flight();
+    if in_flight_count > 0 {
+        text += &format!(
+            "\nAn interrupted run signed {in_flight_count} of these transfers. Those that it \
+             paid are not paid again."
+        );
+    }
+    let value = json!({
+        "total": total,
+        "fee": 0,
+        "unpaid_count": unpaid_count,
+        "in_flight_count": in_flight_count,
+        "row_count": row_count,
+    });
+    Ok((value, text))
 }
 
 async fn pay_payroll(
@@ -187,7 +199,14 @@ async fn report_transfer(
     let path = store.get_path(RECEIPTS, &id.to_string());
     // The payment is final, so it is reported even if its receipt cannot be saved now.
     let path = save_receipt(wallet.get_client(), id, &path).await.is_ok().then_some(path);
-    let value = json!({ "id": id, "recipient": recipient, "amount": amount, "fee": 0, "nonce": nonce, "receipt_file": path });
+    let value = json!({
+        "id": id,
+        "recipient": recipient,
+        "amount": amount,
+        "fee": 0,
+        "nonce": nonce,
+        "receipt_file": path,
+    });
     let receipt =
         path.map_or(format!("run `tovana wallet receipt {id}`"), |path| path.display().to_string());
     session.console.print_result(
@@ -200,14 +219,18 @@ async fn report_transfer(
 fn report_payroll(session: &Session, payroll: &Payroll, paid_count: usize) -> anyhow::Result<()> {
     let row_count = payroll.entries.len();
     let skipped_count = row_count - paid_count;
-    let value = json!({ "name": payroll.name, "paid_count": paid_count, "skipped_count": skipped_count, "rows": payroll.entries });
+    let value = json!({
+        "name": payroll.name,
+        "paid_count": paid_count,
+        "skipped_count": skipped_count,
+        "rows": payroll.entries,
+    });
     let text = match paid_count {
         0 => format!(
-            "All {row_count} rows of {payroll} were paid earlier. To pay them again, pass a new --name."
+            "All {row_count} rows of {payroll} were paid earlier. To pay them again, pass a new \
+             --name."
         ),
-        _ => format!(
-            "All {row_count} rows of {payroll} are paid, {skipped_count} of them by an earlier run."
-        ),
+        _ => format!("All {row_count} rows of {payroll} are paid, each once."),
     };
     session.console.print_result(&value, text)
 }

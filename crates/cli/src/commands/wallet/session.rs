@@ -102,7 +102,8 @@ impl Session {
 pub fn prompt_secret(prompt: &str) -> anyhow::Result<String> {
     ensure!(
         io::stdin().is_terminal(),
-        "a passphrase is needed, and there is no terminal; set {PASSPHRASE_VARIABLE}, or pass --passphrase-file FILE"
+        "a passphrase is needed, and there is no terminal; set {PASSPHRASE_VARIABLE}, or pass \
+         --passphrase-file FILE"
     );
     Ok(rpassword::prompt_password(prompt)?)
 }

@@ -8,14 +8,14 @@ use anyhow::{Context as _, anyhow, ensure};
 use bip39::Mnemonic;
 use serde_json::json;
 use tovana_chain::Keys;
-use tovana_client::{Client, Wallet};
+use tovana_client::{Client, Network, Wallet};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::key_file::KeyFile;
 use super::session::{Session, prompt_secret};
-use super::spare::stock_spare;
+use super::spare::ensure_spare;
 use super::store::write_json;
-use crate::base_address::format_base_address;
+use crate::base_address::describe_addresses;
 
 const MNEMONIC_WORD_COUNT: usize = 24;
 
@@ -37,13 +37,7 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
     ensure!(!key_path.exists(), "{} already exists; pass another --wallet DIR", key_path.display());
     let network = session.load_given_network()?;
     let seed = match arguments.devnet_account {
-        Some(index) => {
-            let devnet = network.as_ref().and_then(|network| network.devnet);
-            let devnet = devnet.context("--devnet-account needs the --network FILE of a devnet")?;
-            let count = devnet.account_count;
-            ensure!(index < count, "--devnet-account is {index}; the devnet has {count} accounts");
-            devnet.derive_seed("account", index)
-        }
+        Some(index) => derive_devnet_seed(network.as_ref(), index)?,
         None if arguments.restore => read_mnemonic()?,
         None => rand::random(),
     };
@@ -54,25 +48,27 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
     if let Some(network) = &network {
         network.save(&session.directory.join(NETWORK_FILE_NAME))?;
     }
-    let (mut value, mut text) = describe_addresses(&key_file);
+    let (mut value, mut text) = describe_addresses(key_file.address, key_file.base_key);
     if !arguments.restore {
         let mnemonic = Mnemonic::from_entropy(&seed)?;
         let grid = format_word_grid(&mnemonic);
         text += &format!(
-            "\n\nWrite down this mnemonic. It is the only backup, and anyone who has it can spend:\n{grid}"
+            "\n\nWrite down this mnemonic. It is the only backup, and anyone who has it can \
+             spend:\n{grid}"
         );
         value["mnemonic"] = mnemonic.to_string().into();
     }
     session.console.print_result(&value, text)?;
     if let Some(network) = network {
         let wallet = Wallet::new(Client::new(network)?, Keys::from_seed(seed));
-        stock_spare(&wallet, &session.open_store(wallet.get_client())).await;
+        ensure_spare(&wallet, &session.open_store(wallet.get_client())).await;
     }
     Ok(())
 }
 
 pub fn show_addresses(session: &Session) -> anyhow::Result<()> {
-    let (mut value, mut text) = describe_addresses(&session.load_key_file()?);
+    let KeyFile { address, base_key, .. } = session.load_key_file()?;
+    let (mut value, mut text) = describe_addresses(address, base_key);
     if let Some(network) = session.find_network()? {
         let network_id = network.genesis.compute_network_id();
         text += &format!("\nNetwork       {network_id}");
@@ -99,10 +95,12 @@ pub async fn refresh_nodes(session: &Session) -> anyhow::Result<()> {
     )
 }
 
-fn describe_addresses(key_file: &KeyFile) -> (serde_json::Value, String) {
-    let (address, base_address) = (key_file.address, format_base_address(key_file.base_key));
-    let text = format!("Address       {address}\nBase address  {base_address}");
-    (json!({ "address": address, "base_address": base_address }), text)
+fn derive_devnet_seed(network: Option<&Network>, index: u64) -> anyhow::Result<[u8; 32]> {
+    let devnet = network.and_then(|network| network.devnet);
+    let devnet = devnet.context("--devnet-account needs the --network FILE of a devnet")?;
+    let count = devnet.account_count;
+    ensure!(index < count, "--devnet-account is {index}; the devnet has {count} accounts");
+    Ok(devnet.derive_seed("account", index))
 }
 
 /// Numbers the words, and keeps lines short, so that a terminal splits none of them.
@@ -117,7 +115,7 @@ fn choose_passphrase(session: &Session) -> anyhow::Result<String> {
         Some(passphrase) => passphrase,
         None => {
             let passphrase = prompt_secret("New passphrase: ")
-                .context("cannot encrypt the key file without --no-passphrase")?;
+                .context("cannot encrypt the key file (--no-passphrase skips that)")?;
             ensure!(passphrase == prompt_secret("Repeat it: ")?, "the passphrases differ");
             passphrase
         }

@@ -8,7 +8,7 @@ use super::store::{ACCOUNT, Store};
 
 const FILE_NAME: &str = "spare_connector";
 /// No command fails, or takes much longer, for lack of a spare.
-const STOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn load_spare(store: &Store) -> anyhow::Result<Option<SpareConnector>> {
     store.load(ACCOUNT, FILE_NAME)
@@ -20,8 +20,8 @@ pub fn save_spare(store: &Store, spare: &SpareConnector) -> anyhow::Result<()> {
 }
 
 /// Makes sure that the wallet has a spare, and that a node has been asked to create it.
-pub async fn stock_spare(wallet: &Wallet, store: &Store) {
-    let stock = async {
+pub async fn ensure_spare(wallet: &Wallet, store: &Store) {
+    let request = async {
         let lock = store.lock().await?;
         let spare = match load_spare(store)? {
             Some(spare) => spare,
@@ -34,7 +34,7 @@ pub async fn stock_spare(wallet: &Wallet, store: &Store) {
         drop(lock);
         anyhow::Ok(wallet.request_spare_connector(&spare).await?)
     };
-    let result = tokio::time::timeout(STOCK_TIMEOUT, stock).await;
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, request).await;
     if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         tracing::debug!("cannot request a spare connector: {error:#}");
     }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tovana_client::{PendingDeposit, PendingWithdrawal};
 use tovana_protocol::FormatVersion;
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{FileAccess, list_directory, write_file_atomically};
 
 use super::payroll_store::list_unfinished_payrolls;
 use crate::files::read_json;
@@ -81,14 +81,10 @@ impl Store {
     }
 
     pub fn list_names(&self, collection: Collection) -> anyhow::Result<Vec<String>> {
-        let entries = match self.directory.join(collection.0).read_dir() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
-        };
         let mut names = Vec::new();
-        for entry in entries {
+        for entry in list_directory(&self.directory.join(collection.0))? {
             // A crash can leave a temporary file, which has no extension.
-            let file_name = entry?.file_name();
+            let file_name = entry.file_name();
             names.extend(file_name.to_string_lossy().strip_suffix(".json").map(str::to_owned));
         }
         names.sort();
@@ -131,7 +127,7 @@ impl Store {
     }
 }
 
-pub fn create_private_directory(directory: &Path) -> anyhow::Result<()> {
+fn create_private_directory(directory: &Path) -> anyhow::Result<()> {
     let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     result.with_context(|| format!("cannot create {}", directory.display()))
 }

@@ -11,7 +11,7 @@ use tovana_spreadsheet::parse_amount;
 
 use super::history::{TransactionKind, record_transaction};
 use super::session::Session;
-use super::spare::{load_spare, save_spare, stock_spare};
+use super::spare::{ensure_spare, load_spare, save_spare};
 use super::store::{Store, WITHDRAWALS};
 use crate::base_address::{format_base_address, parse_base_address};
 
@@ -99,7 +99,8 @@ pub async fn refresh_free_nonce(wallet: &mut Wallet, store: &Store) -> anyhow::R
     let waiting = store.load::<PendingWithdrawal>(WITHDRAWALS, &account.nonce.to_string())?;
     ensure!(
         waiting.is_none(),
-        "the withdrawal with nonce {} has not executed yet; wait for it, or run `tovana wallet resume`",
+        "the withdrawal with nonce {} has not executed yet; wait for it, or run `tovana wallet \
+         resume`",
         account.nonce
     );
     Ok(account)
@@ -113,7 +114,7 @@ async fn make_withdrawal(
 ) -> anyhow::Result<()> {
     let pending = prepare_withdrawal(session, &mut wallet, store, order).await?;
     let finish = finish_withdrawal(session, &wallet, store, &pending);
-    tokio::join!(finish, stock_spare(&wallet, store)).0
+    tokio::join!(finish, ensure_spare(&wallet, store)).0
 }
 
 async fn prepare_withdrawal(
@@ -176,7 +177,13 @@ async fn finish_withdrawal(
     };
     let (amount, fee) = (pending.withdrawal.amount, pending.withdrawal.fee);
     let address = format_base_address(pending.withdrawal.destination);
-    let value = json!({ "txid": txid, "amount": amount, "fee": fee, "destination": address, "nonce": pending.nonce });
+    let value = json!({
+        "txid": txid,
+        "amount": amount,
+        "fee": fee,
+        "destination": address,
+        "nonce": pending.nonce,
+    });
     session
         .console
         .print_result(&value, format!("Paid {amount} to {address} in transaction {txid}"))?;
@@ -191,7 +198,8 @@ fn describe_progress(progress: &WithdrawalProgress, parameters: &Parameters) -> 
         }
         WithdrawalProgress::Escalating { tip } => format!("Forcing the exit at base height {tip}"),
         WithdrawalProgress::Posted { txid } => format!(
-            "The exit is final in base transaction {txid}. With no operator left, payment takes about {} blocks.",
+            "The exit is final in base transaction {txid}. With no operator left, payment takes \
+             about {} blocks.",
             parameters.inclusion_timeout
         ),
         WithdrawalProgress::Paid { confirmation_count: 0, .. } => {

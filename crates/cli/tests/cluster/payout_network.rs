@@ -1,0 +1,208 @@
+//! A devnet whose blocks, withdrawals and competing Payouts a test controls one at a time.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bitcoin::{Transaction, TxIn, Txid};
+use tovana_chain::{BaseKey, ToBitcoin, ToProtocol, fund_transaction};
+use tovana_client::Client;
+use tovana_client::api::{WithdrawalState, route};
+use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::payout::build_payout;
+use tovana_protocol::base::{OutPoint, Tag, TxOut};
+use tovana_protocol::{
+    Action, Address, Amount, Connector, Operation, Signature, SignedAction, Withdrawal, encode,
+};
+
+pub const AMOUNT: Amount = Amount(500_000);
+const TIMEOUT: Duration = Duration::from_secs(60);
+pub const STRANGER: Address = Address([9; 32]);
+
+pub struct Network {
+    pub devnet: Devnet,
+    pub client: Client,
+}
+
+pub struct Request {
+    pub key: BaseKey,
+    pub withdrawal: Withdrawal,
+    pub signed: SignedAction,
+}
+
+impl Request {
+    pub fn get_connector(&self) -> bitcoin::OutPoint {
+        self.withdrawal.connector.outpoint.to_bitcoin()
+    }
+}
+
+impl Network {
+    pub async fn start(config: DevnetConfig) -> Result<Self> {
+        let devnet = Devnet::start(DevnetConfig { block_interval: None, ..config }).await?;
+        Ok(Self { client: Client::new(devnet.network.clone())?, devnet })
+    }
+
+    /// Mines one block at a time, and lets every running node import what became final.
+    pub async fn mine_blocks(&self, block_count: u32) -> Result<()> {
+        for _ in 0..block_count {
+            let finalized = self.devnet.base_admin.mine_blocks(1).await? - 5;
+            for node in
+                self.devnet.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base)
+            {
+                let node = self.devnet.connect_node(node)?;
+                let has_imported = async || {
+                    Ok(node.call(&route::GET_TOTALS, &[], &()).await?.base_height.0 >= finalized)
+                };
+                wait_until("a node imports the block", TIMEOUT, has_imported).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs a withdrawal against a connector that confirms in the next block.
+    pub async fn sign_request(&self, account: u64, lifetime_blocks: u32) -> Result<Request> {
+        let keys = self.devnet.config.get_accounts().derive_account_keys(account);
+        let (key, destination) = (keys.claim, keys.payout.get_output_key());
+        let output = TxOut::to_key(key.get_output_key(), Amount::ZERO).to_bitcoin();
+        let txid = self.devnet.base_admin.request_coins(vec![output]).await?.to_protocol();
+        let mut withdrawal = Withdrawal {
+            destination,
+            amount: AMOUNT,
+            fee: self.client.get_parameters().min_withdrawal_fee,
+            connector: Connector {
+                outpoint: OutPoint { txid, vout: 0 },
+                key: key.get_output_key(),
+                amount: Amount::ZERO,
+            },
+            connector_deadline: self
+                .devnet
+                .base
+                .get_tip_height()
+                .await?
+                .add_blocks(lifetime_blocks),
+            connector_signature: Signature([0; 64]),
+        };
+        withdrawal.connector_signature = key.sign_sighash(withdrawal.compute_sighash().unwrap());
+        let action = Action::Withdraw(Box::new(withdrawal.clone()));
+        let signed = SignedAction::sign(self.client.get_network_id(), &keys.identity, 0, action);
+        Ok(Request { key, withdrawal, signed })
+    }
+
+    /// The requests are acknowledged before their connectors confirm, so they share one Payout.
+    pub async fn submit_requests<const N: usize>(
+        &self,
+        accounts: [u64; N],
+    ) -> Result<[Request; N]> {
+        let mut requests = Vec::new();
+        for account in accounts {
+            let request = self.sign_request(account, 5_000).await?;
+            self.client.submit(&request.signed.clone().into()).await?;
+            requests.push(request);
+        }
+        self.mine_blocks(1).await?;
+        Ok(requests.try_into().ok().unwrap())
+    }
+
+    /// Waits for a spend of the connector other than `previous`, and returns it and its payer.
+    pub async fn wait_for_payout(
+        &self,
+        request: &Request,
+        previous: Option<Txid>,
+    ) -> Result<(Txid, Address)> {
+        wait_for("a Payout is sent", TIMEOUT, async || {
+            let spend = self.devnet.base.get_spend(request.get_connector()).await?;
+            let Some(spend) = spend.filter(|spend| Some(spend.txid) != previous) else {
+                return Ok(None);
+            };
+            let transaction = self.devnet.base.get_transaction(spend.txid).await?;
+            Ok(
+                match transaction
+                    .and_then(|transaction| Tag::from_transaction(&transaction.to_protocol()))
+                {
+                    Some(Tag::Payout { payer, .. }) => Some((spend.txid, payer)),
+                    _ => None,
+                },
+            )
+        })
+        .await
+    }
+
+    /// Funds `outputs` with a new coin from the faucet, which follows the presigned `inputs`.
+    async fn build_transaction(
+        &self,
+        inputs: Vec<(TxIn, bitcoin::TxOut)>,
+        outputs: Vec<bitcoin::TxOut>,
+        fee: u64,
+    ) -> Result<Transaction> {
+        let key = BaseKey::from_secret(&[8; 32]);
+        let coin = TxOut::to_key(key.get_output_key(), Amount(100_000_000)).to_bitcoin();
+        let txid = self.devnet.base_admin.request_coins(vec![coin.clone()]).await?;
+        let coins = [tovana_chain::Coin {
+            outpoint: bitcoin::OutPoint::new(txid, 0),
+            amount: coin.value,
+            height: None,
+        }];
+        let mut transaction =
+            fund_transaction(&key, &coins, outputs, bitcoin::Amount::from_sat(fee))?.transaction;
+        let (presigned, mut spent): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        transaction.input.splice(..0, presigned);
+        spent.push(coin);
+        key.sign_input(&mut transaction, spent.len() - 1, &spent);
+        Ok(transaction)
+    }
+
+    pub async fn build_stranger_payout(&self, request: &Request, fee: u64) -> Result<Transaction> {
+        let payout = build_payout(STRANGER, [&request.withdrawal]);
+        self.build_transaction(payout.inputs, payout.outputs, fee).await
+    }
+
+    pub async fn post_forced_exit(&self, request: &Request) -> Result<()> {
+        let operation = encode(&Operation::from(request.signed.clone()));
+        let tag = Tag::Operations(vec![operation.clone(), operation]).to_output().to_bitcoin();
+        Ok(self
+            .devnet
+            .base
+            .broadcast(&self.build_transaction(Vec::new(), vec![tag], 10).await?)
+            .await?)
+    }
+
+    /// Mines until the withdrawal is resolved, and checks both ledgers against `expected`.
+    pub async fn check_outcome(&self, request: &Request, expected: WithdrawalState) -> Result<()> {
+        let SignedAction { sender, nonce, .. } = &request.signed;
+        let watcher = self.devnet.connect_node(NodeId::Watcher(0))?;
+        wait_until("the withdrawal is resolved", TIMEOUT, async || {
+            self.mine_blocks(1).await?;
+            Ok(watcher.call(&route::GET_WITHDRAWAL, &[sender, nonce], &()).await?.state
+                != WithdrawalState::Pending)
+        })
+        .await?;
+        assert_eq!(
+            watcher.call(&route::GET_WITHDRAWAL, &[sender, nonce], &()).await?.state,
+            expected
+        );
+
+        let payment_count = u64::from(expected == WithdrawalState::Paid);
+        let script = request.withdrawal.build_payment().unwrap().to_bitcoin().script_pubkey;
+        assert_eq!(self.devnet.base.list_coins(&script).await?.len() as u64, payment_count);
+        let debit = payment_count * (AMOUNT.0 + request.withdrawal.fee.0);
+        let account = self.client.get_account(*sender).await?;
+        assert_eq!(
+            (account.balance.0 + debit, account.nonce),
+            (self.devnet.config.starting_balance.0, 1)
+        );
+        Ok(())
+    }
+
+    /// Returns the number of withdrawals for which the ledger has credited `payers`.
+    pub async fn count_credits(&self, payers: impl IntoIterator<Item = Address>) -> Result<u64> {
+        let mut total = 0;
+        for payer in payers {
+            total += self.client.get_account(payer).await?.balance.0;
+        }
+        Ok(total / AMOUNT.0)
+    }
+
+    pub fn list_operators(&self) -> impl Iterator<Item = Address> {
+        self.devnet.list_operators().into_iter().map(|operator| self.devnet.get_address(operator))
+    }
+}
