@@ -1,4 +1,4 @@
-//! Each kind of fault once, under load.
+//! Each kind of fault once, under load, with a Byzantine operator.
 
 use crate::support::Fixture;
 

@@ -47,21 +47,16 @@ const FAULTS_FILE_NAME: &str = "faults.log";
 #[derive(Clone, Copy)]
 struct Plan {
     round_count: u32,
-    /// With the most that consensus tolerates, each lost disk is one fault too many. The chain must
-    /// then stay safe, but it may stall.
-    byzantine_count: usize,
     /// A game and its claim take 2,000 base blocks, which is most of a run.
     has_dispute: bool,
 }
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    let byzantine_count = options.get_fault_count().max(1);
-    run_plan(options, Plan { round_count: 3, byzantine_count, has_dispute: true }).await
+    run_plan(options, Plan { round_count: 3, has_dispute: true }).await
 }
 
 pub async fn run_short_scenario(options: &Options) -> anyhow::Result<Report> {
-    let byzantine_count = options.get_fault_count().saturating_sub(1);
-    run_plan(options, Plan { round_count: 1, byzantine_count, has_dispute: false }).await
+    run_plan(options, Plan { round_count: 1, has_dispute: false }).await
 }
 
 async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
@@ -69,7 +64,7 @@ async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
     config.block_interval = Some(options.scale_interval(BLOCK_INTERVAL_MS));
     config.snapshot_interval_operations = Some(SNAPSHOT_INTERVAL_OPERATIONS);
     let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();
-    let (byzantine, honest) = operators.split_at(plan.byzantine_count);
+    let (byzantine, honest) = operators.split_at(options.get_fault_count().max(1));
     for &node in byzantine {
         let name = if node == CHEATER { "byzantine-claimant" } else { "byzantine" };
         config.misbehaviours.insert(node, name.into());
