@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tovana_chain::{Heights, Post};
+use tovana_client::api::ApiError;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, list_pending_checkpoints};
 use tovana_protocol::base::Tag;
@@ -60,9 +61,12 @@ impl Context {
         (is_current && has_no_quorum).then(|| settled.ledger.clone())
     }
 
-    /// Returns the ledger from which public queries are answered.
-    pub fn get_current_ledger(&self) -> Tree {
-        self.get_ledger_without_quorum().unwrap_or_else(|| self.replica.get_view().state.clone())
+    /// Returns the ledger from which public queries are answered, unless both copies may be stale.
+    pub fn get_current_ledger(&self) -> Result<Tree, ApiError> {
+        match self.get_ledger_without_quorum() {
+            Some(ledger) => Ok(ledger),
+            None => Ok(self.replica.get_synced_view()?.state.clone()),
+        }
     }
 
     /// Completes when the operators have had their time to order an operation.

@@ -26,7 +26,8 @@ async fn get_withdrawal(
     State(context): State<Context>,
     Path((sender, nonce)): Path<(Address, u64)>,
 ) -> ApiResult<api::WithdrawalStatus> {
-    let state = match context.get_current_ledger().get_withdrawal(&WithdrawalId { sender, nonce }) {
+    let ledger = context.get_current_ledger()?;
+    let state = match ledger.get_withdrawal(&WithdrawalId { sender, nonce }) {
         Some(WithdrawalState::Pending(_)) => api::WithdrawalState::Pending,
         Some(WithdrawalState::Paid { .. }) => api::WithdrawalState::Paid,
         Some(WithdrawalState::Refunded { .. }) => api::WithdrawalState::Refunded,
@@ -42,7 +43,7 @@ async fn get_vault(
     State(context): State<Context>,
     Path(index): Path<VaultIndex>,
 ) -> ApiResult<api::VaultStatus> {
-    let record = (context.get_current_ledger().get_vault(index)).ok_or_else(|| {
+    let record = (context.get_current_ledger()?.get_vault(index)).ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, format!("vault {index} is not registered"))
     })?;
     let state = match record.status {
@@ -54,8 +55,8 @@ async fn get_vault(
     Ok(Json(api::VaultStatus { vault: record.vault, state }))
 }
 
-async fn list_members(State(context): State<Context>) -> Json<Vec<api::MemberStatus>> {
-    let ledger = context.get_current_ledger();
+async fn list_members(State(context): State<Context>) -> ApiResult<Vec<api::MemberStatus>> {
+    let ledger = context.get_current_ledger()?;
     let members = ledger.list_members().map(|record| api::MemberStatus {
         stake: record.stake,
         is_active: record.has_seat(),
@@ -63,13 +64,13 @@ async fn list_members(State(context): State<Context>) -> Json<Vec<api::MemberSta
         api_url: record.endpoint.map(|endpoint| endpoint.url),
         member: record.member,
     });
-    Json(members.collect())
+    Ok(Json(members.collect()))
 }
 
-async fn get_totals(State(context): State<Context>) -> Json<api::Totals> {
-    let ledger = context.get_current_ledger();
+async fn get_totals(State(context): State<Context>) -> ApiResult<api::Totals> {
+    let ledger = context.get_current_ledger()?;
     let totals = ledger.get_totals();
-    Json(api::Totals {
+    Ok(Json(api::Totals {
         base_height: ledger.get_imported_height(),
         is_open: ledger.is_open(),
         balances: totals.balances,
@@ -78,12 +79,12 @@ async fn get_totals(State(context): State<Context>) -> Json<api::Totals> {
         pending_withdrawals: totals.pending_withdrawals,
         assigned_vaults: totals.assigned_vaults,
         unspent_vaults: totals.vaults,
-    })
+    }))
 }
 
-async fn list_claims(State(context): State<Context>) -> Json<Vec<api::ClaimStatus>> {
+async fn list_claims(State(context): State<Context>) -> ApiResult<Vec<api::ClaimStatus>> {
     let claim_timeout = context.genesis.parameters.claim_timeout;
-    let ledger = context.get_current_ledger();
+    let ledger = context.get_current_ledger()?;
     let claims = ledger.list_open_claims().map(|claim| api::ClaimStatus {
         txid: claim.txid,
         claimant: claim.claimant,
@@ -92,7 +93,7 @@ async fn list_claims(State(context): State<Context>) -> Json<Vec<api::ClaimStatu
         repay_height: claim.height.add_blocks(claim_timeout),
         is_true: claim.is_true,
     });
-    Json(claims.collect())
+    Ok(Json(claims.collect()))
 }
 
 async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus> {

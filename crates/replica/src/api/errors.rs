@@ -49,7 +49,7 @@ fn get_code(error: &LedgerError) -> ErrorCode {
 
 impl Replica {
     /// A node that is catching up gives no answer that a client cannot verify.
-    pub(super) fn get_synced_view(&self) -> Result<Arc<View>, ApiError> {
+    pub fn get_synced_view(&self) -> Result<Arc<View>, ApiError> {
         let view = self.get_view();
         self.chain.is_synced(&view).then_some(view).ok_or_else(|| SubmitError::NotSynced.into())
     }

@@ -4,17 +4,19 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
+use anyhow::ensure;
 use rand::RngExt as _;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 use tovana_base::Reorg;
 use tovana_client::api::route;
+use tovana_protocol::BaseHeight;
 
 use crate::devnet::{Devnet, Links, NodeId};
 use crate::scenarios::Run;
 use crate::scenarios::disputes::WATCHER;
-use crate::wait::wait_until;
+use crate::wait::{wait_for, wait_until};
 
 /// The watcher must answer each Assert within `select_timeout`, so P3 allows it no long absence.
 const MAX_WATCHER_FAULT_BLOCKS: u64 = 5;
@@ -44,6 +46,14 @@ pub(super) enum Fault {
 pub(super) struct ScheduledFault {
     pub fault: Fault,
     pub duration_blocks: u64,
+}
+
+/// Two answers without a proof, which only grow. A restarted node must catch up before it gives them.
+#[derive(Clone, Copy, Debug)]
+struct Answers {
+    /// Of the busiest account.
+    nonce: u64,
+    base_height: BaseHeight,
 }
 
 /// Returns `round_count` rounds, each of which has every kind of fault once, in random order.
@@ -122,13 +132,14 @@ impl Fault {
                 Ok(())
             }
             &Self::EmptyDisk(node) => {
+                let answers = Answers::read(devnet, node).await?;
                 devnet.kill_nodes(&[node]);
                 devnet.erase_data(node)?;
                 // A second crash interrupts the recovery.
                 devnet.start_node(node)?;
                 sleep(duration / 4).await;
                 devnet.kill_nodes(&[node]);
-                start_and_recover(devnet, node).await
+                start_and_recover(devnet, node, answers).await
             }
             &Self::StaleDisk(node) => restore_stale_disk(devnet, node, duration).await,
             &Self::FullDisk(node) => devnet.fill_disk(node, duration).await,
@@ -139,23 +150,47 @@ impl Fault {
     }
 }
 
+impl Answers {
+    /// Returns the first answer of each route.
+    async fn read(devnet: &Devnet, node: NodeId) -> anyhow::Result<Self> {
+        let (client, description) = (devnet.connect_node(node)?, format!("{node} answers"));
+        let address = devnet.config.get_accounts().derive_account_key(0).get_address();
+        let (account, totals) = tokio::try_join!(
+            wait_for(&description, RECOVERY_TIMEOUT, async || {
+                Ok(Some(client.call(&route::GET_ACCOUNT, &[&address], &()).await?))
+            }),
+            wait_for(&description, RECOVERY_TIMEOUT, async || {
+                Ok(Some(client.call(&route::GET_TOTALS, &[], &()).await?))
+            }),
+        )?;
+        Ok(Self { nonce: account.nonce, base_height: totals.base_height })
+    }
+}
+
 /// Restarts `node` from a copy of its disk that is `age` old.
 async fn restore_stale_disk(devnet: &Devnet, node: NodeId, age: Duration) -> anyhow::Result<()> {
     let directory = devnet.config.get_data_directory(node);
     let backup = directory.with_extension("backup");
+    let answers = Answers::read(devnet, node).await?;
     devnet.kill_nodes(&[node]);
     copy_directory(&directory, &backup)?;
-    start_and_recover(devnet, node).await?;
+    start_and_recover(devnet, node, answers).await?;
     sleep(age).await;
+    let answers = Answers::read(devnet, node).await?;
     devnet.kill_nodes(&[node]);
     devnet.erase_data(node)?;
     std::fs::rename(backup, directory)?;
-    start_and_recover(devnet, node).await
+    start_and_recover(devnet, node, answers).await
 }
 
 /// Disks are lost one at a time: data that every node loses at once is beyond any promise.
-async fn start_and_recover(devnet: &Devnet, node: NodeId) -> anyhow::Result<()> {
+async fn start_and_recover(devnet: &Devnet, node: NodeId, earlier: Answers) -> anyhow::Result<()> {
     devnet.start_node(node)?;
+    let answers = Answers::read(devnet, node).await?;
+    ensure!(
+        answers.nonce >= earlier.nonce && answers.base_height >= earlier.base_height,
+        "{node} answered {answers:?} after its restart, and {earlier:?} before"
+    );
     let client = devnet.connect_node(node)?;
     let is_synced = async || Ok(client.call(&route::GET_STATUS, &[], &()).await?.is_synced);
     wait_until(&format!("{node} catches up"), RECOVERY_TIMEOUT, is_synced).await
