@@ -20,6 +20,8 @@ const FAULTS: &[(Fault, &str)] = &[
     (reorder_in_time, "was sent after the receipt"),
     (pay_withdrawal_twice, "a second time"),
     (drop_redemptions, "was repaid"),
+    (drop_redemptions, "keeps a stake"),
+    (forfeit_stakes, "lost its stake"),
     (delay_redemptions, "was repaid"),
     (post_failed_redemptions, "was repaid"),
     (refund_valid_withdrawal, "although it could be paid"),
@@ -87,6 +89,11 @@ fn pay_withdrawal_twice(evidence: &mut Evidence) {
 
 fn drop_redemptions(evidence: &mut Evidence) {
     evidence.ledger.as_mut().unwrap().member_actions.clear();
+}
+
+fn forfeit_stakes(evidence: &mut Evidence) {
+    let stakes = &mut evidence.ledger.as_mut().unwrap().member_stakes;
+    stakes.values_mut().for_each(|stake| *stake = Amount::ZERO);
 }
 
 fn delay_redemptions(evidence: &mut Evidence) {

@@ -50,6 +50,9 @@ pub struct LedgerAudit {
     /// The nonce of each member's next action, read after `totals`.
     #[serde(default)]
     pub member_nonces: BTreeMap<Address, u64>,
+    /// Each member's stake, read after `totals`.
+    #[serde(default)]
+    pub member_stakes: BTreeMap<Address, Amount>,
     /// The state of each recorded withdrawal that the ledger knows.
     pub withdrawals: BTreeMap<OperationId, WithdrawalState>,
     /// Acknowledged, but with no valid proof of that position against the newest state root.
@@ -109,6 +112,8 @@ impl<'a> Auditor<'a> {
         let node = self.nodes[0];
         let totals = node.call(&route::GET_TOTALS, &[], &()).await?;
         let members = node.call(&route::LIST_MEMBERS, &[], &()).await?;
+        let member_stakes =
+            members.iter().map(|status| (status.member.address, status.stake)).collect();
         let members: Vec<_> = members.into_iter().map(|status| status.member).collect();
         let [unproven_operations, unacknowledged_operations, stranded_operations] =
             self.audit_operations(evidence).await?;
@@ -132,6 +137,7 @@ impl<'a> Auditor<'a> {
                 .iter()
                 .map(|account| (account.address, account.nonce))
                 .collect(),
+            member_stakes,
             members,
             withdrawals: self.audit_withdrawals(evidence).await?,
             unproven_operations,

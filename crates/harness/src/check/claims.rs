@@ -78,6 +78,7 @@ pub(super) fn check_claims(evidence: &Evidence, report: &mut Report) {
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
     measure_false_claims(chain, &false_claims, claim_timeout, report);
+    super::stakes::check_stakes(chain, ledger, &false_claims, report);
     super::disputes::measure_defence(chain, &false_claims, &evidence.get_parameters(), report);
 }
 

@@ -10,6 +10,7 @@
 //! | `balances` | P1 and P2: every credit and debit happened exactly once |
 //! | `claims` | P3: no vault releases more than it locked, or to a false claim |
 //! | `redemptions` | P3: which claims are false |
+//! | `stakes` | A false claim costs its claimant the stake, and nobody else |
 //! | `withdrawals` | P4: paid once and in time |
 
 mod balances;
@@ -21,6 +22,7 @@ mod evidence;
 mod latency;
 mod redemptions;
 mod report;
+mod stakes;
 mod transfers;
 mod withdrawals;
 

@@ -60,7 +60,9 @@ fn has_taken_nonce(posted: &SignedAction, ledger: &LedgerAudit) -> bool {
         && !ledger.member_actions.iter().any(is_rival)
 }
 
-fn list_posted_actions(chain: &Chain) -> impl Iterator<Item = (SignedAction, BaseHeight)> {
+pub(super) fn list_posted_actions(
+    chain: &Chain,
+) -> impl Iterator<Item = (SignedAction, BaseHeight)> {
     chain.list_transactions().iter().flat_map(|transaction| {
         let operations = match &transaction.tag {
             Some(Tag::Operations(operations)) => operations.as_slice(),

@@ -40,6 +40,7 @@ pub(super) fn check_withdrawals(evidence: &Evidence, report: &mut Report) {
     report.withdrawals_paid = Some(fronting_blocks.len() + forced_blocks.len());
     report.fronting_p99_blocks = get_percentile(&fronting_blocks, 99);
     report.fronting_max_blocks = fronting_blocks.last().copied();
+    report.add_measurement("forced_exit_count", forced_blocks.len());
     report.forced_exit_max_blocks = forced_blocks.into_iter().max();
     check_single_payment(records, chain, report);
 }
