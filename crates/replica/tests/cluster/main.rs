@@ -3,6 +3,7 @@
 mod api;
 mod byzantine;
 mod cluster;
+mod mutated_messages;
 mod outage;
 mod recovery;
 mod resumption;
