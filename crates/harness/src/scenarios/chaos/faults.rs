@@ -191,6 +191,10 @@ async fn start_and_recover(devnet: &Devnet, node: NodeId, earlier: Answers) -> a
         answers.nonce >= earlier.nonce && answers.base_height >= earlier.base_height,
         "{node} answered {answers:?} after its restart, and {earlier:?} before"
     );
+    wait_until_synced(devnet, node).await
+}
+
+pub(super) async fn wait_until_synced(devnet: &Devnet, node: NodeId) -> anyhow::Result<()> {
     let client = devnet.connect_node(node)?;
     let is_synced = async || Ok(client.call(&route::GET_STATUS, &[], &()).await?.is_synced);
     wait_until(&format!("{node} catches up"), RECOVERY_TIMEOUT, is_synced).await

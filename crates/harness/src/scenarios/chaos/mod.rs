@@ -15,7 +15,7 @@ use tokio::process::Child;
 use tovana_client::api::route;
 use tovana_protocol::Amount;
 
-use self::faults::{ScheduledFault, generate_schedule};
+use self::faults::{ScheduledFault, generate_schedule, wait_until_synced};
 use self::twin::Twin;
 use super::disputes::{
     WATCHER, deposit_vaults, file_false_claims, is_resolved, read_stake, require_defeat,
@@ -85,6 +85,9 @@ async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
         }
         let _twin_process = reconnect_nodes(run, &mut links, twin.as_ref()).await?;
         inject_faults(run, &links, &schedule).await?;
+        for &node in honest.iter().chain([&WATCHER]) {
+            wait_until_synced(&run.devnet, node).await?;
+        }
         load.wait().await?;
         if plan.has_dispute {
             wait_for_outcomes(run).await?;
