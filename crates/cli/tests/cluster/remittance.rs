@@ -1,7 +1,7 @@
 //! The main job, and faults planted in its record that the checker must catch.
 
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_client::api::WithdrawalState;
+use tovana_client::api::{ApiError, ErrorCode, WithdrawalState};
 use tovana_harness::check::{Evidence, check_evidence};
 use tovana_harness::history::{Acknowledgement, Outcome};
 use tovana_protocol::base::{Tag, TxOut};
@@ -18,6 +18,7 @@ const FAULTS: &[(Fault, &str)] = &[
     (credit_deposit_early, "credited at 5 confirmations"),
     (fork_side_chain, "fork at side height"),
     (reorder_in_time, "was sent after the receipt"),
+    (refuse_executed_transfer, "refused with nonce_used"),
     (pay_withdrawal_twice, "a second time"),
     (drop_redemptions, "was repaid"),
     (drop_redemptions, "keeps a stake"),
@@ -76,6 +77,12 @@ fn reorder_in_time(evidence: &mut Evidence) {
     let last_us = evidence.transfers.last().unwrap().completed_us;
     let first = &mut evidence.transfers[0];
     (first.scheduled_us, first.completed_us) = (last_us + 1, last_us + 2);
+}
+
+fn refuse_executed_transfer(evidence: &mut Evidence) {
+    let transfer = &mut evidence.transfers[0];
+    transfer.outcome = Outcome::Refused(ApiError::new(ErrorCode::NonceUsed, "planted"));
+    evidence.ledger.as_mut().unwrap().unacknowledged_operations.insert(transfer.id);
 }
 
 fn pay_withdrawal_twice(evidence: &mut Evidence) {

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use tovana_client::api::ErrorCode;
 use tovana_protocol::{Address, OperationId};
 
 use super::{Evidence, Report};
-use crate::history::{Acknowledgement, Outcome};
+use crate::history::{Acknowledgement, Outcome, TransferRecord};
 
 /// A connected watcher holds every block but the last few.
 const MAX_STRANDED_AGE_US: u64 = 10_000_000;
@@ -27,6 +28,7 @@ pub(super) fn check_order(evidence: &Evidence, report: &mut Report) {
             report.add_measurement("stranded_operation_count", ledger.stranded_operations.len());
             check_stranded_age(evidence, &ledger.stranded_operations, report);
         }
+        check_used_nonces(evidence, &ledger.unacknowledged_operations, report);
         for Acknowledged { id, .. } in &operations {
             report.require(
                 !ledger.unproven_operations.contains(id),
@@ -125,6 +127,18 @@ fn check_real_time_order(evidence: &Evidence, report: &mut Report) {
             report.add_violation(format!(
                 "P2: the transfer at {position:?} was sent after the receipt for {newest:?}"
             ));
+        }
+    }
+}
+
+/// After `nonce_used` a client may sign the payment again, so the refused one must never execute.
+fn check_used_nonces(evidence: &Evidence, executed: &BTreeSet<OperationId>, report: &mut Report) {
+    for TransferRecord { id, outcome, .. } in &evidence.transfers {
+        if matches!(outcome, Outcome::Refused(error) if error.code == ErrorCode::NonceUsed) {
+            report.require(
+                !executed.contains(id),
+                format_args!("transfer {id} executed, although it was refused with nonce_used"),
+            );
         }
     }
 }
