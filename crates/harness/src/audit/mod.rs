@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::ensure;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -105,6 +105,9 @@ impl<'a> Auditor<'a> {
         }
         ensure!(!nodes.is_empty(), "no node is left to audit");
         let has_operator = nodes.iter().any(|node| node.get_entry().role == Role::Operator);
+        if has_operator {
+            try_join_all(nodes.iter().map(|node| wait_for_history(node))).await?;
+        }
         Ok(Self { client, nodes, last_height: newest_height.filter(|_| !has_operator) })
     }
 
@@ -238,6 +241,16 @@ impl<'a> Auditor<'a> {
         let limit = CONCURRENT_REQUESTS_PER_NODE * self.nodes.len();
         stream::iter(requests).buffered(limit).try_collect().await
     }
+}
+
+/// A node that has just taken a snapshot still downloads and indexes the log before it.
+async fn wait_for_history(node: &NodeClient) -> anyhow::Result<()> {
+    let (entry, query) = (node.get_entry(), HistoryQuery { before: None, limit: Some(1) });
+    wait_until(&format!("{} serves its history", entry.api_url), CATCH_UP_TIMEOUT, async || {
+        node.call(&route::LIST_HISTORY, &[&entry.address], &query).await?;
+        Ok(true)
+    })
+    .await
 }
 
 /// Returns the position at which a certified state root holds the operation.
