@@ -2,6 +2,7 @@
 
 mod chain_recorder;
 mod devnet;
+mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,18 +12,15 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use tovana_client::api::{
-    Account, ErrorCode, HistoryQuery, MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, Totals,
-    WithdrawalState, route,
-};
-use tovana_client::{Client, NodeClient, NodeError};
+use tovana_client::api::{Account, MAX_LISTED_ACCOUNTS, Totals, WithdrawalState, route};
+use tovana_client::{Client, NodeClient};
 use tovana_protocol::{
-    Address, Amount, InclusionProof, MAX_SEGMENT_OPERATIONS, Member, Operation, OperationId, Role,
-    SideHeight, SignedAction,
+    Address, Amount, Member, Operation, OperationId, Role, SideHeight, SignedAction,
 };
 
 pub(crate) use self::chain_recorder::ChainRecorder;
 pub use self::devnet::{Coverage, audit_devnet};
+use self::requests::{allow_missing, list_actions, prove_position, wait_for_history};
 use crate::check::Evidence;
 use crate::history::{Acknowledgement, Outcome, Record};
 use crate::wait::wait_until;
@@ -240,66 +238,5 @@ impl<'a> Auditor<'a> {
         let requests = self.nodes.iter().cycle().zip(items).map(|(node, item)| request(node, item));
         let limit = CONCURRENT_REQUESTS_PER_NODE * self.nodes.len();
         stream::iter(requests).buffered(limit).try_collect().await
-    }
-}
-
-/// A node that has just taken a snapshot still downloads and indexes the log before it.
-async fn wait_for_history(node: &NodeClient) -> anyhow::Result<()> {
-    let (entry, query) = (node.get_entry(), HistoryQuery { before: None, limit: Some(1) });
-    wait_until(&format!("{} serves its history", entry.api_url), CATCH_UP_TIMEOUT, async || {
-        node.call(&route::LIST_HISTORY, &[&entry.address], &query).await?;
-        Ok(true)
-    })
-    .await
-}
-
-/// Returns the position at which a certified state root holds the operation.
-async fn prove_position(
-    client: Client,
-    node: NodeClient,
-    id: OperationId,
-    has_stopped: bool,
-) -> anyhow::Result<Option<(u64, u64)>> {
-    let get_position =
-        |proof: &InclusionProof| (proof.segment_proof.leaf_index, proof.operation_proof.leaf_index);
-    if has_stopped {
-        // No state root will ever follow the last block, so the certified log has to do.
-        let receipt = client.restrict_to_watchers()?.get_receipt(id).await?;
-        return Ok(receipt.map(|receipt| get_position(&receipt.proof)));
-    }
-    let Some(proof) = allow_missing(node.call(&route::GET_STATE_PROOF, &[&id], &()).await)? else {
-        return Ok(None);
-    };
-    client.verify_header(&node, &proof.certified_header).await?;
-    let is_valid = client.get_verifier().verify_state_proof(id, &proof).is_ok();
-    Ok(is_valid.then(|| get_position(&proof.proof)))
-}
-
-/// Returns each action of `member`, with the index of its segment.
-async fn list_actions(
-    node: &NodeClient,
-    member: &Member,
-) -> anyhow::Result<Vec<(SignedAction, u64)>> {
-    let mut actions = Vec::new();
-    let mut query = HistoryQuery { before: None, limit: Some(MAX_PAGE_ENTRIES) };
-    loop {
-        let page = node.call(&route::LIST_HISTORY, &[&member.address], &query).await?;
-        actions.extend(page.entries.into_iter().filter_map(|entry| match entry.operation {
-            Operation::Signed(signed) if signed.sender == member.address => {
-                Some((signed, entry.position / MAX_SEGMENT_OPERATIONS as u64))
-            }
-            _ => None,
-        }));
-        query.before = page.next_before;
-        if query.before.is_none() {
-            return Ok(actions);
-        }
-    }
-}
-
-fn allow_missing<T>(result: Result<T, NodeError>) -> Result<Option<T>, NodeError> {
-    match result {
-        Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }
