@@ -26,3 +26,19 @@ operator with no timeout. They now turn bad at a restart after the bootstrap.
 2. **A withdrawal locked by a reorg.** See [client-trust.md](client-trust.md).
 3. **Deposits and withdrawals failed during a base ledger restart**, 8 of 41 in one run. No money had
    moved, but a fault should cost only time. The wallet now retries.
+
+Later faults, on one machine and on many, are in [fault-check.md](fault-check.md).
+
+## The short run lost its Byzantine operator, and got it back
+
+`chaos-short` has 4 operators in the test suite. One Byzantine operator and one lost disk are one fault
+more than consensus tolerates, and one such run stalled for 43 s, although it passed. Commit `d565987` therefore
+used one Byzantine operator fewer than the tolerated number. At that size this is none, so no test in CI combined
+faults with a liar. The review rejected the change as weaker than the test it replaced, and it was reverted. In 16
+runs on two cores each, with the Byzantine operator, the longest gap in receipts was 16 s.
+
+Six of those 16 failed all the same, at seeds that CI does not use, and none on a promise. The short run ends
+right after its last fault. The scenario then read from a node that did not listen yet, or that was still catching
+up or downloading the log behind its snapshot, and took the documented `unavailable` for an error. The full scenario
+had hidden this, because it waits for its dispute. Every honest node must now catch up within 120 s of the last fault, and the
+audit waits as long for each node's history.

@@ -1,0 +1,56 @@
+# What the independent fault check found
+
+## Problem
+
+The nodes' authors test what they thought of. The check starts from the other end: it lists what the docs
+promise, records what clients saw while nodes failed, and compares the two. [docs/fault-testing.md](../docs/fault-testing.md)
+has the list and the final results. Figures here are single development runs at the commit named.
+
+## Faults in the system
+
+| Fault | How it was found | Fix |
+|---|---|---|
+| **The side chain halted for good** after an outage. Operators abstained from certifying a block whose imports lagged. More than a third had already voted to finalize it, so it could be neither finalized nor skipped. | `chaos`, 16 operators, seed 2 | `ebbf4f0`: the lag is checked before the notarize vote. Certification must give the same verdict everywhere, at any time. |
+| **A watcher lost its game** against a false claim. After 0.4 s of full disk, both databases refused every later write. The node stayed up, and saw no more base blocks. | `chaos` | `e6c2806`: a node exits when any store fails, and a supervisor restarts it. The earlier fix of this kind had covered only the logger. |
+| With no quorum up, `POST /v1/accounts` returned balances from before the forced exits. | The audit began to use that route, and the forced exit tests failed | `1a99126` |
+| A node that was catching up answered with old withdrawals, vaults, members, totals and claims. | Listing the promises: "catches up before it answers" had no check under faults. The new one failed at once: a watcher with an empty disk reported base height 0, after 70. | These routes answer `unavailable`, as the account routes did |
+| A node that was killed during its first start left a database that could not be opened. | A watcher was killed at that moment. `chaos` now kills each node again while it recovers. | `8da31d1`: databases are created atomically |
+| Open files grew by 9 a minute, and would reach the usual soft limit of 1,024 in two hours. | The first soak | `1a99126` raises the limit. The databases' own cap is 900 each. |
+| After an outage, the two busiest senders advanced by 3 nonces a second. 1,000 transfers had no receipt after 9 minutes. | `chaos`, 40 operators | `bceae94`: the client repeated a submission every 40 s, but a mempool entry lives for 30 s |
+| A backlog still drained slowly, or not at all. | Machines in three regions, below | `29ad84b`, `5dfc0d2`: operations that waited for an earlier nonce counted as congestion |
+| With 13 operators down, each of their terms cost a timeout that had grown 16-fold. | The same | `b264107`: heartbeats, so that a silent leader is skipped at once |
+
+No run lost an acknowledged transfer, credited a deposit twice or forked. Four of the faults only stalled
+transfers, and a check of safety alone would have passed them. So `chaos` requires a receipt for every transfer.
+
+## Runs on separate machines before the last fixes
+
+Three regions, 3,000 transfers a second, with deposits and withdrawals.
+
+| Commit | Operators | Result |
+|---|---|---|
+| `ebbf4f0` | 40 | 1,320,000 receipts proved. Power loss of all: a gap of 19 s, of which 5 s down and 7 s start-up. A partition of 20 s with no quorum: 28 s. After clients were cut off for 30 s, 15% of their transfers took up to 124 s. |
+| `bceae94` | 40, on 2 cores | Worse. With 13 down, seven gaps of 4 to 13 s. The same partition: 55 s. 64,000 transfers refused as `overloaded`, and 30 timed out at 150 s. |
+| `254b549` | 7, on 2 cores | Worse again, with `--retry-overloaded`. After two partitions, each mempool held 55,000 operations and the busiest sender advanced by under 1 nonce a second. One of three generators had 46,284 timeouts at 150 s. |
+
+`chaos` passed on the last of these commits with eight seeds. It sends 900 transfers a second with no network
+delay, so its backlogs were too small. The rehearsal with seven small machines showed the fault as well as 40 did,
+on 22 cores in all.
+
+## False alarms
+
+| Report | Cause | Change |
+|---|---|---|
+| "Fork at side height 448" | The empty blocks that close an epoch repeat its last height under other digests | `5fe62b5` compares the log's root at each height. The planted fork is still caught. |
+| "The transfer was sent after the receipt for" a later one, 12 times in two overload runs | A run began while mempools held the previous run's transfers. Ed25519 is deterministic, so an equal transfer with the same nonce was the same operation, and got the old receipt. | `328ae0f` randomizes the load's signatures. The checker is unchanged. |
+
+## Gaps that the review closed in the checker
+
+| Before | Now |
+|---|---|
+| Any posted Redeem made a claim true | It must have succeeded, and settled before the Claim |
+| Any refund was accepted | The connector must be spent or late |
+| Only single scenarios looked at stakes | Every record: a false claimant has none left, and nobody else has lost theirs |
+| A refusal was only counted | A transfer that got `nonce_used` must never execute. A rule for all refusals would be wrong: a signature stays valid until its nonce is used. |
+| No run was long enough to write or download a snapshot | `chaos` takes one every 1,000 operations |
+| Nothing sent bad bytes to the consensus port | A test does. Temporary counters showed that its messages reach each decoder, and that 43 proposals got past the check of the leader. |
