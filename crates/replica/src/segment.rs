@@ -11,7 +11,7 @@ use tovana_protocol::{
 use crate::signatures::verify_actions;
 
 /// Less work than this runs on the calling thread, because waking a pool would cost more.
-const MIN_SEGMENTS_PER_JOB: usize = 4;
+pub const MIN_SEGMENTS_PER_JOB: usize = 4;
 
 /// The position of an operation in the log: `256 * segment index + operation index`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

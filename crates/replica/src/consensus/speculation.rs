@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use tokio::sync::OnceCell;
 use tovana_ledger::schedule::{self, Suspension};
 use tovana_protocol::{Digest, Header, Parameters, Segment, SideHeight, StateCommitment};
@@ -15,7 +16,7 @@ use super::Block;
 use super::blocks::{BlockId, BlockStore};
 use crate::chain::Chain;
 use crate::execution::{ChainState, Execution, Violation};
-use crate::segment::CheckedSegment;
+use crate::segment::{CheckedSegment, MIN_SEGMENTS_PER_JOB};
 use crate::{StoreError, View, run_blocking};
 
 /// A block, and the state after it.
@@ -194,9 +195,9 @@ impl Speculation {
 
     /// Records the result of this leader's own proposal.
     pub fn insert(&self, block: &Block, executed: Executed) {
-        for segment in &executed.segments {
+        executed.segments.par_iter().with_min_len(MIN_SEGMENTS_PER_JOB).for_each(|segment| {
             self.chain.mempool.mark_proposed(block.header.view, segment);
-        }
+        });
         self.get_slot(block).executed.set(share(executed)).ok();
     }
 

@@ -41,7 +41,7 @@ pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
 
 fn evict_owned(chain: &Chain, now: Instant) {
     let view = chain.get_view();
-    chain.mempool.contents.lock().queues.mark_stale(now - STALE_AGE);
+    chain.mempool.stripes.lock_each().for_each(|mut queues| queues.mark_stale(now - STALE_AGE));
     for pending in chain.mempool.list_owned_where(|entry| now >= entry.refreshed + RECHECK_AGE) {
         let timeout = (now >= pending.arrival + OWNED_LIFETIME).then_some(SubmitError::Timeout);
         if let Some(error) = timeout.or_else(|| recheck_operation(chain, &view, &pending)) {
@@ -60,15 +60,17 @@ fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<Su
 
 impl Mempool {
     fn expire_forwarded(&self, now: Instant) {
-        let queues = &mut self.contents.lock().queues;
-        for slot in queues.list_forwarded_before(now - FORWARDED_LIFETIME) {
-            queues.remove(slot);
+        for mut queues in self.stripes.lock_each() {
+            for slot in queues.list_forwarded_before(now - FORWARDED_LIFETIME) {
+                queues.remove(slot);
+            }
+            queues.shrink_if_sparse();
         }
-        queues.shrink_if_sparse();
     }
 
     fn evict(&self, pending: &Arc<Pending>, error: SubmitError) {
-        let (queues, slot) = (&mut self.contents.lock().queues, pending.get_slot());
+        let slot = pending.get_slot();
+        let mut queues = self.stripes.lock_stripe(slot);
         if queues.get_mut(slot).is_some_and(|entry| Arc::ptr_eq(&entry.pending, pending))
             && let Some(entry) = queues.remove(slot)
         {

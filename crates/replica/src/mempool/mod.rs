@@ -2,18 +2,18 @@
 //!
 //! The node that a client reaches *owns* the operation: it sends it on until it executes, and
 //! tells the client the outcome. Other operators keep a forwarded copy only for a few seconds.
-//!
-//! Every method takes the lock once for a whole message or segment.
 
 mod admission;
 mod batches;
 mod congestion;
 mod eviction;
+mod insertion;
 mod pending;
 mod queues;
 #[cfg(test)]
 mod schedules;
 mod selection;
+mod stripes;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -23,42 +23,35 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rayon::slice::ParallelSliceMut;
 use tokio::sync::watch;
 use tovana_ledger::LedgerError;
-use tovana_protocol::Address;
 
-use self::admission::{Candidate, Readiness};
 pub use self::admission::{admit_forwarded, has_executable};
 pub use self::batches::Batch;
 use self::batches::BatchCache;
-use self::congestion::{CommitSample, Congestion, Limit};
+use self::congestion::{CommitSample, Congestion};
 pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};
 pub use self::pending::{Pending, encode_batches, split_batches};
-use self::queues::{Entry, Queues};
+use self::queues::Entry;
 pub use self::selection::{Candidates, select_operations};
+use self::stripes::Stripes;
 use self::submission::RequestLimits;
 pub use self::submission::Submission;
 use crate::SubmitError;
 use crate::segment::{CheckedSegment, Position};
 
-/// Forwarded copies from all peers together.
-const MAX_FORWARDED_WEIGHT: usize = 262_144;
-/// What each peer may still forward when the others have used up the shared limit.
-const RESERVED_FORWARDED_WEIGHT: usize = 2_048;
 const MAX_WAITERS_PER_OPERATION: usize = 16;
-
-struct Contents {
-    queues: Queues,
-    congestion: Congestion,
-    /// Owned operations that were not forwarded yet.
-    unsent: Vec<Arc<Pending>>,
-}
 
 pub struct Mempool {
     pub batches: BatchCache,
     requests: RequestLimits,
-    contents: Mutex<Contents>,
+    /// It is locked before a stripe or `unsent`, and lets one request insert at a time.
+    congestion: Mutex<Congestion>,
+    stripes: Stripes,
+    /// Owned operations that were not forwarded yet.
+    unsent: Mutex<Vec<Arc<Pending>>>,
     max_owned_weight: usize,
     insertions: watch::Sender<()>,
 }
@@ -78,29 +71,14 @@ impl Entry {
     }
 }
 
-impl Contents {
-    /// Stale operations do not count against the congestion limit. Otherwise they could keep out
-    /// the very operations that they wait for.
-    fn has_room(&self, limit: Limit, slot: Slot) -> bool {
-        let (owned_weight, count) =
-            (self.queues.get_weight(None), self.queues.count_predecessors(slot));
-        self.congestion.get_max_limit().has_room(owned_weight, count)
-            && limit.has_room(owned_weight - self.queues.get_stale_weight(), count)
-    }
-
-    fn get_owned(&mut self, slot: Slot) -> Option<&mut Entry> {
-        self.queues.get_mut(slot).filter(|entry| entry.source.is_none())
-    }
-}
-
 impl Mempool {
     pub fn new(max_owned_weight: usize) -> Self {
-        let congestion = Congestion::new(max_owned_weight);
-        let contents = Contents { queues: Queues::default(), congestion, unsent: Vec::new() };
         Self {
             batches: BatchCache::default(),
             requests: RequestLimits::default(),
-            contents: contents.into(),
+            congestion: Congestion::new(max_owned_weight).into(),
+            stripes: Stripes::default(),
+            unsent: Mutex::default(),
             max_owned_weight,
             insertions: watch::Sender::new(()),
         }
@@ -108,7 +86,7 @@ impl Mempool {
 
     /// Counts large operations several times.
     pub fn count_operations(&self) -> usize {
-        self.contents.lock().queues.get_total_weight()
+        self.stripes.sum_weights().total
     }
 
     pub fn watch_insertions(&self) -> watch::Receiver<()> {
@@ -118,9 +96,10 @@ impl Mempool {
     /// Notes that the proposal of `view` holds the operations of `segment`. Returns for each
     /// whether it is in the mempool, and so has a valid signature.
     pub fn mark_proposed(&self, view: u64, segment: &CheckedSegment) -> Vec<bool> {
-        let queues = &mut self.contents.lock().queues;
         let mark = |(id, operation): (_, &Option<_>)| {
-            let entry = queues.get_mut(get_slot(id, operation.as_ref()?))?;
+            let slot = get_slot(id, operation.as_ref()?);
+            let mut queues = self.stripes.lock_stripe(slot);
+            let entry = queues.get_mut(slot)?;
             (entry.pending.id == *id).then(|| entry.proposed_view = Some(view))
         };
         let operations = segment.hashed.operation_ids.iter().zip(&segment.operations);
@@ -129,7 +108,7 @@ impl Mempool {
 
     /// Returns the owned operations that arrived since the last call.
     pub fn take_unsent(&self) -> Vec<Arc<Pending>> {
-        std::mem::take(&mut self.contents.lock().unsent)
+        std::mem::take(&mut self.unsent.lock())
     }
 
     /// Lists owned operations, each sender's in nonce order.
@@ -154,17 +133,23 @@ impl Mempool {
         })
     }
 
-    fn list_owned_where(&self, predicate: impl FnMut(&&Entry) -> bool) -> Vec<Arc<Pending>> {
-        let contents = self.contents.lock();
-        let entries = contents.queues.list_owned().filter(predicate);
-        entries.map(|entry| Arc::clone(&entry.pending)).collect()
+    fn list_owned_where(&self, predicate: impl Fn(&&Entry) -> bool) -> Vec<Arc<Pending>> {
+        let mut operations = Vec::new();
+        for queues in self.stripes.lock_each() {
+            let entries = queues.list_owned().filter(&predicate);
+            operations.extend(entries.map(|entry| Arc::clone(&entry.pending)));
+        }
+        operations
     }
 
     /// Lists what a child of the proposals of `ancestor_views` may hold, the most urgent first.
     pub fn list_candidates(&self, ancestor_views: &[u64]) -> Candidates {
         let now = Instant::now();
-        let mut ranked = self.contents.lock().queues.rank_candidates(ancestor_views);
-        ranked.sort_by_key(|(rank, _)| *rank);
+        let mut ranked = Vec::with_capacity(self.count_operations());
+        for queues in self.stripes.lock_each() {
+            queues.rank_candidates(ancestor_views, &mut ranked);
+        }
+        ranked.par_sort_by_key(|(rank, _)| *rank);
         let settled_count = ranked.partition_point(|((time, _), _)| *time <= now);
         Candidates {
             operations: ranked.into_iter().map(|(_, pending)| pending).collect(),
@@ -198,97 +183,16 @@ impl Mempool {
             // Freeing takes longer than removing, and the next commit would wait for it.
             rayon::spawn(|| drop(copies));
         }
-        self.contents.lock().congestion.record_commit(&sample, now);
+        self.congestion.lock().record_commit(&sample, now);
     }
 
     /// Returns the entries with their indexes in `segment`, so that they are freed without the lock.
     fn remove_segment(&self, segment: &CheckedSegment) -> Vec<(usize, Entry)> {
-        let queues = &mut self.contents.lock().queues;
         let operations = segment.hashed.operation_ids.iter().zip(&segment.operations);
         let remove = |(index, (id, operation)): (_, (_, &Option<_>))| {
-            Some((index, queues.remove(get_slot(id, operation.as_ref()?))?))
+            let slot = get_slot(id, operation.as_ref()?);
+            Some((index, self.stripes.lock_stripe(slot).remove(slot)?))
         };
         operations.enumerate().filter_map(remove).collect()
     }
-
-    /// Refuses what has no room before it is verified, which keeps overload cheap. Returns the
-    /// number of refusals.
-    fn screen_owned(&self, operations: &mut Vec<(Pending, Waiter)>) -> usize {
-        let (mut contents, now) = (self.contents.lock(), Instant::now());
-        let limit = contents.congestion.get_limit(now);
-        let is_refused = |(pending, _): &mut (Pending, Waiter)| {
-            let slot = pending.get_slot();
-            !contents.has_room(limit, slot) && contents.get_owned(slot).is_none()
-        };
-        let refused = operations.extract_if(.., is_refused);
-        let count = refused.map(|(_, waiter)| waiter.notify(Err(SubmitError::Overloaded))).count();
-        if count > 0 {
-            contents.congestion.record_refusal(now);
-        }
-        count
-    }
-
-    /// Returns the number of operations that had no room.
-    fn insert_owned(&self, candidates: Vec<Candidate>) -> usize {
-        let (mut contents, now) = (self.contents.lock(), Instant::now());
-        let (limit, mut refused_count) = (contents.congestion.get_limit(now), 0);
-        for Candidate { pending, waiter, readiness } in candidates {
-            let slot @ (_, nonce) = pending.get_slot();
-            // After a refusal, the sender's later operations would only take up room.
-            let follows_refusal = contents.congestion.is_refusing(now)
-                && matches!(readiness, Readiness::Ahead { account_nonce } if contents.queues.has_gap(slot, account_nonce));
-            let has_room = contents.has_room(limit, slot);
-            match contents.get_owned(slot) {
-                Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),
-                Some(_) => waiter.notify(Err(SubmitError::NoncePending { nonce })),
-                None if follows_refusal || !has_room => {
-                    if !has_room {
-                        contents.congestion.record_refusal(now);
-                    }
-                    refused_count += 1;
-                    waiter.notify(Err(SubmitError::Overloaded));
-                }
-                None => {
-                    let pending = Arc::new(pending);
-                    if contents.unsent.len() < self.max_owned_weight {
-                        contents.unsent.push(Arc::clone(&pending));
-                    }
-                    contents.queues.remove(slot);
-                    let entry = contents.queues.insert(pending, None);
-                    entry.waiters = vec![waiter];
-                    entry.was_executable = readiness == Readiness::Executable;
-                }
-            }
-        }
-        self.insertions.send_replace(());
-        refused_count
-    }
-
-    /// Keeps only the operations that are new and have room, and renews the copies of the others.
-    fn screen_forwarded(&self, operations: &mut Vec<(Address, Pending)>) {
-        let queues = &mut self.contents.lock().queues;
-        operations.retain(|(peer, pending)| match queues.get_mut(pending.get_slot()) {
-            Some(entry) if entry.source.is_some() && entry.pending.id == pending.id => {
-                entry.refreshed = pending.arrival;
-                false
-            }
-            Some(_) => false,
-            None => has_forwarding_room(queues, *peer),
-        });
-    }
-
-    fn insert_forwarded(&self, operations: Vec<(Address, Arc<Pending>)>) {
-        let queues = &mut self.contents.lock().queues;
-        for (peer, pending) in operations {
-            if has_forwarding_room(queues, peer) && queues.get_mut(pending.get_slot()).is_none() {
-                queues.insert(pending, Some(peer));
-            }
-        }
-        self.insertions.send_replace(());
-    }
-}
-
-fn has_forwarding_room(queues: &Queues, peer: Address) -> bool {
-    queues.get_total_weight() < MAX_FORWARDED_WEIGHT
-        || queues.get_weight(Some(peer)) < RESERVED_FORWARDED_WEIGHT
 }

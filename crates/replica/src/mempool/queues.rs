@@ -47,7 +47,6 @@ pub struct Queues {
     weights: HashMap<Source, usize>,
     total_weight: usize,
     stale_weight: usize,
-    insertion_count: u64,
 }
 
 /// Returns the index of `nonce`, or the index at which it belongs.
@@ -91,6 +90,10 @@ impl Queues {
         queue.get_mut(find_nonce(queue, nonce).ok()?)
     }
 
+    pub fn get_owned(&mut self, slot: Slot) -> Option<&mut Entry> {
+        self.get_mut(slot).filter(|entry| entry.source.is_none())
+    }
+
     /// Counts the sender's operations with lower nonces.
     pub fn count_predecessors(&self, (sender, nonce): Slot) -> usize {
         let queue = self.entries.get(&sender);
@@ -105,7 +108,12 @@ impl Queues {
     }
 
     /// The slot of `pending` must be free.
-    pub fn insert(&mut self, pending: Arc<Pending>, source: Source) -> &mut Entry {
+    pub fn insert(
+        &mut self,
+        pending: Arc<Pending>,
+        source: Source,
+        sequence_number: u64,
+    ) -> &mut Entry {
         let ((sender, nonce), arrival) = (pending.get_slot(), pending.arrival);
         let weight = pending.get_weight();
         *self.weights.entry(source).or_default() += weight;
@@ -113,8 +121,7 @@ impl Queues {
         if source.is_none() {
             *self.owned_counts.entry(sender).or_default() += 1;
         }
-        self.insertion_count += 1;
-        let rank = (arrival, self.insertion_count);
+        let rank = (arrival, sequence_number);
         let entry = Entry {
             pending,
             source,
@@ -167,12 +174,15 @@ impl Queues {
         old.map(|(sender, entry)| (*sender, entry.nonce)).collect()
     }
 
-    /// Ranks the operations that no proposal of `ancestor_views` holds. A sender's ranks never
+    /// Appends the operations that no proposal of `ancestor_views` holds. A sender's ranks never
     /// fall, so a stable sort keeps its nonces in order.
-    pub fn rank_candidates(&self, ancestor_views: &[u64]) -> Vec<(Rank, Arc<Pending>)> {
+    pub fn rank_candidates(
+        &self,
+        ancestor_views: &[u64],
+        candidates: &mut Vec<(Rank, Arc<Pending>)>,
+    ) {
         let is_candidate =
             |entry: &&Entry| entry.proposed_view.is_none_or(|view| !ancestor_views.contains(&view));
-        let mut candidates = Vec::with_capacity(self.total_weight);
         for queue in self.entries.values() {
             let mut latest = queue[0].rank;
             for (index, entry) in queue.iter().filter(is_candidate).enumerate() {
@@ -181,7 +191,6 @@ impl Queues {
                 candidates.push(((latest.0 + delay, latest.1), Arc::clone(&entry.pending)));
             }
         }
-        candidates
     }
 
     /// Gives back the memory of a past burst, which would also slow every scan.

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashSet};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
-use tovana_protocol::{Operation, OperationId};
+use tovana_protocol::{Address, Operation, OperationId};
 use tovana_simulation::{Coverage, Random, run_schedules};
 
+use super::admission::{Candidate, Readiness};
 use super::selection::build_segment;
 use super::tests::build_variant;
 use super::*;

@@ -60,7 +60,7 @@ impl Submission {
             // The job keeps its permit even if the client cancels the request.
             run_blocking(move || (admit_owned(&chain, operations, &sender), job)).await.0
         } else {
-            chain.mempool.contents.lock().congestion.record_refusal(Instant::now());
+            chain.mempool.congestion.lock().record_refusal(Instant::now());
             chain.metrics.overloaded_operations.inc_by(operation_count as u64);
             for index in 0..operation_count as u32 {
                 sender.send((index, Err(SubmitError::Overloaded))).ok();

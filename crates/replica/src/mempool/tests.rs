@@ -2,9 +2,10 @@ use std::ops::Range;
 
 use tokio::sync::mpsc;
 use tovana_protocol::{
-    Action, FormatVersion, Operation, OperationId, Signature, SignedAction, encode,
+    Action, Address, FormatVersion, Operation, OperationId, Signature, SignedAction, encode,
 };
 
+use super::admission::{Candidate, Readiness};
 use super::selection::build_segment;
 use super::*;
 

@@ -1,0 +1,135 @@
+//! Gives operations room in the mempool: once before they are verified, and once after.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tovana_protocol::Address;
+
+use super::admission::{Candidate, Readiness};
+use super::congestion::{Congestion, Limit};
+use super::queues::Queues;
+use super::stripes::{STRIPE_COUNT, Weights};
+use super::{Mempool, Pending, Slot, Waiter};
+use crate::SubmitError;
+
+/// Forwarded copies from all peers together.
+const MAX_FORWARDED_WEIGHT: usize = 262_144;
+/// What each peer may still forward to one stripe when the others have used up the shared limit.
+const RESERVED_FORWARDED_WEIGHT: usize = 2_048 / STRIPE_COUNT;
+
+/// The limits on owned operations, for the length of one request.
+struct Room {
+    max_limit: Limit,
+    limit: Limit,
+    weights: Weights,
+}
+
+impl Room {
+    /// Stale operations do not count against the congestion limit. Otherwise they could keep out
+    /// the very operations that they wait for.
+    fn admits(&self, queues: &Queues, slot: Slot) -> bool {
+        let (Weights { owned, stale, .. }, count) = (self.weights, queues.count_predecessors(slot));
+        self.max_limit.has_room(owned, count) && self.limit.has_room(owned - stale, count)
+    }
+}
+
+impl Mempool {
+    /// Refuses what has no room before it is verified, which keeps overload cheap. Returns the
+    /// number of refusals.
+    pub(super) fn screen_owned(&self, operations: &mut Vec<(Pending, Waiter)>) -> usize {
+        let now = Instant::now();
+        let room = self.measure_room(&self.congestion.lock(), now);
+        let is_refused = |(pending, _): &mut (Pending, Waiter)| {
+            let slot = pending.get_slot();
+            let mut queues = self.stripes.lock_stripe(slot);
+            !room.admits(&queues, slot) && queues.get_owned(slot).is_none()
+        };
+        let refused = operations.extract_if(.., is_refused);
+        let count = refused.map(|(_, waiter)| waiter.notify(Err(SubmitError::Overloaded))).count();
+        if count > 0 {
+            self.congestion.lock().record_refusal(now);
+        }
+        count
+    }
+
+    /// Returns the number of operations that had no room.
+    pub(super) fn insert_owned(&self, candidates: Vec<Candidate>) -> usize {
+        let (mut congestion, now) = (self.congestion.lock(), Instant::now());
+        let (mut room, mut refused_count) = (self.measure_room(&congestion, now), 0);
+        let first_number = self.stripes.reserve_sequence_numbers(candidates.len());
+        let mut inserted = Vec::with_capacity(candidates.len());
+        for (number, Candidate { pending, waiter, readiness }) in (first_number..).zip(candidates) {
+            let slot @ (_, nonce) = pending.get_slot();
+            let mut queues = self.stripes.lock_stripe(slot);
+            // After a refusal, the sender's later operations would only take up room.
+            let follows_refusal = congestion.is_refusing(now)
+                && matches!(readiness, Readiness::Ahead { account_nonce } if queues.has_gap(slot, account_nonce));
+            let has_room = room.admits(&queues, slot);
+            match queues.get_owned(slot) {
+                Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),
+                Some(_) => waiter.notify(Err(SubmitError::NoncePending { nonce })),
+                None if follows_refusal || !has_room => {
+                    if !has_room {
+                        congestion.record_refusal(now);
+                    }
+                    refused_count += 1;
+                    waiter.notify(Err(SubmitError::Overloaded));
+                }
+                None => {
+                    room.weights.owned += pending.get_weight();
+                    queues.remove(slot);
+                    let entry = queues.insert(Arc::new(pending), None, number);
+                    entry.waiters = vec![waiter];
+                    entry.was_executable = readiness == Readiness::Executable;
+                    inserted.push(Arc::clone(&entry.pending));
+                }
+            }
+        }
+        let mut unsent = self.unsent.lock();
+        inserted.truncate(self.max_owned_weight - unsent.len());
+        unsent.append(&mut inserted);
+        self.insertions.send_replace(());
+        refused_count
+    }
+
+    /// Keeps only the operations that are new and have room, and renews the copies of the others.
+    pub(super) fn screen_forwarded(&self, operations: &mut Vec<(Address, Pending)>) {
+        let total_weight = self.count_operations();
+        operations.retain(|(peer, pending)| {
+            let mut queues = self.stripes.lock_stripe(pending.get_slot());
+            match queues.get_mut(pending.get_slot()) {
+                Some(entry) if entry.source.is_some() && entry.pending.id == pending.id => {
+                    entry.refreshed = pending.arrival;
+                    false
+                }
+                Some(_) => false,
+                None => has_forwarding_room(&queues, total_weight, *peer),
+            }
+        });
+    }
+
+    /// Concurrent calls may each pass the shared limit by their own operations.
+    pub(super) fn insert_forwarded(&self, operations: Vec<(Address, Arc<Pending>)>) {
+        let mut total_weight = self.count_operations();
+        let first_number = self.stripes.reserve_sequence_numbers(operations.len());
+        for (number, (peer, pending)) in (first_number..).zip(operations) {
+            let mut queues = self.stripes.lock_stripe(pending.get_slot());
+            if has_forwarding_room(&queues, total_weight, peer)
+                && queues.get_mut(pending.get_slot()).is_none()
+            {
+                total_weight += pending.get_weight();
+                queues.insert(pending, Some(peer), number);
+            }
+        }
+        self.insertions.send_replace(());
+    }
+
+    fn measure_room(&self, congestion: &Congestion, now: Instant) -> Room {
+        let (max_limit, limit) = (congestion.get_max_limit(), congestion.get_limit(now));
+        Room { max_limit, limit, weights: self.stripes.sum_weights() }
+    }
+}
+
+fn has_forwarding_room(queues: &Queues, total_weight: usize, peer: Address) -> bool {
+    total_weight < MAX_FORWARDED_WEIGHT || queues.get_weight(Some(peer)) < RESERVED_FORWARDED_WEIGHT
+}
