@@ -1,0 +1,69 @@
+# Overload, and draining a backlog
+
+"Development run" marks a single run during the work, on 8-core virtual machines with 2,000,000
+accounts and Zipf 1.0 senders.
+
+## Problem
+
+The first mempool collapsed. With 140,000 transfers a second offered to 7 operators, a generator that
+sent 73,000 got 4,500 acknowledged, and an operator grew to 1.8 GiB. Four things fed each other:
+
+- A leader spent its time on operations that its unfinalized blocks already held, or that waited behind
+  a nonce gap.
+- A refusal left such a gap, and the sender's later operations filled the mempool.
+- A slow chain made every client ask a second node, which doubled the load.
+- Requests waited for verification without a limit. One operator reached 3.7 GB.
+
+## Steps
+
+Development runs, 7 operators. Each row includes those above it, and other work on execution.
+
+| Build | Offered a second | Executed a second | Timeouts at the busier generator |
+|---|---|---|---|
+| 406ba18 | 140,000 | 23,000 | 654,000 |
+| 1ffafd3: leaders skip what is in flight, the busiest senders are refused first, clients back off | 140,000 | 55,000 | 153,000 |
+| 0008676: [batches spread in advance](batch-spreading.md) | 140,000 | 90,000 | 14,000 |
+| The same | 280,000 | 47,000 | 1,009,000 |
+| 5763d51: bounded verification queue, one ranking for several blocks, clients leave a node that is behind | 280,000 | 144,000 | 0 |
+
+What failed on the way:
+
+- **Retrying every refusal.** With `--retry-overloaded`, 1ffafd3 executed 2,600 a second. Clients that
+  never give up keep offering twice the capacity plus their backlog, so the generator now sheds by default.
+- **Filling each nonce gap at once.** A busy sender's filler held its nonce through every retry, and so
+  blocked the sender. Its next real transfer now takes the nonce.
+- **A hedge interval that grew to 40 s.** Mempool entries last 30 s, so a sender's queued nonces expired
+  in turn, and it advanced by 3 a second. The interval is now at most 8 s.
+
+## The backlog after an outage
+
+The fault tests found that 45,000 single-transfer requests took 60 to 80 s to drain at a load of 3,000 a
+second, with the chain nearly idle. I reproduced it with 10 operators on 6 cores, a generator on 2, and
+an outage of about 19 s that leaves 57,000 requests. Each cell is one run.
+
+| Build | Drain after a restart | After a pause | Refusals by nodes, restart | Shed by a client that does not retry |
+|---|---|---|---|---|
+| 5763d51 | 64 s | 38 s | 450,000 | 25,256 |
+| 29ad84b: causes 1 and 2 | 26 s | 10 s | 39,000 | 5,918 |
+| 5dfc0d2: cause 3 | 16 s | | 41,000 | 500 |
+
+1. **False congestion.** A node measured how long its clients' operations waited. Retries arrive in
+   random order, so a busy sender's waited for earlier nonces, which looked like a full chain. The node
+   then refused whatever followed a gap, and those requests backed off independently, so the gaps stayed.
+   Now only operations that could execute on arrival count. The lowest limit also rose from 1,024 to 2,048.
+2. **Retries saturated the client.** Each of 57,000 submissions retried every second. A client's delayed
+   retries are now 200 µs apart, up to a wait of 8 s.
+3. **The missing nonce could not get a stream.** Receipts nearly stopped for 7 s although blocks kept
+   coming. Requests that waited for earlier nonces held all 1,024 HTTP/2 streams of each connection
+   until their timeout. The limit is now 16,384.
+
+In the last row the generator's two cores are the limit.
+
+Considered for cause 1: the shortest wait in a block, as CoDel uses. One early operation would then end
+a real congestion. Considered for cause 2: a fixed window of active submissions. It deadlocks when the
+window fills with operations whose earlier nonce is outside it.
+
+## Open
+
+One sender that alone offers several times the capacity still gets timeouts instead of refusals. Once
+its requests are spread over several nodes, each backs off by itself.
