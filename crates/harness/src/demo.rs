@@ -12,9 +12,10 @@ use crate::devnet::NodeId;
 use crate::load::{Load, LoadOptions, Request, RequestKind, Users};
 use crate::scenarios::disputes::{
     WATCHER, file_false_claims, get_stake, is_resolved, require_defeat, wait_for_claims,
+    wait_until_slashed,
 };
 use crate::scenarios::{Options, Run};
-use crate::wait::{wait_for, wait_until};
+use crate::wait::wait_for;
 
 const CHEATER: NodeId = NodeId::Operator(0);
 const SENDER_INDEX: u64 = 0;
@@ -168,8 +169,7 @@ impl Demo<'_> {
         };
         let margin =
             claim.height.add_blocks(run.get_parameters().claim_timeout).count_blocks_since(height);
-        let is_slashed = async || Ok(get_stake(run, CHEATER).await? == Amount::ZERO);
-        wait_until("the cheater has lost its stake", STEP_TIMEOUT, is_slashed).await?;
+        wait_until_slashed(run, CHEATER).await?;
         print_step!(
             self,
             "  Reject at base height {height}, {margin} blocks before the claim would have paid."

@@ -29,7 +29,8 @@ function reviveInteger(_key, value, context) {
  * @returns {Promise<ResponseBody<Path> | null>}
  */
 export async function findResource(path, parameters = {}) {
-  const query = new URLSearchParams(Object.entries(parameters).map(([k, v]) => [k, String(v)]));
+  const entries = Object.entries(parameters).map(([name, value]) => [name, String(value)]);
+  const query = new URLSearchParams(entries);
   const filledPath = path.replace(/\{(\w+)\}/g, (_, name) => {
     query.delete(name);
     return encodeURIComponent(parameters[name] ?? "");

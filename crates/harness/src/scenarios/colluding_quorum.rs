@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use futures::future::try_join_all;
 use tovana_client::api::route;
-use tovana_protocol::base::{OutPoint, Tag, Txid};
+use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
     Action, Address, Amount, BatchStatement, Digest, FormatVersion, Member, Operation, Role,
@@ -17,8 +17,8 @@ use tovana_protocol::{
 };
 
 use super::disputes::{
-    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_resolved, require_defeat,
-    set_game_schedule, wait_for_claims,
+    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_resolved,
+    list_vault_outpoints, require_defeat, set_game_schedule, wait_for_claims,
 };
 use super::{Options, Run};
 use crate::check::Report;
@@ -182,13 +182,8 @@ async fn require_missing_watcher(run: &Run, registration: &Operation) -> anyhow:
 
 async fn require_unspent_vaults(run: &Run) -> anyhow::Result<()> {
     let chain = run.read_final_chain().await?;
-    for deposit in chain.list_transactions() {
-        let Some(Tag::Deposit { vault_count, .. }) = deposit.tag else { continue };
-        for outpoint in
-            (0..vault_count.into()).map(|vout| bitcoin::OutPoint::new(deposit.txid, vout))
-        {
-            ensure!(chain.get_spender(&outpoint).is_none(), "vault {outpoint} was spent");
-        }
+    for outpoint in list_vault_outpoints(&chain) {
+        ensure!(chain.get_spender(&outpoint).is_none(), "vault {outpoint} was spent");
     }
     Ok(())
 }

@@ -49,7 +49,8 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         demand_honest_data(run, &mut tracker).await?;
         measurements = measure_posting(run, &tracker, &*run.read_final_chain().await?)?;
         claim_against_withheld_data(run, &mut tracker, vaults).await?;
-        let void = tracker.checkpoints.iter().filter(|it| it.state == CheckpointState::Void);
+        let void =
+            tracker.checkpoints.iter().filter(|tracked| tracked.state == CheckpointState::Void);
         measurements.push(("void_checkpoint_count", void.count() as u64));
         Ok(())
     })
@@ -118,7 +119,7 @@ fn measure_posting(
     let posts = chain
         .list_transactions()
         .iter()
-        .filter(|it| matches!(it.tag, Some(Tag::PostedSegments(_))));
+        .filter(|entry| matches!(entry.tag, Some(Tag::PostedSegments(_))));
     let post_sizes: Vec<_> = posts.map(|post| post.transaction.total_size() as u64).collect();
     Ok(vec![
         ("demanded_checkpoint_count", margins.len() as u64),
@@ -142,7 +143,8 @@ async fn claim_against_withheld_data(
         ForgeCheckpoint::new(&run.devnet, vec![build_redemption(run, &vaults).await?], true);
     let segment_count = run.devnet.call_node(CHEATER, &request, CALL_TIMEOUT).await?;
     tracker.follow_chain(&*run.read_final_chain().await?);
-    let forged = tracker.checkpoints.last().filter(|it| it.record.segment_count == segment_count);
+    let forged =
+        tracker.checkpoints.last().filter(|tracked| tracked.record.segment_count == segment_count);
     let forged = forged.context("the forged checkpoint is not the newest")?.record.clone();
 
     let window_end = forged.get_window_end(parameters);

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
+use bitcoin::OutPoint;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_base::{Schedule, Trigger};
 use tovana_client::api::route;
+use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, MAX_STAGE_COUNT, Operation, SecretKey, SignedAction, Vault};
 
 use super::Run;
-use crate::check::{Claim, ClaimOutcome, Report, list_claims};
+use crate::check::{Chain, Claim, ClaimOutcome, Report, list_claims};
 use crate::devnet::NodeId;
 use crate::history::{DepositRecord, Outcome, Record, TransferRecord, get_unix_time_us};
 use crate::load::Users;
@@ -130,7 +132,28 @@ pub async fn get_stake(run: &Run, node: NodeId) -> anyhow::Result<Amount> {
 pub async fn read_stake(run: &Run, source: NodeId, node: NodeId) -> anyhow::Result<Amount> {
     let members = run.devnet.connect_node(source)?.call(&route::LIST_MEMBERS, &[], &()).await?;
     let address = run.devnet.get_address(node);
-    Ok(members.iter().find(|it| it.member.address == address).context("no such member")?.stake)
+    Ok(members
+        .iter()
+        .find(|status| status.member.address == address)
+        .context("no such member")?
+        .stake)
+}
+
+pub async fn wait_until_slashed(run: &Run, cheater: NodeId) -> anyhow::Result<()> {
+    let is_slashed = async || Ok(get_stake(run, cheater).await? == Amount::ZERO);
+    wait_until(&format!("{cheater} has lost its stake"), CALL_TIMEOUT, is_slashed).await
+}
+
+/// Lists every vault that `chain` has created, spent or not.
+pub fn list_vault_outpoints(chain: &Chain) -> Vec<OutPoint> {
+    let vaults = chain.list_transactions().iter().flat_map(|transaction| {
+        let count = match transaction.tag {
+            Some(Tag::Deposit { vault_count, .. }) => vault_count.into(),
+            _ => 0,
+        };
+        (0..count).map(|vout| OutPoint::new(transaction.txid, vout))
+    });
+    vaults.collect()
 }
 
 /// Waits until `challenger` has a channel against `claimant` that covers every vault.
@@ -175,8 +198,10 @@ pub async fn wait_for_claims(
 ) -> anyhow::Result<Vec<Claim>> {
     let addresses: Vec<_> = claimants.iter().map(|node| run.devnet.get_address(*node)).collect();
     let members = run.devnet.network.genesis.members.iter();
-    let roots: Vec<_> =
-        members.filter(|it| addresses.contains(&it.address)).map(|it| it.claim_root).collect();
+    let roots: Vec<_> = members
+        .filter(|member| addresses.contains(&member.address))
+        .map(|member| member.claim_root)
+        .collect();
     let parameters = run.get_parameters();
     let mut claims = Vec::new();
     run.wait_for_chain(
@@ -190,6 +215,10 @@ pub async fn wait_for_claims(
     )
     .await?;
     Ok(claims)
+}
+
+pub fn is_repaid(claim: &Claim) -> bool {
+    matches!(claim.outcome, ClaimOutcome::Repaid { .. })
 }
 
 pub fn is_resolved(claim: &Claim) -> bool {
@@ -216,7 +245,7 @@ pub fn require_defeat(report: &mut Report, claim_count: usize, game_count: usize
 #[cfg(test)]
 mod tests {
     use tovana_protocol::NetworkId;
-    use tovana_protocol::base::{ChannelBond, OutPoint, Tag, Txid};
+    use tovana_protocol::base::{ChannelBond, OutPoint, Txid};
 
     use super::*;
 

@@ -45,7 +45,7 @@ impl Evictor {
         let mut cheaters = Vec::new();
         for member in &run.devnet.network.genesis.members {
             if let Some(node) =
-                nodes.iter().find(|it| run.devnet.get_address(**it) == member.address)
+                nodes.iter().find(|node| run.devnet.get_address(**node) == member.address)
             {
                 let key = run.devnet.config.derive_keys(*node).claim;
                 let txid = run
@@ -71,11 +71,13 @@ impl Evictor {
         run.wait_for_chain("a cheater forfeits", run.get_parameters().claim_timeout, |chain| {
             list_games(chain)
                 .iter()
-                .any(|it| matches!(it.transcript.outcome, Some(Outcome::Forfeited(_))))
+                .any(|game| matches!(game.transcript.outcome, Some(Outcome::Forfeited(_))))
         })
         .await?;
-        let loops =
-            self.cheaters.iter_mut().map(|it| it.evict_rejects(run, claims, eviction_count));
+        let loops = self
+            .cheaters
+            .iter_mut()
+            .map(|cheater| cheater.evict_rejects(run, claims, eviction_count));
         try_join_all(loops).await.map(drop)
     }
 }
@@ -89,7 +91,7 @@ impl Cheater {
     ) -> anyhow::Result<()> {
         let claims = claims.iter().filter(|claim| claim.claim_root == self.claim_root);
         let mut connectors: Vec<_> =
-            claims.map(|it| OutPoint::new(it.txid, CLAIM_CONNECTOR_VOUT)).collect();
+            claims.map(|claim| OutPoint::new(claim.txid, CLAIM_CONNECTOR_VOUT)).collect();
         for attempt_index in 1.. {
             tokio::time::sleep(run.options.scale_interval(ATTEMPT_INTERVAL_MS)).await;
             let mut targets = list_pending_connectors(run, &mut connectors).await?;
@@ -143,7 +145,7 @@ async fn list_pending_connectors(
     let mut pending = Vec::new();
     for (connector, spend) in candidates.into_iter().zip(spends) {
         match spend.map(|spend| spend.height) {
-            Some(Some(_)) => connectors.retain(|it| *it != connector),
+            Some(Some(_)) => connectors.retain(|other| *other != connector),
             Some(None) => pending.push(connector),
             None => {}
         }

@@ -5,7 +5,6 @@
 //! challenges by running `tovana challenge`.
 
 use std::fs::File;
-use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use tokio::process::Command;
@@ -16,13 +15,13 @@ use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, Vault};
 
 use super::disputes::{
-    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, get_stake, is_resolved,
+    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_repaid, is_resolved,
     redeem_vault, require_defeat, set_game_schedule, wait_for_channel, wait_for_claims,
+    wait_until_slashed,
 };
 use super::{Options, Run};
-use crate::check::{Claim, ClaimOutcome, Report};
+use crate::check::{Claim, Report};
 use crate::devnet::{DevnetConfig, NodeId};
-use crate::wait::wait_until;
 
 const CHEATER: NodeId = NodeId::Operator(0);
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
@@ -30,7 +29,6 @@ const DEPOSITOR_INDEX: u64 = 0;
 const VAULT_AMOUNT: Amount = Amount(5_000_000);
 /// The stranger downloads and executes both ledgers before it challenges.
 const STRANGER_INTERVAL_MS: u64 = 60;
-const IMPORT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let mut report = run_with_watcher(options).await?;
@@ -56,11 +54,9 @@ async fn run_with_watcher(options: &Options) -> anyhow::Result<Report> {
         file_claim(run, &vault).await?;
         redeem_vault(run, DEPOSITOR_INDEX, HONEST_OPERATOR, &vault).await?;
         wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
-        let is_repaid = |claim: &Claim| {
-            claim.vault_index == vault.index && matches!(claim.outcome, ClaimOutcome::Repaid { .. })
-        };
-        wait_for_claims(run, "the same vault repays", &[HONEST_OPERATOR], 1, is_repaid).await?;
-        wait_until_slashed(run).await
+        let is_repayment = |claim: &Claim| claim.vault_index == vault.index && is_repaid(claim);
+        wait_for_claims(run, "the same vault repays", &[HONEST_OPERATOR], 1, is_repayment).await?;
+        wait_until_slashed(run, CHEATER).await
     })
     .await?;
     require_defeat(&mut report, 1, 1);
@@ -85,11 +81,11 @@ pub async fn run_with_stranger(options: &Options) -> anyhow::Result<Report> {
                 chain
                     .list_transactions()
                     .iter()
-                    .any(|it| it.transaction.output.first() == Some(&refund))
+                    .any(|entry| entry.transaction.output.first() == Some(&refund))
             },
         )
         .await?;
-        wait_until_slashed(run).await
+        wait_until_slashed(run, CHEATER).await
     })
     .await?;
     require_defeat(&mut report, 1, 1);
@@ -112,11 +108,6 @@ async fn deposit_vault(run: &Run) -> anyhow::Result<Vault> {
 async fn file_claim(run: &Run, vault: &Vault) -> anyhow::Result<Claim> {
     file_false_claims(run, CHEATER, vec![vault.clone()]).await?;
     Ok(wait_for_claims(run, "the false claim is final", &[CHEATER], 1, |_| true).await?[0])
-}
-
-async fn wait_until_slashed(run: &Run) -> anyhow::Result<()> {
-    let is_slashed = async || Ok(get_stake(run, CHEATER).await? == Amount::ZERO);
-    wait_until("the cheater has lost its stake", IMPORT_TIMEOUT, is_slashed).await
 }
 
 /// Funds a key that the network has never seen, and runs `tovana challenge` with it to the end.

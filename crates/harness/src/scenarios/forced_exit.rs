@@ -13,9 +13,9 @@ use tovana_client::api::{Totals, route};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, Role};
 
-use super::disputes::deposit_vaults;
+use super::disputes::{WATCHER, deposit_vaults, is_resolved};
 use super::{Options, Run};
-use crate::check::{ClaimOutcome, Report, list_claims};
+use crate::check::{Report, list_claims};
 use crate::devnet::{DevnetConfig, NodeId};
 use crate::history::WithdrawalRecord;
 use crate::load::{Load, LoadOptions, Users, Workload};
@@ -30,7 +30,6 @@ const WAITING_BLOCK_INTERVAL_MS: u64 = 20;
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Two days of 60-second blocks.
 const EXIT_LIMIT_BLOCKS: u32 = 2_880;
-const WATCHER: NodeId = NodeId::Watcher(0);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let config = configure_operators(options.build_devnet_config(), "without:payer");
@@ -174,7 +173,7 @@ async fn wait_for_repayment(run: &Run) -> anyhow::Result<()> {
     let block_count = parameters.challenge_window + parameters.claim_timeout;
     run.wait_for_chain("the watcher is repaid", block_count, |chain| {
         let claims = list_claims(chain);
-        !claims.is_empty() && claims.iter().all(|claim| claim.outcome != ClaimOutcome::Open)
+        !claims.is_empty() && claims.iter().all(is_resolved)
     })
     .await?;
     let has_other_payer = run.read_final_chain().await?.list_transactions().iter().any(|transaction| {

@@ -9,11 +9,11 @@ use tovana_dispute::Outcome;
 use tovana_protocol::Amount;
 
 use super::disputes::{
-    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, get_stake, redeem_vault, set_game_schedule,
-    wait_for_claims,
+    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, get_stake, is_repaid, redeem_vault,
+    set_game_schedule, wait_for_claims,
 };
 use super::{Options, Run};
-use crate::check::{Claim, ClaimOutcome, Report, list_games};
+use crate::check::{Report, list_games};
 use crate::devnet::NodeId;
 use crate::wait::wait_until;
 
@@ -42,7 +42,7 @@ async fn run_script(run: &Run) -> anyhow::Result<()> {
 
     run.wait_for_chain("every game is under way", parameters.claim_timeout, |chain| {
         let games = list_games(chain);
-        games.iter().filter(|it| it.transcript.rounds.len() >= ROUNDS_BEFORE_CRASH).count()
+        games.iter().filter(|game| game.transcript.rounds.len() >= ROUNDS_BEFORE_CRASH).count()
             == OPERATORS.len()
     })
     .await?;
@@ -53,10 +53,10 @@ async fn run_script(run: &Run) -> anyhow::Result<()> {
     run.wait_for_chain("every challenge is dismissed", parameters.game_timeout, |chain| {
         list_games(chain)
             .iter()
-            .all(|it| matches!(it.transcript.outcome, Some(Outcome::Dismissed(_))))
+            .all(|game| matches!(game.transcript.outcome, Some(Outcome::Dismissed(_))))
     })
     .await?;
-    let is_repaid = |claim: &Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
+
     wait_for_claims(run, "every claim is repaid", &OPERATORS, OPERATORS.len(), is_repaid).await?;
     check_bonds(run).await
 }

@@ -7,8 +7,9 @@ use rand::RngExt as _;
 use tovana_client::api::route;
 use tovana_protocol::Amount;
 
+use super::disputes::is_resolved;
 use super::{Options, Run};
-use crate::check::{ClaimOutcome, Report, list_claims};
+use crate::check::{Report, list_claims};
 use crate::load::{Load, LoadOptions, Request, RequestKind, Workload};
 
 const TRANSFER_RATE: usize = 3_000;
@@ -97,7 +98,7 @@ async fn wait_for_repayments(run: &Run) -> anyhow::Result<()> {
         run.wait_for_blocks(10).await?;
     }
     run.wait_for_chain("every claim is resolved", parameters.challenge_window, |chain| {
-        list_claims(chain).iter().all(|claim| claim.outcome != ClaimOutcome::Open)
+        list_claims(chain).iter().all(is_resolved)
     })
     .await
 }

@@ -69,7 +69,7 @@ impl Run {
         Ok(Self {
             options: options.clone(),
             client: Client::new(devnet.network.clone())?,
-            base: BaseClient::new(&devnet.network.base_url),
+            base: devnet.base.clone(),
             chain: Mutex::new(ChainRecorder::create(directory)?),
             devnet,
             history,

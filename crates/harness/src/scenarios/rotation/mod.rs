@@ -16,17 +16,16 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use tovana_client::api::{VaultState, route};
-use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, MAX_STAGE_COUNT, Vault};
 
 use self::seats::{give_notice, queue_newcomers, replace_operators, wait_for_newcomers};
 use self::sponsor::Sponsor;
 use super::disputes::{
-    GAME_INTERVAL_MS, WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_resolved,
-    read_stake, require_defeat, wait_for_claims,
+    GAME_INTERVAL_MS, WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_repaid,
+    is_resolved, list_vault_outpoints, read_stake, require_defeat, wait_for_claims,
 };
 use super::{Options, Run};
-use crate::check::{Chain, Claim, ClaimOutcome, Report, list_claims};
+use crate::check::{Claim, Report, list_claims};
 use crate::devnet::NodeId;
 use crate::load::{Load, LoadOptions, Workload};
 
@@ -84,7 +83,7 @@ async fn run_script(run: &Run, measurements: &mut Measurements) -> anyhow::Resul
     run.set_block_interval(GAME_INTERVAL_MS).await?;
     let mut sponsor = Sponsor::fund_newcomers(run).await?;
     let free_vaults = create_claims(run, &mut sponsor).await?;
-    let original_vaults = list_vaults(&*run.read_final_chain().await?);
+    let original_vaults = list_vault_outpoints(&*run.read_final_chain().await?);
     measurements.original_vault_count = original_vaults.len();
 
     run.set_block_interval(GAME_INTERVAL_MS).await?;
@@ -157,17 +156,6 @@ async fn start_load(run: &Run) -> anyhow::Result<Load> {
         .await
 }
 
-fn list_vaults(chain: &Chain) -> Vec<bitcoin::OutPoint> {
-    let vaults = chain.list_transactions().iter().flat_map(|transaction| {
-        let count = match transaction.tag {
-            Some(Tag::Deposit { vault_count, .. }) => vault_count.into(),
-            _ => 0,
-        };
-        (0..count).map(|vout| bitcoin::OutPoint::new(transaction.txid, vout))
-    });
-    vaults.collect()
-}
-
 /// Waits until `original_vaults` are spent, no claim is open, and the leaver has its whole stake.
 async fn wait_for_repayments(
     run: &Run,
@@ -193,9 +181,14 @@ async fn wait_for_repayments(
 async fn check_honest_claims(run: &Run) -> anyhow::Result<()> {
     let cheater_claims = list_claims_of(run, CHEATER).await?;
     for claim in list_claims(&*run.read_final_chain().await?) {
-        let is_exempt = cheater_claims.iter().any(|it| it.txid == claim.txid);
-        let is_repaid = matches!(claim.outcome, ClaimOutcome::Repaid { .. });
-        ensure!(is_exempt || is_repaid, "honest claim {} is {:?}", claim.txid, claim.outcome);
+        let is_exempt = cheater_claims.iter().any(|other| other.txid == claim.txid);
+
+        ensure!(
+            is_exempt || is_repaid(&claim),
+            "honest claim {} is {:?}",
+            claim.txid,
+            claim.outcome
+        );
     }
     Ok(())
 }

@@ -77,7 +77,8 @@ async fn stop_idle_leavers(run: &Run, seats: Range<usize>) -> anyhow::Result<()>
     let is_stoppable = |node: &NodeId| running.contains(node) && ![LEAVER, CHEATER].contains(node);
     for node in seats.map(NodeId::Operator).filter(is_stoppable) {
         let status = connect_admin(run, node).get_status().await?;
-        let is_idle = status.member.is_some_and(|it| !it.has_seat() && it.assignment_count == 0);
+        let is_idle =
+            status.member.is_some_and(|record| !record.has_seat() && record.assignment_count == 0);
         if is_idle && status.balance.0 == 0 {
             run.devnet.kill_nodes(&[node]);
         }

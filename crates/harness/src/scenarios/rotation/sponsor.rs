@@ -51,8 +51,10 @@ impl Sponsor {
 
         let (_, committee) =
             client.get_verifier().get_committee(receipt.certified_header.header.height);
-        let remaining =
-            genesis.members.iter().filter(|it| committee.get_operators().contains(&it.address));
+        let remaining = genesis
+            .members
+            .iter()
+            .filter(|member| committee.get_operators().contains(&member.address));
         let remaining_count = remaining.count();
         ensure!(remaining_count == 0, "{remaining_count} genesis operators still have a seat");
         let receipt = client.get_verifier().export_receipt(receipt);

@@ -26,7 +26,9 @@ pub(super) async fn watch_stakes(run: &Run) -> anyhow::Result<Infallible> {
         let mut members = source.call(&route::LIST_MEMBERS, &[], &()).await?;
         members.retain(|status| status.stake < minimum);
         let released: Vec<_> = locked
-            .extract_if(.., |(_, address)| members.iter().any(|it| it.member.address == *address))
+            .extract_if(.., |(_, address)| {
+                members.iter().any(|status| status.member.address == *address)
+            })
             .collect();
         for (node, _) in released {
             check_release(run, node).await?;
