@@ -31,9 +31,9 @@ claim tree nodes (130 kB of hashing each), and the last key aggregation.
 ## Measured
 
 On a machine with a load average near 50, 640 vaults took 260 s of CPU in one process: 0.41 s a
-vault, against the 0.19 s above. In
-`perf`, over 90% of the time is in libsecp256k1, and the sighashes are under 1%. The likely cause is
-that the cores were shared, which was not checked on an idle machine.
+vault, against the 0.19 s above. In `perf`, over 90% of the time is in libsecp256k1, and the sighashes
+are under 1%. The guess was that other work on the cores explained the gap. It was mostly wrong: an idle
+32-core machine takes 0.36 s. So 5,000 vaults cannot take less than 57 s there with this code.
 
 The `secp256k1` crate blinds its context again after each nonce and each partial signature. That is
 two of the four generator multiplications, which with their hashing are over half of the profile.
@@ -81,3 +81,21 @@ in place of 1 s whenever the batch has several deposits or more are queued. A lo
 | 4 s, 1,200 deposits | 73 ms | 41.0 |
 
 Before that change, libsecp256k1's MuSig2 was 55% of all CPU time in a burst, and Ed25519 7%.
+
+## On an idle machine
+
+Both commits ran alternately on 32 idle cores, three times each, with 40 operator processes.
+
+| | 406ba18 | 03d1e57 |
+|---|---|---|
+| 5,000 deposits (goal: 120 s) | 133.8, 122.1, 124.0 s | 83.9, 74.0, 85.7 s |
+| Signers a vault | 40.9, 41.0, 40.9 | 41.0 in each |
+| User CPU time of the whole benchmark | 2,901 to 3,129 s | 2,357 to 2,665 s |
+| System CPU time of the whole benchmark | 569 to 659 s | 176 to 216 s |
+| One deposit, median | 92 to 96 ms | 81 to 82 ms |
+| The protocol alone, 257 vaults, CPU time | 97 to 99 s | 93 to 94 s |
+
+The earlier commit missed the goal in every run, although its CPU time in the protocol alone had predicted
+about half of the limit. That cost hardly changed, so the gain is in the node. The longer straggler
+timeout is one of many changes between the two commits, and their separate gains were not measured.
+The median is now 1.5 times the 57 s of the protocol alone.
