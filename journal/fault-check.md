@@ -31,9 +31,10 @@ Three regions, 3,000 transfers a second, with deposits and withdrawals.
 |---|---|---|
 | `ebbf4f0` | 40 | 1,320,000 receipts proved. Power loss of all: a gap of 19 s, of which 5 s down and 7 s start-up. A partition of 20 s with no quorum: 28 s. After clients were cut off for 30 s, 15% of their transfers took up to 124 s. |
 | `bceae94` | 40, on 2 cores | Worse. With 13 down, seven gaps of 4 to 13 s. The same partition: 55 s. 64,000 transfers refused as `overloaded`, and 30 timed out at 150 s. |
-| `254b549` | 7, on 2 cores | Worse again, with `--retry-overloaded`. After two partitions, each mempool held 55,000 operations and the busiest sender advanced by under 1 nonce a second. One of three generators had 46,284 timeouts at 150 s. |
+| `254b549` | 7, on 2 cores | Worse again, with `--retry-overloaded`. After two partitions, each mempool held 55,000 operations and the busiest sender advanced by under 1 nonce a second. 104,644 of 1,440,000 transfers timed out at 150 s. The audit found no violation. |
+| `0416c95` | The same 7 | With both fixes: no timeout in 1,440,000 transfers, and the slowest took 36.5 s. The partition of 20 s with no quorum cost 27 s, and the backlog was gone 10 s later. |
 
-`chaos` passed on the last of these commits with eight seeds. It sends 900 transfers a second with no network
+`chaos` passed on `254b549` with eight seeds. It sends 900 transfers a second with no network
 delay, so its backlogs were too small. The rehearsal with seven small machines showed the fault as well as 40 did,
 on 22 cores in all.
 
