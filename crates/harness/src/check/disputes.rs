@@ -97,6 +97,10 @@ pub(super) fn measure_defence(
         Some(transactions.map(|it| chain.compute_fee(&it.transaction).0).sum());
     report.dispute_transaction_count = Some(defence.txids.len());
     report.min_timeout_margin_blocks = defence.margins.values().copied().min();
+    // A late answer wins only if the claimant fails to use its Dismiss.
+    if let Some(margin) = defence.margins.get("select").filter(|margin| **margin < 0) {
+        report.add_violation(format!("P3: an answer to an Assert was {} blocks late", -margin));
+    }
     for (name, margin) in defence.margins {
         report.add_measurement(&format!("min_{name}_margin_blocks"), margin);
     }
