@@ -55,3 +55,15 @@ on 22 cores in all.
 | A refusal was only counted | A transfer that got `nonce_used` must never execute. A rule for all refusals would be wrong: a signature stays valid until its nonce is used. |
 | No run was long enough to write or download a snapshot | `chaos` takes one every 1,000 operations |
 | Nothing sent bad bytes to the consensus port | A test does. Temporary counters showed that its messages reach each decoder, and that 43 proposals got past the check of the leader. |
+
+## `chaos` at full size on one machine
+
+Seed 1 with 40 operators, 2,000,000 accounts and 3,000 transfers a second failed at `3fc26cc`. Compilers had half of
+the 32 cores, and 200 to 500 threads were runnable. 232,826 of 540,000 transfers timed out at 180 s, and 16 deposits and
+73 withdrawals were unfinished. No safety check failed.
+
+- That commit still had the slow drain of a backlog. A fault also came 2.4 s after the last, while a
+  restart took 10 to 20 s, so the chain had to run at several times the offered rate in between.
+- One Select was a block late. A block was 0.4 s, so the timeout was 12 s in place of 30 minutes, and the watcher
+  was killed three times within 15 s. It won only because the claimant's Dismiss was later still. The checker had
+  merely measured the margin. It now reports a late answer as a violation.
