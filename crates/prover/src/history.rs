@@ -17,7 +17,7 @@ use crate::{Archive, HistoryError, Position, State};
 const MIN_SNAPSHOT_INTERVAL: u64 = 1 << 19;
 /// Reading a base block costs about as much as this many steps.
 const STEPS_PER_HEIGHT: u64 = 32;
-/// Three unrelated states of 2,000,000 accounts.
+/// Six states of 2,000,000 accounts that share only their keys.
 const MAX_CACHED_BYTES: usize = 512 << 20;
 /// Each may copy a whole state.
 const MAX_CONCURRENT_REPLAYS: usize = 4;

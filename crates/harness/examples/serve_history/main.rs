@@ -27,7 +27,7 @@ use tovana_protocol::{SideHeight, encode};
 
 use self::producer::{Commit, Producer};
 
-/// About 4 MB, as from a replica.
+/// About 4 MB.
 const BLOCKS_PER_RESPONSE: usize = 256;
 /// A follower that fails asks again for the responses that it has not committed.
 const RETAINED_RESPONSES: usize = 16;

@@ -17,8 +17,11 @@ pub const SNAPSHOT_PATH: &str = "/v1/sync/snapshot";
 /// [`VoteQuery`] to a `VoteReport`.
 pub const VOTES_PATH: &str = "/v1/sync/votes";
 
-/// A server stops adding to a response once it has this size.
-pub const TARGET_RESPONSE_BYTES: usize = 4 * 1024 * 1024;
+/// A server stops adding commits to a response once it has this size. A follower executes each
+/// response as a whole, and a larger one shares more of the state tree (journal/catch-up.md).
+pub const TARGET_COMMITS_BYTES: usize = 12 * 1024 * 1024;
+/// The same for a response of segments.
+pub const TARGET_SEGMENTS_BYTES: usize = 4 * 1024 * 1024;
 /// One commit may hold several blocks, if they became final through the last one.
 pub const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
 

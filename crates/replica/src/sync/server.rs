@@ -74,7 +74,7 @@ fn read_commits(chain: &Chain, query: CommitQuery) -> Result<Vec<EncodedCommit>,
         let record = record?;
         let header = &record.certified.header;
         let first_epoch = commits.first().map(|first| first.record.certified.header.epoch);
-        if byte_count >= TARGET_RESPONSE_BYTES
+        if byte_count >= TARGET_COMMITS_BYTES
             || first_epoch.is_some_and(|epoch| epoch != header.epoch)
         {
             break;
@@ -106,7 +106,7 @@ fn collect_segments(
     read: impl Fn(u64) -> Result<Option<ProvedSegment>, StoreError>,
 ) -> Result<Vec<ProvedSegment>, StoreError> {
     let (mut page, mut byte_count) = (Vec::new(), 0);
-    while byte_count < TARGET_RESPONSE_BYTES
+    while byte_count < TARGET_SEGMENTS_BYTES
         && let Some(proved) = read(start.saturating_add(page.len() as u64))?
     {
         byte_count += OVERHEAD_BYTES + proved.0.count_bytes();
