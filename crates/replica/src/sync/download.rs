@@ -1,8 +1,9 @@
 //! Downloads commits, and verifies all that does not need their execution.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tovana_protocol::{CertificateError, Header, NetworkId, SegmentError};
 
 use super::Peers;
@@ -19,6 +20,13 @@ use crate::{Peer, StoreError, run_blocking};
 const BATCHES_PER_RESPONSE: usize = 6;
 /// Keeps the short responses of a follower that is not behind in one batch.
 const MIN_BATCH_LENGTH: usize = 4;
+
+/// A batch takes tens of milliseconds. On the global pool, the merges of execution, which limits
+/// catch-up, would wait for it.
+static VERIFICATION_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let builder = ThreadPoolBuilder::new().thread_name(|_| "verification".to_owned());
+    builder.build().expect("cannot start the threads of verification")
+});
 
 /// All but `Store` are the peer's fault.
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +91,8 @@ pub async fn verify_response(
     mut cursor: Cursor,
     response: Vec<EncodedCommit>,
 ) -> Result<(Vec<Commit>, Cursor), SyncError> {
-    run_blocking(move || Ok((verify_commits(&network_id, &mut cursor, response)?, cursor))).await
+    let verify = move || Ok((verify_commits(&network_id, &mut cursor, response)?, cursor));
+    run_blocking(move || VERIFICATION_POOL.install(verify)).await
 }
 
 fn verify_commits(
