@@ -16,7 +16,8 @@ sent 73,000 got 4,500 acknowledged, and an operator grew to 1.8 GiB. Four things
 
 ## Steps
 
-Development runs, 7 operators. Each row includes those above it, and other work on execution.
+Development runs, 7 operators. The builds were not labelled, so the commits are the nearest by order.
+Each row includes those above it, and other work on execution.
 
 | Build | Offered a second | Executed a second | Timeouts at the busier generator |
 |---|---|---|---|
