@@ -66,5 +66,10 @@ window fills with operations whose earlier nonce is outside it.
 
 ## Open
 
-One sender that alone offers several times the capacity still gets timeouts instead of refusals. Once
-its requests are spread over several nodes, each backs off by itself.
+One sender that alone offers more than the capacity is refused late, because its queued operations do
+not count as congestion, and its client then asks other nodes too. With 180,000 a second offered, half
+from one sender, 7 operators executed about 110,000 and fell 1 to 4 s behind.
+
+I tried counting every operation whose earlier nonces were all in the mempool. The drain then took 27 s
+after a restart and 19 s after a pause, and 8,823 transfers were shed. Those were single runs on other
+machines, but recovery matters more than one sender's excess, so I dropped the change.
