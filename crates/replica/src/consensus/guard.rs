@@ -10,6 +10,7 @@
 //! that the journal lacks. Peers that lie, or that restarted too, can hide a lost vote. So an
 //! operator that lost its journal counts among the tolerated faults until it has caught up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,7 @@ use commonware_consensus::types::View as ConsensusView;
 use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_parallel::Sequential;
+use commonware_runtime::Supervisor;
 use commonware_runtime::tokio::Context;
 use tokio::time::Instant;
 
@@ -29,8 +31,6 @@ use super::session::TERM_LENGTH;
 use super::storage::{Storage, describe_failure};
 use super::{Operator, Participation, Scheme};
 use crate::{Failure, View};
-use commonware_runtime::Supervisor;
-use std::sync::Arc;
 
 /// One term for a certificate that the quorum voted for but has not seen, one for the term that
 /// it opens, and one for the first proposal of the next.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-const INTERVAL_PER_EXECUTION_TIME: u32 = 8;
+const INTERVAL_PER_EXECUTION_TIME: u32 = 6;
 /// Beyond this, waiting adds more latency than it saves.
 const MAX_ADAPTIVE_INTERVAL: Duration = Duration::from_millis(60);
 /// The inverse of a new sample's weight.
@@ -42,7 +42,7 @@ mod tests {
     #[test]
     fn the_interval_follows_the_execution_time_within_its_limits() {
         let pacer = Pacer::new(Duration::from_millis(30));
-        for (execution_us, expected_ms) in [(100, 30), (5_050, 40), (900_000, 60), (100, 30)] {
+        for (execution_us, expected_ms) in [(100, 30), (7_050, 42), (900_000, 60), (100, 30)] {
             (0..500).for_each(|_| pacer.record_execution(Duration::from_micros(execution_us)));
             assert_eq!(pacer.get_interval().as_millis(), expected_ms);
         }

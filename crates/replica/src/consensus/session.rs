@@ -38,8 +38,9 @@ use crate::{Failure, Tuning, View, run_blocking};
 
 /// The views in a row that one leader has. All operators must agree on it.
 pub const TERM_LENGTH: TermLength = TermLength::new(NZU32!(8));
-/// How far proposals may run ahead of their notarization, to hide the network's latency.
-const OPTIMISTIC_VIEWS: ViewDelta = ViewDelta::new(8);
+/// How far proposals may run ahead of the last notarized view, to hide the network's latency. Only
+/// one term is ever in flight, but the views of skipped terms count toward the distance.
+const OPTIMISTIC_VIEWS: ViewDelta = ViewDelta::new(64);
 const MAILBOX_SIZE: std::num::NonZeroUsize = NZUsize!(256);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
