@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -47,6 +47,7 @@ enum Message {
 #[derive(Default)]
 struct Entry {
     block: SetOnce<Arc<Block>>,
+    arrival: OnceLock<Instant>,
     /// Held by the one waiter that sends requests.
     requester: tokio::sync::Mutex<()>,
     /// Shared by all responses. Copies would fill the send queue of a peer that never reads.
@@ -109,8 +110,16 @@ impl BlockStore {
         let entry = self.get_entry(BlockId { view, digest: block.get_digest() });
         if !entry.block.initialized() {
             self.journal.append(Record { kind: RecordKind::Block, view, payload: block.encode() });
+            entry.arrival.get_or_init(Instant::now);
             entry.block.set(block).ok();
         }
+    }
+
+    /// Returns the earliest arrival of a block whose view satisfies `predicate`.
+    pub fn find_first_arrival(&self, predicate: impl Fn(u64) -> bool) -> Option<Instant> {
+        let entries = self.entries.lock();
+        let selected = entries.iter().filter(|(id, _)| predicate(id.view));
+        selected.filter_map(|(_, entry)| entry.arrival.get().copied()).min()
     }
 
     pub fn remove_below(&self, view: u64) {

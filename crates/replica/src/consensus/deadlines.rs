@@ -4,6 +4,7 @@
 //! from voting for that view's block, so with a third down, one mistaken vote stalls the term.
 //! Each node repeats its objections at a fixed interval, so that message is also its heartbeat.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use commonware_consensus::types::View;
@@ -16,7 +17,8 @@ use tovana_protocol::{decode, encode};
 
 use super::leaders::Leaders;
 use super::network::Channel;
-use super::pacemaker::{Deadline, HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
+use super::pacemaker::{HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
+use super::speculation::Speculation;
 use crate::chain::Chain;
 use crate::mempool::has_executable;
 
@@ -30,6 +32,7 @@ const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_LISTED_OBJECTIONS * size
 pub async fn enforce_deadlines(
     chain: &Chain,
     leaders: &Leaders,
+    speculation: &Speculation,
     (mut sender, mut receiver): Channel,
 ) -> ! {
     let mut views = leaders.current_view.subscribe();
@@ -41,7 +44,7 @@ pub async fn enforce_deadlines(
         tokio::select! {
             Ok((peer, bytes)) = receiver.recv() => drop(record_objections(leaders, &peer, bytes.as_ref())),
             Ok(()) = views.changed() => {}
-            _ = check_timer.tick() => check_leader(chain, leaders),
+            _ = check_timer.tick() => check_leader(chain, leaders, speculation),
             _ = heartbeat_timer.tick() => sent_terms = None,
         }
         // The view changes only under this lock, so the next leader's term cannot end by mistake.
@@ -61,11 +64,16 @@ pub async fn enforce_deadlines(
     }
 }
 
-fn check_leader(chain: &Chain, leaders: &Leaders) {
+fn check_leader(chain: &Chain, leaders: &Leaders, speculation: &Speculation) {
     let now = Instant::now();
     leaders.pacemaker.lock().detect_offline_operators(now);
     let deadline = leaders.pacemaker.lock().check_deadline(now);
-    if is_missed(&deadline, chain, leaders) {
+    let is_stalled = (deadline.waiting_limit)
+        .is_some_and(|limit| has_executable(chain, chain.mempool.list_owned(), ..limit));
+    let has_omitted = (deadline.unproposed_range)
+        .is_some_and(|arrivals| has_unproposed(chain, leaders, speculation, arrivals));
+    if is_stalled || has_omitted {
+        tracing::debug!(term = deadline.term, is_stalled, has_omitted, "objecting to a term");
         leaders.pacemaker.lock().record_own_objection(deadline.term);
     }
 }
@@ -77,11 +85,18 @@ fn record_objections(leaders: &Leaders, peer: &PublicKey, bytes: &[u8]) -> Optio
     Some(())
 }
 
-fn is_missed(deadline: &Deadline, chain: &Chain, leaders: &Leaders) -> bool {
-    let (mempool, abandoned_views) = (&chain.mempool, leaders.abandoned_views.lock().clone());
-    let is_waiting = |limit| has_executable(chain, mempool.list_owned(), ..limit);
-    let is_unproposed =
-        |range| has_executable(chain, mempool.list_unproposed(&abandoned_views), range);
-    deadline.waiting_limit.is_some_and(is_waiting)
-        || deadline.unproposed_range.clone().is_some_and(is_unproposed)
+fn has_unproposed(
+    chain: &Chain,
+    leaders: &Leaders,
+    speculation: &Speculation,
+    arrivals: Range<Instant>,
+) -> bool {
+    let abandoned_views = leaders.abandoned_views.lock().clone();
+    let head_view = speculation.get_head_id(&chain.get_view()).view;
+    let is_pending = |view| view > head_view && !abandoned_views.contains(&view);
+    // A block marks only the operations that were here before it. A client that retries at this
+    // node may bring one later, so the later ones count only once that block is final.
+    let first_pending = speculation.blocks.find_first_arrival(is_pending);
+    let end = first_pending.map_or(arrivals.end, |arrival| arrival.min(arrivals.end));
+    has_executable(chain, chain.mempool.list_unproposed(&abandoned_views), arrivals.start..end)
 }

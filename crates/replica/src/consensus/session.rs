@@ -146,7 +146,7 @@ impl Session {
             Err(error) = delivery.commit_blocks(finalization_receiver) => Err(error.into()),
             Err(error) = delivery.release_journal() => Err(error.into()),
             never = gossip::send_operations(chain, &leaders, operations) => never,
-            never = enforce_deadlines(chain, &leaders, channels.objections) => never,
+            never = enforce_deadlines(chain, &leaders, &delivery.speculation, channels.objections) => never,
             result = engine => Err(Failure::Task { task: "simplex", reason: format!("{result:?}") }),
         }
     }
