@@ -27,13 +27,14 @@ impl Backoff {
         self.timeout_count = self.timeout_count.saturating_sub(1);
     }
 
-    /// Returns whether the timeouts have proved too short.
+    /// Returns whether the timeouts have doubled again. Faulty leaders that follow each other can
+    /// explain one doubling.
     pub fn record_timeout(&mut self, now: Instant) -> bool {
         self.timeout_count = (self.timeout_count + 1) % TIMEOUTS_PER_DOUBLING;
         if self.timeout_count == 0 {
             (self.slowdown, self.last_change) = (MAX_SLOWDOWN.min(2 * self.slowdown), now);
         }
-        self.timeout_count == 0
+        self.timeout_count == 0 && self.slowdown > 2
     }
 
     pub fn record_finalization(&mut self, now: Instant) {

@@ -117,6 +117,18 @@ fn a_heartbeat_withdraws_objections_only_to_future_terms() {
 }
 
 #[test]
+fn only_a_second_doubling_lifts_suspensions() {
+    let now = Instant::now();
+    let mut fixture =
+        Fixture { pacemaker: Pacemaker::new((0..40).collect(), 0, 2 * TIMEOUT, now), now };
+    for (terms, slowdown, is_skipped) in [(1..=6, 2, true), (7..=12, 4, false)] {
+        terms.for_each(|term| fixture.fail_term(term));
+        assert_eq!(fixture.pacemaker.get_slowdown(), slowdown);
+        assert_eq!(fixture.pacemaker.should_skip(41), is_skipped);
+    }
+}
+
+#[test]
 fn a_failure_without_load_suspends_nobody() {
     let mut fixture = Fixture::new();
     fixture.certify_blocks(1, TIMEOUT, 1);
