@@ -1,5 +1,7 @@
 # Timeouts that follow the load, and skipping bad leaders
 
+The rules here are those of the first release. [objections-and-suspensions.md](objections-and-suspensions.md) has today's.
+
 ## Problem
 
 Commonware takes its timeouts once, when an engine starts. That failed in both directions.
