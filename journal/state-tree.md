@@ -14,7 +14,7 @@ compression.
 | Dense tree over account numbers | Shallowest, but needs a second authenticated map from address to number, and the bridge's records need a keyed map anyway. Not built. |
 | Sparse tree of 256 levels | 256 compressions a write, against about 22. Not built. |
 | Compact sparse tree, one heap node per Merkle node | 1.44 branches and one leaf per account at about 96 bytes each: 230 bytes an account by arithmetic. Not built. |
-| Compact sparse tree, bottom levels in buckets of up to 16 entries | Built: 82 bytes an account, measured. |
+| Compact sparse tree, bottom levels in buckets of up to 16 entries | Built: 82 bytes an account at first. [state-memory.md](state-memory.md) continues from there. |
 
 A bucket caches one digest, so a write hashes the whole bucket again: about 25 compressions more.
 That was the price of the memory, and it is paid in parallel and only when a root is asked for.

@@ -39,5 +39,5 @@ Considered and not built:
 ## Choice
 
 Both. The goal of 1 µs is missed by a factor of 5 to 8 at this size. What remains is copy-on-write
-itself: allocation and atomic reference counts on cold lines. The next step would be a flat
-write set for each speculative block, applied to the tree once, off the critical path.
+itself: allocation and atomic reference counts on cold lines. The next step was a flat
+write set for each block: [write-set.md](write-set.md).
