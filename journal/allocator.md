@@ -15,7 +15,8 @@ must also fault in a page that the guest had reported as free.
 
 7 operators on 8-core virtual machines, 2,000,000 accounts, Zipf 1.0. Each row is one run.
 
-Development runs shortly before 00a9810, at 130,000 a second for 12 s, as one of two generators saw them:
+Development runs shortly before 00a9810, at 130,000 a second for 12 s, as one of two generators saw
+them. Their settings are inferred from their names.
 
 | Setting | p50 ms | p99 ms | Refused | One operator's peak |
 |---|---|---|---|---|
