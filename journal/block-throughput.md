@@ -42,7 +42,7 @@ behind its predecessor, and the threshold is 1 s.
 
 The library's own coded marshal votes on a 100-byte commitment, which would have changed the
 certificate that settlement parses. So shards are only a transport here, and votes still name the
-header. Spreading batches in advance was not built.
+header. Spreading batches in advance [came later](batch-spreading.md).
 
 ## Latency
 
@@ -70,3 +70,5 @@ At 70,000/s offered, 24,000/s were acknowledged, with three quarters of the CPU 
 not from an experiment: the leader's 60 ms go first to the oldest queues, which are those already in
 flight or blocked by a nonce gap, and a busy sender gets only 64 operations in a pass that does not
 finish. Marking in-flight operations in the mempool is the next thing to try.
+
+[overload.md](overload.md) and [allocator.md](allocator.md) continue from here.
