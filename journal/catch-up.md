@@ -9,7 +9,7 @@ any stage that runs on one thread.
 The first estimate, 3.9 minutes, was extrapolated from a log written at 35,000 transfers a second. Such
 a log has full segments and few certificates. At 3,000 a second a block has 90 transfers and 27 votes,
 so everything that is counted in segments or blocks weighs about three times as much, or more.
-Consensus would need 3 hours to write that log. `serve_history` writes it in 7 minutes, with the
+Consensus would need 3 hours to write that log. `serve_history` writes it in under 7 minutes, with the
 devnet's keys. On it, the first release takes 4.7 to 5.8 minutes.
 
 ## Options
@@ -24,7 +24,7 @@ has the method. The machine's speed drifted by a quarter within minutes, so sing
 | Votes and operations verified in 6 batches a response; settlement reads segments without proofs; larger [index runs](operation-index.md) | 142 | 149 | 886 |
 | Responses of 12 MiB, and verification on its own threads; three runs | 104, 99, 123 | 140, 139, 160 | 800, 745, 873 |
 
-The changes within the second and the third row were not timed separately. Their reasons:
+The changes within a row were not timed separately, except those of the last. The reasons for the third:
 
 - Each certificate was a batch of 27 signatures. In one batch for many blocks, an operator's key is
   decompressed and multiplied once. Batches of four segments had 360 operations, not 1,024.

@@ -50,6 +50,14 @@ Not built:
 
 ## What is left
 
+**The target is not met with several operators.** The runs above had one, which leads every block. With
+four on two machines, at 50,000 transfers a second, the peaks after 20,700,000 transfers were 3,399, 3,790,
+3,878 and 4,424 MiB, and the watcher's was 2,880. The four agreed within 30 MiB, at about 2,540, until the first
+checkpoint settled and the first snapshot was written. The largest then gained 1,450 MiB in 90 s, and was
+still rising at the end. No task that keeps an old state turned up in a search of the code that reads the
+settled view, and no heap profile was taken. Three versions account for 2,660 MiB, and a fourth for a snapshot adds less
+than 626. The allocator's partly used pages are the first suspect for the rest.
+
 - The head and the settled state each create a new account by themselves, so they share its bucket's
   keys only after a restart. If every bucket has gained an account since then, the node takes about
   780 MiB more, by the figures above, which is about the limit.
