@@ -34,6 +34,21 @@ cache. An operator that lacks one asks the leader for the block, and votes name 
 | Coded | 224–230 | 553–592 | 132,000 |
 | Spread | 167–170 | 381–443 | 142,000 |
 
+40 operators at 355e642, three runs each on the same machines: 10 s at 15,000 a second, then 10 s at
+120,000. The last two coded runs came 7 minutes after the others, so they did not alternate.
+
+| | p50 ms at 15,000/s | Cores | p50 ms at 120,000/s | p99 ms | Refused | Cores |
+|---|---|---|---|---|---|---|
+| Coded 1 | 90–92 | 1.0 | 547–600 | 1,560–2,860 | 7.7% | 2.9 |
+| Coded 2 | 88–91 | 0.9 | 484–510 | 885–1,623 | 0.2% | 3.2 |
+| Coded 3 | 90–92 | 1.0 | 368–384 | 823–947 | 0 | 3.0 |
+| Spread 1 | 88–91 | 1.1 | 214–229 | 539–667 | 0 | 3.4 |
+| Spread 2 | 88–90 | 1.1 | 204–208 | 432–469 | 0 | 3.6 |
+| Spread 3 | 83–89 | 1.1 | 200–208 | 450–464 | 0 | 3.4 |
+
+Spreading uses about 15% more CPU, but off the critical path. At 15,000 a second it gains almost nothing,
+so the threshold could be higher. I did not measure where the two cross.
+
 ## Choice
 
 Spreading above about 10,000 transfers a second, and leaders only below. At 3,000 a second a block is
@@ -46,6 +61,7 @@ Shards remain for a large block that was not spread, and for a leader that gets 
   times. See [mempool-lock.md](mempool-lock.md).
 - **One node still carries a busy sender.** It sends all of that sender's operations to 39 peers:
   2.6 Gbit/s for 55,000 a second. In a development run at 130,000 a second, half from one sender, 40
-  operators executed 73,000. Clients now leave a node that falls behind.
+  operators executed 73,000. Clients now leave a node that falls behind, and 110,000 a second has a p99
+  of 316 ms. I did not repeat 130,000.
 - **A small manifest could name 512 MiB**, by repeating a range of one large batch. A review found it,
   and each part is now charged before it is copied.
