@@ -4,7 +4,7 @@
 
 The first release used Commonware's marshal to store blocks, and the engine's own journal for votes. Together they
 made about 20 syncs a block, over a dozen files. At 1.4 ms each that is 28 ms, so blocks could not come faster than every
-60 ms, and the engine waited for the disk between steps. Forty operators on one disk made 13,000 syncs a second. The
+60 ms, and the engine waited for the disk between steps. For forty operators on one disk that is 13,000 syncs a second. The
 library's runtime also synced the whole file system at start-up, which took minutes beside a busy writer.
 
 The marshal also stored every finalized block a second time, and fetched missing ones. The replica already has a log of
