@@ -36,7 +36,8 @@ The interval is 6 times the execution time, between `block_interval_ms` (30) and
 large blocks and with contention for processors, so one signal covers both, and it needs no agreement among operators.
 
 The factor 6 lies between the two that were measured, and was not compared with them. With 8, the slowest machines
-chose 60 ms, which alone nearly reaches the target. With 4, one machine ran at 73% and its terms made the tail.
+chose 60 ms, which alone nearly reaches the target. With 4, one machine ran at 73%, and one leader's terms made the tail.
+The final runs with 6, on other machines, had a p99 of 72 to 79 ms.
 
 ## Wrong guesses
 

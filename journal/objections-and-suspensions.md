@@ -72,3 +72,6 @@ More time after a stall helps against one pattern and breaks the limit on gaps a
 A faulty leader is known only once it has failed under load, and costs about 350 ms then. So the first turn after 13 leaders turn bad has a p99 above
 1 s. A skipped term still costs a round of votes and the overlap between two leaders. Removing that needs a leader order that all operators
 derive from the chain, which was not built.
+
+When load first reaches a network that has just started, honest leaders lose 2 to 4 terms across regions. The operators object that operations are
+missing from the proposals. Cold caches and TCP's slow start are both candidates, and neither was tested.
