@@ -99,3 +99,28 @@ The earlier commit missed the goal in every run, although its CPU time in the pr
 about half of the limit. That cost hardly changed, so the gain is in the node. The longer straggler
 timeout is one of many changes between the two commits, and their separate gains were not measured.
 The median is now 1.5 times the 57 s of the protocol alone.
+
+## 50,000 deposits
+
+The first attempt, at 254b549, ran all 41 nodes on one machine with 8 cores, 32 GiB and 24 GB of free disk. It took
+73.5 ms a deposit for 500, and 74.2 ms for 5,000. It was stopped about 12,500 deposits into the burst of 50,000,
+because the disk would have been full at about 18,000: each deposit wrote 1 MB, summed over the nodes.
+
+The estimate had used the 5.5 kB of a vault in a full batch, but `graphs.redb` grows by 16 kB a vault. The likely cause,
+which was not checked: a saturated coordinator stays at batches of 4, whose graph has about 35 kB, and redb
+rounds a large value up to a power of two, here 64 KiB. Storing a graph in several values might halve the file.
+That was not built, because it changes a stored format for about 40 MB a day at 5,000 deposits.
+
+The benchmark then got `--network`, and the second attempt ran 355e642 on three such machines. It took 127.6 s
+for 5,000 and 1,427.6 s for 50,000, with 3 `silent` faults in all. Each 5,000 of the large burst:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Seconds | 136 | 142 | 138 | 139 | 146 | 138 | 147 | 157 | 154 | 131 |
+| CPU time a deposit, all machines, in ms | 554 | 592 | 578 | 582 | 611 | 603 | 631 | 669 | 646 | 571 |
+
+The last column includes the drain of the open requests, so it is low. Without it the cost rises by 15 to 20% from
+the first column to the highest ones. One run on shared hosts cannot tell growth with the vault count from
+other tenants' load, and no profile was taken. With 4 operators, where signing hides less of the other costs, 50,000
+deposits showed no trend: 10.6 s for the first 5,000 and 4.4 to 8.9 s for each later one, on a machine whose other
+load was falling.
