@@ -23,7 +23,7 @@ has the list and the final results. Figures here are single development runs at 
 No run lost an acknowledged transfer, credited a deposit twice or forked. Four of the faults only stalled
 transfers, and a check of safety alone would have passed them. So `chaos` requires a receipt for every transfer.
 
-## Runs on separate machines before the last fixes
+## Runs on separate machines
 
 Three regions, 3,000 transfers a second, with deposits and withdrawals.
 
@@ -33,7 +33,7 @@ Three regions, 3,000 transfers a second, with deposits and withdrawals.
 | `bceae94` | 40, on 2 cores | Worse. With 13 down, seven gaps of 4 to 13 s. The same partition: 55 s. 64,000 transfers refused as `overloaded`, and 30 timed out at 150 s. |
 | `254b549` | 7, on 2 cores | Worse again, with `--retry-overloaded`. After two partitions, each mempool held 55,000 operations and the busiest sender advanced by under 1 nonce a second. 104,644 of 1,440,000 transfers timed out at 150 s. The audit found no violation. |
 | `0416c95` | The same 7 | With both fixes: no timeout in 1,440,000 transfers, and the slowest took 36.5 s. The partition of 20 s with no quorum cost 27 s, and the backlog was gone 10 s later. |
-| `355e642` | 40, on 4 cores | The run in the docs. With 13 lost there was no gap over 1.5 s, where the 7 had four of 2 to 5 s. |
+| `355e642` | 40, on 4 cores | The run in the docs. With 13 lost there was no gap over 1.5 s. The run before had five of 1.9 to 5.4 s with 2 of 7 lost; since then, honest terms fail less often when exactly a quorum is up. |
 
 `chaos` passed on `254b549` with eight seeds. It sends 900 transfers a second with no network
 delay, so its backlogs were too small. The rehearsal with seven small machines showed the fault as well as 40 did,
