@@ -68,3 +68,17 @@ the 32 cores, and 200 to 500 threads were runnable. 232,826 of 540,000 transfers
 - One Select was a block late. A block was 0.4 s, so the timeout was 12 s in place of 30 minutes, and the watcher
   was killed three times within 15 s. It won only because the claimant's Dismiss was later still. The checker had
   merely measured the margin. It now reports a late answer as a violation.
+
+## Memory over an hour
+
+A 50-minute trial at `254b549` and the hour in the docs both show a creep of about 0.7 MiB a minute, and on some
+operators a step of 30 to 80 MiB that stays. Three small devnets then scaled one thing each, for 8 minutes:
+
+| Scaled | A watcher's anonymous memory |
+|---|---|
+| 1,500 base blocks a minute, no transfers | 117 to 128 MiB |
+| 100 transfers a second, so many small side blocks | 125 to 161 MiB |
+| 15,000 transfers a second | 212 to 324 MiB |
+
+That rules out a cost for each base block as the cause. The other two runs were too short to tell growth from caches and
+memtables that were still filling. Those, and the allocator's huge pages, are guesses; a heap profile over a day would settle it.
