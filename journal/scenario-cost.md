@@ -42,3 +42,16 @@ the cache moved below the ledger, outside the guest.
 **The fee reserve left out what mattered.** It counted only pending transactions, and Rejects are not pending
 until the Forfeit. So for 1,800 blocks a watcher reported the cost of two moves, and then needed 900 slots.
 The flood now requires that the reserve covers every claim while the game runs.
+
+## The scattered flood at 8,000 claims
+
+| Run, 40 operators on 32 cores, compilers on half of them | Result | Cause |
+|---|---|---|
+| 2,000,000 accounts | Stopped before the first claim | A busy cheater was left out of some deposits, and could not claim those vaults. Each cheater now draws from the vaults that it signed. |
+| The same, after that fix | Killed for lack of memory, just after the watcher began its Rejects against all 13 | 43 GB on tmpfs and about 70 GB in processes, on a machine with 125 GB |
+| 200,000 accounts, 1,000 transfers a second | Passed | |
+
+The first failure is not particular to floods. On 8 cores with 40 operators, `colluding-quorum` and `chaos` each
+stopped in the same way once, before their attack began. They still assume that the cheater signed.
+`forced-exit` at 1,000 transfers a second also failed on that machine: 92% of its transfers timed out, and 499
+withdrawals were acknowledged where it requires 500. All 1,000 were paid.
