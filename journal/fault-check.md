@@ -69,6 +69,9 @@ the 32 cores, and 200 to 500 threads were runnable. 232,826 of 540,000 transfers
   was killed three times within 15 s. It won only because the claimant's Dismiss was later still. The checker had
   merely measured the margin. It now reports a late answer as a violation.
 
+The same command then passed at `355e642`, on an idle machine. Both the code and the load of the machine had changed,
+so the share of each is not known.
+
 ## Memory over an hour
 
 A 50-minute trial at `254b549` and the hour in the docs both show a creep of about 0.7 MiB a minute, and on some
