@@ -5,21 +5,20 @@
 //! - [`Broadcaster`] gets transactions confirmed before their deadlines, from the party's coins.
 
 mod broadcaster;
-mod client;
 mod error;
 mod follower;
 mod task;
-mod wallet;
 
 pub use broadcaster::{
     Anchor, Broadcast, Broadcaster, BroadcasterStatus, Outcome, Post, PostError, PostHandle,
     SlotForecast,
 };
-pub use client::{BaseClient, ClientError, Spend};
 pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, Heights};
 pub use task::run_blocking;
-pub use tovana_base::{FeeMarket, RejectReason, Rejection};
+pub use tovana_base_client::{
+    BaseClient, ClientError, Coin, FeeMarket, FundedTransaction, FundingError, RejectReason,
+    Rejection, Spend, fund_transaction, wallet,
+};
 pub use tovana_keys::key_path::build_script;
 pub use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
-pub use wallet::{Coin, FundedTransaction, FundingError, fund_transaction};

@@ -8,8 +8,7 @@ use bitcoin::{OutPoint, Txid};
 
 use super::candidate::Candidate;
 use super::chain::list_spent_outpoints;
-use super::{FeeBand, FeeMarket};
-use crate::BLOCK_SLOT_COUNT;
+use crate::{BLOCK_SLOT_COUNT, FeeBand, FeeMarket};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {

@@ -4,7 +4,6 @@ mod admission;
 pub(crate) mod block;
 pub(crate) mod candidate;
 pub(crate) mod chain;
-mod fee_market;
 mod mempool;
 mod reorg;
 mod standby;
@@ -16,12 +15,11 @@ use bitcoin::{Block, OutPoint, Transaction, TxOut, Txid};
 pub use self::block::build_genesis_block;
 use self::candidate::VerifiedPackage;
 use self::chain::{Chain, Coin, ScriptHash, hash_script};
-pub use self::fee_market::{FeeBand, FeeMarket};
 use self::mempool::Mempool;
 pub use self::reorg::{Reorg, ReorgError};
 use self::standby::Standby;
-use crate::Rejection;
 use crate::script::is_spendable;
+use crate::{FeeMarket, Rejection};
 
 /// Every transaction in the mempool is valid in the next block.
 pub struct Ledger {

@@ -154,7 +154,7 @@ impl Broadcaster {
 
     /// Returns false if an input is still not final after twice the usual number of blocks.
     async fn wait_for_final_inputs(&self, transaction: &Transaction) -> Result<bool, StoreError> {
-        for _ in 0..2 * tovana_base::MAX_REORG_DEPTH {
+        for _ in 0..2 * tovana_base_client::MAX_REORG_DEPTH {
             let next_height = self.follower.get_finalized_height().next();
             let mut is_final = true;
             for input in &transaction.input {

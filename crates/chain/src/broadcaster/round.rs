@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use bitcoin::{OutPoint, Txid};
 use futures::future::join_all;
-use tovana_base::{BLOCK_SLOT_COUNT, FeeMarket};
+use tovana_base_client::{BLOCK_SLOT_COUNT, FeeMarket};
 use tovana_protocol::BaseHeight;
 
 use super::Outcome;

@@ -12,10 +12,9 @@ use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction, Txid};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tovana_base::{BLOCK_SLOT_COUNT, FeeMarket, Rejection};
 use tovana_protocol::BaseHeight;
 
-use crate::Coin;
+use crate::{BLOCK_SLOT_COUNT, Coin, FeeMarket, Rejection};
 
 /// The longest silence on a connection. The block stream has a heartbeat well within it.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -149,10 +148,7 @@ impl BaseClient {
         check_status(response).await.map(drop)
     }
 
-    pub(crate) async fn open_stream(
-        &self,
-        first_height: BaseHeight,
-    ) -> Result<Response, ClientError> {
+    pub async fn open_stream(&self, first_height: BaseHeight) -> Result<Response, ClientError> {
         check_status(self.get(&format!("/tovana/stream/{first_height}")).send().await?).await
     }
 

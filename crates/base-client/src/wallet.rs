@@ -3,12 +3,11 @@
 use std::cmp::Reverse;
 
 use bitcoin::{Amount, OutPoint, Transaction, TxIn, TxOut, absolute, transaction};
+use tovana_keys::BaseKey;
 use tovana_protocol::BaseHeight;
 
-use crate::BaseKey;
-
 /// Leaves half of the base ledger's input limit to connectors and anchors.
-const MAX_SELECTED_COINS: usize = tovana_base::MAX_INPUT_COUNT / 2;
+const MAX_SELECTED_COINS: usize = crate::MAX_INPUT_COUNT / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Coin {
@@ -51,17 +50,17 @@ pub fn fund_transaction(
 }
 
 /// Saturates, so an overflowing sum is simply unaffordable.
-pub(crate) fn sum_amounts(amounts: impl IntoIterator<Item = Amount>) -> Amount {
+pub fn sum_amounts(amounts: impl IntoIterator<Item = Amount>) -> Amount {
     let add = |total: Amount, amount| total.checked_add(amount).unwrap_or(Amount::MAX);
     amounts.into_iter().fold(Amount::ZERO, add)
 }
 
-pub(crate) fn sum_coins(coins: &[Coin]) -> Amount {
+pub fn sum_coins(coins: &[Coin]) -> Amount {
     sum_amounts(coins.iter().map(|coin| coin.amount))
 }
 
 /// Spendable coins, largest first.
-pub(crate) struct CoinPool(Vec<Coin>);
+pub struct CoinPool(Vec<Coin>);
 
 impl CoinPool {
     /// Zero-value outputs are connectors and roots, never coins.
@@ -100,7 +99,7 @@ impl CoinPool {
 }
 
 /// A transaction before it has coins and change.
-pub(crate) struct Draft {
+pub struct Draft {
     /// Inputs that the wallet does not sign, with the outputs that they spend. They come first.
     pub inputs: Vec<(TxIn, TxOut)>,
     pub outputs: Vec<TxOut>,

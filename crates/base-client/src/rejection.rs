@@ -73,7 +73,7 @@ impl RejectReason {
         }
     }
 
-    pub(crate) fn for_txid(self, txid: Txid) -> Rejection {
+    pub fn for_txid(self, txid: Txid) -> Rejection {
         Rejection { txid, reason: self }
     }
 }

@@ -1,0 +1,28 @@
+//! What a wallet needs of the base ledger, without the simulator or a database: its limits and wire
+//! types, an HTTP client, and coin selection.
+
+#[cfg(feature = "client")]
+mod client;
+mod fee_market;
+mod rejection;
+pub mod stream;
+#[cfg(feature = "client")]
+pub mod wallet;
+
+#[cfg(feature = "client")]
+pub use client::{BaseClient, ClientError, Spend};
+pub use fee_market::{FeeBand, FeeMarket};
+pub use rejection::{RejectReason, Rejection};
+#[cfg(feature = "client")]
+pub use wallet::{Coin, FundedTransaction, FundingError, fund_transaction};
+
+/// Transaction slots in a block, besides the coinbase.
+pub const BLOCK_SLOT_COUNT: usize = 300;
+/// The limit for one transaction, witnesses included.
+pub const MAX_TRANSACTION_BYTES: usize = 400_000;
+/// `bitcoinconsensus` hashes the whole transaction once per input, so this bounds its time.
+pub const MAX_INPUT_COUNT: usize = 1_000;
+/// The limit for a package, and for a mempool transaction together with its unconfirmed ancestors.
+pub const MAX_PACKAGE_TRANSACTIONS: usize = 128;
+/// A block below this many others has 6 confirmations, and is final.
+pub const MAX_REORG_DEPTH: u32 = 5;
