@@ -1,15 +1,12 @@
-//! The public HTTP API of Tovana nodes, and an SDK that trusts none of them.
+//! An SDK for the public HTTP API of Tovana nodes, which trusts none of them.
 //!
 //! A [`Client`] reaches a [`Network`] through any of its nodes, and verifies what they say. A
 //! [`Wallet`] adds one user's keys.
 
-pub mod api;
 mod base_ledger;
-mod body;
 mod client;
 mod directory;
 mod error;
-mod network;
 mod node;
 mod payments;
 mod poll;
@@ -19,13 +16,12 @@ mod task_counter;
 mod verifier;
 mod wallet;
 
-pub use body::{BodyError, read_body};
 pub use client::{Client, DEFAULT_TIMEOUT};
 pub use error::{ClientError, NodeError};
-pub use network::{Devnet, Network, NetworkError, NodeEntry};
 pub use node::{NodeClient, PathParameters};
 pub use payments::Payment;
 pub use submission::{Inclusion, Resolution, Submission};
+pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, NodeEntry, read_body};
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
     DepositProgress, PayrollEntry, PendingDeposit, PendingWithdrawal, SpareConnector, Wallet,

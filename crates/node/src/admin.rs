@@ -43,7 +43,7 @@ async fn get_metrics(State(context): State<Context>) -> impl IntoResponse {
 
 /// These are read at each scrape, so that a stalled service cannot leave them looking healthy.
 fn build_status_gauges(status: &NodeStatus) -> Registry {
-    let mut registry = Registry::with_prefix(crate::metrics::PREFIX);
+    let mut registry = Registry::with_prefix(tovana_transport::METRIC_PREFIX);
     let mut add_gauge =
         |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     for (name, help, value) in [

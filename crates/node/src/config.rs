@@ -4,16 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tovana_api::Network;
 use tovana_chain::Keys;
-use tovana_client::Network;
+use tovana_guard::NodeKind;
 use tovana_replica::{Interceptor, Tuning};
-
-/// Which duties the process performs. Its seat and stake are facts of the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NodeKind {
-    Operator,
-    Watcher,
-}
 
 pub struct Config {
     pub kind: NodeKind,

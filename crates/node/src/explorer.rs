@@ -3,8 +3,8 @@
 use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::routing::get;
-use tovana_client::api::server::Json;
-use tovana_client::api::{build_openapi_document, route};
+use tovana_api::server::Json;
+use tovana_api::{build_openapi_document, route};
 
 use crate::{Context, Service};
 

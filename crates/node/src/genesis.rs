@@ -9,8 +9,8 @@ use anyhow::{Context as _, ensure};
 use bitcoin::consensus::encode::serialize_hex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tovana_api::{Network, NodeEntry};
 use tovana_chain::{Keys, ToBitcoin, ToProtocol};
-use tovana_client::{Network, NodeEntry};
 use tovana_ledger::{get_account_key, write_checked_genesis_state};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::{

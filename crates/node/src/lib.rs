@@ -1,37 +1,31 @@
-//! Operator and watcher processes.
+//! Operator and watcher processes: a guard, a replica, and the services that need both.
 //!
 //! A [`Node`] is a shared [`Context`] and a set of independent [`Service`]s. The protocol logic
 //! lives in the pure crates below this one; a service feeds it events, persists, then dispatches.
 
 mod admin;
-mod blocking;
+mod checkpoint;
 mod config;
 mod context;
-pub mod dispute;
+pub mod deposit;
+mod exits;
 mod explorer;
 pub mod genesis;
 pub mod key_file;
-mod lease;
-mod ledgers;
 pub mod membership;
-mod metrics;
-mod mirror;
 mod node;
-pub mod payout;
-pub mod peer;
-pub mod presign;
+pub mod peer_requests;
 mod query;
-pub mod repayment;
-mod service;
 mod services;
-pub mod settlement;
+mod side_chain;
 mod status;
 
 pub use admin::STATUS_PATH;
-pub use config::{Config, NodeKind};
-pub use context::{Context, Shared};
-pub use metrics::Metrics;
+pub use config::Config;
+pub use context::Context;
 pub use node::Node;
-pub use service::Service;
 pub use status::NodeStatus;
+pub use tovana_guard::NodeKind;
 pub use tovana_replica::Tuning;
+
+pub type Service = tovana_transport::Service<Context>;

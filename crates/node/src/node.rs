@@ -6,9 +6,9 @@ use anyhow::Context as _;
 use axum::Router;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tovana_client::api::server::{finish_router, serve_router};
+use tovana_api::server::finish_router;
+use tovana_transport::serve_router;
 
-use crate::service::supervise_task;
 use crate::{Config, Context, Service, admin, services};
 
 pub struct Node {
@@ -28,7 +28,11 @@ impl Node {
             None => None,
         };
         let services = services::build_default_services(&context);
-        Ok(Self { context, services, api_listener, admin_listener })
+        let mut node = Self { context, services, api_listener, admin_listener };
+        for service in tovana_guard::build_services(&node.context) {
+            node.add_guard_service(service);
+        }
+        Ok(node)
     }
 
     pub fn get_context(&self) -> &Context {
@@ -37,6 +41,10 @@ impl Node {
 
     pub fn add_service(&mut self, service: Service) {
         self.services.push(service);
+    }
+
+    pub fn add_guard_service(&mut self, service: tovana_guard::Service) {
+        self.add_service(service.map_context(|context: Context| context.guard));
     }
 
     /// Returns the service, so that the caller can wrap it and add it again.
@@ -57,11 +65,8 @@ impl Node {
         let context = self.context;
         let mut tasks = JoinSet::new();
         let mut api_router = Router::new();
-        for Service { name, routes, task } in self.services {
-            api_router = api_router.merge(routes);
-            if let Some(task) = task {
-                tasks.spawn(supervise_task(name, task, context.clone()));
-            }
+        for service in self.services {
+            api_router = api_router.merge(service.start(&context, &context.metrics, &mut tasks));
         }
         let serve_admin = async {
             match self.admin_listener {

@@ -3,13 +3,13 @@
 use axum::Router;
 use axum::extract::State;
 use axum::routing::get;
-use tovana_client::api::server::{ApiResult, Json, Path};
-use tovana_client::api::{self, ApiError, ErrorCode, route};
+use tovana_api::server::{ApiResult, Json, Path};
+use tovana_api::{self as api, ApiError, ErrorCode, route};
 use tovana_ledger::{Queries, VaultStatus, WithdrawalId, WithdrawalState};
 use tovana_protocol::{Address, VaultIndex};
 
-use crate::lease::get_lease_end;
 use crate::{Context, Service};
+use tovana_guard::lease::get_lease_end;
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let routes = Router::new()

@@ -10,16 +10,13 @@ use crate::{Context, Service};
 /// Each topic decides from [`Context::kind`](crate::Shared::kind) which services it needs.
 const TOPICS: &[fn(&Context) -> Vec<Service>] = &[
     build_replica_services,
-    crate::presign::build_services,
+    crate::deposit::build_services,
     crate::membership::build_services,
     crate::admin::build_services,
-    crate::lease::build_services,
-    crate::payout::build_services,
-    crate::repayment::build_services,
+    crate::exits::build_services,
     crate::query::build_services,
     crate::explorer::build_services,
-    crate::settlement::build_services,
-    crate::dispute::build_services,
+    crate::checkpoint::build_services,
 ];
 
 pub(crate) fn build_default_services(context: &Context) -> Vec<Service> {

@@ -6,7 +6,7 @@ use tovana_ledger::{MemberStatus, Queries};
 use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
 use crate::Context;
-use crate::lease::get_lease_end;
+use tovana_guard::lease::get_lease_end;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -79,7 +79,7 @@ impl Context {
             pending_transaction_count: coins.pending_count,
             min_deadline_margin_blocks: coins.min_deadline_margin_blocks,
             is_signing: self.get_signer().is_some(),
-            is_mirrored: self.mirror.is_enabled(),
+            is_mirrored: self.is_mirrored(),
             missing_graph_count: self.count_missing_graphs(),
         }
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey};
 use tovana_state::Tree;
+use tovana_transport::peer::Peer;
 
 use crate::Interceptor;
 
@@ -31,14 +32,6 @@ pub struct Config {
     /// `None` for a node that never votes.
     pub consensus: Option<ConsensusConfig>,
     pub tuning: Tuning,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Peer {
-    pub address: Address,
-    pub p2p_address: Option<SocketAddr>,
-    /// The origin that serves [`build_router`](crate::build_router), such as `http://host:port`.
-    pub url: String,
 }
 
 /// The node votes in every epoch whose committee lists `key`, and follows in the others.

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use tovana_client::api::batch::{BlockReceipts, SegmentReceipts};
+use tovana_api::batch::{BlockReceipts, SegmentReceipts};
 use tovana_protocol::{
     FormatVersion, InclusionProof, Operation, OperationId, Receipt, Segment, merkle,
 };

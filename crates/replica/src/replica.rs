@@ -8,8 +8,8 @@ use prometheus_client::registry::Registry;
 use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
+use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
-use tovana_client::api::CommitteeChange;
 use tovana_protocol::{Committee, Operation, OperationId, Receipt, Segment, encode};
 
 use crate::chain::{Chain, write_snapshots};

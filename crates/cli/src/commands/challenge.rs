@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tovana_client::Network;
 use tovana_dispute::{Outcome, Transcript};
-use tovana_node::dispute::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
+use tovana_guard::dispute::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::key_file::read_key_file;
 use tovana_node::{Config, Node, NodeKind};

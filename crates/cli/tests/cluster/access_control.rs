@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use reqwest::StatusCode;
 use tovana_harness::devnet::{Devnet, NodeId};
-use tovana_node::peer::requests::GetHighestReservation;
-use tovana_node::peer::{PeerError, Peers};
+use tovana_node::peer_requests::GetHighestReservation;
 use tovana_protocol::{FormatVersion, NetworkId, SecretKey, encode};
+use tovana_transport::peer::{PeerError, Peers};
 
 use crate::support::Fixture;
 

@@ -8,9 +8,9 @@ use tovana_base::Reorg;
 use tovana_chain::{Coin, Keys, ToProtocol, fund_transaction};
 use tovana_client::api::{DepositRequest, DepositTerms, ErrorCode, route};
 use tovana_client::{Client, NodeError, PendingDeposit, Wallet};
+use tovana_guard::cosign::GetGraph;
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::presign::GetGraph;
 use tovana_protocol::{Address, Amount, DepositPurpose};
 
 use crate::support::{EXECUTABLE, Fixture};

@@ -10,8 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use tovana_harness::devnet::NodeId;
 use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::disputes::{WATCHER, deposit_vaults};
-use tovana_node::peer::{PeerError, PeerRequest, Peers, requests};
+use tovana_node::peer_requests as requests;
 use tovana_protocol::Amount;
+use tovana_transport::peer::{PeerError, PeerRequest, Peers};
 
 use crate::support::{Fixture, assert_passed};
 

@@ -7,9 +7,9 @@ use bitcoin::{Transaction, TxIn, Txid};
 use tovana_chain::{BaseKey, ToBitcoin, ToProtocol, fund_transaction};
 use tovana_client::Client;
 use tovana_client::api::{WithdrawalState, route};
+use tovana_guard::payout::build_payout;
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::payout::build_payout;
 use tovana_protocol::base::{OutPoint, Tag, TxOut};
 use tovana_protocol::{
     Action, Address, Amount, Connector, Operation, Signature, SignedAction, Withdrawal, encode,

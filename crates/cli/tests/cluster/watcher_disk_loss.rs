@@ -16,7 +16,7 @@ use tovana_harness::misbehaviour::FileFalseClaims;
 use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::peer::requests::GetHighestReservation;
+use tovana_node::peer_requests::GetHighestReservation;
 use tovana_node::{NodeStatus, STATUS_PATH};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, Vault};

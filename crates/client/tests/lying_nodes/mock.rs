@@ -10,11 +10,12 @@ use axum::routing::{get, post};
 use parking_lot::Mutex;
 use tovana_chain::Keys;
 use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
-use tovana_client::api::server::{ApiResult, Json, Path, Query, serve_router};
+use tovana_client::api::server::{ApiResult, Json, Path, Query};
 use tovana_client::api::{Account, ApiError, CommitteeChange, CommitteeQuery, ErrorCode, route};
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_protocol::base::{BlockHash, OutPoint, OutputKey, Txid};
 use tovana_protocol::*;
+use tovana_transport::serve_router;
 
 pub const STARTING_BALANCE: Amount = Amount(1_000);
 

@@ -19,8 +19,8 @@ use rustix::process::Signal;
 use tovana_base::AdminClient;
 use tovana_chain::BaseClient;
 use tovana_client::{Network, NodeClient};
-use tovana_node::peer::{PeerRequest, Peers};
 use tovana_protocol::{Address, SecretKey};
+use tovana_transport::peer::{PeerRequest, Peers};
 
 pub use self::addresses::{Hosts, NodeAddresses, PortBlock};
 pub use self::config::{DevnetConfig, NodeId};

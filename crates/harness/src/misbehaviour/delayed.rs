@@ -3,7 +3,7 @@
 use tovana_chain::Follower;
 use tovana_circuit::{Asserter, Assertion, CallId, StrategyError};
 use tovana_dispute::Selector;
-use tovana_node::Context;
+use tovana_guard::Guard;
 use tovana_protocol::BaseHeight;
 
 #[derive(Clone, Copy)]
@@ -22,8 +22,8 @@ pub struct Delayed<T> {
 }
 
 impl<T> Delayed<T> {
-    pub fn new(context: &Context, inner: T, pace: Pace) -> Self {
-        Self { inner, follower: context.base.clone(), pace, release_height: None }
+    pub fn new(guard: &Guard, inner: T, pace: Pace) -> Self {
+        Self { inner, follower: guard.base.clone(), pace, release_height: None }
     }
 
     /// The node asks again after each block for as long as the verdict seems pending.

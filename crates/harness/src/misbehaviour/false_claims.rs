@@ -8,12 +8,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_chain::Broadcast;
 use tovana_circuit::StageId;
 use tovana_circuit::testing::{Fault, Liar, Lie};
+use tovana_guard::dispute::build_claimant_service;
+use tovana_guard::repayment::ClaimBatch;
 use tovana_ledger::Queries;
-use tovana_node::dispute::build_claimant_service;
-use tovana_node::peer::{self, PeerRequest};
-use tovana_node::repayment::ClaimBatch;
 use tovana_node::{Context, Node, Service};
 use tovana_protocol::{BaseHeight, Vault};
+use tovana_transport::peer::{self, PeerRequest};
 
 use super::delayed::{Delayed, Pace};
 use super::forged_checkpoint::add_forged_checkpoints;
@@ -65,7 +65,7 @@ fn add_liar(
     create_lie: impl Fn(u64) -> Lie + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<Node> {
     node.remove_service("defender")?;
-    node.add_service(build_claimant_service(move |context, statement| {
+    node.add_guard_service(build_claimant_service(move |context, statement| {
         let seed =
             u64::from(statement.claim_root.vout) << 32 | u64::from(statement.channel_root.vout);
         let inner = Liar::new(statement, context.settlement.get_prover(), create_lie(seed));

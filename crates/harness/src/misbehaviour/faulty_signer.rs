@@ -8,10 +8,11 @@ use std::path::Path;
 
 use anyhow::Context as _;
 use tovana_bridge::presign::{ChannelRejects, NonceBytes, Request, Response};
+use tovana_guard::cosign::{PresignCall, SIGNER_SERVICE, answer_call};
 use tovana_ledger::Queries;
-use tovana_node::presign::{PresignCall, SIGNER_SERVICE, answer_call};
-use tovana_node::{Config, Context, Node, Service, peer};
+use tovana_node::{Config, Context, Node, Service};
 use tovana_protocol::{Address, Signature};
+use tovana_transport::peer;
 
 /// Appears in the data directory when the node has reached its crash point and waits for SIGKILL.
 pub const CRASH_POINT_FILE_NAME: &str = "crash-point";
@@ -90,7 +91,7 @@ async fn answer_with_failure(
         let suffix = &proposal_digest.0[..size_of::<NonceId>()];
         append_nonces(&directory.join(SIGNED_NONCES_FILE_NAME), first_nonces, suffix)?;
     }
-    let mut response = answer_call(context.clone(), coordinator, call).await?;
+    let mut response = answer_call(context.guard.clone(), coordinator, call).await?;
     let round = match &response {
         Response::Nonces { nonces, .. } => {
             append_nonces(&directory.join(SENT_NONCES_FILE_NAME), nonces, &[])?;

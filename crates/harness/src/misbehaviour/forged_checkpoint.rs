@@ -10,10 +10,10 @@ use tokio::task::block_in_place;
 use tovana_chain::Post;
 use tovana_ledger::schedule::{self, Quorum};
 use tovana_ledger::{Queries, VaultRecord};
-use tovana_node::peer::{self, PeerRequest};
 use tovana_node::{Context, Node, Service};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Address, Amount, Digest, SecretKey, Segment, VaultIndex, merkle};
+use tovana_transport::peer::{self, PeerRequest};
 
 use crate::devnet::Devnet;
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tokio::task::JoinSet;
 use tovana_dispute::testing::LongestPath;
+use tovana_guard::dispute::{ChannelKind, HeldChannel, play_challenger};
 use tovana_ledger::Queries;
-use tovana_node::dispute::{ChannelKind, HeldChannel, play_challenger};
 use tovana_node::{Context, Node, Service};
 
 use super::delayed::{Delayed, Pace};

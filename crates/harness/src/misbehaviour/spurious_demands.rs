@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_chain::Post;
-use tovana_node::peer::{self, PeerRequest};
 use tovana_node::{Context, Node, Service};
 use tovana_protocol::Address;
 use tovana_protocol::base::{Tag, WatcherDemand};
+use tovana_transport::peer::{self, PeerRequest};
 
 /// Demands every pending checkpoint, and answers once the demand is final.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context as _, bail};
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
-use tovana_client::Network;
+use tovana_api::Network;
 use tovana_protocol::Member;
 
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};

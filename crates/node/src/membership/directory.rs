@@ -2,7 +2,7 @@
 //!
 //! Former members stay listed, because they may still hold graphs and defend their claims.
 
-use tovana_client::{Network, NodeEntry};
+use tovana_api::{Network, NodeEntry};
 use tovana_ledger::{MemberRecord, Queries};
 use tovana_state::Tree;
 

@@ -12,7 +12,7 @@ use tovana_state::Tree;
 
 use super::wait_for_import;
 use crate::Context;
-use crate::presign::deposit_funds;
+use crate::deposit::deposit_funds;
 
 /// Longer than a deposit takes to be credited.
 const TURN_BLOCKS: u32 = 30;

@@ -8,8 +8,8 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{Stream, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use tovana_client::api::server::{ApiResult, Json, Path, Query};
-use tovana_client::api::{
+use tovana_api::server::{ApiResult, Json, Path, Query};
+use tovana_api::{
     Account, ApiError, DEFAULT_PAGE_ENTRIES, ErrorCode, HistoryEntry, HistoryPage, HistoryQuery,
     MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tovana_client::api::{ApiError, ErrorCode};
+use tovana_api::{ApiError, ErrorCode};
 use tovana_ledger::LedgerError;
 
 use crate::{Replica, StoreError, SubmitError, View};

@@ -1,4 +1,4 @@
-//! The side ledger's public HTTP routes. Their types and paths are in `tovana_client::api`.
+//! The side ledger's public HTTP routes. Their types and paths are in `tovana_api::api`.
 
 mod accounts;
 mod errors;
@@ -7,9 +7,9 @@ mod operations;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
-use tovana_client::api::batch::MAX_BATCH_BYTES;
-use tovana_client::api::server::{Json, Query};
-use tovana_client::api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
+use tovana_api::batch::MAX_BATCH_BYTES;
+use tovana_api::server::{Json, Query};
+use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
 use tovana_protocol::{Genesis, MAX_OPERATION_BYTES};
 
 pub use self::accounts::LedgerWithoutQuorum;

@@ -10,9 +10,9 @@ use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout, timeout_at};
-use tovana_client::api::batch::{BatchEvent, MAX_BATCH_OPERATIONS};
-use tovana_client::api::server::{ApiResult, Json, Path};
-use tovana_client::api::{ApiError, ErrorCode, StateProof};
+use tovana_api::batch::{BatchEvent, MAX_BATCH_OPERATIONS};
+use tovana_api::server::{ApiResult, Json, Path};
+use tovana_api::{ApiError, ErrorCode, StateProof};
 use tovana_protocol::{Operation, OperationId, Receipt, decode};
 
 use crate::chain::Chain;

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
+use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
-use tovana_client::api::CommitteeChange;
 use tovana_ledger::Queries;
 use tovana_protocol::{Genesis, NetworkId, SideHeight};
 

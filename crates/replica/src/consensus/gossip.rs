@@ -17,7 +17,7 @@ use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Receiver, Recipients, Sender as _};
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
-use tovana_client::api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
+use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use tovana_protocol::{Address, Digest, Header, decode, encode};
 
 use super::convert::to_address;

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use tokio::sync::mpsc;
-use tovana_client::api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
+use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use tovana_protocol::{Address, DecodeError, Operation, OperationId};
 
 use crate::SubmitError;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fjall::{OwnedWriteBatch, PersistMode};
-use tovana_client::api::CommitteeChange;
+use tovana_api::CommitteeChange;
 use tovana_protocol::{encode, merkle};
 
 use super::log::{GAP_KEY, HEAD_KEY, build_node_key};

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Keyspace, KvSeparationOptions, PersistMode};
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use tovana_client::api::CommitteeChange;
+use tovana_api::CommitteeChange;
 use tovana_protocol::{
     CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode, merkle,
 };

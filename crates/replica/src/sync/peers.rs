@@ -8,8 +8,8 @@ use bytes::{Buf, Bytes};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
-use tovana_client::api::route::SUBMIT_BATCH_PATH;
-use tovana_client::{BodyError, read_body};
+use tovana_api::route::SUBMIT_BATCH_PATH;
+use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, decode};
 
 use super::messages::{MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};

@@ -11,8 +11,8 @@ use axum::extract::State;
 use axum::routing::get;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
-use tovana_client::api::ApiError;
-use tovana_client::api::server::Query;
+use tovana_api::ApiError;
+use tovana_api::server::Query;
 use tovana_protocol::{Segment, encode, merkle};
 
 use super::messages::*;

@@ -6,7 +6,7 @@
 use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
-use tovana_client::api::CommitteeChange;
+use tovana_api::CommitteeChange;
 use tovana_ledger::schedule;
 use tovana_protocol::SideHeight;
 

@@ -1,0 +1,38 @@
+//! The public HTTP API: its routes, and the bodies of their requests, responses and errors.
+//!
+//! Bodies are JSON, with binary values as hex, except on the [`batch`] route.
+
+mod account;
+pub mod batch;
+mod body;
+mod deposit;
+mod dispute;
+mod error;
+mod exit;
+mod ledger;
+mod network;
+mod openapi;
+mod proof;
+pub mod route;
+#[cfg(feature = "server")]
+pub mod server;
+mod settlement;
+mod status;
+
+pub use account::*;
+pub use body::{BodyError, read_body};
+pub use deposit::*;
+pub use dispute::*;
+pub use error::*;
+pub use exit::*;
+pub use ledger::*;
+pub use network::{Devnet, Network, NetworkError, NodeEntry};
+pub use openapi::build_openapi_document;
+pub use proof::*;
+pub use settlement::*;
+pub use status::*;
+
+/// The largest JSON request body.
+pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
+/// The largest response body, or event of a stream.
+pub const MAX_RESPONSE_BYTES: usize = 16 * 1024 * 1024;

@@ -1,0 +1,65 @@
+//! The node's view, as the signer and the coordinator need it.
+
+use tovana_bridge::presign::{Environment, Roster};
+use tovana_chain::ToBitcoin;
+use tovana_ledger::{MemberStatus, Queries};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::{Address, BaseHeight, Member};
+
+use crate::{Guard, dispute};
+
+impl Environment for Guard {
+    fn get_base_height(&self) -> BaseHeight {
+        self.base.get_tip_height()
+    }
+
+    fn get_member(&self, address: &Address) -> Option<Member> {
+        Some(self.side_chain.get_head().ledger.get_member(address)?.member)
+    }
+
+    fn is_spent(&self, outpoint: &OutPoint) -> bool {
+        !matches!(self.base.get_spend(&outpoint.to_bitcoin()), Ok(None))
+    }
+
+    fn list_accepted_channels(&self) -> Vec<FanOutTree> {
+        // Signing too few is safe: the watchers then leave this node out of the vault.
+        dispute::list_accepted(self)
+            .inspect_err(|error| tracing::warn!("cannot list the accepted channels: {error:#}"))
+            .unwrap_or_default()
+    }
+
+    fn list_required_channels(&self, claimant: &Member) -> Option<Vec<FanOutTree>> {
+        // A newcomer is unknown to a lagging node. The ledger checks its keys at registration.
+        let record = self.side_chain.get_head().ledger.get_member(&claimant.address);
+        if record.is_some_and(|record| {
+            record.member != *claimant || record.status == MemberStatus::Slashed
+        }) {
+            return None;
+        }
+        dispute::list_required(self, claimant)
+            .inspect_err(|error| tracing::debug!("leaving a claimant out: {error:#}"))
+            .ok()
+    }
+
+    fn generate_entropy(&self) -> [u8; 32] {
+        rand::random()
+    }
+}
+
+/// Returns the roster at the highest base height that the ledger has imported.
+pub fn get_roster(guard: &Guard) -> Option<Roster> {
+    let state = &guard.side_chain.get_head().ledger;
+    let base_height = state.get_imported_height();
+    let roster = state.get_roster(base_height)?;
+    let list_members = |addresses: &[Address]| {
+        let records = addresses.iter().filter_map(|address| state.get_member(address));
+        records.map(|record| record.member).collect()
+    };
+    Some(Roster {
+        base_height,
+        operators: list_members(&roster.operators),
+        quorum: roster.quorum as usize,
+        watchers: list_members(&roster.live_watchers),
+    })
+}

@@ -1,0 +1,71 @@
+//! Runs the signer of [`tovana_bridge::presign`], and keeps the graph of each vault that it signed.
+
+mod environment;
+pub(crate) mod recovery;
+mod signer;
+mod store;
+mod workers;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+pub use environment::get_roster;
+pub use recovery::GetGraph;
+pub use signer::{PresignCall, SIGNER_SERVICE, answer_call};
+pub use store::GraphStore;
+use tokio::sync::SetOnce;
+use tovana_bridge::presign::{Config, Signer};
+pub use workers::run_job;
+
+use crate::{Guard, NodeKind, Service};
+
+/// The state that the services of this module share.
+pub(crate) struct Cosigner {
+    /// Empty until recovery has found out which vault indexes this node may have signed.
+    signer: SetOnce<Signer>,
+    /// Live vaults that this node signed, and whose graph neither it nor any peer has.
+    missing_graph_count: AtomicUsize,
+    calls: signer::CallLimiter,
+    workers: rayon::ThreadPool,
+}
+
+impl Cosigner {
+    pub(crate) fn new() -> anyhow::Result<Self> {
+        Ok(Self {
+            signer: SetOnce::new(),
+            missing_graph_count: AtomicUsize::new(0),
+            calls: signer::CallLimiter::default(),
+            workers: workers::build_pool()?,
+        })
+    }
+}
+
+impl Guard {
+    pub async fn wait_for_signer(&self) {
+        self.cosigner.signer.wait().await;
+    }
+
+    pub fn count_missing_graphs(&self) -> usize {
+        self.cosigner.missing_graph_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns `None` while this node must not sign vaults.
+    pub fn get_signer(&self) -> Option<&Signer> {
+        // Balances are fungible, so a new deposit shares the risk of a vault with no Rejects.
+        let is_unprotected = self.kind == NodeKind::Watcher && self.count_missing_graphs() > 0;
+        // Without the base tip, the node cannot tell whether a claim tree leaf is spent.
+        self.cosigner.signer.get().filter(|_| self.base.is_synced() && !is_unprotected)
+    }
+}
+
+pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
+    vec![
+        Service::from_routes(SIGNER_SERVICE, crate::peer::route(guard, answer_call)),
+        Service::from_task("presign-start", recovery::start_signer),
+        Service::from_task("graph-recovery", recovery::scan_for_missing_graphs)
+            .with_routes(recovery::build_routes(guard)),
+    ]
+}
+
+pub fn build_config(guard: &Guard) -> Config {
+    Config { network_id: guard.network_id, parameters: guard.genesis.parameters.clone() }
+}

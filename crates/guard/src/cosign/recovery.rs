@@ -1,0 +1,227 @@
+//! Recovers from peers what an old or empty disk has lost. A stale disk looks like a current one,
+//! so this runs at every start.
+//!
+//! 1. Before it signs, the node finds the highest index reservation, and never signs below it.
+//! 2. It then fetches the graph of every live vault that it signed and does not have.
+//!
+//! Peers are not trusted for either: a reservation has its allocator's signature, and a graph has
+//! this node's own. But they can withhold both. So a watcher also checks its disk against the
+//! ledger's vaults, and signs nothing while it lacks the graph of one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use axum::Router;
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
+use tovana_bridge::presign::{BatchGraph, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
+use tovana_ledger::Queries;
+use tovana_protocol::{Address, VaultIndex};
+use tovana_state::Tree;
+
+use super::build_config;
+use super::environment::get_roster;
+use super::workers::run_job;
+use crate::peer::{self, PeerRequest};
+use crate::{Guard, NodeKind};
+use tovana_transport::run_blocking;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(20);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct GetHighestReservation;
+
+impl PeerRequest for GetHighestReservation {
+    const NAME: &str = "highest-reservation";
+    type Response = Option<Reservation>;
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct GetGraph(pub VaultIndex);
+
+impl PeerRequest for GetGraph {
+    const NAME: &str = "vault-graph";
+    const MAX_BYTES: usize = MAX_MESSAGE_BYTES;
+    type Response = Option<BatchGraph>;
+}
+
+/// These answer from the disk alone, so a cluster that restarts all at once does not deadlock.
+pub(super) fn build_routes(guard: &Guard) -> Router {
+    let get_reservation = async |guard: Guard, _, GetHighestReservation| {
+        Ok(guard.graphs.get_highest_reservation()?)
+    };
+    let get_graph = async |guard: Guard, _, GetGraph(index)| {
+        let graph = run_blocking(&guard, move |guard| Ok(guard.graphs.get_graph(index)?)).await?;
+        Ok(graph.map(Arc::unwrap_or_clone))
+    };
+    peer::route(guard, get_reservation).merge(peer::route(guard, get_graph))
+}
+
+pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {
+    guard.base.wait_until_synced().await;
+    match guard.kind {
+        NodeKind::Operator => guard.side_chain.wait_until_synced().await,
+        NodeKind::Watcher => check_watcher_disk(&guard).await?,
+    }
+    let highest = recover_highest_reservation(&guard).await?;
+    let signer = Signer::new(build_config(&guard), guard.keys.clone(), highest);
+    guard.cosigner.signer.set(signer).map_err(|_| anyhow!("the signer started twice"))
+}
+
+/// A watcher that has a reservation on disk signs however far it lags, or its absence would stop
+/// deposits. One that has none may have lost its disk, and the operators may hide what it signed.
+/// It first executes settlement, which they cannot falsify, and skips every registered index.
+async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
+    if !guard.mirror.is_enabled() {
+        tracing::warn!("mirror_dir is not set, so only peers can restore lost Reject signatures");
+    }
+    if guard.graphs.get_highest_reservation()?.is_some() {
+        return recover_graphs(guard).await;
+    }
+    guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
+    guard.side_chain.wait_until_synced().await;
+    recover_graphs(guard).await?;
+    let next_indexes = guard.list_ledgers().map(|ledger| ledger.get_next_vault_index().0);
+    if let Some(last_index) = next_indexes.into_iter().max().and_then(|next| next.checked_sub(1)) {
+        let (key, address) = (&guard.keys.identity, guard.keys.get_address());
+        let floor = Reservation::sign(&guard.network_id, key, address, VaultIndex(last_index), 1);
+        guard.graphs.write_record(&Record::Reservation(floor))?;
+    }
+    Ok(())
+}
+
+/// Needs no quorum, so a watcher recovers from another with all operators gone. It never ends,
+/// because a vault may be registered, or seen by this replica, long after it was signed.
+pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> {
+    let mut interval = MIN_RETRY_DELAY;
+    loop {
+        recover_graphs(&guard).await?;
+        sleep(interval).await;
+        interval = (interval * 2).min(MAX_SCAN_INTERVAL);
+    }
+}
+
+/// A quorum of operators signed each certified batch, so any other quorum has a correct operator
+/// in common with it. An operator counts itself, and makes up for its own disk with a watcher's.
+async fn recover_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Reservation>> {
+    let (config, own_address) = (build_config(guard), guard.keys.get_address());
+    let mut highest = guard.graphs.get_highest_reservation()?;
+    let mut answered = BTreeSet::from([own_address]);
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        let mut calls: FuturesUnordered<_> = (guard.peers.list_addresses().into_iter())
+            .filter(|peer| !answered.contains(peer))
+            .map(async |peer| {
+                (peer, guard.peers.call(&peer, &GetHighestReservation, CALL_TIMEOUT).await)
+            })
+            .collect();
+        while !has_enough_answers(guard, &answered)
+            && let Some((peer, result)) = calls.next().await
+        {
+            let Ok(reservation) = result else { continue };
+            answered.insert(peer);
+            if let Some(reservation) =
+                reservation.filter(|found| found.is_authentic(&config, guard))
+            {
+                reservation.replace_if_higher(&mut highest);
+            }
+        }
+        if has_enough_answers(guard, &answered) {
+            break;
+        }
+        sleep(delay).await;
+        delay = (delay * 2).min(MAX_RETRY_DELAY);
+    }
+    if let Some(highest) = &highest {
+        guard.graphs.write_record(&Record::Reservation(highest.clone()))?;
+    }
+    Ok(highest)
+}
+
+fn has_enough_answers(guard: &Guard, answered: &BTreeSet<Address>) -> bool {
+    get_roster(guard).is_some_and(|roster| {
+        let operators = roster.operators.iter().filter(|member| answered.contains(&member.address));
+        let has_watcher = guard.kind == NodeKind::Watcher
+            || roster.watchers.iter().any(|member| answered.contains(&member.address));
+        has_watcher && operators.count() >= roster.quorum
+    })
+}
+
+async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
+    let missing = run_blocking(guard, |guard| {
+        let ledgers = guard.list_ledgers();
+        let indexes = ledgers.iter().flat_map(|ledger| list_missing_vaults(guard, ledger));
+        Ok(BTreeSet::from_iter(indexes))
+    })
+    .await?;
+    // Peers that stall can make the fetches take arbitrarily long.
+    guard.cosigner.missing_graph_count.store(missing.len(), Ordering::Relaxed);
+    let mut peers = guard.peers.list_addresses();
+    peers.shuffle(&mut rand::rng());
+    let mut unavailable_count = 0;
+    for index in missing {
+        if !guard.graphs.has_graph(index) && !fetch_graph(guard, &mut peers, index).await? {
+            unavailable_count += 1;
+        }
+    }
+    guard.cosigner.missing_graph_count.store(unavailable_count, Ordering::Relaxed);
+    if unavailable_count > 0 {
+        tracing::error!(
+            unavailable_count,
+            "no peer has the graphs of vaults that this node signed"
+        );
+    }
+    Ok(())
+}
+
+fn list_missing_vaults(guard: &Guard, state: &Tree) -> Vec<VaultIndex> {
+    let mut is_signer_by_set = BTreeMap::new();
+    (state.list_registered_vaults().chain(state.list_free_vaults()))
+        .chain(state.list_assigned_vaults())
+        .filter(|record| !guard.graphs.has_graph(record.vault.index))
+        .filter(|record| {
+            *is_signer_by_set.entry(record.signer_set).or_insert_with(|| {
+                state.get_signers(&record.signer_set).contains(&guard.keys.get_address())
+            })
+        })
+        .map(|record| record.vault.index)
+        .collect()
+}
+
+/// Moves a peer that fails to the back of `peers`, so that it costs one timeout, not one a batch.
+async fn fetch_graph(
+    guard: &Guard,
+    peers: &mut [Address],
+    index: VaultIndex,
+) -> anyhow::Result<bool> {
+    for _ in 0..peers.len() {
+        if let Ok(Some(graph)) = guard.peers.call(&peers[0], &GetGraph(index), CALL_TIMEOUT).await
+            && graph.get_indexes().contains(&index.0)
+            && store_if_valid(guard, graph).await?
+        {
+            return Ok(true);
+        }
+        peers.rotate_left(1);
+    }
+    Ok(false)
+}
+
+async fn store_if_valid(guard: &Guard, graph: BatchGraph) -> anyhow::Result<bool> {
+    let job = move |guard: &Guard| {
+        let is_valid = graph.verify_for_signer(&build_config(guard), &guard.keys.get_address());
+        if is_valid {
+            guard.graphs.write_record(&Record::Graph(Box::new(graph)))?;
+        }
+        Ok(is_valid)
+    };
+    run_job(guard, job).await?
+}

@@ -1,0 +1,52 @@
+//! Keeps channel data on peers, so that a node with only its seed can still defend and challenge.
+//!
+//! The data holds no secret, and its owner signs it, so a peer can lose it but not change it. A
+//! claimant's record is small and goes to every member. A watcher's holds megabytes of label
+//! hashes and goes to a few, none of them the claimant. A lost spare is replaced instead.
+
+mod holder;
+mod owner;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_dispute::setup::ChannelId;
+use tovana_protocol::Signature;
+
+use super::messages::MAX_CHANNEL_BYTES;
+use crate::peer::PeerRequest;
+use crate::{Guard, Service};
+
+/// Also the request to store it. Every request concerns the sender's own backups.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Backup {
+    id: ChannelId,
+    record: Vec<u8>,
+    signature: Signature,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ListBackups;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FetchBackup(ChannelId);
+
+impl PeerRequest for Backup {
+    const NAME: &str = "store-channel-backup";
+    const MAX_BYTES: usize = MAX_CHANNEL_BYTES;
+    type Response = ();
+}
+
+impl PeerRequest for ListBackups {
+    const NAME: &str = "list-channel-backups";
+    type Response = Vec<ChannelId>;
+}
+
+impl PeerRequest for FetchBackup {
+    const NAME: &str = "fetch-channel-backup";
+    const MAX_BYTES: usize = MAX_CHANNEL_BYTES;
+    type Response = Backup;
+}
+
+pub fn build_service(guard: &Guard) -> Service {
+    Service::from_task("channel-backup", owner::synchronize_backups)
+        .with_routes(holder::build_routes(guard))
+}

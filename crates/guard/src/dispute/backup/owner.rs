@@ -1,0 +1,184 @@
+//! Exchanges backups with each peer: fetches those that this disk lacks, and sends those that
+//! the peer lacks. So an empty disk, a stale disk and a new channel are all the same case.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use tokio::task::{AbortHandle, JoinSet};
+use tovana_dispute::setup::{Acceptance, ChannelId};
+use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, decode, encode};
+
+use super::{Backup, FetchBackup, ListBackups};
+use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
+use crate::dispute::records::{AcceptedChannel, HeldChannel};
+use crate::dispute::roles::{find_role, list_signers};
+use crate::dispute::tasks::retry_with_backoff;
+use crate::{Guard, NodeKind};
+use tovana_transport::run_blocking;
+
+const HELD_COPY_COUNT: usize = 3;
+/// Restores the copies of a peer that has lost its disk.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(300);
+/// Collects a burst of new channels into one exchange.
+const BATCH_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Record {
+    Accepted(Box<AcceptedChannel>),
+    Held(Box<HeldChannel>, Acceptance),
+}
+
+pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
+    let signers = list_signers(&guard);
+    join_all(signers.iter().map(|peer| fetch_backups(&guard, peer.address))).await;
+    guard.channels.mark_recovered();
+
+    let mut tasks = PeerTasks::default();
+    let mut heights = guard.base.subscribe();
+    loop {
+        if find_role(&guard, &guard.keys.get_address()).is_some() {
+            let peers = list_signers(&guard).iter().map(|signer| signer.address).collect();
+            tasks.set_peers(&peers, |peer| follow_changes(guard.clone(), peer));
+        }
+        tokio::time::sleep(BATCH_DELAY).await;
+        heights.changed().await?;
+    }
+}
+
+/// One task for each current peer. A member that has left may never answer again.
+#[derive(Default)]
+struct PeerTasks {
+    tasks: JoinSet<()>,
+    handles: HashMap<Address, AbortHandle>,
+}
+
+impl PeerTasks {
+    fn set_peers<F>(&mut self, peers: &HashSet<Address>, run: impl Fn(Address) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        while self.tasks.try_join_next().is_some() {}
+        let is_obsolete =
+            |peer: &Address, task: &mut AbortHandle| !peers.contains(peer) || task.is_finished();
+        self.handles.extract_if(is_obsolete).for_each(|(_, task)| task.abort());
+        for &peer in peers {
+            self.handles.entry(peer).or_insert_with(|| self.tasks.spawn(run(peer)));
+        }
+    }
+}
+
+async fn follow_changes(guard: Guard, peer: Address) {
+    let mut changes = guard.channels.subscribe();
+    loop {
+        changes.mark_unchanged();
+        retry_with_backoff("channel backup", || exchange_backups(&guard, peer)).await;
+        let _ = tokio::time::timeout(REPAIR_INTERVAL, changes.changed()).await;
+        tokio::time::sleep(BATCH_DELAY).await;
+    }
+}
+
+async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
+    let stored_ids = fetch_backups(guard, peer).await?;
+    for id in list_assigned_ids(guard, &peer).into_iter().filter(|id| !stored_ids.contains(id)) {
+        let backup = run_blocking(guard, move |guard| build_backup(guard, id)).await?;
+        guard.peers.call(&peer, &backup, SETUP_TIMEOUT).await?;
+    }
+    Ok(())
+}
+
+/// Returns the identifiers of all the backups that `peer` has.
+async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<ChannelId>> {
+    let ids = guard.peers.call(&peer, &ListBackups, CALL_TIMEOUT).await?;
+    for &id in &ids {
+        if guard.channels.get_accepted(&id).is_none() && guard.channels.get_held(&id).is_none() {
+            let backup = guard.peers.call(&peer, &FetchBackup(id), SETUP_TIMEOUT).await?;
+            ensure!(backup.id == id, "peer {peer} sent backup {}; expected {id}", backup.id);
+            run_blocking(guard, move |guard| restore_backup(guard, &backup)).await?;
+        }
+    }
+    Ok(ids.into_iter().collect())
+}
+
+/// Lists the channels of which `peer` should have a copy.
+fn list_assigned_ids(guard: &Guard, peer: &Address) -> Vec<ChannelId> {
+    let mut ids: Vec<_> =
+        guard.channels.list_accepted().iter().map(|accepted| accepted.channel.id).collect();
+    if guard.kind != NodeKind::Watcher {
+        return ids;
+    }
+    let mut signers = list_signers(guard);
+    for held in guard.channels.list_held() {
+        // Other watchers come first, because operators may be the claimant's accomplices.
+        signers.sort_by_cached_key(|signer| {
+            let rank =
+                Digest::hash_value(Domain::ChannelBackup, &(held.channel.id, signer.address));
+            (signer.role == Role::Operator, rank)
+        });
+        let holders = signers.iter().filter(|signer| signer.address != held.claimant);
+        if held.is_irreplaceable()
+            && holders.take(HELD_COPY_COUNT).any(|holder| holder.address == *peer)
+        {
+            ids.push(held.channel.id);
+        }
+    }
+    ids
+}
+
+fn build_backup(guard: &Guard, id: ChannelId) -> anyhow::Result<Backup> {
+    let record = match guard.channels.get_accepted(&id) {
+        Some(accepted) => Record::Accepted(accepted.as_ref().clone().into()),
+        None => {
+            let held = guard.channels.get_held(&id).with_context(|| format!("no channel {id}"))?;
+            Record::Held(held.as_ref().clone().into(), guard.channels.read_acceptance(&id)?)
+        }
+    };
+    let record = encode(&(FormatVersion::V1, record));
+    let signature = guard.keys.identity.sign_digest(&compute_digest(guard, id, &record));
+    Ok(Backup { id, record, signature })
+}
+
+fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
+    let Backup { id, record, signature } = backup;
+    let digest = compute_digest(guard, *id, record);
+    let is_authentic = guard.keys.get_address().verify_signature(&digest.0, signature);
+    ensure!(is_authentic, "backup {id} is not signed by this node");
+    tracing::info!(channel = %id, "recovered a channel from a peer");
+    match decode(record)? {
+        (FormatVersion::V1, Record::Accepted(accepted)) => {
+            guard.channels.insert_accepted(*accepted)
+        }
+        (FormatVersion::V1, Record::Held(held, acceptance)) => {
+            guard.channels.insert_held(*held, &acceptance)
+        }
+    }
+}
+
+fn compute_digest(guard: &Guard, id: ChannelId, record: &[u8]) -> Digest {
+    Digest::hash_parts(Domain::ChannelBackup, &[&guard.network_id.0, &id.0.0, record])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_task_of_a_departed_peer_stops_and_that_of_a_returning_one_starts() {
+        let (mut tasks, token) = (PeerTasks::default(), Arc::new(()));
+        for peers in [&[1, 2][..], &[2], &[1, 2, 3], &[]] {
+            tasks.set_peers(&peers.iter().map(|byte| Address([*byte; 32])).collect(), |_| {
+                let token = token.clone();
+                async move {
+                    let _token = token;
+                    std::future::pending().await
+                }
+            });
+            tokio::task::yield_now().await;
+            assert_eq!(Arc::strong_count(&token) - 1, peers.len());
+        }
+    }
+}

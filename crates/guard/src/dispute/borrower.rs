@@ -1,0 +1,221 @@
+//! Challenges one Claim with a borrowed channel, for a party with no stake and no registration.
+//!
+//! This module gets the channel and reports progress. The node's `challenger` service plays it,
+//! as it plays any other. Each step is stored first, so running again resumes and never pays a
+//! second bond.
+
+use anyhow::{Context as _, bail, ensure};
+use tovana_bridge::Reject;
+use tovana_chain::Broadcast;
+use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript};
+use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
+use tovana_protocol::{Address, Amount, BaseHeight, Member, Role};
+use tovana_storage::Table;
+
+use super::chain_view::ChainView;
+use super::games::build_statement;
+use super::loan::{BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanTerms};
+use super::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
+use super::prefetcher::store_single_signature;
+use super::records::{Channel, SeedSource};
+use super::roles::{get_member, list_signers};
+use super::seed_cipher::SeedCipher;
+use super::tasks::retry_with_backoff;
+use crate::Guard;
+use tovana_transport::run_blocking;
+
+/// The only services that a borrower's node needs.
+pub const BORROWER_SERVICES: &[&str] = &["settlement", "download", "challenger"];
+
+/// By Claim txid.
+const BONDS: Table<Txid, Bond> = Table::new("dispute_bonds");
+
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct Bond {
+    lender: Address,
+    /// Signed, in Bitcoin's format.
+    transaction: Vec<u8>,
+    change_vout: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum BorrowerEvent {
+    /// The node is executing the chain up to the Claim.
+    Verifying {
+        height: BaseHeight,
+    },
+    BondPosted {
+        lender: Address,
+        amount: Amount,
+        txid: Txid,
+    },
+    ChannelBorrowed,
+    /// The finalized game has changed.
+    GameAdvanced(Transcript),
+    ClaimRejected(Inclusion),
+}
+
+/// Returns once the Claim's connector is spent by a Reject. With no `lender`, it asks each
+/// cosigning watcher other than the claimant.
+pub async fn challenge_claim(
+    guard: &Guard,
+    claim_txid: Txid,
+    lender: Option<Address>,
+    mut report: impl FnMut(BorrowerEvent),
+) -> anyhow::Result<()> {
+    guard.base.wait_until_synced().await;
+    let is_confirmed = guard.base.get_confirmation(&claim_txid.to_bitcoin())?.is_some();
+    ensure!(is_confirmed, "transaction {claim_txid} is not in the base chain");
+    guard.base.wait_for_finality(&claim_txid.to_bitcoin()).await?;
+    let claim = FinalClaim::read(guard, claim_txid)?;
+    report(BorrowerEvent::Verifying { height: claim.height });
+    let view = guard.settlement.wait_for_height(claim.height).await;
+    ensure!(
+        view.get_claim_verdict(&claim.tree.root, claim.vault_index) == Some(false),
+        "Claim {claim_txid} is true: the claimant has redeemed vault {}",
+        claim.vault_index
+    );
+    drop(view);
+
+    let mut channels = guard.channels.list_held().into_iter();
+    let channel = match channels.find(|held| held.channel.get_claim_root() == claim.tree.root) {
+        Some(held) => held.channel.clone(),
+        None => borrow_channel(guard, claim_txid, &claim, lender, &mut report).await?,
+    };
+    report(BorrowerEvent::ChannelBorrowed);
+    follow_game(guard, &channel, claim_txid, &claim, report).await
+}
+
+async fn borrow_channel(
+    guard: &Guard,
+    claim_txid: Txid,
+    claim: &FinalClaim,
+    lender: Option<Address>,
+    report: &mut impl FnMut(BorrowerEvent),
+) -> anyhow::Result<Channel> {
+    let (borrower, refund_key) = (guard.keys.get_address(), guard.keys.payout.get_output_key());
+    let terms = LoanTerms { claim_txid, borrower, refund_key };
+    let bond = match guard.database.get(BONDS, &claim_txid)? {
+        Some(bond) => bond,
+        None => {
+            claim.check_open(guard, claim_txid)?;
+            fund_bond(guard, &terms, &find_lender(guard, claim_txid, claim, lender).await?).await?
+        }
+    };
+    let transaction: bitcoin::Transaction = bitcoin::consensus::deserialize(&bond.transaction)?;
+    let (lender, bond_txid) = (bond.lender, transaction.compute_txid().to_protocol());
+    let deadline = claim.height.add_blocks(guard.genesis.parameters.challenge_window);
+    let broadcast = Broadcast::new(transaction).with_anchor(bond.change_vout, guard.keys.payout);
+    guard.broadcaster.submit(vec![broadcast.with_deadline(deadline)]).await?;
+    let amount = guard.genesis.parameters.channel_bond;
+    report(BorrowerEvent::BondPosted { lender, amount, txid: bond_txid });
+    guard.base.wait_for_finality(&bond_txid.to_bitcoin()).await?;
+
+    let request = BorrowChannel { terms, bond_txid };
+    let call = || async { Ok(guard.peers.call(&lender, &request, SETUP_TIMEOUT).await?) };
+    let Some(mut lent) = retry_with_backoff("borrowing the channel", call).await else {
+        guard.database.remove(BONDS, &claim_txid)?;
+        bail!("lender {lender} has no spare left, and returns bond {bond_txid}");
+    };
+    let lender_key = get_member(guard, &lender)?.claim_key;
+    let cipher = SeedCipher::new(&guard.keys.payout, lender_key, bond_txid)?;
+    lent.held.seed_source = SeedSource::Borrowed(cipher.decrypt_seed(&lent.encrypted_seed)?);
+    store_channel(guard, *claim, lent).await
+}
+
+async fn find_lender(
+    guard: &Guard,
+    claim_txid: Txid,
+    claim: &FinalClaim,
+    lender: Option<Address>,
+) -> anyhow::Result<Member> {
+    let mut candidates = match lender {
+        Some(address) => vec![get_member(guard, &address)?],
+        None => list_signers(guard),
+    };
+    candidates.retain(|member| {
+        member.role == Role::CosigningWatcher && member.claim_root != claim.tree.root
+    });
+    let mut refusals = String::new();
+    for member in candidates {
+        match guard.peers.call(&member.address, &FindSpare { claim_txid }, CALL_TIMEOUT).await {
+            Ok(()) => return Ok(member),
+            Err(error) => refusals += &format!("\n{}: {error}", member.address),
+        }
+    }
+    bail!("no cosigning watcher lends a channel for Claim {claim_txid}{refusals}")
+}
+
+async fn fund_bond(guard: &Guard, terms: &LoanTerms, lender: &Member) -> anyhow::Result<Bond> {
+    let outputs = terms.build_bond_outputs(guard, lender.claim_key);
+    let funded = guard.broadcaster.fund(outputs.into()).await;
+    let funded = funded
+        .context("cannot pay the bond; fund the base address that `tovana key show` prints")?;
+    let transaction = bitcoin::consensus::serialize(&funded.transaction);
+    let bond = Bond { lender: lender.address, transaction, change_vout: funded.change_vout };
+    guard.database.put(BONDS, &terms.claim_txid, &bond)?;
+    Ok(bond)
+}
+
+/// Checks the channel as its first challenger did: a wrong statement could not be won.
+async fn store_channel(
+    guard: &Guard,
+    claim: FinalClaim,
+    lent: LentChannel,
+) -> anyhow::Result<Channel> {
+    let LentChannel { mut held, acceptance, reject_signature, .. } = lent;
+    let (start_height, root) = (held.channel.get_start_height(), held.channel.get_root());
+    let statement = build_statement(guard, start_height, root, claim.tree.root).await?;
+    run_blocking(guard, move |guard| {
+        let (offer, seed) = (held.channel.offer.clone(), held.derive_seed(&guard.keys));
+        offer.verify(&guard.network_id, &guard.genesis.parameters, &statement, claim.tree.key)?;
+        ensure!(offer.matches_seed(&seed), "the seed is not the channel's");
+        let graph = acceptance.verify(&offer)?;
+        held.channel = Channel::new(held.channel.kind, offer, &graph);
+        let reject_tree = held.channel.get_reject_tree();
+        let reject = Reject::new(&claim.tree, &reject_tree, claim.vault_index);
+        ensure!(
+            reject.is_some_and(|reject| reject.verify_signature(&reject_signature)),
+            "the channel's Reject signature is invalid"
+        );
+        store_single_signature(guard, &reject_tree, claim.vault_index, &reject_signature)?;
+        let channel = held.channel.clone();
+        guard.channels.insert_held(held, &acceptance).map(|()| channel)
+    })
+    .await
+}
+
+async fn follow_game(
+    guard: &Guard,
+    channel: &Channel,
+    claim_txid: Txid,
+    claim: &FinalClaim,
+    mut report: impl FnMut(BorrowerEvent),
+) -> anyhow::Result<()> {
+    let repay_height = claim.height.add_blocks(guard.genesis.parameters.claim_timeout);
+    let connector = OutPoint { txid: claim_txid, vout: CLAIM_CONNECTOR_VOUT };
+    let mut heights = guard.base.subscribe();
+    let mut reported = None;
+    loop {
+        let chain = ChainView::new(guard);
+        let challenge = chain.find_challenge(channel)?;
+        let transcript =
+            challenge.map(|challenge| Transcript::read(&chain, challenge)).transpose()?;
+        if let Some(transcript) = transcript.filter(|latest| Some(latest) != reported.as_ref()) {
+            report(BorrowerEvent::GameAdvanced(reported.insert(transcript).clone()));
+        }
+        // The game is played to its end even if another challenger's Reject comes first, because
+        // a Dismiss would cost the bond.
+        match (reported.as_ref().and_then(|game| game.outcome), chain.find_spender(connector)?) {
+            (Some(Outcome::Dismissed(_)), _) => bail!("the claimant dismissed the challenge"),
+            (Some(_), Some(spender)) => {
+                ensure!(spender.height < repay_height, "the Claim was not rejected in time");
+                report(BorrowerEvent::ClaimRejected(spender));
+                return Ok(());
+            }
+            _ => heights.changed().await?,
+        }
+    }
+}

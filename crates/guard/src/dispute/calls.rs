@@ -1,0 +1,100 @@
+//! The calling side of [`messages`](super::messages). Each call verifies the claimant's answer.
+
+use anyhow::ensure;
+use tokio::task::{self, JoinSet};
+use tovana_bridge::Reject;
+use tovana_dispute::graph::Graph;
+use tovana_dispute::setup::{Acceptance, Offer};
+use tovana_protocol::graph::{ClaimTree, FanOutTree};
+use tovana_protocol::{Address, Signature, VaultIndex, decode};
+
+use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SETUP_TIMEOUT, SignRejects};
+use super::records::ChannelReceipt;
+use super::relay::{RELAY_TIMEOUT, RelayCall, RelayedRequest};
+use super::roles::{is_standing_watcher, list_signers};
+use crate::Guard;
+use crate::peer::PeerRequest;
+
+pub async fn open_channel(
+    guard: &Guard,
+    claimant: Address,
+    offer: &Offer,
+) -> anyhow::Result<(Acceptance, Graph)> {
+    let (request, offer) = (OpenChannel { offer: offer.clone() }, offer.clone());
+    call_claimant(guard, claimant, request, RelayedRequest::Open, move |acceptance| {
+        let graph = acceptance.verify(&offer)?;
+        Ok((acceptance, graph))
+    })
+    .await
+}
+
+/// The receipt names the same parties and kind, but at the claimant's limit not the same channel.
+pub async fn confirm_channel(
+    guard: &Guard,
+    claimant: Address,
+    request: ConfirmChannel,
+) -> anyhow::Result<ChannelReceipt> {
+    let network_id = guard.network_id;
+    let expected = (claimant, request.offer.terms.bond.challenger, request.kind);
+    call_claimant(guard, claimant, request, RelayedRequest::Confirm, move |receipt| {
+        let actual = (receipt.terms.claimant, receipt.terms.challenger, receipt.terms.kind);
+        ensure!(actual == expected, "the receipt is for {actual:?}; expected {expected:?}");
+        receipt.verify_signatures(&network_id)?;
+        Ok(receipt)
+    })
+    .await
+}
+
+pub async fn request_rejects(
+    guard: &Guard,
+    claimant: Address,
+    (claim_tree, reject_tree): (ClaimTree, FanOutTree),
+    page: RejectPage,
+) -> anyhow::Result<Vec<Signature>> {
+    let request = SignRejects { reject_root: reject_tree.root, page };
+    call_claimant(guard, claimant, request, RelayedRequest::Rejects, move |signatures| {
+        let (actual, expected) = (signatures.len(), page.get_indexes().len());
+        ensure!(actual == expected, "got {actual} Reject signatures; expected {expected}");
+        for (index, signature) in page.get_indexes().zip(&signatures) {
+            let reject = Reject::new(&claim_tree, &reject_tree, VaultIndex(index));
+            let is_valid = reject.is_some_and(|reject| reject.verify_signature(signature));
+            ensure!(is_valid, "the Reject signature of vault {index} is invalid");
+        }
+        Ok(signatures)
+    })
+    .await
+}
+
+/// A standing watcher that gets no valid answer repeats the call through every signer.
+async fn call_claimant<R: PeerRequest, T: Send + 'static>(
+    guard: &Guard,
+    claimant: Address,
+    request: R,
+    to_relayed: fn(R) -> RelayedRequest,
+    verify: impl FnOnce(R::Response) -> anyhow::Result<T> + Clone + Send + Sync + 'static,
+) -> anyhow::Result<T> {
+    let check_answer = |answer: anyhow::Result<R::Response>| {
+        let verify = verify.clone();
+        async move { task::spawn_blocking(move || verify(answer?)).await? }
+    };
+    let answer = guard.peers.call(&claimant, &request, SETUP_TIMEOUT).await;
+    let result = check_answer(answer.map_err(Into::into)).await;
+    if result.is_ok() || !is_standing_watcher(guard, &guard.keys.get_address()) {
+        return result;
+    }
+
+    let call = RelayCall { claimant, request: to_relayed(request) };
+    let mut relays = JoinSet::new();
+    for signer in list_signers(guard).into_iter().filter(|signer| signer.address != claimant) {
+        let (guard, call) = (guard.clone(), call.clone());
+        relays.spawn(async move {
+            Ok(decode(&guard.peers.call(&signer.address, &call, RELAY_TIMEOUT).await?)?)
+        });
+    }
+    while let Some(answer) = relays.join_next().await {
+        if let Ok(value) = check_answer(answer?).await {
+            return Ok(value);
+        }
+    }
+    result
+}

@@ -1,0 +1,89 @@
+//! The finalized base chain, as the dispute state machines read it.
+
+use std::ops::RangeInclusive;
+
+use tovana_chain::Follower;
+use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_dispute::{ChainError, FinalizedChain, Inclusion, Outcome, Transcript};
+use tovana_protocol::BaseHeight;
+use tovana_protocol::base::{OutPoint, Tag, Txid};
+
+use super::records::{Channel, MAX_CHANNEL_AGE_BLOCKS};
+use crate::Guard;
+
+/// The follower's chain, up to the height that was final when the view was made.
+pub struct ChainView {
+    follower: Follower,
+    pub height: BaseHeight,
+}
+
+impl ChainView {
+    pub fn new(guard: &Guard) -> Self {
+        Self { follower: guard.base.clone(), height: guard.base.get_finalized_height() }
+    }
+
+    /// Whether the claimant still signs Rejects for the channel.
+    pub fn is_live(&self, channel: &Channel) -> Result<bool, ChainError> {
+        let age_blocks = self.height.count_blocks_since(channel.get_start_height());
+        Ok(age_blocks < MAX_CHANNEL_AGE_BLOCKS && self.find_spender(channel.get_root())?.is_none())
+    }
+
+    /// Returns `None` unless the channel's own Challenge is final.
+    pub fn find_challenge(&self, channel: &Channel) -> Result<Option<Inclusion>, ChainError> {
+        Ok(self
+            .find_spender(channel.get_root())?
+            .filter(|spend| spend.txid == channel.challenge_txid))
+    }
+
+    /// Whether the channel's game has begun and has no outcome yet.
+    pub fn is_in_play(&self, channel: &Channel) -> Result<bool, ChainError> {
+        Ok(self.find_challenge(channel)?.is_some() && self.find_outcome(channel)?.is_none())
+    }
+
+    pub fn find_outcome(&self, channel: &Channel) -> Result<Option<Outcome>, ChainError> {
+        let Some(challenge) = self.find_challenge(channel)? else { return Ok(None) };
+        Transcript::read_outcome(self, challenge)
+    }
+
+    /// Lists the tagged transactions of `heights` that have `output_count` outputs.
+    /// A missing block is an error, never the end of the list.
+    pub fn scan_tags(
+        &self,
+        heights: RangeInclusive<u32>,
+        output_count: usize,
+    ) -> Result<Vec<(Inclusion, Tag)>, ChainError> {
+        let mut tags = Vec::new();
+        for height in heights.map(BaseHeight) {
+            let block = self.follower.get_finalized_block(height).map_err(ChainError::new)?;
+            let block = block.ok_or_else(|| ChainError::new(format!("no block {height}")))?;
+            for (transaction, txid) in block.block.txdata.iter().zip(&block.txids) {
+                if transaction.output.len() == output_count
+                    && let Some(output) = transaction.output.last()
+                    && let Some(tag) = Tag::from_script(output.script_pubkey.as_bytes())
+                {
+                    tags.push((Inclusion { txid: txid.to_protocol(), height }, tag));
+                }
+            }
+        }
+        Ok(tags)
+    }
+}
+
+impl FinalizedChain for ChainView {
+    fn find_spender(&self, outpoint: OutPoint) -> Result<Option<Inclusion>, ChainError> {
+        let spend = self.follower.get_spend(&outpoint.to_bitcoin()).map_err(ChainError::new)?;
+        Ok(spend
+            .map(|spend| Inclusion {
+                txid: spend.txid.to_protocol(),
+                height: spend.position.height,
+            })
+            .filter(|inclusion| inclusion.height <= self.height))
+    }
+
+    fn get_transaction(&self, txid: Txid) -> Result<bitcoin::Transaction, ChainError> {
+        let transaction = self.follower.get_transaction(&txid.to_bitcoin());
+        transaction
+            .map_err(ChainError::new)?
+            .ok_or_else(|| ChainError::new(format!("no transaction {txid}")))
+    }
+}

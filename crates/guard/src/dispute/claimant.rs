@@ -1,0 +1,64 @@
+//! Defends this node in every channel whose Challenge is final.
+
+use std::sync::Arc;
+
+use tokio::sync::Notify;
+use tovana_circuit::{Asserter, Statement};
+use tovana_dispute::Claimant;
+
+use super::chain_view::ChainView;
+use super::games::play_moves;
+use super::records::AcceptedChannel;
+use super::tasks::TaskSet;
+use crate::{Guard, Service};
+use tovana_transport::run_blocking;
+
+/// `build_asserter` supplies the wire values of each game.
+pub fn build_claimant_service<A: Asserter + Send + 'static>(
+    build_asserter: impl Fn(&Guard, Statement) -> A + Clone + Send + Sync + 'static,
+) -> Service {
+    Service::from_task("defender", move |guard| watch_channels(guard, build_asserter.clone()))
+}
+
+async fn watch_channels<A: Asserter + Send + 'static>(
+    guard: Guard,
+    build_asserter: impl Fn(&Guard, Statement) -> A,
+) -> anyhow::Result<()> {
+    let mut games = TaskSet::new();
+    let mut heights = guard.base.subscribe();
+    let mut channel_changes = guard.channels.subscribe();
+    loop {
+        games.reap_tasks("the defence of a channel");
+        let chain = ChainView::new(&guard);
+        for accepted in guard.channels.list_accepted() {
+            let channel = &accepted.channel;
+            if !games.is_started(&channel.id) && chain.is_in_play(channel)? {
+                let asserter = build_asserter(&guard, channel.offer.terms.statement);
+                games.start(channel.id, defend_channel(guard.clone(), accepted, asserter));
+            }
+        }
+        tokio::select! {
+            result = heights.changed() => result?,
+            result = channel_changes.changed() => result?,
+        }
+    }
+}
+
+async fn defend_channel(
+    guard: Guard,
+    accepted: Arc<AcceptedChannel>,
+    asserter: impl Asserter + Send + 'static,
+) -> anyhow::Result<()> {
+    let AcceptedChannel { channel, confirmation, .. } = accepted.as_ref().clone();
+    tracing::warn!(channel = %channel.id, challenger = %channel.get_challenger(), "challenged");
+    let mut claimant = run_blocking(&guard, move |guard| {
+        let offer = &accepted.channel.offer;
+        let graph = confirmation.verify(offer, &guard.keys)?;
+        Ok(Claimant::new(graph, offer, confirmation, &guard.keys, asserter))
+    })
+    .await?;
+    let take_move = move |chain: &ChainView| claimant.take_move(chain);
+    let outcome = play_moves(&guard, &channel, &Notify::new(), take_move).await?;
+    tracing::info!(channel = %channel.id, ?outcome, "the game against this node has ended");
+    Ok(())
+}

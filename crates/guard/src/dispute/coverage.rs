@@ -1,0 +1,111 @@
+//! What vault presigning asks about channels. A channel is named by its reject tree.
+
+use tovana_chain::ToBitcoin;
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::{Address, Member};
+
+use super::chain_view::ChainView;
+use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
+use super::roles::{ChallengerRole, find_role, has_claimed_falsely, is_standing_watcher};
+use crate::{Guard, NodeKind};
+
+/// Why this node signs no vault together with a claimant.
+#[derive(Debug, thiserror::Error)]
+pub enum CoverageError {
+    #[error("this watcher has no unused channel against claimant {0}")]
+    NoChannel(Address),
+    #[error("claimant {0} has made a false claim")]
+    FalseClaim(Address),
+    #[error("claimant {claimant} refuses standing watcher {watcher}")]
+    Refusal { claimant: Address, watcher: Address },
+    #[error(transparent)]
+    Unknown(#[from] anyhow::Error),
+}
+
+/// Lists the channels for which this node, as claimant, signs Reject when it presigns a vault.
+/// It never signs for a tree that a peer names.
+pub fn list_accepted(guard: &Guard) -> anyhow::Result<Vec<FanOutTree>> {
+    let chain = ChainView::new(guard);
+    let mut trees = Vec::new();
+    for accepted in guard.channels.list_accepted() {
+        let channel = &accepted.channel;
+        let role = find_role(guard, &channel.get_challenger());
+        if channel.kind == ChannelKind::Primary
+            && role.is_some_and(|role| role != ChallengerRole::Operator)
+            && chain.is_live(channel)?
+        {
+            trees.push(channel.get_reject_tree());
+        }
+    }
+    Ok(trees)
+}
+
+/// Lists the channels for which this node, as signer, requires a valid Reject from `claimant`.
+pub fn list_required(guard: &Guard, member: &Member) -> Result<Vec<FanOutTree>, CoverageError> {
+    let claimant = &member.address;
+    if *claimant == guard.keys.get_address() {
+        return Ok(Vec::new());
+    }
+    if has_claimed_falsely(guard, member) {
+        return Err(CoverageError::FalseClaim(*claimant));
+    }
+    for (&(refuser, watcher), refusal) in guard.channels.refusals.read().iter() {
+        if refuser == *claimant && refusal.is_overdue(guard, member) {
+            return Err(CoverageError::Refusal { claimant: refuser, watcher });
+        }
+    }
+    let mut trees = list_standing_channels(guard, claimant)?;
+    if guard.kind == NodeKind::Watcher {
+        let own_tree = find_own_channel(guard, member)?;
+        trees.push(own_tree.ok_or(CoverageError::NoChannel(*claimant))?);
+    }
+    Ok(trees)
+}
+
+/// Returns once a cosigning watcher has a channel against each of `claimants` that needs one.
+pub async fn wait_until_covered(guard: &Guard, claimants: &[Member]) {
+    let mut changes = guard.channels.subscribe();
+    let lacks_channel =
+        |claimant| matches!(list_required(guard, claimant), Err(CoverageError::NoChannel(_)));
+    while claimants.iter().any(lacks_channel) && changes.changed().await.is_ok() {}
+}
+
+/// Stops requiring a channel earlier than the claimant stops signing for it: at the first
+/// confirmation of a spend of its root, and at a lower age.
+pub(super) fn list_standing_channels(
+    guard: &Guard,
+    claimant: &Address,
+) -> anyhow::Result<Vec<FanOutTree>> {
+    let height = guard.base.get_finalized_height();
+    let mut trees = Vec::new();
+    for receipt in guard.channels.list_announced(claimant) {
+        let terms = receipt.terms;
+        if is_standing_watcher(guard, &terms.challenger)
+            && height.count_blocks_since(terms.start_height) < REPLACEMENT_AGE_BLOCKS * 3 / 2
+            && is_unspent(guard, terms.channel_root)?
+        {
+            trees.push(terms.reject_tree);
+        }
+    }
+    Ok(trees)
+}
+
+fn find_own_channel(guard: &Guard, claimant: &Member) -> anyhow::Result<Option<FanOutTree>> {
+    let mut channels = guard.channels.list_held();
+    channels.retain(|held| {
+        held.channel.offer.terms.get_claim_tree() == claimant.get_claim_tree()
+            && held.channel.kind == ChannelKind::Primary
+    });
+    channels.sort_by_key(|held| held.channel.get_start_height());
+    for held in channels.iter().rev() {
+        if is_unspent(guard, held.channel.get_root())? {
+            return Ok(Some(held.channel.get_reject_tree()));
+        }
+    }
+    Ok(None)
+}
+
+fn is_unspent(guard: &Guard, outpoint: OutPoint) -> anyhow::Result<bool> {
+    Ok(guard.base.get_spend(&outpoint.to_bitcoin())?.is_none())
+}

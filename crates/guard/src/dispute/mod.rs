@@ -1,0 +1,74 @@
+//! The node's part in disputes.
+//!
+//! | Service | Side | Duty |
+//! |---|---|---|
+//! | `channel-opener` | challenger | keeps a channel, and spares, against each claimant |
+//! | `reject-prefetcher` | challenger | collects each channel's Reject signatures ahead of the vaults |
+//! | `challenger` | challenger | plays against a claimant that made a false claim, then rejects |
+//! | `lender` | challenger | lends spare channels against a bond, and settles the bond |
+//! | `channel-announcer` | standing watcher | makes every signer require its Reject signatures |
+//! | `channel-relay` | signer | repeats a standing watcher's refused call, and excludes the refuser |
+//! | `channel-acceptor` | claimant | answers channel setup, and signs Rejects |
+//! | `defender` | claimant | defends itself against a Challenge |
+//! | `channel-backup` | both | stores channel data on peers, and recovers it |
+//! | `label-holder` | operator | stores the labels of Asserts that a challenger answers before finality |
+//! | `dispute-index` | anyone | shows each game on the chain |
+//!
+//! Only channels and those labels are stored. The rest of a game is read from the finalized chain,
+//! so a service that restarts at any point makes the same moves again.
+
+mod acceptor;
+pub(crate) mod announcer;
+pub(crate) mod backup;
+mod borrower;
+mod calls;
+mod chain_view;
+mod challenger;
+mod claimant;
+mod coverage;
+mod fee_reserve;
+mod games;
+mod index;
+pub(crate) mod labels;
+mod lender;
+pub(crate) mod loan;
+pub(crate) mod messages;
+mod opener;
+mod prefetcher;
+mod records;
+pub(crate) mod rejects;
+pub(crate) mod relay;
+mod roles;
+mod seed_cipher;
+mod store;
+mod tasks;
+
+pub use borrower::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
+pub use challenger::play_challenger;
+pub use claimant::build_claimant_service;
+pub use coverage::{CoverageError, list_accepted, list_required, wait_until_covered};
+pub use records::{ChannelKind, HeldChannel};
+pub use store::Channels;
+use tovana_circuit::Player;
+
+use crate::{Guard, Service};
+
+pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
+    vec![
+        opener::build_service(guard),
+        prefetcher::build_service(),
+        Service::from_routes("reject-server", rejects::build_routes(guard)),
+        challenger::build_service(guard),
+        lender::build_service(guard),
+        announcer::build_service(guard),
+        relay::build_service(guard),
+        acceptor::build_service(guard),
+        build_claimant_service(|guard, statement| {
+            Player::new(statement, guard.settlement.get_prover())
+        }),
+        backup::build_service(guard),
+        labels::build_service(guard),
+        index::build_service(guard),
+        Service::from_task("fee-reserve", fee_reserve::watch_fee_reserve),
+    ]
+}

@@ -1,0 +1,177 @@
+//! Makes a claimant serve standing watchers.
+//!
+//! A standing watcher signs no vaults, so it cannot refuse a claimant that refuses it. It asks
+//! the signers to repeat its call. A signer that gets no valid answer to a valid call leaves the
+//! claimant out of new vaults, and repeats the call by itself until it does get one.
+
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, anyhow, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::sync::Semaphore;
+use tovana_dispute::setup::Offer;
+use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::{Address, BaseHeight, Member, Role, encode};
+
+use super::acceptor::verify_offer;
+use super::calls;
+use super::coverage::list_standing_channels;
+use super::messages::{ConfirmChannel, MAX_CHANNEL_BYTES, OpenChannel, SETUP_TIMEOUT, SignRejects};
+use super::prefetcher::get_last_page;
+use super::records::ChannelKind;
+use super::roles::{get_member, is_standing_watcher};
+use crate::peer::{self, PeerRequest};
+use crate::{Guard, Service};
+use tovana_transport::run_blocking;
+
+/// Relaying a confirmation takes two setup calls.
+pub const RELAY_TIMEOUT: Duration = SETUP_TIMEOUT.saturating_mul(2);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_RELAYS: usize = 8;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct RelayCall {
+    pub claimant: Address,
+    pub request: RelayedRequest,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum RelayedRequest {
+    Open(OpenChannel),
+    Confirm(ConfirmChannel),
+    Rejects(SignRejects),
+}
+
+impl PeerRequest for RelayCall {
+    const NAME: &str = "relay-channel-call";
+    const MAX_BYTES: usize = MAX_CHANNEL_BYTES;
+    /// The claimant's encoded answer.
+    type Response = Vec<u8>;
+}
+
+/// A valid call that got no valid answer.
+#[derive(Clone)]
+pub struct Refusal {
+    call: Arc<RelayCall>,
+    first_height: BaseHeight,
+}
+
+impl Refusal {
+    /// A cosigning watcher may lag by `availability_window`, and cannot check an offer meanwhile.
+    /// Leaving it out would stop all deposits, so its refusal counts only after that.
+    pub fn is_overdue(&self, guard: &Guard, claimant: &Member) -> bool {
+        let age_blocks = guard.base.get_finalized_height().count_blocks_since(self.first_height);
+        claimant.role == Role::Operator || age_blocks > guard.genesis.parameters.availability_window
+    }
+}
+
+/// Whose fault a failed call is. Only the claimant's counts as a refusal.
+enum Fault {
+    Watcher(anyhow::Error),
+    Claimant(anyhow::Error),
+}
+
+pub fn build_service(guard: &Guard) -> Service {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_RELAYS));
+    let routes = peer::route(guard, move |guard: Guard, watcher, call: RelayCall| {
+        let permits = permits.clone();
+        async move {
+            let _permit = permits.acquire().await?;
+            relay_call(&guard, watcher, Arc::new(call)).await
+        }
+    });
+    Service::from_task("channel-relay", retry_refused_calls).with_routes(routes)
+}
+
+async fn retry_refused_calls(guard: Guard) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        let refusals = guard.channels.refusals.read().clone();
+        let retries =
+            refusals.into_iter().map(|(key, refusal)| relay_call(&guard, key.1, refusal.call));
+        futures::future::join_all(retries).await;
+    }
+}
+
+async fn relay_call(
+    guard: &Guard,
+    watcher: Address,
+    call: Arc<RelayCall>,
+) -> anyhow::Result<Vec<u8>> {
+    let (claimant, result) = (call.claimant, forward_call(guard, watcher, &call).await);
+    let mut refusals = guard.channels.refusals.write();
+    match (refusals.entry((claimant, watcher)), &result) {
+        (Entry::Vacant(entry), Err(Fault::Claimant(_))) => {
+            tracing::warn!(%claimant, %watcher, "a claimant refuses a standing watcher");
+            entry.insert(Refusal { call, first_height: guard.base.get_finalized_height() });
+        }
+        // Serving some other call does not make up for the refused one.
+        (Entry::Occupied(entry), Ok(_) | Err(Fault::Watcher(_)))
+            if Arc::ptr_eq(&entry.get().call, &call) =>
+        {
+            entry.remove();
+        }
+        _ => {}
+    }
+    result.map_err(|(Fault::Watcher(error) | Fault::Claimant(error))| error)
+}
+
+async fn forward_call(guard: &Guard, watcher: Address, call: &RelayCall) -> Result<Vec<u8>, Fault> {
+    if !is_standing_watcher(guard, &watcher) {
+        return Err(Fault::Watcher(anyhow!("{watcher} is not a standing watcher")));
+    }
+    let claimant = get_member(guard, &call.claimant).map_err(Fault::Watcher)?;
+    let open_channel = async |offer: &Offer| {
+        check_offer(guard, watcher, &claimant, offer).await.map_err(Fault::Watcher)?;
+        calls::open_channel(guard, claimant.address, offer).await.map_err(Fault::Claimant)
+    };
+    match &call.request {
+        RelayedRequest::Open(request) => Ok(encode(&open_channel(&request.offer).await?.0)),
+        RelayedRequest::Confirm(request) => {
+            let (_, graph) = open_channel(&request.offer).await?;
+            let request = ConfirmChannel { kind: ChannelKind::Primary, ..request.clone() };
+            request
+                .clone()
+                .verify(&guard.network_id, claimant.address, &graph)
+                .map_err(Fault::Watcher)?;
+            let receipt = calls::confirm_channel(guard, claimant.address, request).await;
+            let receipt = receipt.map_err(Fault::Claimant)?;
+            run_blocking(guard, move |guard| guard.channels.insert_announced(&[receipt]))
+                .await
+                .map_err(Fault::Watcher)?;
+            Ok(encode(&receipt))
+        }
+        RelayedRequest::Rejects(request) => {
+            let reject_tree =
+                check_page(guard, &claimant.address, request).map_err(Fault::Watcher)?;
+            let trees = (claimant.get_claim_tree(), reject_tree);
+            let answer = calls::request_rejects(guard, claimant.address, trees, request.page);
+            Ok(encode(&answer.await.map_err(Fault::Claimant)?))
+        }
+    }
+}
+
+async fn check_offer(
+    guard: &Guard,
+    watcher: Address,
+    claimant: &Member,
+    offer: &Offer,
+) -> anyhow::Result<()> {
+    let challenger = offer.terms.bond.challenger;
+    ensure!(challenger == watcher, "the offer is from {challenger}; expected {watcher}");
+    verify_offer(guard, claimant, offer).await
+}
+
+fn check_page(
+    guard: &Guard,
+    claimant: &Address,
+    request: &SignRejects,
+) -> anyhow::Result<FanOutTree> {
+    ensure!(request.page <= get_last_page(guard), "page {} has no vaults", request.page.0);
+    let mut trees = list_standing_channels(guard, claimant)?.into_iter();
+    trees
+        .find(|tree| tree.root == request.reject_root)
+        .with_context(|| format!("no announced channel has reject root {}", request.reject_root))
+}

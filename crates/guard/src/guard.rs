@@ -1,0 +1,201 @@
+//! The state that the guard's services share.
+
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context as _, anyhow};
+use tokio::sync::Mutex;
+use tovana_api::Network;
+use tovana_chain::{BaseClient, Broadcaster, Follower, Keys};
+use tovana_ledger::Queries;
+use tovana_protocol::{Action, Address, Genesis, NetworkId, Receipt, SignedAction};
+use tovana_storage::{Database, Table};
+use tovana_transport::Metrics;
+use tovana_transport::peer::Peers;
+
+use crate::cosign::{Cosigner, GraphStore};
+use crate::dispute::Channels;
+use crate::health::Health;
+use crate::mirror::Mirror;
+use crate::settlement::{GenesisLoader, SettlementHandle};
+use crate::side_chain::{ExecuteError, SegmentSource, SideChain};
+
+/// The network and the node to which a data directory belongs.
+const OWNER: Table<(), (NetworkId, Address)> = Table::new("owner");
+
+/// Which duties the process performs. Its seat and stake are facts of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeKind {
+    Operator,
+    Watcher,
+}
+
+pub struct Config {
+    pub kind: NodeKind,
+    pub network: Network,
+    pub keys: Keys,
+    pub data_directory: PathBuf,
+    pub mirror_directory: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Guard(Arc<Shared>);
+
+pub struct Shared {
+    pub kind: NodeKind,
+    pub network: Network,
+    pub genesis: Arc<Genesis>,
+    pub network_id: NetworkId,
+    pub keys: Keys,
+    pub data_directory: PathBuf,
+    /// Each service defines its own tables.
+    pub database: Database,
+    pub(crate) mirror: Mirror,
+    pub base: Follower,
+    /// Spends the coins of `keys.payout`. Nothing else may.
+    pub broadcaster: Broadcaster,
+    pub channels: Channels,
+    pub graphs: GraphStore,
+    pub(crate) cosigner: Cosigner,
+    pub peers: Peers,
+    pub metrics: Metrics,
+    pub health: Health,
+    pub(crate) side_chain: Arc<dyn SideChain>,
+    pub(crate) segments: Arc<dyn SegmentSource>,
+    pub settlement: SettlementHandle,
+    /// Held from reading the account's nonce until the action is final.
+    nonce_lock: Mutex<()>,
+}
+
+/// The parts of a guard that the replica needs in order to start.
+pub struct GuardBuilder {
+    pub base: Follower,
+    pub peers: Peers,
+    config: Config,
+    database: Database,
+    mirror: Mirror,
+}
+
+impl GuardBuilder {
+    pub async fn open(config: Config) -> anyhow::Result<Self> {
+        let Config { network, keys, data_directory, .. } = &config;
+        network.genesis.validate()?;
+        let network_id = network.genesis.compute_network_id();
+        let database = open_database(&config, network_id)?;
+        let owner = (network_id, keys.get_address());
+        let mirror = Mirror::open(config.mirror_directory.as_deref(), data_directory, owner)?;
+
+        let peers = Peers::new(network_id, keys.identity.clone())?;
+        for node in &network.nodes {
+            peers.insert(node.address, &node.api_url, node.p2p_address);
+        }
+        let client = BaseClient::new(&network.base_url);
+        let base = Follower::start(client, &network.genesis, data_directory).await?;
+        Ok(Self { base, peers, config, database, mirror })
+    }
+
+    /// Loads the newest settlement snapshot, which blocks.
+    pub fn build(
+        self,
+        side_chain: Arc<dyn SideChain>,
+        segments: Arc<dyn SegmentSource>,
+        load_genesis_ledger: GenesisLoader,
+    ) -> anyhow::Result<Guard> {
+        let Self { base, peers, config, database, mirror } = self;
+        let broadcaster =
+            Broadcaster::start(base.clone(), config.keys.payout, &config.data_directory)?;
+        let related = side_chain.get_head().ledger;
+        let settlement = SettlementHandle::open(
+            &config,
+            load_genesis_ledger,
+            &base,
+            segments.clone(),
+            &related,
+        )?;
+        let Config { kind, network, keys, data_directory, .. } = config;
+        Ok(Guard(Arc::new(Shared {
+            kind,
+            genesis: Arc::new(network.genesis.clone()),
+            network_id: network.genesis.compute_network_id(),
+            network,
+            keys,
+            channels: Channels::open(&database, &data_directory, &mirror)?,
+            graphs: GraphStore::open(&data_directory, &mirror)?,
+            data_directory,
+            database,
+            mirror,
+            cosigner: Cosigner::new()?,
+            base,
+            broadcaster,
+            peers,
+            metrics: Metrics::default(),
+            health: Health::default(),
+            side_chain,
+            segments,
+            settlement,
+            nonce_lock: Mutex::default(),
+        })))
+    }
+}
+
+impl Guard {
+    pub fn is_mirrored(&self) -> bool {
+        self.mirror.is_enabled()
+    }
+
+    /// Completes when a store has failed. Only a restart opens it again, and a node that carried
+    /// on would look healthy while it missed Claims and moves.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        tokio::select! {
+            error = self.base.wait_for_failure() => anyhow!("{error}"),
+            error = self.broadcaster.wait_for_failure() => anyhow!("broadcast store: {error}"),
+            error = self.graphs.wait_for_failure() => anyhow!("graph store: {error}"),
+            error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
+        }
+    }
+
+    /// Signs `action` with the node's own account, and waits for its receipt. After a timeout it
+    /// may still execute, so callers decide from the ledger's state whether to try again.
+    pub async fn execute_action(&self, action: Action) -> Result<Receipt, ExecuteError> {
+        let _guard = self.nonce_lock.lock().await;
+        let nonce = self.side_chain.get_head().ledger.get_account(&self.keys.get_address()).nonce;
+        let signed = SignedAction::sign(&self.network_id, &self.keys.identity, nonce, action);
+        self.side_chain.execute(signed.into()).await
+    }
+}
+
+impl Deref for Guard {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl AsRef<Peers> for Guard {
+    fn as_ref(&self) -> &Peers {
+        &self.peers
+    }
+}
+
+/// Refuses a data directory of another node or network, whose votes and labels are not ours.
+fn open_database(config: &Config, network_id: NetworkId) -> anyhow::Result<Database> {
+    let directory = config.data_directory.display();
+    std::fs::create_dir_all(&config.data_directory)
+        .with_context(|| format!("cannot create data directory {directory}"))?;
+    let database = Database::open(&config.data_directory.join("node.redb"))?;
+    let owner = (network_id, config.keys.get_address());
+    match database.get(OWNER, &())? {
+        None => database.put(OWNER, &(), &owner)?,
+        Some(stored) => anyhow::ensure!(
+            stored == owner,
+            "data directory {directory} belongs to node {} of network {}, not node {} of network {}",
+            stored.1,
+            stored.0,
+            owner.1,
+            owner.0,
+        ),
+    }
+    Ok(database)
+}

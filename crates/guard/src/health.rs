@@ -1,0 +1,59 @@
+//! Which duties are failing now. Each makes the node unready and fires an alert.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    BaseView,
+    Broadcast,
+    FeeReserve,
+    Settlement,
+    CheckpointData,
+    Store,
+    Mirror,
+    Channels,
+    Game,
+    Rejects,
+    Lease,
+    Cosigning,
+    Payout,
+    Repayment,
+}
+
+/// Cheap to clone. Each duty has one reporter, because the last report replaces the others.
+#[derive(Clone, Default)]
+pub struct Health(Arc<Mutex<BTreeMap<Duty, String>>>);
+
+impl Health {
+    /// An error names the cause and the remedy. `Ok` ends the duty's failure.
+    pub fn report(&self, duty: Duty, result: Result<(), impl Display>) {
+        match result {
+            Ok(()) => {
+                if self.0.lock().remove(&duty).is_some() {
+                    tracing::info!(%duty, "a duty has recovered");
+                }
+            }
+            Err(error) => {
+                if self.0.lock().insert(duty, format!("{error:#}")).is_none() {
+                    tracing::error!(%duty, "a duty is failing: {error:#}");
+                }
+            }
+        }
+    }
+
+    pub fn list_failures(&self) -> BTreeMap<Duty, String> {
+        self.0.lock().clone()
+    }
+}
+
+impl Display for Duty {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}

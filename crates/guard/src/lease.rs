@@ -1,0 +1,66 @@
+//! A cosigning watcher's lease. While it is live, the ledger registers no vault without the watcher.
+//!
+//! Renewal needs only the base ledger, so a watcher that lags behind the side ledger keeps its lease.
+
+use tovana_chain::Post;
+use tovana_ledger::{MemberRecord, Queries};
+use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::{Address, BaseHeight, Parameters, Role};
+use tovana_state::Tree;
+
+use crate::{Guard, NodeKind, Service};
+
+pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
+    match guard.kind {
+        NodeKind::Watcher => vec![Service::from_task("lease", renew_lease)],
+        NodeKind::Operator => Vec::new(),
+    }
+}
+
+/// Returns the last base height of the lease, or `None` for an operator.
+pub fn get_lease_end(record: &MemberRecord, parameters: &Parameters) -> Option<BaseHeight> {
+    let is_watcher = record.member.role == Role::CosigningWatcher;
+    is_watcher.then(|| record.last_seen.add_blocks(parameters.cosigner_lease))
+}
+
+async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
+    let interval = guard.genesis.parameters.lease_renewal_interval;
+    loop {
+        guard.base.wait_until_synced().await;
+        let tip = guard.base.get_tip_height();
+        let next_height = tip.add_blocks(interval);
+
+        let is_seated = is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address());
+        // The next renewal supersedes one that is still unconfirmed, so the handle ends with it.
+        let _handle = is_seated.then(|| {
+            let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);
+            guard
+                .broadcaster
+                .post(Post::from_tag(&Tag::LeaseRenewal(renewal)).with_deadline(next_height))
+        });
+        guard.base.wait_for_tip(next_height).await;
+    }
+}
+
+/// The replica's ledger shows a new seat first. But a colluding quorum can feed it a fork in which
+/// the seat is lost, and only the settled ledger is proof against that.
+fn is_seated_in_any(ledgers: [Tree; 2], address: &Address) -> bool {
+    ledgers.iter().filter_map(|ledger| ledger.get_member(address)).any(|member| member.has_seat())
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::VaultIndex;
+
+    use super::*;
+
+    #[test]
+    fn watcher_that_only_a_fork_has_slashed_keeps_renewing() {
+        let (mut fork, watcher) = (TestNetwork::start(), Actor::Watcher(0));
+        let settled = fork.state.clone();
+        fork.mine_block(vec![fork.build_claim(watcher, VaultIndex(0))]);
+        assert!(is_seated_in_any([fork.state.clone(), settled], &watcher.get_address()));
+        assert!(!is_seated_in_any([fork.state.clone(), fork.state], &watcher.get_address()));
+    }
+}

@@ -1,0 +1,36 @@
+//! A node's guard: every duty with a deadline on the base ledger, and every signature that can move
+//! a vault.
+//!
+//! A colluding quorum controls what the replica sees, so this crate does not depend on it. Whatever
+//! comes from there passes through [`side_chain`], and is not trusted.
+
+pub mod cosign;
+pub mod dispute;
+mod guard;
+pub mod health;
+pub mod lease;
+mod ledgers;
+mod mirror;
+pub mod payout;
+pub mod peer_requests;
+pub mod repayment;
+pub mod settlement;
+pub mod side_chain;
+
+pub use guard::{Config, Guard, GuardBuilder, NodeKind, Shared};
+use tovana_transport::{Metrics, peer};
+
+pub type Service = tovana_transport::Service<Guard>;
+
+/// Returns the services of an honest guard.
+pub fn build_services(guard: &Guard) -> Vec<Service> {
+    let topics = [
+        cosign::build_services,
+        lease::build_services,
+        payout::build_services,
+        repayment::build_services,
+        settlement::build_services,
+        dispute::build_services,
+    ];
+    topics.iter().flat_map(|build_services| build_services(guard)).collect()
+}

@@ -1,0 +1,13 @@
+//! Every call that a guard answers.
+
+pub use crate::cosign::recovery::GetHighestReservation;
+pub use crate::cosign::{GetGraph, PresignCall};
+pub use crate::dispute::announcer::AnnounceChannels;
+pub use crate::dispute::backup::{Backup, FetchBackup, ListBackups};
+pub use crate::dispute::labels::{FetchLabels, StoreLabels};
+pub use crate::dispute::loan::{BorrowChannel, FindSpare};
+pub use crate::dispute::messages::{ConfirmChannel, OpenChannel, SignRejects};
+pub use crate::dispute::rejects::FetchRejects;
+pub use crate::dispute::relay::RelayCall;
+pub use crate::payout::handover::Handover;
+pub use crate::repayment::sharing::ShareRepays;

@@ -1,0 +1,57 @@
+//! The signed transactions of several claims, with the claim tree branches that they share.
+
+use std::collections::HashSet;
+
+use anyhow::Context as _;
+use bitcoin::Transaction;
+use tovana_bridge::{sign_branch, sign_claim, sign_repay};
+use tovana_chain::Broadcast;
+use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
+use tovana_protocol::{Member, Vault};
+
+use crate::Guard;
+
+pub struct ClaimBatch<'a> {
+    guard: &'a Guard,
+    member: &'a Member,
+    branch_indexes: HashSet<u32>,
+    broadcasts: Vec<Broadcast>,
+}
+
+impl<'a> ClaimBatch<'a> {
+    /// `member` is this node.
+    pub fn new(guard: &'a Guard, member: &'a Member) -> Self {
+        Self { guard, member, branch_indexes: HashSet::new(), broadcasts: Vec::new() }
+    }
+
+    /// Returns the vault's Repay, or adds nothing if this node does not have its graph.
+    pub fn add_claim(&mut self, vault: &Vault) -> anyhow::Result<Option<Transaction>> {
+        let Self { guard, member, .. } = *self;
+        let Some(signature) = guard.graphs.get_repay_signature(&member.address, vault.index)?
+        else {
+            return Ok(None);
+        };
+        let (tree, key) = (member.get_claim_tree(), guard.keys.claim);
+        let describe = || format!("vault index {} is outside the claim tree", vault.index);
+        if self.branch_indexes.insert(vault.index.0 / FAN_OUT_ARITY) {
+            let nodes = sign_branch(&tree, vault.index, &key).with_context(describe)?;
+            let wrap_node = |node| Broadcast::new(node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
+            self.broadcasts.extend(nodes.map(wrap_node));
+        }
+        let claim = sign_claim(&tree, vault.index, &key).with_context(describe)?;
+        self.broadcasts.push(Broadcast::new(claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
+        let claim_timeout = guard.genesis.parameters.claim_timeout;
+        let repay =
+            sign_repay(vault, member, claim_timeout, &signature, &key).with_context(describe)?;
+        self.broadcasts.push(wrap_repay(repay.clone()));
+        Ok(Some(repay))
+    }
+
+    pub fn into_broadcasts(self) -> Vec<Broadcast> {
+        self.broadcasts
+    }
+}
+
+pub(super) fn wrap_repay(repay: Transaction) -> Broadcast {
+    Broadcast::new(repay).with_open_anchor(repay::ANCHOR_VOUT)
+}

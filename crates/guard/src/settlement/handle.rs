@@ -1,0 +1,182 @@
+//! What other services see of settlement.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tovana_chain::Follower;
+use tovana_ledger::schedule::{self, CheckpointRecord, Mode, Progress};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::game::compute_verdict_key;
+use tovana_protocol::{BaseHeight, Digest, VaultIndex};
+use tovana_prover::{History, HistoryError, Position, Prover, State};
+use tovana_settlement::{ChallengeRecord, Records, Settlement};
+use tovana_state::Tree;
+
+use super::archive::NodeArchive;
+use crate::side_chain::SegmentSource;
+use crate::{Config, Metrics};
+
+pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
+
+const REPLAY_RETRY_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// Settlement after a finalized base block.
+///
+/// After a restart, the first view is that of the last snapshot, and later views catch up.
+#[derive(Debug)]
+pub struct SettledView {
+    pub height: BaseHeight,
+    pub digest: Digest,
+    /// The settled side ledger. Read it with [`tovana_ledger::Queries`].
+    pub ledger: Tree,
+    /// Read it with [`Records`] and [`schedule`].
+    pub records: Tree,
+    pub progress: Progress,
+}
+
+impl SettledView {
+    fn from_state(state: State) -> Self {
+        let (height, digest) = (state.get_height(), state.compute_digest());
+        let Settlement { ledger, records, .. } = state.settlement;
+        Self { height, digest, ledger, progress: schedule::get_progress(&records), records }
+    }
+
+    /// Returns whether a Claim was true, and `None` if no such Claim is final at this height.
+    pub fn get_claim_verdict(&self, claim_root: &OutPoint, index: VaultIndex) -> Option<bool> {
+        self.records.get_claim_verdict(claim_root, index)
+    }
+
+    pub fn get_first_false_claim(&self, claim_root: &OutPoint) -> Option<BaseHeight> {
+        self.records.get_first_false_claim(claim_root)
+    }
+
+    pub fn get_challenge(
+        &self,
+        channel_root: &OutPoint,
+        claim_root: &OutPoint,
+    ) -> Option<ChallengeRecord> {
+        self.records.get_challenge(&compute_verdict_key(channel_root, claim_root))
+    }
+
+    pub fn list_pending_checkpoints(&self) -> impl Iterator<Item = CheckpointRecord> {
+        schedule::list_pending_checkpoints(&self.records)
+    }
+}
+
+#[derive(Clone)]
+pub struct SettlementHandle {
+    pub(super) history: Arc<History>,
+    view: watch::Sender<Arc<SettledView>>,
+    /// The indexes of the pending checkpoints whose data is on this node's disk.
+    pub(super) stored_checkpoints: Arc<Mutex<BTreeSet<u64>>>,
+    height_gauge: Gauge,
+    forced_gauge: Gauge,
+}
+
+impl SettlementHandle {
+    /// Loads the newest snapshot, which blocks.
+    pub(crate) fn open(
+        config: &Config,
+        load_genesis_ledger: GenesisLoader,
+        base: &Follower,
+        segments: Arc<dyn SegmentSource>,
+        related: &Tree,
+    ) -> Result<Self, HistoryError> {
+        let genesis = config.network.genesis.clone();
+        let load_genesis =
+            Box::new(move || Ok(State::from_genesis(&genesis, load_genesis_ledger()?)));
+        let archive = Arc::new(NodeArchive::new(base.clone(), segments));
+        let directory = config.data_directory.join("settlement");
+        let history = Arc::new(History::open(&directory, archive, load_genesis, related)?);
+        Ok(Self {
+            view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
+            history,
+            stored_checkpoints: Arc::default(),
+            height_gauge: Gauge::default(),
+            forced_gauge: Gauge::default(),
+        })
+    }
+
+    pub fn get_view(&self) -> Arc<SettledView> {
+        self.view.borrow().clone()
+    }
+
+    pub fn watch_view(&self) -> watch::Receiver<Arc<SettledView>> {
+        self.view.subscribe()
+    }
+
+    pub async fn wait_for_view(
+        &self,
+        mut predicate: impl FnMut(&SettledView) -> bool,
+    ) -> Arc<SettledView> {
+        let mut receiver = self.watch_view();
+        receiver.wait_for(|view| predicate(view)).await.expect("the handle owns the sender").clone()
+    }
+
+    /// Returns a view at `height` or later.
+    pub async fn wait_for_height(&self, height: BaseHeight) -> Arc<SettledView> {
+        self.wait_for_view(|view| view.height >= height).await
+    }
+
+    /// Returns the state digest after `height`, or `None` if settlement has not reached it.
+    pub fn get_digest(&self, height: BaseHeight) -> Result<Option<Digest>, HistoryError> {
+        match self.history.get_digest(height) {
+            Err(HistoryError::NotSettled(_)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the true trace, for one move of a dispute.
+    pub fn get_prover(&self) -> Prover {
+        Prover::new(self.history.clone())
+    }
+
+    pub(super) fn publish_state(&self, state: State) {
+        let view = SettledView::from_state(state);
+        self.height_gauge.set(view.height.0.into());
+        self.forced_gauge.set((view.progress.mode != Mode::Normal).into());
+        self.view.send_replace(Arc::new(view));
+    }
+
+    pub(super) fn register_metrics(&self, metrics: &Metrics) {
+        let (height, is_forced) = (self.height_gauge.clone(), self.forced_gauge.clone());
+        metrics.register(
+            "settlement_height",
+            "The last base block that settlement executed",
+            height,
+        );
+        metrics.register(
+            "forced_progress",
+            "1 while settlement imports blocks by itself",
+            is_forced,
+        );
+    }
+
+    /// Returns a reader of the settled ledger at any height, from which a replica resumes.
+    pub fn build_ledger_reader(&self) -> impl Fn(BaseHeight) -> BoxFuture<'static, Tree> + use<> {
+        // The history holds the replica, so a strong reference would keep both alive forever.
+        let (history, views) = (Arc::downgrade(&self.history), self.watch_view());
+        move |height| {
+            let (history, mut views) = (history.clone(), views.clone());
+            Box::pin(async move {
+                views.wait_for(|view| view.height >= height).await.ok();
+                while let Some(history) = history.upgrade() {
+                    let replay = move || anyhow::Ok(history.replay_to(Position::at_end(height))?);
+                    match spawn_blocking(replay).await.unwrap_or_else(|error| Err(error.into())) {
+                        Ok(state) => return state.settlement.ledger,
+                        Err(error) => {
+                            tracing::warn!(%height, "cannot replay settlement: {error:#}")
+                        }
+                    }
+                    tokio::time::sleep(REPLAY_RETRY_DELAY).await;
+                }
+                std::future::pending().await
+            })
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The public deposit routes.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::{get, post};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tovana_api::server::{ApiResult, Json};
+use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES, SignerFault, route};
+use tovana_bridge::{DepositError, DepositRequest, DepositResponse, DepositTerms};
+use tovana_chain::{Follower, ToBitcoin, ToProtocol};
+use tovana_ledger::Queries;
+use tovana_protocol::DepositPurpose;
+use tovana_protocol::base::{OutPoint, TxOut};
+
+use super::rate_limit::{CoinRateLimiter, RateLimitError};
+use crate::Context;
+use tovana_guard::cosign::get_roster;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+type ApiState = State<(Context, Arc<Mutex<CoinRateLimiter>>)>;
+
+pub(super) fn build_routes(context: &Context) -> Router {
+    let limiter = Arc::new(Mutex::new(CoinRateLimiter::new(Instant::now())));
+    Router::new()
+        .route(route::REQUEST_DEPOSIT.path, post(request_deposit))
+        .route(route::LIST_SIGNER_FAULTS.path, get(list_signer_faults))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .with_state((context.clone(), limiter))
+}
+
+async fn request_deposit(
+    State((context, limiter)): ApiState,
+    Json(request): Json<DepositRequest>,
+) -> ApiResult<DepositResponse> {
+    let terms = &request.terms;
+    let vault_count = terms.count_vaults(&context.genesis.parameters).map_err(convert_error)?;
+    check_availability(&context, terms)?;
+    let coins = try_join_all(terms.inputs.iter().map(|input| fetch_coin(&context, input))).await?;
+    request.verify(&context.network_id, &coins).map_err(convert_error)?;
+    limiter.lock().admit_request(&terms.inputs, Instant::now()).map_err(|error| match error {
+        RateLimitError::Coin(_) => ApiError::new(ErrorCode::RateLimited, error),
+        RateLimitError::TableFull => ApiError::new(ErrorCode::Overloaded, error),
+    })?;
+    let response = (context.deposits.queue.push_deposit(request.terms, vault_count))
+        .map_err(|error| ApiError::new(ErrorCode::Overloaded, error))?;
+    match tokio::time::timeout(REQUEST_TIMEOUT, response).await {
+        Ok(Ok(response)) => Ok(Json(response)),
+        Ok(Err(_)) => Err(ApiError::new(ErrorCode::Unavailable, "the coordinator restarted")),
+        Err(_) => {
+            let message = format!("the signers did not certify the deposit in {REQUEST_TIMEOUT:?}");
+            Err(ApiError::new(ErrorCode::Timeout, message))
+        }
+    }
+}
+
+async fn list_signer_faults(State((context, _)): ApiState) -> Json<Vec<SignerFault>> {
+    Json(context.deposits.faults.list_faults())
+}
+
+/// Refuses at once what this node could only time out on.
+fn check_availability(context: &Context, terms: &DepositTerms) -> Result<(), ApiError> {
+    let state = &context.replica.get_view().state;
+    let reason = if !context.replica.is_synced() {
+        "this node is catching up"
+    } else if state.get_member(&context.keys.get_address()).is_none() {
+        "this node is not a member, so it cannot coordinate"
+    } else if terms.purpose == DepositPurpose::Balance && !state.is_open() {
+        "the ledger is not open: its stakes and initial balances are not funded yet"
+    } else if get_roster(context).is_none_or(|roster| roster.watchers.is_empty()) {
+        "no cosigning watcher has a live lease"
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(ErrorCode::Unavailable, reason))
+}
+
+async fn fetch_coin(context: &Context, input: &OutPoint) -> Result<TxOut, ApiError> {
+    match find_unspent_output(&context.base, input.to_bitcoin()).await {
+        Ok(Some(output)) => Ok(output.to_protocol()),
+        Ok(None) => {
+            let message = format!("input {input} does not exist on the base ledger, or is spent");
+            Err(ApiError::new(ErrorCode::InvalidDeposit, message))
+        }
+        Err(error) => {
+            Err(ApiError::new(ErrorCode::Unavailable, format!("cannot look up {input}: {error}")))
+        }
+    }
+}
+
+async fn find_unspent_output(
+    base: &Follower,
+    outpoint: bitcoin::OutPoint,
+) -> anyhow::Result<Option<bitcoin::TxOut>> {
+    if base.get_spend(&outpoint)?.is_some() {
+        return Ok(None);
+    }
+    if let Some(output) = base.get_output(&outpoint)? {
+        return Ok(Some(output));
+    }
+    // It may be in the mempool, or in a block that the follower does not have yet.
+    let transaction = base.get_client().get_transaction(outpoint.txid).await?;
+    Ok(transaction.and_then(|found| found.output.into_iter().nth(outpoint.vout as usize)))
+}
+
+fn convert_error(error: DepositError) -> ApiError {
+    let code = match error {
+        DepositError::Amount { .. } => ErrorCode::InvalidAmount,
+        DepositError::InvalidProof(_) => ErrorCode::InvalidSignature,
+        _ => ErrorCode::InvalidDeposit,
+    };
+    ApiError::new(code, error)
+}

@@ -1,0 +1,82 @@
+//! The start of a network: each genesis member deposits its own stake, as any wallet would.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tovana_chain::{Outcome, ToBitcoin, ToProtocol};
+use tovana_ledger::Queries;
+use tovana_protocol::base::Txid;
+use tovana_protocol::{Address, Amount, DepositPurpose};
+use tovana_storage::Table;
+
+use super::deposit_funds;
+use crate::Context;
+use tovana_transport::peer::PeerRequest;
+
+/// Keeps a restart from depositing twice. If it is lost, the excess goes to the member's balance.
+const STAKE_DEPOSIT: Table<(), Txid> = Table::new("stake_deposit");
+
+/// After this, the first vaults are signed without the members that are not ready.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Is answered once the recipient is able to sign with every genesis member.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct WaitUntilReady;
+
+impl PeerRequest for WaitUntilReady {
+    const NAME: &str = "presign-readiness";
+    type Response = ();
+}
+
+pub(super) async fn run(context: Context) -> anyhow::Result<()> {
+    context.replica.wait_until_synced().await;
+    if let Some(txid) = context.database.get(STAKE_DEPOSIT, &())?
+        && get_unfunded_stake(&context) > Amount::ZERO
+        && let Outcome::Finalized(_) = context.broadcaster.wait_for_outcome(txid.to_bitcoin()).await
+    {
+        return Ok(());
+    }
+    let amount = get_unfunded_stake(&context);
+    if amount > Amount::ZERO {
+        let txid = deposit_funds(&context, amount, DepositPurpose::Stake).await?;
+        context.database.put(STAKE_DEPOSIT, &(), &txid.to_protocol())?;
+        tracing::info!(%txid, %amount, "deposited the genesis stake");
+    }
+    Ok(())
+}
+
+fn get_unfunded_stake(context: &Context) -> Amount {
+    let record = context.replica.get_view().state.get_member(&context.keys.get_address());
+    record.map_or(Amount::ZERO, |record| record.unfunded_stake)
+}
+
+/// Members start at different times, and one that misses the first vaults can never claim them.
+/// Returns at once when the ledger is open.
+pub(super) async fn wait_for_genesis_members(context: &Context) {
+    context.replica.wait_until_synced().await;
+    if context.replica.get_view().state.is_open() {
+        return;
+    }
+    let wait_for_member = async |address| {
+        while context.peers.call(address, &WaitUntilReady, READINESS_TIMEOUT).await.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    let members = context.genesis.members.iter().map(|member| wait_for_member(&member.address));
+    if timeout(READINESS_TIMEOUT, join_all(members)).await.is_err() {
+        tracing::warn!("not all genesis members were ready to sign in {READINESS_TIMEOUT:?}");
+    }
+}
+
+pub(super) async fn answer_readiness(
+    context: Context,
+    _: Address,
+    _: WaitUntilReady,
+) -> anyhow::Result<()> {
+    context.wait_for_signer().await;
+    tovana_guard::dispute::wait_until_covered(&context, &context.genesis.members).await;
+    Ok(())
+}

@@ -1,0 +1,65 @@
+//! A deposit from the node's own base coins: its stake, or the rollover of a vault.
+
+use anyhow::Context as _;
+use futures::future::try_join_all;
+use tovana_bridge::DepositTerms;
+use tovana_chain::{Broadcast, FundedTransaction, ToBitcoin, ToProtocol};
+use tovana_protocol::base::TxOut;
+use tovana_protocol::{Amount, DepositPurpose, Operation};
+
+use crate::Context;
+
+/// Certifies and registers vaults for `amount` with this node as recipient, and returns once the
+/// broadcaster has the deposit on disk. After an error, no coin has moved.
+pub async fn deposit_funds(
+    context: &Context,
+    amount: Amount,
+    purpose: DepositPurpose,
+) -> anyhow::Result<bitcoin::Txid> {
+    // The vault key is not known yet, so this transaction only selects and reserves the coins.
+    let placeholder = TxOut::to_key(context.keys.payout.get_output_key(), amount);
+    let funded = context.broadcaster.fund(vec![placeholder.to_bitcoin()]).await?;
+    let mut coins = ReservedCoins { context, funded: &funded, is_spent: false };
+    let (key, parameters) = (context.keys.payout, &context.genesis.parameters);
+    let inputs = funded.transaction.input.iter().map(|input| input.previous_output.to_protocol());
+    let terms = DepositTerms {
+        inputs: inputs.collect(),
+        amount,
+        recipient: context.keys.get_address(),
+        purpose,
+        change_key: key.get_output_key(),
+        change_amount: funded.transaction.output[funded.change_vout as usize].value.to_protocol(),
+    };
+    let vault_count = terms.count_vaults(parameters)?;
+    let response = context.deposits.queue.push_deposit(terms.clone(), vault_count)?;
+    let response = response.await.context("the coordinator restarted")?;
+    let mut deposit = response.verify(&context.network_id, parameters, &terms)?;
+    try_join_all(response.certificates.into_iter().map(|certificate| {
+        context.replica.execute(Operation::RegisterVault(Box::new(certificate)))
+    }))
+    .await
+    .context("the ledger did not register the vault")?;
+
+    for input_index in 0..deposit.input.len() {
+        key.sign_input(&mut deposit, input_index, &funded.spent);
+    }
+    let txid = deposit.compute_txid();
+    context.broadcaster.submit(vec![Broadcast::new(deposit).with_anchor(vault_count, key)]).await?;
+    coins.is_spent = true;
+    Ok(txid)
+}
+
+/// Releases the coins after an error, and also if the caller drops the future.
+struct ReservedCoins<'a> {
+    context: &'a Context,
+    funded: &'a FundedTransaction,
+    is_spent: bool,
+}
+
+impl Drop for ReservedCoins<'_> {
+    fn drop(&mut self) {
+        if !self.is_spent {
+            self.context.broadcaster.release(&self.funded.transaction);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Every call that a node answers. The cluster test `hostile_peer.rs` fuzzes each of them.
+
+pub use tovana_guard::peer_requests::*;
+
+pub use crate::deposit::bootstrap::WaitUntilReady;
