@@ -132,14 +132,26 @@ impl<T: Trace> Asserter for Player<T> {
         call: Option<CallId>,
     ) -> Result<Assertion, StrategyError> {
         let start_height = self.statement.start_height;
-        let Turn { mut replay, id, stage, inputs, .. } = self.enter_stage(history, call)?;
-        let GameTrace { last_height, terminal_digest, .. } = replay.game_trace;
+        let turn = self.enter_stage(history, call)?;
+        let GameTrace { last_height, terminal_digest, .. } = turn.replay.game_trace;
         if terminal_digest == GUILTY {
             return Err(StrategyError::Guilty);
         }
         if last_height.count_blocks_since(start_height) >= MAX_HEIGHT_COUNT {
             return Err(StrategyError::Expired(last_height));
         }
+        turn.assert_true_values(history, call)
+    }
+}
+
+impl Turn<'_> {
+    /// Fails unless `call` is true.
+    pub fn assert_true_values(
+        self,
+        history: &[Assertion],
+        call: Option<CallId>,
+    ) -> Result<Assertion, StrategyError> {
+        let Self { mut replay, id, stage, inputs, .. } = self;
         let advice = replay.compute_advice(stage, &inputs)?;
         replay.prepare_stage(stage, &advice)?;
         let values = replay.evaluate_stage(stage, &inputs, &advice)?;

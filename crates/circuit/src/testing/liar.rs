@@ -2,6 +2,8 @@
 //!
 //! In each stage it keeps the ports that it is bound to, satisfies every gate that it can, and
 //! hides the lie in a call. So the challenger has nothing to disprove until the planned stage.
+//!
+//! If the challenger selects a true call, it asserts true values from there on, and so wins.
 
 use std::collections::BTreeSet;
 
@@ -73,6 +75,12 @@ impl<T: Trace> Asserter for Liar<T> {
         history: &[Assertion],
         call: Option<CallId>,
     ) -> Result<Assertion, StrategyError> {
+        if call.is_some()
+            && let Ok(assertion) =
+                self.player.enter_stage(history, call)?.assert_true_values(history, call)
+        {
+            return Ok(assertion);
+        }
         let turn = self.player.enter_stage(history, call)?;
         let (stage, mut rng) = (turn.id, ChaCha8Rng::seed_from_u64(self.lie.seed));
         rng.set_stream(1 + u64::from(stage.0));
