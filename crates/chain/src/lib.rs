@@ -2,20 +2,14 @@
 //!
 //! - [`BaseClient`] makes single requests, which is all that a wallet needs.
 //! - [`Follower`] keeps a verified local copy of the chain.
-//! - [`Broadcaster`] gets transactions confirmed before their deadlines, from the party's coins.
 
-mod broadcaster;
 mod error;
 mod follower;
 mod task;
 
-pub use broadcaster::{
-    Anchor, Broadcast, Broadcaster, BroadcasterStatus, Outcome, Post, PostError, PostHandle,
-    SlotForecast,
-};
 pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, Heights};
-pub use task::run_blocking;
+pub use task::{TaskGuard, run_blocking};
 pub use tovana_base_client::{
     BaseClient, ClientError, Coin, FeeMarket, FundedTransaction, FundingError, RejectReason,
     Rejection, Spend, fund_transaction, wallet,

@@ -7,7 +7,7 @@ use futures::{FutureExt as _, TryFutureExt as _};
 use tokio::task::JoinHandle;
 
 /// Aborts its task when it is dropped.
-pub(crate) struct TaskGuard(JoinHandle<()>);
+pub struct TaskGuard(JoinHandle<()>);
 
 impl TaskGuard {
     /// A panic of `task` aborts the process. A node that carried on would look healthy, and never

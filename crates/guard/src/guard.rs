@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context as _, anyhow};
 use tokio::sync::Mutex;
 use tovana_api::Network;
-use tovana_chain::{BaseClient, Broadcaster, Follower, Keys};
+use tovana_broadcaster::Broadcaster;
+use tovana_chain::{BaseClient, Follower, Keys};
 use tovana_ledger::Queries;
 use tovana_protocol::{Action, Address, Genesis, NetworkId, Receipt, SignedAction};
 use tovana_storage::{Database, Table};
@@ -149,7 +150,6 @@ impl Guard {
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         tokio::select! {
             error = self.base.wait_for_failure() => anyhow!("{error}"),
-            error = self.broadcaster.wait_for_failure() => anyhow!("broadcast store: {error}"),
             error = self.graphs.wait_for_failure() => anyhow!("graph store: {error}"),
             error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
         }

@@ -2,7 +2,7 @@
 //!
 //! Renewal needs only the base ledger, so a watcher that lags behind the side ledger keeps its lease.
 
-use tovana_chain::Post;
+use tovana_broadcaster::{Class, Post};
 use tovana_ledger::{MemberRecord, Queries};
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{Address, BaseHeight, Parameters, Role};
@@ -34,9 +34,9 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
         // The next renewal supersedes one that is still unconfirmed, so the handle ends with it.
         let _handle = is_seated.then(|| {
             let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);
-            guard
-                .broadcaster
-                .post(Post::from_tag(&Tag::LeaseRenewal(renewal)).with_deadline(next_height))
+            guard.broadcaster.post(
+                Post::from_tag(Class::Move, &Tag::LeaseRenewal(renewal)).with_deadline(next_height),
+            )
         });
         guard.base.wait_for_tip(next_height).await;
     }

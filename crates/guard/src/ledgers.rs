@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tovana_chain::{Heights, Post};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::Heights;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, list_pending_checkpoints};
 use tovana_protocol::base::Tag;
@@ -70,8 +71,10 @@ impl Guard {
     /// Posts small operations on the base ledger. Returns the height of the last one, once final.
     pub async fn post_operations(&self, operations: &[Operation]) -> anyhow::Result<BaseHeight> {
         let post = |chunk: &[Operation]| {
-            self.broadcaster
-                .post(Post::from_tag(&Tag::Operations(chunk.iter().map(encode).collect())))
+            self.broadcaster.post(Post::from_tag(
+                Class::Routine,
+                &Tag::Operations(chunk.iter().map(encode).collect()),
+            ))
         };
         let handles: Vec<_> = operations.chunks(MAX_SEGMENT_OPERATIONS).map(post).collect();
         let mut height = BaseHeight(0);

@@ -1,7 +1,7 @@
 //! Posts the next checkpoint when this node is on duty.
 
 use anyhow::Context as _;
-use tovana_chain::Post;
+use tovana_broadcaster::{Class, Post};
 use tovana_guard::settlement::{Duty, SettledView, get_round_blocks, load_log};
 use tovana_ledger::schedule::{self, LogPosition};
 use tovana_protocol::Parameters;
@@ -50,7 +50,7 @@ async fn post_checkpoint(context: &Context, start: LogPosition) -> anyhow::Resul
     let checkpoint = run_blocking(context, move |context| build_checkpoint(context, &position));
     let Some(checkpoint) = checkpoint.await? else { return Ok(()) };
     let slack = context.genesis.parameters.availability_window / 8;
-    let post = Post::from_tag(&Tag::Checkpoint(Box::new(checkpoint)));
+    let post = Post::from_tag(Class::Routine, &Tag::Checkpoint(Box::new(checkpoint)));
     let mut post = context
         .broadcaster
         .post(post.with_deadline(context.base.get_tip_height().add_blocks(slack)));

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxIn, TxOut, Txid, absolute, transaction};
+use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxIn, TxOut, absolute, transaction};
 use tempfile::TempDir;
 use tovana_base::{AdminClient, BaseConfig, BaseNode};
-use tovana_chain::{BaseClient, BaseKey, Broadcast, Broadcaster, Follower};
+use tovana_chain::{BaseClient, BaseKey, Follower};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutputKey;
 
@@ -29,7 +29,7 @@ pub fn build_output(key: &BaseKey, value: u64) -> TxOut {
 }
 
 /// Spends a zero-value output into `output_count` more, of which the first is the anchor.
-pub fn presign(previous_output: OutPoint, delay_blocks: u16, output_count: usize) -> Broadcast {
+pub fn presign(previous_output: OutPoint, delay_blocks: u16, output_count: usize) -> Transaction {
     let (key, sequence) = (get_graph_key(), Sequence::from_height(delay_blocks));
     let mut transaction = Transaction {
         version: transaction::Version::TWO,
@@ -38,16 +38,7 @@ pub fn presign(previous_output: OutPoint, delay_blocks: u16, output_count: usize
         output: vec![build_output(&key, 0); output_count],
     };
     key.sign_input(&mut transaction, 0, &[build_output(&key, 0)]);
-    Broadcast::new(transaction).with_anchor(0, key)
-}
-
-pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
-    let poll = async {
-        while !condition().await {
-            tokio::time::sleep(Duration::from_millis(2)).await;
-        }
-    };
-    tokio::time::timeout(TIMEOUT, poll).await.expect("the condition holds before the timeout");
+    transaction
 }
 
 pub struct Fixture {
@@ -87,10 +78,6 @@ impl Fixture {
         Self { config, node, admin, client, follower, directory }
     }
 
-    pub fn start_broadcaster(&self) -> Broadcaster {
-        Broadcaster::start(self.follower.clone(), get_wallet_key(), self.directory.path()).unwrap()
-    }
-
     pub fn get_root(&self, index: u32) -> OutPoint {
         OutPoint::new(self.config.genesis.txdata[0].compute_txid(), WALLET_COIN_COUNT + index)
     }
@@ -99,17 +86,5 @@ impl Fixture {
         let tip = BaseHeight(self.admin.mine_blocks(block_count).await.unwrap());
         self.follower.wait_for_tip(tip).await;
         tip
-    }
-
-    /// Waits for a transaction that spends `outpoint`, other than `previous`.
-    pub async fn wait_for_spender(&self, outpoint: OutPoint, previous: Option<Txid>) -> Txid {
-        let get_spender =
-            async || self.client.get_spend(outpoint).await.unwrap().map(|spend| spend.txid);
-        wait_until(async || get_spender().await.is_some_and(|txid| Some(txid) != previous)).await;
-        get_spender().await.unwrap()
-    }
-
-    pub fn get_height(&self, txid: &Txid) -> Option<BaseHeight> {
-        self.follower.get_confirmation(txid).unwrap().map(|found| found.position.height)
     }
 }

@@ -1,17 +1,17 @@
 use std::time::Duration;
 
 use tovana_base::{BaseNode, Congestion, Reorg};
-use tovana_chain::{Confirmation, Follower, Post, ToProtocol};
+use tovana_chain::{Confirmation, Follower, ToBitcoin, ToProtocol, fund_transaction};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{Tag, TransactionPosition};
 
-use crate::fixture::{Fixture, get_graph_key, presign, start_follower};
+use crate::fixture::{Fixture, get_graph_key, get_wallet_key, presign, start_follower};
 
 #[tokio::test]
 async fn transaction_is_final_at_six_confirmations_across_reorgs() {
     let fixture = Fixture::start().await;
     let (root, follower) = (fixture.get_root(0), &fixture.follower);
-    let transaction = presign(root, 0, 1).transaction;
+    let transaction = presign(root, 0, 1);
     let txid = transaction.compute_txid();
     fixture.client.broadcast(&transaction).await.unwrap();
     for depth in 1..=5 {
@@ -99,12 +99,14 @@ async fn every_spend_is_found_before_and_after_a_restart() {
 #[tokio::test]
 async fn transactions_of_small_and_large_blocks_are_read_from_disk() {
     let fixture = Fixture::start().await;
-    let broadcaster = fixture.start_broadcaster();
+    let key = get_wallet_key();
     let mut confirmations = Vec::new();
     for byte_count in [10, 200_000] {
-        let mut post =
-            broadcaster.post(Post::from_tag(&Tag::Operations(vec![vec![7; byte_count]])));
-        let txid = post.wait_for_txid().await.unwrap();
+        let outputs = vec![Tag::Operations(vec![vec![7; byte_count]]).to_output().to_bitcoin()];
+        let coins = fixture.client.list_coins(&key.build_script()).await.unwrap();
+        let funded = fund_transaction(&key, &coins, outputs, bitcoin::Amount::ZERO).unwrap();
+        fixture.client.broadcast(&funded.transaction).await.unwrap();
+        let txid = funded.transaction.compute_txid();
         // More blocks than the follower keeps in memory.
         fixture.mine_blocks(100).await;
         confirmations.push(fixture.follower.get_confirmation(&txid).unwrap().unwrap());

@@ -1,6 +1,5 @@
-//! The follower and the broadcaster against a real base ledger node on loopback.
+//! The follower against a real base ledger node on loopback.
 
-mod broadcaster;
 mod fixture;
 mod follower;
 mod interrupted_scan;

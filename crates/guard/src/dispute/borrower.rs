@@ -6,7 +6,7 @@
 
 use anyhow::{Context as _, bail, ensure};
 use tovana_bridge::Reject;
-use tovana_chain::Broadcast;
+use tovana_broadcaster::{Broadcast, Class};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript};
 use tovana_protocol::base::{OutPoint, Txid};
@@ -107,8 +107,9 @@ async fn borrow_channel(
     let transaction: bitcoin::Transaction = bitcoin::consensus::deserialize(&bond.transaction)?;
     let (lender, bond_txid) = (bond.lender, transaction.compute_txid().to_protocol());
     let deadline = claim.height.add_blocks(guard.genesis.parameters.challenge_window);
-    let broadcast = Broadcast::new(transaction).with_anchor(bond.change_vout, guard.keys.payout);
-    guard.broadcaster.submit(vec![broadcast.with_deadline(deadline)]).await?;
+    let broadcast =
+        Broadcast::new(Class::Move, transaction).with_anchor(bond.change_vout, guard.keys.payout);
+    guard.broadcaster.submit(vec![broadcast.with_deadline(deadline)]).await;
     let amount = guard.genesis.parameters.channel_bond;
     report(BorrowerEvent::BondPosted { lender, amount, txid: bond_txid });
     guard.base.wait_for_finality(&bond_txid.to_bitcoin()).await?;

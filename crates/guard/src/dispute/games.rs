@@ -2,7 +2,7 @@
 
 use tokio::sync::Notify;
 use tokio::task;
-use tovana_chain::Broadcast;
+use tovana_broadcaster::{Broadcast, Class};
 use tovana_circuit::{Statement, StrategyError};
 use tovana_dispute::{GameError, Move, Outcome};
 use tovana_protocol::BaseHeight;
@@ -70,8 +70,17 @@ pub async fn play_moves(
 }
 
 pub async fn submit_moves(guard: &Guard, moves: Vec<Move>) -> anyhow::Result<()> {
-    let to_broadcast = |Move { transaction, anchor_vout, anchor_key, deadline, .. }| {
-        Broadcast::new(transaction).with_anchor(anchor_vout, anchor_key).with_deadline(deadline)
+    let to_broadcast = |Move { kind, transaction, anchor_vout, anchor_key, deadline }| {
+        let class = match kind {
+            tovana_dispute::MoveKind::Reject(_) | tovana_dispute::MoveKind::RejectTreeNode => {
+                Class::Reject
+            }
+            _ => Class::Move,
+        };
+        Broadcast::new(class, transaction)
+            .with_anchor(anchor_vout, anchor_key)
+            .with_deadline(deadline)
     };
-    Ok(guard.broadcaster.submit(moves.into_iter().map(to_broadcast).collect()).await?)
+    guard.broadcaster.submit(moves.into_iter().map(to_broadcast).collect()).await;
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_chain::Broadcast;
+use tovana_broadcaster::{Broadcast, Class};
 use tovana_chain::{BaseKey, ToBitcoin};
 use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{FinalizedChain, Outcome};
@@ -141,7 +141,7 @@ async fn settle_bonds(guard: Guard) -> anyhow::Result<()> {
             if chain.find_spender(bond)?.is_some() {
                 guard.database.remove(LOANS, &bond_txid)?;
             } else if let Some(broadcast) = plan_settlement(&guard, &chain, bond, &loan)? {
-                guard.broadcaster.submit(vec![broadcast]).await?;
+                guard.broadcaster.submit(vec![broadcast]).await;
             }
         }
         heights.changed().await?;
@@ -193,5 +193,5 @@ fn build_sweep(
         0,
         &[TxOut::to_key(key.get_output_key(), amount).to_bitcoin()],
     );
-    Broadcast::new(transaction).with_anchor(1, *key)
+    Broadcast::new(Class::Routine, transaction).with_anchor(1, *key)
 }

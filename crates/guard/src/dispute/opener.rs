@@ -10,7 +10,7 @@ use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
-use tovana_chain::{Broadcast, Outcome};
+use tovana_broadcaster::{Broadcast, Class, Outcome};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_dispute::setup::{ChannelSeed, Confirmation, Offer};
 use tovana_protocol::base::{OutPoint, TxOut};
@@ -119,9 +119,9 @@ async fn plan_channels(guard: &Guard, channels: Vec<(Member, ChannelKind)>) -> a
     };
     let funded = guard.broadcaster.fund(nonces.iter().map(build_root).collect()).await?;
     let txid = funded.transaction.compute_txid();
-    let broadcast =
-        Broadcast::new(funded.transaction).with_anchor(funded.change_vout, guard.keys.payout);
-    guard.broadcaster.submit(vec![broadcast]).await?;
+    let broadcast = Broadcast::new(Class::Move, funded.transaction)
+        .with_anchor(funded.change_vout, guard.keys.payout);
+    guard.broadcaster.submit(vec![broadcast]).await;
     let outcome = guard.broadcaster.wait_for_outcome(txid).await;
     ensure!(matches!(outcome, Outcome::Finalized(_)), "root transaction {txid} was conflicted");
 

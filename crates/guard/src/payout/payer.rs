@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::gauge::Gauge;
-use tovana_chain::{PostHandle, ToBitcoin, ToProtocol};
+use tovana_broadcaster::PostHandle;
+use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::schedule::check_receipts_allowed;
 use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::{Address, Amount, BaseHeight};

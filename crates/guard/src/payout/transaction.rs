@@ -5,7 +5,8 @@
 //! | the connectors, signed by their users; the payer's coins | one payment a connector; change; tag |
 
 use bitcoin::TapSighashType;
-use tovana_chain::{Post, ToBitcoin};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::ToBitcoin;
 use tovana_keys::key_path::build_witness;
 use tovana_protocol::base::{SEQUENCE_FINAL, Tag, TxIn};
 use tovana_protocol::{Address, Withdrawal};
@@ -26,5 +27,5 @@ pub fn build_payout<'a>(
     // The base ledger's input limit is far below `u16::MAX`.
     let tag = Tag::Payout { payer, payment_count: inputs.len() as u16 };
     outputs.push(tag.to_output().to_bitcoin());
-    Post { inputs, outputs, deadline: None }
+    Post::new(Class::Exit, inputs, outputs)
 }

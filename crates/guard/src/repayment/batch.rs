@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::Context as _;
 use bitcoin::Transaction;
 use tovana_bridge::{sign_branch, sign_claim, sign_repay};
-use tovana_chain::Broadcast;
+use tovana_broadcaster::{Broadcast, Class};
 use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
 use tovana_protocol::{Member, Vault};
 
@@ -35,11 +35,13 @@ impl<'a> ClaimBatch<'a> {
         let describe = || format!("vault index {} is outside the claim tree", vault.index);
         if self.branch_indexes.insert(vault.index.0 / FAN_OUT_ARITY) {
             let nodes = sign_branch(&tree, vault.index, &key).with_context(describe)?;
-            let wrap_node = |node| Broadcast::new(node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
+            let wrap_node =
+                |node| Broadcast::new(Class::Routine, node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
             self.broadcasts.extend(nodes.map(wrap_node));
         }
         let claim = sign_claim(&tree, vault.index, &key).with_context(describe)?;
-        self.broadcasts.push(Broadcast::new(claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
+        self.broadcasts
+            .push(Broadcast::new(Class::Routine, claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
         let claim_timeout = guard.genesis.parameters.claim_timeout;
         let repay =
             sign_repay(vault, member, claim_timeout, &signature, &key).with_context(describe)?;
@@ -53,5 +55,5 @@ impl<'a> ClaimBatch<'a> {
 }
 
 pub(super) fn wrap_repay(repay: Transaction) -> Broadcast {
-    Broadcast::new(repay).with_open_anchor(repay::ANCHOR_VOUT)
+    Broadcast::new(Class::Routine, repay).with_open_anchor(repay::ANCHOR_VOUT)
 }

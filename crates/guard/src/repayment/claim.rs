@@ -55,6 +55,6 @@ async fn submit_claims(
     for vault in vaults {
         repays.extend(batch.add_claim(vault)?.map(|repay| SharedRepay::new(vault.index, &repay)));
     }
-    guard.broadcaster.submit(batch.into_broadcasts()).await?;
+    guard.broadcaster.submit(batch.into_broadcasts()).await;
     Ok(repays)
 }

@@ -157,7 +157,7 @@ pub(super) async fn broadcast_overdue_repays(guard: Guard) -> anyhow::Result<()>
             }
         }
         drop(settled);
-        guard.broadcaster.submit(overdue).await?;
+        guard.broadcaster.submit(overdue).await;
         if !finished.is_empty() {
             guard.database.write(|batch| {
                 finished.iter().try_for_each(|key| batch.remove(SHARED_REPAYS, key))

@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use tovana_chain::{Post, ToBitcoin};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::ToBitcoin;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_protocol::base::{DemandGrant, Tag, TxOut, WatcherDemand};
@@ -54,7 +55,8 @@ pub(super) async fn grant_free_demands(guard: Guard) -> anyhow::Result<()> {
         let grantee = find_grantee(&*guard.settlement.wait_for_height(finalized_height).await);
         if let Some(grantee) = grantee {
             let grant = DemandGrant::sign(&guard.network_id, &guard.keys.identity, grantee);
-            let mut post = guard.broadcaster.post(Post::from_tag(&Tag::DemandGrant(grant)));
+            let mut post =
+                guard.broadcaster.post(Post::from_tag(Class::Move, &Tag::DemandGrant(grant)));
             guard.settlement.wait_for_height(post.wait_for_finality().await?.position.height).await;
         }
     }
@@ -108,7 +110,7 @@ fn build_demands(
     let posts = if is_free {
         let demand =
             WatcherDemand::sign(&guard.network_id, &guard.keys.identity, first.index, last.index);
-        vec![Post::from_tag(&Tag::WatcherDemand(demand))]
+        vec![Post::from_tag(Class::Move, &Tag::WatcherDemand(demand))]
     } else {
         missing.iter().map(|checkpoint| build_paid_demand(parameters, checkpoint)).collect()
     };
@@ -120,7 +122,7 @@ fn build_paid_demand(parameters: &Parameters, checkpoint: &CheckpointRecord) -> 
     let price = checkpoint.compute_demand_price(parameters);
     let tag = Tag::PaidDemand { checkpoint_index: checkpoint.index }.to_output();
     let outputs = [TxOut::to_key(checkpoint.poster_key, price), TxOut { amount: price, ..tag }];
-    Post::from_outputs(outputs.iter().map(ToBitcoin::to_bitcoin).collect())
+    Post::from_outputs(Class::Move, outputs.iter().map(ToBitcoin::to_bitcoin).collect())
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
-use tovana_chain::Post;
+use tovana_broadcaster::{Class, Post};
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
 use tovana_protocol::base::Tag;
 
@@ -94,7 +94,9 @@ fn build_posts(
     while guard.base.get_tip_height() < deadline
         && let Some(post) = schedule::pack_post(checkpoint_index, &log, &mut segments)
     {
-        sender.blocking_send(Post::from_tag(&Tag::PostedSegments(post)).with_deadline(deadline))?;
+        sender.blocking_send(
+            Post::from_tag(Class::Routine, &Tag::PostedSegments(post)).with_deadline(deadline),
+        )?;
     }
     failure
 }

@@ -5,7 +5,7 @@
 
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_chain::Broadcast;
+use tovana_broadcaster::Broadcast;
 use tovana_circuit::StageId;
 use tovana_circuit::testing::{Fault, Liar, Lie};
 use tovana_guard::dispute::build_claimant_service;
@@ -43,7 +43,7 @@ pub(super) fn add_scheduled_false_claim(node: Node, argument: &str) -> anyhow::R
         let view = views.wait_for(|view| view.state.get_imported_height() >= height).await?.clone();
         let vault = view.state.list_free_vaults().next().context("no vault is free")?.vault;
         let broadcasts = tokio::task::block_in_place(|| build_broadcasts(&context, &[vault]))?;
-        context.broadcaster.submit(broadcasts).await?;
+        context.broadcaster.submit(broadcasts).await;
         std::future::pending().await
     }));
     Ok(node)
@@ -74,7 +74,8 @@ fn add_liar(
     let routes =
         peer::route(node.get_context(), async |context: Context, _, FileFalseClaims(vaults)| {
             let broadcasts = tokio::task::block_in_place(|| build_broadcasts(&context, &vaults))?;
-            Ok(context.broadcaster.submit(broadcasts).await?)
+            context.broadcaster.submit(broadcasts).await;
+            Ok(())
         });
     node.add_service(Service::from_routes("false-claims", routes));
     Ok(node)

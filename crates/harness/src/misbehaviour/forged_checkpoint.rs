@@ -7,7 +7,7 @@
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::task::block_in_place;
-use tovana_chain::Post;
+use tovana_broadcaster::{Class, Post};
 use tovana_ledger::schedule::{self, Quorum};
 use tovana_ledger::{Queries, VaultRecord};
 use tovana_node::{Context, Node, Service};
@@ -105,7 +105,10 @@ async fn forge_checkpoint(
             continue;
         }
         let quorum = block_in_place(|| build_fork(&context, &request, real_log.clone(), start))?;
-        let post = Post::from_tag(&Tag::Checkpoint(Box::new(quorum.sign_checkpoint(start))));
+        let post = Post::from_tag(
+            Class::Routine,
+            &Tag::Checkpoint(Box::new(quorum.sign_checkpoint(start))),
+        );
         let confirmation = context.broadcaster.post(post).wait_for_finality().await?;
         let view = context.settlement.wait_for_height(confirmation.position.height).await;
         let admitted = schedule::get_admitted_position(&view.records).log;
@@ -128,7 +131,10 @@ async fn post_withheld_segments(
     block_in_place(|| copy_real_log(&context, &mut real_log, real_count))?;
     let quorum = build_fork(&context, &request, real_log, range.start)?;
     for post in quorum.build_posts(checkpoint.index, range) {
-        context.broadcaster.post(Post::from_tag(&Tag::PostedSegments(post))).detach();
+        context
+            .broadcaster
+            .post(Post::from_tag(Class::Routine, &Tag::PostedSegments(post)))
+            .detach();
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A cosigning watcher that demands data which it has downloaded, and defends nothing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_chain::Post;
+use tovana_broadcaster::{Class, Post};
 use tovana_node::{Context, Node, Service};
 use tovana_protocol::Address;
 use tovana_protocol::base::{Tag, WatcherDemand};
@@ -30,7 +30,7 @@ async fn post_demand(context: Context, _: Address, _: DemandAllCheckpoints) -> a
     let demand = WatcherDemand::sign(&context.network_id, &context.keys.identity, 0, u64::MAX);
     context
         .broadcaster
-        .post(Post::from_tag(&Tag::WatcherDemand(demand)))
+        .post(Post::from_tag(Class::Routine, &Tag::WatcherDemand(demand)))
         .wait_for_finality()
         .await?;
     Ok(())

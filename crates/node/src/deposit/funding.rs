@@ -3,7 +3,8 @@
 use anyhow::Context as _;
 use futures::future::try_join_all;
 use tovana_bridge::DepositTerms;
-use tovana_chain::{Broadcast, FundedTransaction, ToBitcoin, ToProtocol};
+use tovana_broadcaster::{Broadcast, Class};
+use tovana_chain::{FundedTransaction, ToBitcoin, ToProtocol};
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, DepositPurpose, Operation};
 
@@ -44,7 +45,10 @@ pub async fn deposit_funds(
         key.sign_input(&mut deposit, input_index, &funded.spent);
     }
     let txid = deposit.compute_txid();
-    context.broadcaster.submit(vec![Broadcast::new(deposit).with_anchor(vault_count, key)]).await?;
+    context
+        .broadcaster
+        .submit(vec![Broadcast::new(Class::Routine, deposit).with_anchor(vault_count, key)])
+        .await;
     coins.is_spent = true;
     Ok(txid)
 }

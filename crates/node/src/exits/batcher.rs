@@ -8,7 +8,7 @@ use bitcoin::Txid;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tovana_api::{ApiError, ErrorCode};
-use tovana_chain::{Post, PostHandle};
+use tovana_broadcaster::{Post, PostHandle};
 use tovana_guard::payout::Pacer;
 use tovana_protocol::{Address, BaseHeight};
 

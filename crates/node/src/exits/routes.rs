@@ -9,7 +9,8 @@ use axum::Router;
 use axum::routing::post;
 use tovana_api::server::{ApiResult, Json};
 use tovana_api::{ApiError, ConnectorRequest, ErrorCode, RelayResponse, route};
-use tovana_chain::{Post, ToProtocol};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::ToProtocol;
 use tovana_ledger::{Host, Ledger, Origin, Queries, WithdrawalId};
 use tovana_protocol::base::{OutPoint, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{
@@ -47,9 +48,10 @@ impl Request for EncodedOperation {
     }
 
     fn build_post(batch: Vec<Self>) -> Post {
-        Post::from_tag(&Tag::Operations(
-            batch.iter().map(|operation| operation.0.to_vec()).collect(),
-        ))
+        Post::from_tag(
+            Class::Routine,
+            &Tag::Operations(batch.iter().map(|operation| operation.0.to_vec()).collect()),
+        )
     }
 }
 

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tovana_api::server::{ApiResult, Json};
 use tovana_api::{ApiError, ErrorCode, SpareConnectorRequest, route};
-use tovana_chain::{Post, ToBitcoin};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::ToBitcoin;
 use tovana_protocol::Amount;
 use tovana_protocol::base::{OutputKey, TxOut};
 
@@ -40,7 +41,7 @@ pub(super) fn build_service() -> Service {
 /// Returns a transaction with one connector for each key, in the same order.
 pub(super) fn build_connectors(keys: impl IntoIterator<Item = OutputKey>) -> Post {
     let build_output = |key| TxOut::to_key(key, Amount::ZERO).to_bitcoin();
-    Post::from_outputs(keys.into_iter().map(build_output).collect())
+    Post::from_outputs(Class::Routine, keys.into_iter().map(build_output).collect())
 }
 
 async fn enqueue_request(

@@ -6,7 +6,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use tovana_chain::{Post, ToBitcoin, ToProtocol};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::{MemberStatus, Queries};
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role};
@@ -153,7 +154,9 @@ async fn build_member(context: &Context) -> anyhow::Result<Member> {
         Some(root) => root,
         None => {
             let output = TxOut::to_key(context.keys.claim.get_output_key(), Amount::ZERO);
-            let mut post = context.broadcaster.post(Post::from_outputs(vec![output.to_bitcoin()]));
+            let mut post = context
+                .broadcaster
+                .post(Post::from_outputs(Class::Routine, vec![output.to_bitcoin()]));
             post.wait_for_finality().await.context("cannot create the claim tree root")?;
             find_claim_root(context).await?.context("the claim tree root is not unspent")?
         }

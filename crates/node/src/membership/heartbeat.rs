@@ -1,6 +1,6 @@
 //! Shows the ledger that this operator is alive, so that no queued operator takes its seat.
 
-use tovana_chain::Post;
+use tovana_broadcaster::{Class, Post};
 use tovana_ledger::{MemberRecord, Queries};
 use tovana_protocol::Operation;
 use tovana_protocol::base::{LeaseRenewal, Tag};
@@ -29,7 +29,9 @@ pub(super) async fn send_heartbeats(context: Context) -> anyhow::Result<()> {
             && silent_blocks >= silence_timeout / 2
         {
             tracing::warn!(%error, silent_blocks, "posting a heartbeat on the base ledger");
-            let mut post = context.broadcaster.post(Post::from_tag(&Tag::LeaseRenewal(heartbeat)));
+            let mut post = context
+                .broadcaster
+                .post(Post::from_tag(Class::Move, &Tag::LeaseRenewal(heartbeat)));
             let posted_height = post.wait_for_finality().await?.position.height;
             context.replica.wait_for_view(|view| view.header.base_height >= posted_height).await;
         }

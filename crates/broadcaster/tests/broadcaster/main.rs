@@ -1,6 +1,11 @@
+//! The broadcaster against a real base ledger node on loopback.
+
+mod fixture;
+
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use tovana_base::{Congestion, Reorg};
-use tovana_chain::{Broadcast, Broadcaster, FundingError, Outcome, Post, fund_transaction};
+use tovana_broadcaster::{Broadcast, Broadcaster, Class, Outcome, Post};
+use tovana_chain::{FundingError, fund_transaction};
 use tovana_protocol::BaseHeight;
 
 use crate::fixture::{Fixture, build_output, get_graph_key, get_wallet_key, presign, wait_until};
@@ -40,7 +45,7 @@ async fn timelocked_transaction_confirms_in_the_first_block_that_allows_it() {
     let parent = presign(fixture.get_root(0), 0, 2);
     let child = presign(OutPoint::new(compute_txid(&parent), 1), 40, 1);
     let (parent_txid, child_txid) = (compute_txid(&parent), compute_txid(&child));
-    broadcaster.submit(vec![child, parent]).await.unwrap();
+    broadcaster.submit(vec![child, parent]).await;
 
     fixture.wait_for_spender(OutPoint::new(parent_txid, 0), None).await;
     let parent_height = fixture.mine_blocks(1).await;
@@ -59,7 +64,7 @@ async fn transaction_returns_after_eviction_reorg_and_restart() {
     let broadcast = presign(fixture.get_root(0), 0, 1).with_deadline(BaseHeight(35));
     let txid = compute_txid(&broadcast);
     let anchor = OutPoint::new(txid, 0);
-    broadcaster.submit(vec![broadcast]).await.unwrap();
+    broadcaster.submit(vec![broadcast]).await;
 
     fixture.wait_for_spender(anchor, None).await;
     fixture.admin.drop_transactions(None).await.unwrap();
@@ -86,7 +91,7 @@ async fn offer_rises_when_the_market_jumps() {
     let (fixture, broadcaster) = start_congested().await;
     let broadcast = presign(fixture.get_root(0), 0, 1);
     let txid = compute_txid(&broadcast);
-    broadcaster.submit(vec![broadcast]).await.unwrap();
+    broadcaster.submit(vec![broadcast]).await;
     let first_child = fixture.wait_for_spender(OutPoint::new(txid, 0), None).await;
 
     let market = fixture.client.get_fee_market().await.unwrap();
@@ -121,7 +126,7 @@ async fn urgent_transaction_outbids_a_conflict_in_the_mempool() {
     let conflict = submit_conflict(&fixture, root, 500_000).await;
     let broadcast = presign(root, 0, 1).with_deadline(BaseHeight(35));
     let txid = compute_txid(&broadcast);
-    broadcaster.submit(vec![broadcast]).await.unwrap();
+    broadcaster.submit(vec![broadcast]).await;
     assert_eq!(fixture.wait_for_spender(root, Some(conflict)).await, txid);
 }
 
@@ -134,7 +139,7 @@ async fn conflicted_and_invalid_parents_do_not_delay_their_package() {
     broadcasts[1].transaction.input[0].witness = broadcasts[2].transaction.input[0].witness.clone();
     let txids: Vec<_> = broadcasts.iter().map(compute_txid).collect();
     submit_conflict(&fixture, fixture.get_root(0), 500_000).await;
-    broadcaster.submit(broadcasts).await.unwrap();
+    broadcaster.submit(broadcasts).await;
 
     fixture.wait_for_spender(OutPoint::new(txids[2], 0), None).await;
     let tip = fixture.mine_blocks(1).await;
@@ -157,7 +162,7 @@ async fn flood_confirms_in_deadline_order_within_the_slot_budget() {
     let mut broadcasts: Vec<_> = leaves.collect();
     let txids: Vec<_> = broadcasts.iter().map(compute_txid).collect();
     broadcasts.push(tree);
-    broadcaster.submit(broadcasts).await.unwrap();
+    broadcaster.submit(broadcasts).await;
 
     // The earliest pending deadline always gets a fee child before the next block.
     while let Some(next) = txids.iter().rev().find(|txid| fixture.get_height(txid).is_none()) {
@@ -191,7 +196,7 @@ async fn post_confirms_once_across_eviction_and_reorg() {
         let coins = fixture.client.list_coins(&payment.script_pubkey).await.unwrap();
         coins.into_iter().filter(|coin| coin.amount == payment.value).collect::<Vec<_>>()
     };
-    let mut handle = broadcaster.post(Post::from_outputs(vec![payment.clone()]));
+    let mut handle = broadcaster.post(Post::from_outputs(Class::Routine, vec![payment.clone()]));
     wait_until(async || !list_payments().await.is_empty()).await;
     fixture.admin.drop_transactions(None).await.unwrap();
     fixture.mine_blocks(1).await;

@@ -7,7 +7,7 @@ use tovana_protocol::BaseHeight;
 
 use super::bid::Bid;
 use super::{Broadcast, Outcome};
-use crate::{Follower, StoreError};
+use tovana_chain::{Follower, StoreError};
 
 /// A transaction that waits for a timelock is checked for conflicts this often.
 const MAX_SLEEP_BLOCKS: u32 = 16;

@@ -11,8 +11,8 @@ use super::Outcome;
 use super::bid::{Bid, is_urgent};
 use super::package::{Package, Payment, Subject, count_slots};
 use super::worker::{Worker, WorkerError};
-use crate::wallet::CoinPool;
-use crate::{ClientError, Coin, RejectReason, Rejection, StoreError};
+use tovana_chain::wallet::CoinPool;
+use tovana_chain::{ClientError, Coin, RejectReason, Rejection, StoreError};
 
 /// Above this many coins, each payment merges a few of the smallest.
 const MAX_COIN_COUNT: usize = 160;

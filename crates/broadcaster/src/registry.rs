@@ -13,7 +13,7 @@ use tovana_storage::{Database, Table};
 
 use super::broadcast::Record;
 use super::{Broadcast, Outcome};
-use crate::{StoreError, ToBitcoin, ToProtocol};
+use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
 
 const BROADCASTS: Table<base::Txid, Record> = Table::new("broadcasts");
 

@@ -9,7 +9,7 @@ use tovana_protocol::base::Tag;
 
 use super::bid::Bid;
 use super::package::Payment;
-use crate::{Confirmation, Follower, RejectReason, Rejection, StoreError, ToBitcoin};
+use tovana_chain::{Confirmation, Follower, RejectReason, Rejection, StoreError, ToBitcoin};
 
 /// Its versions conflict with each other. If a reorg destroys its coins, it is funded anew, so
 /// its effect must be idempotent or be guarded by `inputs`.
@@ -20,15 +20,26 @@ pub struct Post {
     /// They keep their indexes, except that a final `OP_RETURN` stays last, after the change.
     pub outputs: Vec<TxOut>,
     pub deadline: Option<BaseHeight>,
+    pub class: crate::Class,
+    pub fee_cap: Option<bitcoin::Amount>,
 }
 
 impl Post {
-    pub fn from_outputs(outputs: Vec<TxOut>) -> Self {
-        Self { inputs: Vec::new(), outputs, deadline: None }
+    pub fn new(class: crate::Class, inputs: Vec<(TxIn, TxOut)>, outputs: Vec<TxOut>) -> Self {
+        Self { inputs, outputs, deadline: None, class, fee_cap: None }
     }
 
-    pub fn from_tag(tag: &Tag) -> Self {
-        Self::from_outputs(vec![tag.to_output().to_bitcoin()])
+    pub fn from_outputs(class: crate::Class, outputs: Vec<TxOut>) -> Self {
+        Self::new(class, Vec::new(), outputs)
+    }
+
+    pub fn from_tag(class: crate::Class, tag: &Tag) -> Self {
+        Self::from_outputs(class, vec![tag.to_output().to_bitcoin()])
+    }
+
+    #[must_use]
+    pub fn with_fee_cap(self, fee_cap: bitcoin::Amount) -> Self {
+        Self { fee_cap: Some(fee_cap), ..self }
     }
 
     #[must_use]

@@ -6,7 +6,7 @@
 
 use tovana_protocol::BaseHeight;
 
-use crate::Coin;
+use tovana_chain::Coin;
 
 /// A transaction is urgent this close to its deadline, which covers every move of a dispute game.
 const URGENT_BLOCKS: u32 = 64;

@@ -8,8 +8,8 @@ use tovana_protocol::BaseHeight;
 use super::bid::Bid;
 use super::post::PostJob;
 use super::queue::Queue;
-use crate::wallet::Draft;
-use crate::{BaseKey, Coin};
+use tovana_chain::wallet::Draft;
+use tovana_chain::{BaseKey, Coin};
 
 /// A cheater can evict a child by double-spending one parent, so more would delay too many.
 const PARENTS_PER_CHILD: usize = 8;

@@ -16,9 +16,9 @@ use super::post::PostJob;
 use super::queue::Queue;
 use super::registry::Registry;
 use super::{Broadcast, BroadcasterStatus, Outcome};
-use crate::task::run_blocking;
-use crate::wallet::{sum_amounts, sum_coins};
-use crate::{
+use tovana_chain::run_blocking;
+use tovana_chain::wallet::{sum_amounts, sum_coins};
+use tovana_chain::{
     BaseKey, ClientError, Coin, Confirmation, Follower, FundedTransaction, FundingError,
     StoreError, fund_transaction,
 };

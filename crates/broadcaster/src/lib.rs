@@ -10,6 +10,7 @@
 
 mod bid;
 mod broadcast;
+mod class;
 mod forecast;
 mod package;
 mod post;
@@ -26,13 +27,14 @@ use bitcoin::{Amount, Transaction, TxOut, Txid};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::broadcast::{Anchor, Broadcast, Outcome};
+pub use self::class::Class;
 pub use self::forecast::SlotForecast;
 use self::post::PostJob;
 pub use self::post::{Post, PostError, PostHandle};
 use self::registry::Registry;
 use self::worker::{Request, Worker};
-use crate::task::{TaskGuard, run_blocking};
-use crate::{BaseKey, Follower, FundedTransaction, FundingError, StoreError};
+use tovana_chain::{BaseKey, Follower, FundedTransaction, FundingError, StoreError};
+use tovana_chain::{TaskGuard, run_blocking};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BroadcasterStatus {
@@ -87,7 +89,13 @@ impl Broadcaster {
     /// A txid that is pending or final is ignored, so the first submission sets its deadline.
     ///
     /// After an error the transactions are still sent, but a restart forgets them.
-    pub async fn submit(&self, broadcasts: Vec<Broadcast>) -> Result<(), StoreError> {
+    pub async fn submit(&self, broadcasts: Vec<Broadcast>) {
+        if let Err(error) = self.store_broadcasts(broadcasts).await {
+            tracing::error!(%error, "cannot store broadcasts");
+        }
+    }
+
+    async fn store_broadcasts(&self, broadcasts: Vec<Broadcast>) -> Result<(), StoreError> {
         let broadcaster = self.clone();
         run_blocking(move || {
             let mut fresh = Vec::new();

@@ -5,7 +5,7 @@ use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::BaseHeight;
 
-use crate::{BaseKey, Confirmation, StoreError};
+use tovana_chain::{BaseKey, Confirmation, StoreError};
 
 /// The output through which a child pays a transaction's fee.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,8 @@ pub struct Broadcast {
     pub anchor: Option<Anchor>,
     /// The height by which it must confirm. It sets the order and the fee, and is no expiry.
     pub deadline: Option<BaseHeight>,
+    pub class: crate::Class,
+    pub fee_cap: Option<bitcoin::Amount>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +42,8 @@ pub(super) struct Record {
 }
 
 impl Broadcast {
-    pub fn new(transaction: Transaction) -> Self {
-        Self { transaction, anchor: None, deadline: None }
+    pub fn new(class: crate::Class, transaction: Transaction) -> Self {
+        Self { transaction, anchor: None, deadline: None, class, fee_cap: None }
     }
 
     #[must_use]
@@ -52,6 +54,11 @@ impl Broadcast {
     #[must_use]
     pub fn with_open_anchor(self, vout: u32) -> Self {
         Self { anchor: Some(Anchor { vout, key: None }), ..self }
+    }
+
+    #[must_use]
+    pub fn with_fee_cap(self, fee_cap: bitcoin::Amount) -> Self {
+        Self { fee_cap: Some(fee_cap), ..self }
     }
 
     #[must_use]
@@ -88,6 +95,8 @@ impl Broadcast {
                 .map_err(|_| StoreError::Corrupt("broadcast"))?,
             anchor: record.anchor.map(to_anchor),
             deadline: record.deadline,
+            class: crate::Class::Routine,
+            fee_cap: None,
         })
     }
 }
