@@ -82,6 +82,7 @@ impl GuardBuilder {
     pub async fn open(config: Config) -> anyhow::Result<Self> {
         let Config { network, keys, data_directory, .. } = &config;
         network.genesis.validate()?;
+        tovana_prover::find_network_program(&network.genesis)?;
         let network_id = network.genesis.compute_network_id();
         let database = open_database(&config, network_id)?;
         let owner = (network_id, keys.get_address());

@@ -8,7 +8,7 @@ use tovana_state::Store;
 
 use crate::rules::{insert_member, record_roster};
 use crate::storage::{CONFIG, SEATS, TOTALS};
-use crate::{Account, MemberRecord, MemberStatus, Seats, Totals, schedule};
+use crate::{Account, MemberRecord, MemberStatus, Rules, Seats, Totals, schedule};
 
 /// The constants that the rules read. The state holds a copy, which the guest opens by digest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,7 @@ pub struct Config {
     pub parameters: Parameters,
     /// The number of operator seats.
     pub seat_count: u32,
+    pub rules: Rules,
 }
 
 impl Config {
@@ -25,6 +26,7 @@ impl Config {
             network_id: genesis.compute_network_id(),
             parameters: genesis.parameters.clone(),
             seat_count: genesis.list_members(Role::Operator).count() as u32,
+            rules: Rules::from_genesis(genesis),
         }
     }
 }

@@ -11,7 +11,7 @@ use core::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Tag, Transaction, TransactionPosition, Txid};
-use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation};
+use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS};
 use tovana_state::Store;
 
 use crate::ledger::Route;
@@ -123,7 +123,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         position: TransactionPosition,
     ) -> Option<TaggedTransaction> {
         let transaction = self.host.read_transaction(position)?;
-        let tag = Tag::from_transaction(&transaction);
+        let tag = self.config.rules.decode_tag(&transaction);
         Some(TaggedTransaction { position, transaction, tag, txid: OnceCell::new() })
     }
 
@@ -207,7 +207,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     fn execute_posted(&mut self, origin: Origin, position: TransactionPosition, bytes: &[u8]) {
-        let Ok(operation) = Operation::decode(bytes) else { return };
+        let Ok(operation) = self.config.rules.decode_operation(bytes) else { return };
         let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
         let error_code = result.err().map(|error| error.get_code().into());
         let operation = Box::new(operation);

@@ -130,6 +130,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         route: Route,
         operation: &Operation,
     ) -> Result<(), LedgerError> {
+        self.config.rules.check_variant(operation).map_err(LedgerError::MalformedOperation)?;
         match operation {
             Operation::Signed(signed) => self.execute_action(origin, route, signed),
             Operation::RegisterVault(certificate) => self.register_vault(certificate),

@@ -11,6 +11,7 @@
 
 extern crate alloc;
 
+mod era;
 mod error;
 mod event;
 mod genesis;
@@ -25,6 +26,7 @@ mod storage;
 #[cfg(feature = "testkit")]
 pub mod testkit;
 
+pub use era::Rules;
 pub use error::LedgerError;
 pub use event::Event;
 pub use genesis::{Config, write_checked_genesis_state, write_genesis_state};

@@ -111,6 +111,16 @@ pub trait Queries: ReadStore + Sized {
         list_vaults(self, VaultList::Assigned)
     }
 
+    /// The reverse of [`Self::list_free_vaults`].
+    fn list_newest_free_vaults(&self) -> impl Iterator<Item = VaultRecord> {
+        list_newest_vaults(self, VaultList::Free)
+    }
+
+    /// The reverse of [`Self::list_assigned_vaults`].
+    fn list_newest_assigned_vaults(&self) -> impl Iterator<Item = VaultRecord> {
+        list_newest_vaults(self, VaultList::Assigned)
+    }
+
     /// In order of assignment. It scans the assigned vaults up to the claimant's last one.
     fn list_assignments(&self, claimant: &Address) -> impl Iterator<Item = VaultRecord> {
         let count = self.get_member(claimant).map_or(0, |record| record.assignment_count);
@@ -148,10 +158,23 @@ pub trait Queries: ReadStore + Sized {
     fn list_pending_withdrawals(&self) -> impl Iterator<Item = PendingWithdrawal> {
         PENDING_WITHDRAWALS.iterate(self, ()).filter_map(|id| self.get_pending_withdrawal(&id))
     }
+
+    /// The reverse of [`Self::list_pending_withdrawals`].
+    fn list_newest_pending_withdrawals(&self) -> impl Iterator<Item = PendingWithdrawal> {
+        let ids = PENDING_WITHDRAWALS.iterate_backward(self, ());
+        ids.filter_map(|id| self.get_pending_withdrawal(&id))
+    }
 }
 
 impl<S: ReadStore> Queries for S {}
 
 fn list_vaults(store: &impl ReadStore, list: VaultList) -> impl Iterator<Item = VaultRecord> {
     VAULT_LISTS.iterate(store, list).filter_map(|index| store.get_vault(index))
+}
+
+fn list_newest_vaults(
+    store: &impl ReadStore,
+    list: VaultList,
+) -> impl Iterator<Item = VaultRecord> {
+    VAULT_LISTS.iterate_backward(store, list).filter_map(|index| store.get_vault(index))
 }

@@ -102,6 +102,7 @@ impl GenesisPlan {
             members: seated()
                 .map(|(party, vout)| party.candidate.build_member(OutPoint { txid, vout }))
                 .collect(),
+            era_2: None,
         };
         genesis.validate()?;
         let network = Network {

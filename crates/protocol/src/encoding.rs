@@ -50,3 +50,23 @@ pub(crate) fn decode_hex<const N: usize>(
     })?;
     Ok(bytes)
 }
+
+/// The Borsh encoding of an optional field that a later era appends to a record. `None` takes no
+/// bytes, so the earlier encoding and its digest stay valid. Nothing may follow the field.
+pub mod trailing_option {
+    use borsh::io::{Error, ErrorKind, Read, Result, Write};
+    use borsh::{BorshDeserialize, BorshSerialize};
+
+    pub fn serialize<T: BorshSerialize>(value: &Option<T>, writer: &mut impl Write) -> Result<()> {
+        if value.is_some() { value.serialize(writer) } else { Ok(()) }
+    }
+
+    pub fn deserialize<T: BorshDeserialize>(reader: &mut impl Read) -> Result<Option<T>> {
+        let mut marker = [0];
+        match (reader.read(&mut marker)?, marker) {
+            (0, _) => Ok(None),
+            (_, [1]) => T::deserialize_reader(reader).map(Some),
+            _ => Err(Error::new(ErrorKind::InvalidData, "a trailing field must start with 1")),
+        }
+    }
+}

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::{BlockHash, OutputKey};
 use crate::{
-    Address, Amount, Committee, Digest, Domain, FormatVersion, MAX_OPERATORS, MAX_VAULT_SIGNERS,
-    Member, NetworkId, ParameterError, Parameters, Role,
+    Address, Amount, Committee, Digest, Domain, EraParameters, FormatVersion, MAX_OPERATORS,
+    MAX_VAULT_SIGNERS, Member, NetworkId, ParameterError, Parameters, Role, trailing_option,
 };
 
 /// A commitment to the initial balances. The ledger opens once deposits back all of them.
@@ -36,6 +36,13 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub allocation: Allocation,
     pub members: Vec<Member>,
+    /// Selects the rules of era 2. They are incomplete, so only a test network sets it.
+    #[borsh(
+        serialize_with = "trailing_option::serialize",
+        deserialize_with = "trailing_option::deserialize"
+    )]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era_2: Option<EraParameters>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

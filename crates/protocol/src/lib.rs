@@ -19,6 +19,7 @@ mod block;
 mod certificate;
 mod digest;
 mod encoding;
+mod era;
 pub mod game;
 mod genesis;
 pub mod graph;
@@ -40,7 +41,8 @@ pub use certificate::{
     get_consensus_namespace,
 };
 pub use digest::{Digest, Domain, NetworkId};
-pub use encoding::{DecodeError, FormatVersion, decode, encode};
+pub use encoding::{DecodeError, FormatVersion, decode, encode, trailing_option};
+pub use era::{ERA_1_PROGRAM_ROOT, Era, EraParameters};
 pub use genesis::{Allocation, Genesis, GenesisError, MAX_COSIGNING_WATCHERS};
 pub use height::{BaseHeight, SideHeight};
 pub use keys::{Address, AddressError, MusigKey, SecretKey, Signature};

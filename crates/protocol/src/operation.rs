@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::{LeaseRenewal, TransactionPosition};
 use crate::{
-    Address, Amount, Application, DecodeError, Digest, Domain, Endpoint, FormatVersion, NetworkId,
-    SecretKey, Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
+    Address, Amount, Application, DecodeError, Digest, Domain, Endpoint, Era, FormatVersion,
+    NetworkId, SecretKey, Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
 };
 
 pub const MAX_OPERATION_BYTES: usize = 16 * 1024;
@@ -97,6 +97,21 @@ impl NetworkId {
     }
 }
 
+impl Action {
+    fn get_first_era(&self) -> Era {
+        match self {
+            Self::Transfer { .. }
+            | Self::Withdraw(_)
+            | Self::Redeem { .. }
+            | Self::Join(_)
+            | Self::Leave
+            | Self::ReleaseStake
+            | Self::BondWatcher { .. }
+            | Self::Announce { .. } => Era::One,
+        }
+    }
+}
+
 impl SignedAction {
     pub fn sign(network_id: &NetworkId, key: &SecretKey, nonce: u64, action: Action) -> Self {
         let mut signed = Self {
@@ -138,6 +153,14 @@ impl Operation {
             return Err(DecodeError::new("Operation", reason));
         }
         decode(bytes)
+    }
+
+    /// Returns the era that introduced this variant. Earlier eras treat it as malformed.
+    pub fn get_first_era(&self) -> Era {
+        match self {
+            Self::Signed(signed) => signed.action.get_first_era(),
+            Self::RegisterVault(_) | Self::ProveConnector { .. } | Self::Heartbeat(_) => Era::One,
+        }
     }
 
     pub fn compute_id(&self) -> OperationId {

@@ -15,10 +15,10 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Account, Queries, get_account_key, write_genesis_state};
 use tovana_protocol::game::Statement;
 use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction,
-    encode,
+    Action, Address, Amount, BaseHeight, ERA_1_PROGRAM_ROOT, MAX_SEGMENT_OPERATIONS, Operation,
+    Segment, SignedAction, encode,
 };
-use tovana_prover::{History, Prover, State, get_guest_program};
+use tovana_prover::{History, Prover, State};
 use tovana_state::{Store, Tree};
 
 use crate::archive::TestArchive;
@@ -101,7 +101,7 @@ fn measure_moves(history: &Arc<History>, height: BaseHeight) -> Result<(), Box<d
     }
     let claim_root = Actor::Operator(0).build_member().claim_root;
     let statement = Statement {
-        program_root: get_guest_program().get_root(),
+        program_root: ERA_1_PROGRAM_ROOT,
         start_height: BaseHeight(0),
         start_state: history.get_digest(BaseHeight(0))?,
         channel_root: claim_root,

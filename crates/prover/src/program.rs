@@ -1,14 +1,49 @@
-//! The guest image. `guest/build.sh` rebuilds it from source.
+//! The guest images. A network's `program_root` selects the one that its games execute.
 
 use std::sync::LazyLock;
 
+use tovana_ledger::Rules;
+use tovana_protocol::{Digest, Era, Genesis};
 use tovana_vm::Program;
 
-const GUEST_IMAGE: &[u8] = include_bytes!("../guest.elf");
+/// Frozen, because the channels of released networks name its root.
+static ERA_1_PROGRAM: LazyLock<Program> =
+    LazyLock::new(|| load_image(include_bytes!("../images/era-1.elf")));
+/// `guest/build.sh` builds it from the sources.
+static ERA_2_PROGRAM: LazyLock<Program> =
+    LazyLock::new(|| load_image(include_bytes!("../images/era-2.elf")));
 
-/// Returns the program that every dispute game executes. Its root is a consensus constant.
-pub fn get_guest_program() -> &'static Program {
-    static PROGRAM: LazyLock<Program> =
-        LazyLock::new(|| Program::load_elf(GUEST_IMAGE).expect("the committed image is valid"));
-    &PROGRAM
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the network has program_root {expected}, but this binary has only the programs \
+     {available:?}; run a release that includes the network's program"
+)]
+pub struct UnknownProgramError {
+    expected: Digest,
+    available: Vec<Digest>,
+}
+
+fn load_image(image: &[u8]) -> Program {
+    Program::load_elf(image).expect("the committed image is valid")
+}
+
+/// Returns this binary's program for a new network of `era`.
+pub fn get_era_program(era: Era) -> &'static Program {
+    match era {
+        Era::One => &ERA_1_PROGRAM,
+        Era::Two => &ERA_2_PROGRAM,
+    }
+}
+
+/// Returns the program of a network. A node without it must not start: it would lose every game.
+pub fn find_network_program(genesis: &Genesis) -> Result<&'static Program, UnknownProgramError> {
+    find_program(&Rules::from_genesis(genesis))
+}
+
+pub(crate) fn find_program(rules: &Rules) -> Result<&'static Program, UnknownProgramError> {
+    let (expected, programs) =
+        (rules.get_program_root(), Era::ALL.into_iter().map(get_era_program));
+    programs.clone().find(|program| program.get_root() == expected).ok_or_else(|| {
+        UnknownProgramError { expected, available: programs.map(Program::get_root).collect() }
+    })
 }

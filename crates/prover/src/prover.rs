@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use tovana_circuit::{Trace, TraceError};
+use tovana_ledger::Queries;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::Verdict;
 use tovana_protocol::{BaseHeight, Digest};
 use tovana_settlement::Records;
 use tovana_vm::{PreimageOracle, Program};
 
-use crate::{History, HistoryError, Position, State, collect_step_preimages, get_guest_program};
+use crate::program::find_program;
+use crate::{History, HistoryError, Position, State, collect_step_preimages};
 
 /// Its calls block, and may replay settlement for seconds.
 pub struct Prover {
@@ -56,7 +58,8 @@ fn get_start(height: BaseHeight) -> Position {
 
 impl Trace for Prover {
     fn get_program(&self) -> &Program {
-        get_guest_program()
+        let rules = self.history.get_head().settlement.ledger.get_config().rules;
+        find_program(&rules).expect("a node starts only if it has the network's program")
     }
 
     fn find_verdict(&mut self, key: &Digest) -> Result<Option<(BaseHeight, Verdict)>, TraceError> {

@@ -205,7 +205,7 @@ impl<S: Store> Settlement<S> {
         if let Some(transaction) =
             source.read_transaction(&block, TransactionPosition { height, index })?
         {
-            match Tag::from_transaction(&transaction) {
+            match config.rules.decode_tag(&transaction) {
                 None => {}
                 Some(Tag::Claim { .. }) => self.record_claim(&transaction),
                 Some(Tag::Challenge { claim_root, .. }) => {

@@ -76,6 +76,7 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         parameters: Parameters::default(),
         allocation: Allocation::from_balances(&[]).unwrap(),
         members: (0..behaviours.len()).map(build_member).collect(),
+        era_2: None,
     };
     let chain = Arc::new(Mutex::new(Chain {
         genesis: genesis.clone(),

@@ -7,7 +7,7 @@ use tovana_circuit::{Statement, StrategyError};
 use tovana_dispute::{GameError, Move, Outcome};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutPoint;
-use tovana_prover::get_guest_program;
+use tovana_prover::find_network_program;
 
 use super::chain_view::ChainView;
 use super::messages::CALL_TIMEOUT;
@@ -26,7 +26,7 @@ pub async fn build_statement(
     let Some(start_state) = guard.settlement.get_digest(start_height)? else {
         anyhow::bail!("settlement has no state at start_height {start_height}");
     };
-    let program_root = get_guest_program().get_root();
+    let program_root = find_network_program(&guard.genesis)?.get_root();
     Ok(Statement { program_root, start_height, start_state, channel_root, claim_root })
 }
 

@@ -37,6 +37,11 @@ where
         core::iter::successors(first, move |&item| self.get_links(store, name, Some(item)).next)
     }
 
+    pub fn iterate_backward(self, store: &impl ReadStore, name: N) -> impl Iterator<Item = I> {
+        let last = self.get_links(store, name, None).previous;
+        core::iter::successors(last, move |&item| self.get_links(store, name, Some(item)).previous)
+    }
+
     /// `item` must not be in the list.
     pub fn push_back(&self, store: &mut impl Store, name: N, item: I) {
         let previous = self.get_links(store, name, None).previous;

@@ -13,8 +13,8 @@ use alloc::{format, vec};
 
 use tovana_protocol::base::{BlockHash, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Address, Allocation, Amount, BaseHeight, DepositPurpose, FormatVersion, Genesis,
-    Operation, Parameters, Segment, SignedAction, Vault, encode,
+    Action, Address, Allocation, Amount, BaseHeight, DepositPurpose, Digest, Era, EraParameters,
+    FormatVersion, Genesis, Operation, Parameters, Segment, SignedAction, Vault, encode,
 };
 use tovana_state::Tree;
 
@@ -51,8 +51,27 @@ impl TestNetwork {
         network
     }
 
-    /// Returns a ledger at genesis, before any funding.
+    /// Returns a ledger of era 1 at genesis, before any funding.
     pub fn from_parameters(
+        parameters: Parameters,
+        operator_count: u32,
+        watcher_count: u32,
+    ) -> Self {
+        Self::from_era(Era::One, parameters, operator_count, watcher_count)
+    }
+
+    pub fn from_era(
+        era: Era,
+        parameters: Parameters,
+        operator_count: u32,
+        watcher_count: u32,
+    ) -> Self {
+        let era_2 = (era == Era::Two).then(|| EraParameters::new(Digest::ZERO));
+        Self::from_era_parameters(era_2, parameters, operator_count, watcher_count)
+    }
+
+    pub fn from_era_parameters(
+        era_2: Option<EraParameters>,
         parameters: Parameters,
         operator_count: u32,
         watcher_count: u32,
@@ -69,6 +88,7 @@ impl TestNetwork {
             parameters,
             allocation: Allocation::from_balances(&balances).expect("the balances are small"),
             members: members.map(Actor::build_member).collect(),
+            era_2,
         };
         let mut state = Tree::default();
         let config = write_genesis_state(&mut state, &genesis, &balances).expect("invalid genesis");
@@ -145,6 +165,23 @@ impl TestNetwork {
         Ok(())
     }
 
+    /// Appends a segment whether or not it succeeds, as a colluding quorum may. Returns its errors.
+    pub fn log_segment(&mut self, segment: Segment) -> Vec<LedgerError> {
+        let mut ledger = Ledger::new(&self.config, &mut self.state, &mut self.chain);
+        let failures = ledger.execute_segment(self.quorum.header.segment_count, &segment);
+        self.quorum.append_segment(segment);
+        failures.into_iter().map(|(_, error)| error).collect()
+    }
+
+    pub fn mine_tag(&mut self, tag: &Tag) -> TransactionPosition {
+        let transaction = self.build_tagged(Vec::new(), tag);
+        self.mine_block(vec![transaction])
+    }
+
+    pub fn mine_blocks(&mut self, block_count: u32) {
+        self.mine_until(self.get_height().add_blocks(block_count));
+    }
+
     /// Mines and imports one block. Returns the position of its first transaction.
     pub fn mine_block(&mut self, transactions: Vec<Transaction>) -> TransactionPosition {
         let height = self.chain.append_block(transactions);
@@ -161,9 +198,7 @@ impl TestNetwork {
     /// Mines a checkpoint of the whole log.
     pub fn post_checkpoint(&mut self) {
         let start = schedule::get_admitted_position(&self.state).log.get_leaf_count();
-        let tag = Tag::Checkpoint(Box::new(self.quorum.sign_checkpoint(start)));
-        let transaction = self.build_tagged(Vec::new(), &tag);
-        self.mine_block(vec![transaction]);
+        self.mine_tag(&Tag::Checkpoint(Box::new(self.quorum.sign_checkpoint(start))));
     }
 
     /// Mines blocks until everything that has executed so far is settled.

@@ -12,7 +12,7 @@ use super::{
     ChannelBond, Checkpoint, DemandGrant, LeaseRenewal, OutPoint, PostedSegments, Transaction,
     TxOut, WatcherDemand,
 };
-use crate::{Address, Amount, Digest, FormatVersion, VaultIndex, decode, encode};
+use crate::{Address, Amount, Digest, Era, FormatVersion, VaultIndex, decode, encode};
 
 const MAGIC: [u8; 4] = *b"TVNA";
 const OP_RETURN: u8 = 0x6a;
@@ -57,6 +57,23 @@ pub enum Tag {
 }
 
 impl Tag {
+    /// Returns the era that introduced this variant. Earlier eras treat it as malformed.
+    pub fn get_first_era(&self) -> Era {
+        match self {
+            Self::Deposit { .. }
+            | Self::Payout { .. }
+            | Self::Claim { .. }
+            | Self::Challenge { .. }
+            | Self::Operations(_)
+            | Self::Checkpoint(_)
+            | Self::LeaseRenewal(_)
+            | Self::WatcherDemand(_)
+            | Self::PaidDemand { .. }
+            | Self::PostedSegments(_)
+            | Self::DemandGrant(_) => Era::One,
+        }
+    }
+
     pub fn to_output(&self) -> TxOut {
         let payload = encode(&(MAGIC, FormatVersion::V1, self));
         let script = [build_prefix(payload.len()), payload].concat();

@@ -1,7 +1,9 @@
 //! Encodings that signatures and txids depend on. A change here needs a new format version.
 
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Address, Operation, VaultIndex, encode};
+use tovana_protocol::{
+    Address, Digest, EraParameters, Genesis, Operation, VaultIndex, decode, encode,
+};
 
 use crate::samples::{self, OUTPOINT};
 
@@ -50,5 +52,25 @@ fn address_checksum_detects_each_changed_character() {
         let mut changed = text.clone();
         changed.replace_range(index..=index, if character == 'q' { "p" } else { "q" });
         assert!(changed.parse::<Address>().is_err(), "{changed} was accepted");
+    }
+}
+
+/// The released binary generated the fixture, and printed this identifier.
+#[test]
+fn released_genesis_keeps_its_network_id_and_its_text() {
+    let text = include_str!("../fixtures/genesis_era_1.json");
+    let genesis: Genesis = serde_json::from_str(text).unwrap();
+    let expected = "c03a44516dd93855e00eaac12671ec3e767820353eb34ded672624cc80e26012";
+    assert_eq!(genesis.compute_network_id().to_string(), expected);
+    assert_eq!(serde_json::to_string_pretty(&genesis).unwrap(), text.trim_end());
+}
+
+#[test]
+fn network_id_commits_to_the_era() {
+    let era_1 = samples::build_genesis(4);
+    let era_2 = Genesis { era_2: Some(EraParameters::new(Digest::ZERO)), ..era_1.clone() };
+    assert_ne!(era_1.compute_network_id(), era_2.compute_network_id());
+    for genesis in [era_1, era_2] {
+        assert_eq!(decode(&encode(&genesis)), Ok(genesis));
     }
 }

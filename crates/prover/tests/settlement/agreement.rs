@@ -1,11 +1,11 @@
 //! The guest computes what native settlement computes, at every step.
 
-use rayon::prelude::*;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::wrap_state;
-use tovana_protocol::{BaseHeight, Signature};
+use tovana_protocol::{BaseHeight, Era, Signature};
 use tovana_prover::Archive;
 
+use crate::boundary_values::generate_network;
 use crate::fixture::{Fixture, UNUSED_KEY};
 use crate::stories::*;
 
@@ -16,10 +16,17 @@ fn guest_agrees_on_every_step() {
     run_availability_story(&mut network);
     run_forced_story(&mut network);
     run_malformed_story(&mut network);
-    let fixture = Fixture::new(&network);
-    let steps = fixture.list_steps(BaseHeight(0));
-    let instruction_count: u64 = steps.par_iter().map(|step| fixture.check_step(step)).sum();
-    println!("{} steps, {instruction_count} instructions", steps.len());
+    Fixture::new(&network).check_steps(BaseHeight(0), 1);
+}
+
+#[test]
+fn guest_agrees_on_boundary_values() {
+    let seed_count = std::env::var("TOVANA_SCHEDULES").map_or(1, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        for era in Era::ALL {
+            Fixture::new(&generate_network(era, seed)).check_steps(BaseHeight(0), 1);
+        }
+    }
 }
 
 #[test]

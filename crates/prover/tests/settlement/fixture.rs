@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use tempfile::TempDir;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::write_genesis_state;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::{abi, wrap_block, wrap_state};
-use tovana_protocol::{BaseHeight, Digest};
-use tovana_prover::{Archive, History, Position, State, collect_step_preimages, get_guest_program};
+use tovana_protocol::{BaseHeight, Digest, Era};
+use tovana_prover::{Archive, History, Position, State, collect_step_preimages, get_era_program};
 use tovana_state::Tree;
 use tovana_vm::Machine;
 
@@ -23,6 +24,7 @@ pub struct Fixture {
     pub genesis_state: State,
     pub tip: BaseHeight,
     pub directory: TempDir,
+    era: Era,
 }
 
 impl Fixture {
@@ -34,6 +36,7 @@ impl Fixture {
             archive: Arc::new(archive),
             tip: BaseHeight(network.chain.blocks.len() as u32 - 1),
             directory: TempDir::new().unwrap(),
+            era: network.config.rules.get_era(),
         }
     }
 
@@ -65,7 +68,8 @@ impl Fixture {
         steps
     }
 
-    /// Returns the guest's output, or `None` if it traps, and its instruction count.
+    /// Runs the image of the network's era and each later one, which must all agree. Returns their
+    /// output, or `None` if they trap, and the largest instruction count.
     pub fn run_guest(
         &self,
         state: &State,
@@ -79,17 +83,38 @@ impl Fixture {
                 .flat_map(|block| wrap_block(&wrappers[0].compress(), block))
                 .collect::<Vec<_>>(),
         );
-        let mut machine = Machine::new(get_guest_program(), &wrappers.last().unwrap().compress());
+        let input = wrappers.last().unwrap().compress();
         let preimages =
             collect_step_preimages(&*self.archive, state, block.is_some(), key).unwrap();
         let oracle: HashMap<_, _> =
             (wrappers.into_iter().map(|preimage| (preimage.compress(), preimage)))
                 .chain(preimages)
                 .collect();
-        if let Err(trap) = machine.run_until(abi::MAX_STEP_INSTRUCTIONS, &oracle) {
-            println!("the guest trapped after {:?}: {trap}", state.get_position());
-        }
-        (machine.get_output(), machine.get_instruction_count())
+        let run_image = |era| {
+            let mut machine = Machine::new(get_era_program(era), &input);
+            if let Err(trap) = machine.run_until(abi::MAX_STEP_INSTRUCTIONS, &oracle) {
+                println!(
+                    "the image of era {era:?} trapped after {:?}: {trap}",
+                    state.get_position()
+                );
+            }
+            (machine.get_output(), machine.get_instruction_count())
+        };
+        let results = Era::ALL.into_iter().filter(|era| *era >= self.era).map(run_image);
+        let merged = results.reduce(|earlier, later| {
+            assert_eq!(earlier.0, later.0, "the images differ after {:?}", state.get_position());
+            earlier.max(later)
+        });
+        merged.unwrap()
+    }
+
+    /// Checks every `stride`-th step after `start`, and returns the largest instruction count.
+    pub fn check_steps(&self, start: BaseHeight, stride: usize) -> u64 {
+        let steps = self.list_steps(start);
+        let [_, last] = steps.last().unwrap();
+        assert_eq!(last.compute_digest(), self.settle_to(self.tip).compute_digest());
+        println!("checking {} of {} steps", steps.len().div_ceil(stride), steps.len());
+        steps.par_iter().step_by(stride).map(|step| self.check_step(step)).max().unwrap()
     }
 
     /// Checks one step in the guest, and returns its instruction count.

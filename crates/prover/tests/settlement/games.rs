@@ -8,8 +8,8 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tovana_circuit::testing::{Liar, Lie, find_call_at, find_contradiction};
 use tovana_circuit::{Asserter, Assertion, Player, Statement, execute_step};
-use tovana_protocol::{BaseHeight, MAX_STAGE_COUNT};
-use tovana_prover::{History, Prover, get_guest_program};
+use tovana_protocol::{BaseHeight, ERA_1_PROGRAM_ROOT, MAX_STAGE_COUNT};
+use tovana_prover::{History, Prover};
 
 use crate::fixture::Fixture;
 use crate::stories::*;
@@ -42,7 +42,7 @@ static DISPUTE: LazyLock<Dispute> = LazyLock::new(|| {
     }
     steps.push((fixture.tip.next(), 0));
     let [innocent, guilty] = challenges.map(|(actor, challenge)| Statement {
-        program_root: get_guest_program().get_root(),
+        program_root: ERA_1_PROGRAM_ROOT,
         start_height: BaseHeight(0),
         start_state: history.get_digest(BaseHeight(0)).unwrap(),
         channel_root: challenge.inputs[0].previous_output,

@@ -4,9 +4,9 @@ use std::fs;
 use std::sync::Arc;
 
 use tovana_circuit::execute_step;
-use tovana_protocol::BaseHeight;
 use tovana_protocol::game::Statement;
-use tovana_prover::{History, HistoryError, Position, Prover, get_guest_program};
+use tovana_protocol::{BaseHeight, ERA_1_PROGRAM_ROOT};
+use tovana_prover::{History, HistoryError, Position, Prover};
 
 use crate::fixture::Fixture;
 use crate::stories::*;
@@ -53,7 +53,7 @@ fn prover_supplies_the_guest_up_to_the_verdict() {
     let fixture = Fixture::new(&network);
     let history = Arc::new(settle_chain(&fixture, 20));
     let statement = Statement {
-        program_root: get_guest_program().get_root(),
+        program_root: ERA_1_PROGRAM_ROOT,
         start_height: BaseHeight(1),
         start_state: history.get_digest(BaseHeight(1)).unwrap(),
         channel_root,

@@ -30,11 +30,6 @@ pub fn start_funded_network() -> TestNetwork {
     network
 }
 
-pub fn mine_tag(network: &mut TestNetwork, tag: &Tag) {
-    let transaction = network.build_tagged(Vec::new(), tag);
-    network.mine_block(vec![transaction]);
-}
-
 pub fn sign_transfer(network: &TestNetwork, sender: u32) -> Operation {
     let recipient = Actor::User(100).get_address();
     network.sign_action(Actor::User(sender), Action::Transfer { recipient, amount: Amount(5) })
@@ -51,7 +46,7 @@ pub fn redeem_new_vault(network: &mut TestNetwork, claimant: Actor) -> Vault {
 pub fn mine_demand(network: &mut TestNetwork) {
     let demand =
         WatcherDemand::sign(&network.config.network_id, &WATCHER.derive_key(), 0, u64::MAX);
-    mine_tag(network, &Tag::WatcherDemand(demand));
+    network.mine_tag(&Tag::WatcherDemand(demand));
 }
 
 /// Transfers, a withdrawal, true and false Claims, Challenges, a Repay and a Reject.
@@ -95,7 +90,7 @@ pub fn run_availability_story(network: &mut TestNetwork) {
     let demand = network.build_spend(&[], vec![TxOut::to_key(checkpoint.poster_key, price), burn]);
     network.mine_block(vec![demand]);
     for post in network.quorum.build_posts(checkpoint.index, checkpoint.get_segment_range()) {
-        mine_tag(network, &Tag::PostedSegments(post));
+        network.mine_tag(&Tag::PostedSegments(post));
     }
     network.mine_until(network.get_height().add_blocks(WINDOW));
 }

@@ -1,13 +1,15 @@
 //! The most expensive steps use at most half of the instruction bound.
 
-use rayon::prelude::*;
 use tovana_ledger::schedule::{self, MAX_POST_BYTES, MAX_POST_OPERATIONS, MAX_POST_SEGMENTS};
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_protocol::base::{MAX_TRANSACTION_BYTES, OutPoint, Tag, Transaction, TxOut, Txid};
+use tovana_protocol::base::{
+    MAX_TRANSACTION_BYTES, OutPoint, PostedSegments, Tag, Transaction, TransactionPosition, TxOut,
+    Txid,
+};
 use tovana_protocol::game::abi::MAX_STEP_INSTRUCTIONS;
 use tovana_protocol::{
-    Amount, BaseHeight, DepositPurpose, MAX_OPERATORS, MAX_VAULT_SIGNERS, Parameters, Segment,
-    VaultIndex, encode,
+    Action, Amount, BaseHeight, DepositPurpose, MAX_OPERATORS, MAX_VAULT_SIGNERS, Operation,
+    Parameters, Segment, VaultIndex, encode,
 };
 
 use crate::fixture::Fixture;
@@ -15,17 +17,15 @@ use crate::stories::*;
 
 /// Checks every `stride`-th step after `start`.
 fn check_bound(name: &str, network: &TestNetwork, start: BaseHeight, stride: usize) {
-    let fixture = Fixture::new(network);
-    let steps = fixture.list_steps(start);
-    let worst =
-        steps.par_iter().step_by(stride).map(|step| fixture.check_step(step)).max().unwrap();
+    let worst = Fixture::new(network).check_steps(start, stride);
     println!("{name}: {worst} instructions");
     assert!(worst <= MAX_STEP_INSTRUCTIONS / 2, "{name} takes {worst} instructions");
 }
 
-/// Adds outputs before the tag until the transaction has the largest size.
+/// Adds outputs before the tag until the transaction has the largest size. A script of one byte
+/// causes the most allocations.
 fn pad_transaction(mut transaction: Transaction) -> Transaction {
-    let padding = TxOut::to_anchor();
+    let padding = TxOut { amount: Amount::ZERO, script: vec![0x6a] };
     let count =
         (MAX_TRANSACTION_BYTES - transaction.encode().len() - 2) / (9 + padding.script.len());
     let tag_index = transaction.outputs.len() - 1;
@@ -61,7 +61,7 @@ fn largest_post() {
     network.post_checkpoint();
     mine_demand(&mut network);
     let [post] = network.quorum.build_posts(0, 0..MAX_POST_SEGMENTS as u64).try_into().unwrap();
-    mine_tag(&mut network, &Tag::PostedSegments(post));
+    network.mine_tag(&Tag::PostedSegments(post));
     assert!(schedule::is_segment_posted(&network.state, 0, 0));
     check_bound("largest post", &network, BaseHeight(2), 1);
 }
@@ -102,4 +102,49 @@ fn largest_transactions() {
     network.mine_block(block);
     network.settle_log();
     check_bound("largest transactions", &network, start, 7);
+}
+
+#[test]
+fn transactions_that_maximize_allocations() {
+    let mut network = start_funded_network();
+    let (mut withdrawal, mut connector) = network.build_withdrawal(Actor::User(0), Amount(1));
+    connector.outputs.push(TxOut::to_anchor());
+    let connector = pad_transaction(connector);
+    withdrawal.connector.outpoint = OutPoint { txid: connector.compute_txid(), vout: 0 };
+    network.execute_action(Actor::User(0), Action::Withdraw(withdrawal.into())).unwrap();
+    let start = network.get_height();
+
+    let budget = MAX_TRANSACTION_BYTES - 500;
+    let build_post = |segment: Segment| {
+        let segments = vec![segment.clone(); budget / segment.count_bytes()];
+        Tag::PostedSegments(PostedSegments {
+            checkpoint_index: 0,
+            first_segment_index: 0,
+            segments,
+            proof: Default::default(),
+        })
+    };
+    let tags = [
+        build_post(Segment::Import(BaseHeight(1))),
+        build_post(Segment::Operations(vec![vec![1]])),
+        build_post(Segment::Operations(vec![Vec::new(); 3])),
+        build_post(Segment::Operations(vec![vec![1]; 3])),
+        Tag::Operations(vec![vec![1; budget]]),
+    ];
+    let mut block = vec![connector];
+    block.extend(tags.iter().map(|tag| network.build_tagged(Vec::new(), tag)));
+    // Each proof reads a second transaction of the largest size while its own is in memory.
+    let sender = Actor::User(0).get_address();
+    let encode_proof = |index| {
+        let position = TransactionPosition { height: start.next(), index };
+        encode(&Operation::ProveConnector { sender, nonce: 0, position })
+    };
+    let proofs: Vec<_> = (1..=8).map(encode_proof).collect();
+    let padded = [proofs.clone(), vec![vec![1]; (budget - 500) / 5]].concat();
+    block.push(network.build_tagged(Vec::new(), &Tag::Operations(padded)));
+    block.push(pad_transaction(network.build_tagged(Vec::new(), &Tag::Operations(proofs))));
+    assert!(block.iter().all(|it| it.encode().len() <= MAX_TRANSACTION_BYTES));
+    network.mine_block(block);
+    network.settle_log();
+    check_bound("most allocations", &network, start, 3);
 }

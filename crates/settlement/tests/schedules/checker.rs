@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use tovana_ledger::schedule::{self, Mode, Progress};
 use tovana_ledger::testkit::{Actor, USER_COUNT};
-use tovana_ledger::{Queries, VaultStatus};
+use tovana_ledger::{MemberStatus, Queries, VaultStatus};
 use tovana_protocol::base::{OutPoint, Tag, Transaction};
 use tovana_protocol::game::{Verdict, compute_verdict_key};
 use tovana_protocol::{Address, Amount, BaseHeight, Digest, VaultIndex};
@@ -137,16 +137,18 @@ fn check_claim(world: &World, root: OutPoint, index: VaultIndex, coverage: &Cove
 }
 
 /// A ledger judges each Claim when it imports it, and must agree with settlement.
-fn check_ledger_verdicts(world: &World, ledger: &Tree) {
+pub fn check_ledger_verdicts(world: &World, ledger: &Tree) {
     let records = &world.get_settlement().records;
     for claim in ledger.list_open_claims() {
         let root = ledger.get_member(&claim.claimant).unwrap().member.claim_root;
         assert_eq!(records.get_claim_verdict(&root, claim.vault_index), Some(claim.is_true));
     }
-    for root in world.network.genesis.members.iter().map(|member| member.claim_root) {
+    for record in ledger.list_members() {
+        let root = record.member.claim_root;
         let first_height = records.get_first_false_claim(&root);
         let is_guilty = first_height.is_some_and(|height| height <= ledger.get_imported_height());
         assert_eq!(ledger.has_false_claim(&root), is_guilty);
+        assert!(!is_guilty || record.status == MemberStatus::Slashed);
     }
 }
 

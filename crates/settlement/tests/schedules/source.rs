@@ -12,6 +12,16 @@ struct NetworkSource<'a>(&'a TestNetwork);
 
 /// Executes the next height, in runs of at most `step_count` steps.
 pub fn settle_height(settlement: &mut Settlement<Tree>, network: &TestNetwork, step_count: u64) {
+    trace_height(settlement, network, step_count, |_| {});
+}
+
+/// Also passes the state after each run to `observe_state`.
+pub fn trace_height(
+    settlement: &mut Settlement<Tree>,
+    network: &TestNetwork,
+    step_count: u64,
+    mut observe_state: impl FnMut(&Settlement<Tree>),
+) {
     let height = settlement.cursor.get_height().next();
     let transaction_count = network.chain.blocks[height.0 as usize].len() as u32;
     let (hash, signature) = (BlockHash([0; 32]), Signature([0; 64]));
@@ -19,6 +29,7 @@ pub fn settle_height(settlement: &mut Settlement<Tree>, network: &TestNetwork, s
     settlement.begin_verified_height(&block).unwrap();
     while !settlement.cursor.is_finished() {
         let Ok(_) = settlement.run_steps(&mut NetworkSource(network), step_count);
+        observe_state(settlement);
     }
 }
 

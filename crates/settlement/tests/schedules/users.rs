@@ -131,7 +131,7 @@ fn close_claim(world: &mut World) {
 }
 
 /// Demands a few checkpoints, at once or around the end of the first one's window.
-fn demand_data(world: &mut World) {
+pub fn demand_data(world: &mut World) {
     let records = world.get_settlement().records.clone();
     let Some(first) = schedule::list_pending_checkpoints(&records).choose(&mut world.random) else {
         return;

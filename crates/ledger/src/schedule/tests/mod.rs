@@ -1,3 +1,5 @@
+mod limits;
+
 use alloc::boxed::Box;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -47,6 +49,7 @@ impl Fixture {
             parameters: Parameters::default(),
             allocation: Allocation::from_balances(&[]).unwrap(),
             members: (0..=WATCHER_SEED).map(build_member).collect(),
+            era_2: None,
         };
         let mut store = Tree::default();
         initialize(&mut store, &genesis);

@@ -1,0 +1,149 @@
+//! Each limit holds at its bound, and refuses the next value.
+
+use tovana_protocol::base::PostedSegments;
+use tovana_protocol::{MAX_OPERATION_BYTES, MAX_SEGMENT_OPERATIONS, SegmentError, merkle};
+
+use super::*;
+use crate::schedule::checkpoint::weigh_log;
+
+/// Demands a checkpoint of `segments`, and answers with one post of all of them.
+fn post_segments(segments: Vec<Segment>) -> Result<(), ScheduleError> {
+    let mut fixture = Fixture::new();
+    segments.iter().for_each(|segment| fixture.quorum.append_segment(segment.clone()));
+    fixture.post_checkpoint(0).unwrap();
+    fixture.demand(WATCHER_SEED, 0).unwrap();
+    let proof = merkle::RangeProof::default();
+    let post = PostedSegments { checkpoint_index: 0, first_segment_index: 0, segments, proof };
+    fixture.observe(Tag::PostedSegments(post))
+}
+
+fn build_segment(operation_count: usize, operation_bytes: usize) -> Segment {
+    Segment::Operations(vec![vec![0; operation_bytes]; operation_count])
+}
+
+#[test]
+fn post_is_limited_in_segments_and_operations() {
+    for segments in [
+        vec![build_segment(1, 0); MAX_POST_SEGMENTS],
+        vec![
+            build_segment(MAX_SEGMENT_OPERATIONS, 0);
+            MAX_POST_OPERATIONS / MAX_SEGMENT_OPERATIONS
+        ],
+    ] {
+        assert_eq!(post_segments(segments.clone()), Ok(()));
+        let result = post_segments([segments, vec![build_segment(1, 0)]].concat());
+        assert!(matches!(result, Err(ScheduleError::OversizedPost { .. })));
+    }
+    assert_eq!(
+        post_segments(vec![build_segment(0, 0)]),
+        Err(SegmentError::OperationCount(0).into())
+    );
+}
+
+#[test]
+fn packing_stops_at_a_gap_and_at_each_limit() {
+    let count_packed = |segment: Segment, stride| {
+        let log = merkle::Tree::from_iter([segment.compute_digest(); 40]);
+        let mut segments = (0..40).step_by(stride).map(|index| (index, segment.clone())).peekable();
+        pack_post(0, &log, &mut segments).unwrap().segments.len()
+    };
+    assert_eq!(count_packed(build_segment(1, 0), 2), 1);
+    assert_eq!(count_packed(build_segment(1, MAX_OPERATION_BYTES), 1), 23);
+    assert_eq!(count_packed(build_segment(MAX_SEGMENT_OPERATIONS, 0), 1), 32);
+}
+
+#[test]
+fn segments_of_an_earlier_checkpoint_answer_no_demand() {
+    let mut fixture = Fixture::new();
+    fixture.post_checkpoint(1).unwrap();
+    fixture.advance_to(11);
+    fixture.post_checkpoint(2).unwrap();
+    fixture.demand(WATCHER_SEED, 1).unwrap();
+    let post = Tag::PostedSegments(fixture.quorum.build_posts(1, 0..3).remove(0));
+    assert_eq!(fixture.observe(post), Err(ScheduleError::WrongSegments(0)));
+}
+
+#[test]
+fn forged_or_late_demand_has_no_effect() {
+    let mut fixture = Fixture::new();
+    fixture.post_checkpoint(1).unwrap();
+    fixture.demand(WATCHER_SEED, 0).unwrap();
+    fixture.advance_to(11);
+    fixture.post_checkpoint(1).unwrap();
+    let watcher = derive_key(WATCHER_SEED).get_address();
+    let signed = WatcherDemand::sign(&fixture.genesis.compute_network_id(), &derive_key(0), 1, 1);
+    let forged = Tag::WatcherDemand(WatcherDemand { watcher, ..signed });
+    assert_eq!(fixture.observe(forged), Err(ScheduleError::NotAWatcher(watcher)));
+    fixture.advance_to(11 + WINDOW);
+    fixture.demand(WATCHER_SEED, 1).unwrap();
+    assert_eq!(get_checkpoint(&fixture.store, 1).unwrap().availability, Availability::NotDemanded);
+}
+
+#[test]
+fn checkpoint_must_add_both_a_segment_and_weight() {
+    let mut fixture = Fixture::new();
+    fixture.quorum.header.byte_count = 1_000;
+    fixture.post_checkpoint(1).unwrap();
+    let weight = weigh_log(&fixture.quorum.header);
+    fixture.advance_to(11);
+    fixture.quorum.header.byte_count += 1;
+    assert_eq!(fixture.post_checkpoint(0), Err(ScheduleError::NotAnExtension { segment_count: 1 }));
+    fixture.quorum.append_segment(build_segment(1, 0));
+    fixture.quorum.header.byte_count -= weigh_log(&fixture.quorum.header) - weight;
+    assert_eq!(fixture.post_checkpoint(0), Err(ScheduleError::NotAnExtension { segment_count: 2 }));
+}
+
+#[test]
+fn unsettled_data_may_reach_each_limit() {
+    let mut fixture = Fixture::new();
+    let limit = fixture.genesis.parameters.get_max_unsettled_bytes();
+    fixture.quorum.header.byte_count = limit / 8 * 7;
+    assert_eq!(fixture.check_receipts(), Ok(()));
+    fixture.quorum.append_segment(build_segment(1, 0));
+    fixture.quorum.header.byte_count += limit - weigh_log(&fixture.quorum.header);
+    assert_eq!(fixture.post_checkpoint(0), Ok(()));
+}
+
+#[test]
+fn at_most_4096_checkpoints_are_pending() {
+    let mut fixture = Fixture::new();
+    let mut schedule = Schedule::load(&fixture.store);
+    schedule.checkpoints.end = 4_095;
+    schedule.save(&mut fixture.store);
+    fixture.post_checkpoint(1).unwrap();
+    fixture.advance_to(11);
+    assert_eq!(fixture.post_checkpoint(1), Err(ScheduleError::TooManyCheckpoints(4_096)));
+}
+
+#[test]
+fn receipts_stop_when_the_latest_settlement_reaches_the_inclusion_deadline() {
+    let mut fixture = Fixture::new();
+    fixture.observe(Tag::Operations(Vec::new())).unwrap();
+    let height = 10 + TIMEOUT - (WINDOW / 4 + WINDOW + DELAY);
+    fixture.advance_to(height - 1);
+    assert_eq!(fixture.check_receipts(), Ok(()));
+    fixture.advance_to(height);
+    let deadline = BaseHeight(10 + TIMEOUT);
+    assert_eq!(fixture.check_receipts(), Err(Suspension::ForcedProgressNear { deadline }));
+}
+
+#[test]
+fn block_with_several_posted_operations_is_queued_once() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|_| fixture.observe(Tag::Operations(Vec::new())).unwrap());
+    assert_eq!(Schedule::load(&fixture.store).posted_heights.to_range(), 0..1);
+}
+
+#[test]
+fn resumption_waits_for_the_backlog_of_forced_imports() {
+    let mut fixture = Fixture::new();
+    let progress = fixture.advance_to(4 * TIMEOUT);
+    let has_settled = |height| progress.has_settled(Origin::ForcedImport(BaseHeight(height)));
+    assert_eq!([64, 65].map(has_settled), [true, false]);
+
+    let until = fixture.advance_to(4 * TIMEOUT + 1).height;
+    fixture.quorum.append_segment(Segment::Import(progress.height));
+    fixture.post_checkpoint(0).unwrap();
+    assert_eq!(fixture.advance_to(until.0 + 100).mode, Mode::Resuming { until });
+    assert_eq!(fixture.advance_to(until.0 + 200).mode, Mode::Normal);
+}

@@ -1,0 +1,40 @@
+//! Eras: the versions of the ledger's rules. Each has its own guest program.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+
+/// The root of era 1's guest image. Its genesis has no field that names it.
+pub const ERA_1_PROGRAM_ROOT: Digest = Digest([
+    0xde, 0x4c, 0x12, 0xd8, 0xb0, 0xf0, 0xf3, 0x68, 0x20, 0x09, 0x1a, 0x5d, 0x7e, 0x15, 0xfa, 0xbc,
+    0xd4, 0xe2, 0x60, 0xa7, 0x9f, 0x2f, 0xf0, 0xeb, 0x1a, 0x0d, 0xec, 0xd0, 0x65, 0xf7, 0x80, 0xde,
+]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Era {
+    #[default]
+    One,
+    /// Incomplete. Its rules and formats may change with no migration.
+    Two,
+}
+
+/// The consensus constants that era 2 adds to [`Parameters`](crate::Parameters).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct EraParameters {
+    /// The root of the guest image that dispute games execute.
+    pub program_root: Digest,
+}
+
+impl Era {
+    pub const ALL: [Self; 2] = [Self::One, Self::Two];
+}
+
+impl EraParameters {
+    pub fn new(program_root: Digest) -> Self {
+        Self { program_root }
+    }
+}
