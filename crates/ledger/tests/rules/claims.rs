@@ -1,9 +1,11 @@
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_ledger::{Event, LedgerError, MemberStatus, Queries, VaultStatus};
-use tovana_protocol::base::{OutputKey, Tag};
-use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Action, Amount, DepositPurpose, Vault, VaultIndex};
+use tovana_ledger::{Event, LedgerError, MemberStatus, Queries, VaultStatus, judge_claim};
+use tovana_protocol::base::{OutPoint, OutputKey, Tag, TxOut};
+use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, ClaimTree};
+use tovana_protocol::{
+    Action, Amount, DepositPurpose, MAX_REDEEM_VAULTS, Parameters, Vault, VaultIndex,
+};
 
 use crate::assert_refused;
 
@@ -59,6 +61,9 @@ fn true_claim_is_repaid_and_mints_nothing() {
     assert_eq!(network.state.get_totals(), totals);
     assert_eq!(network.state.list_open_claims().count(), 0);
     assert_eq!(network.state.list_assignments(&claimant).count(), 0);
+    assert!(matches!(network.take_events()[..], [Event::VaultRepaid { .. }]));
+    let tree = CLAIMANT.build_member().get_claim_tree();
+    assert!(!judge_claim(&network.state, &tree, vault.index, |_| true));
 }
 
 #[test]
@@ -240,4 +245,91 @@ fn accomplices_cannot_take_the_rewards_of_a_cosigning_watcher() {
     let (challenge, reject) = (parameters.challenge_reward.0, parameters.reject_reward.0);
     let expected = [0, 0, challenge, 0, challenge + reject, challenge + reject];
     assert_eq!(challengers.map(|it| network.get_balance(it).0), expected);
+}
+
+#[test]
+fn redeem_accepts_the_maximum_vault_count() {
+    let mut network = TestNetwork::start();
+    let indexes = [(); MAX_REDEEM_VAULTS].map(|()| network.deposit(CLAIMANT, AMOUNT).index);
+    redeem_vaults(&mut network, CLAIMANT, &indexes).unwrap();
+    assert_eq!(network.get_member(CLAIMANT).assignment_count as usize, MAX_REDEEM_VAULTS);
+    let newest = network.state.list_newest_assigned_vaults().map(|record| record.vault.index);
+    assert!(newest.eq(indexes.into_iter().rev()));
+}
+
+#[test]
+fn spend_of_the_claim_anchor_is_no_reject() {
+    let mut network = TestNetwork::start();
+    let claim = network.build_claim(CLAIMANT, VaultIndex(0));
+    let anchor = OutPoint { txid: claim.compute_txid(), vout: CLAIM_ANCHOR_VOUT };
+    let child = network.build_spend(&[anchor], vec![TxOut::to_anchor()]);
+    network.mine_block(vec![claim, child]);
+    assert_eq!(network.state.list_open_claims().count(), 1);
+}
+
+#[test]
+fn undefeated_false_claim_restores_the_balance_of_the_assignee() {
+    let mut network = TestNetwork::start();
+    let vault = assign_vault(&mut network, CLAIMANT);
+    assert!(!mine_claim(&mut network, Operator(1), vault.index));
+    network.mine_block(vec![network.build_repay(Operator(1), &vault)]);
+    assert_eq!(
+        (get_status(&network, &vault), network.get_balance(CLAIMANT)),
+        (VaultStatus::Lost, AMOUNT)
+    );
+}
+
+#[test]
+fn repay_with_another_key_or_the_claim_of_another_vault_slashes_every_signer() {
+    for has_other_key in [true, false] {
+        let mut network = TestNetwork::start();
+        let [claimed, other] = [(); 2].map(|()| assign_vault(&mut network, CLAIMANT));
+        network.settle_log();
+        assert!(mine_claim(&mut network, CLAIMANT, claimed.index));
+        let mut repay = network.build_repay(CLAIMANT, &claimed);
+        match has_other_key {
+            true => repay.outputs[0] = TxOut::to_key(OutputKey([9; 32]), AMOUNT),
+            false => repay.inputs[0].previous_output = other.outpoint,
+        }
+        network.mine_block(vec![repay]);
+        assert_eq!(network.state.get_totals().lost_vaults, AMOUNT);
+        assert_eq!(network.list_seated_actors(), []);
+    }
+}
+
+#[test]
+fn rewards_total_at_most_the_slashed_stake() {
+    let stake = Parameters::default().operator_stake;
+    let parameters = Parameters { reject_reward: Amount(stake.0 / 4), ..Parameters::default() };
+    let mut network = TestNetwork::from_parameters(parameters, 4, 1);
+    network.fund_genesis();
+    let indexes = (0..8).map(VaultIndex);
+    network.mine_block(indexes.clone().map(|index| network.build_claim(CLAIMANT, index)).collect());
+    mine_challenge(&mut network, Watcher(0), CLAIMANT);
+    let rejects = indexes.map(|index| network.build_reject(CLAIMANT, index)).collect();
+    network.mine_block(rejects);
+    assert_eq!(network.get_balance(Watcher(0)), stake);
+}
+
+#[test]
+fn slashed_or_unfunded_member_does_not_become_the_challenger() {
+    let mut network = TestNetwork::from_parameters(Parameters::default(), 4, 1);
+    assert!(!mine_claim(&mut network, CLAIMANT, VaultIndex(0)));
+    assert!(!mine_claim(&mut network, Watcher(0), VaultIndex(0)));
+    for challenger in [Watcher(0), Operator(1)] {
+        mine_challenge(&mut network, challenger, CLAIMANT);
+        assert_eq!(network.get_member(CLAIMANT).challenger, None, "{challenger:?}");
+    }
+}
+
+#[test]
+fn standing_watcher_loses_its_slot_with_its_last_channel_bond() {
+    let mut network = TestNetwork::start();
+    let endpoint = User(0).build_endpoint();
+    network.execute_action(User(0), Action::BondWatcher { endpoint }).unwrap();
+    for expected_count in [1, 1, 1, 0, 0] {
+        mine_challenge(&mut network, User(0), CLAIMANT);
+        assert_eq!(network.state.list_standing_watchers().len(), expected_count);
+    }
+    assert_eq!(Some(network.get_balance(CLAIMANT)), network.config.get_standing_bond());
 }

@@ -2,10 +2,11 @@
 
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE, TestNetwork};
-use tovana_ledger::{LedgerError, MAX_STANDING_WATCHERS, MemberStatus, Queries};
-use tovana_protocol::base::Tag;
+use tovana_ledger::{LedgerError, MAX_QUEUE_LENGTH, MAX_STANDING_WATCHERS, MemberStatus, Queries};
+use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{
-    Action, Amount, Application, BaseHeight, Committee, Operation, Parameters, VaultIndex,
+    Action, Amount, Application, BaseHeight, Committee, MAX_COSIGNING_WATCHERS, Operation,
+    Parameters, VaultIndex,
 };
 
 use crate::assert_refused;
@@ -143,6 +144,8 @@ fn cosigning_watcher_needs_a_quorum_and_every_live_watcher() {
     let approvers = [Watcher(0), Operator(0), Operator(1), Operator(2)];
     assert_refused(apply_for_seat(&mut network, Watcher(1), &approvers[..3]), "no_quorum");
     assert_refused(apply_for_seat(&mut network, Watcher(1), &approvers[1..]), "missing_watcher");
+    let repeated = [Watcher(0), Operator(0), Operator(0), Operator(0)];
+    assert_refused(apply_for_seat(&mut network, Watcher(1), &repeated), "unordered_signers");
     let approvals = build_application(&network, Watcher(2), &approvers).approvals;
     let misused = Application { approvals, ..build_application(&network, Watcher(1), &[]) };
     assert_refused(
@@ -207,4 +210,32 @@ fn standing_watcher_bonds_without_a_vote_and_pays_for_frivolous_challenges() {
         STARTING_BALANCE.saturating_sub(parameters.channel_bond)
     );
     bond(&mut network, User(1)).unwrap();
+}
+
+#[test]
+fn queue_and_watcher_list_are_bounded() {
+    let mut network =
+        TestNetwork::from_parameters(Parameters::default(), 4, MAX_COSIGNING_WATCHERS as u32);
+    network.fund_genesis();
+    (4..).take(MAX_QUEUE_LENGTH).for_each(|index| fund_and_join(&mut network, Operator(index)));
+    assert_refused(apply_for_seat(&mut network, User(0), &[]), "limit_reached");
+    let approvers = network.list_seated_actors();
+    assert_refused(apply_for_seat(&mut network, Watcher(99), &approvers), "limit_reached");
+}
+
+#[test]
+fn each_invalid_heartbeat_has_its_own_code() {
+    let mut network = TestNetwork::start();
+    fund_and_join(&mut network, Operator(4));
+    let (valid, key) = (network.sign_renewal(Operator(0)), Operator(0).derive_key());
+    network.execute_operation(&Operation::Heartbeat(valid.clone())).unwrap();
+    let early = LeaseRenewal::sign(&network.config.network_id, &key, network.get_height().next());
+    for (heartbeat, code) in [
+        (LeaseRenewal { watcher: Operator(1).get_address(), ..valid }, "invalid_signature"),
+        (valid, "stale_heartbeat"),
+        (early, "height_not_imported"),
+        (network.sign_renewal(Operator(4)), "wrong_status"),
+    ] {
+        assert_refused(network.execute_operation(&Operation::Heartbeat(heartbeat)), code);
+    }
 }

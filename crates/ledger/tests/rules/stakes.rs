@@ -120,3 +120,22 @@ fn moving_a_vault_mints_nothing_even_with_a_certificate_for_its_new_output() {
     }
     assert_eq!(rescanned.compute_root(), network.state.compute_root());
 }
+
+#[test]
+fn leaver_earns_no_rollover_fee() {
+    let (mut network, leaver) = (TestNetwork::start(), Operator(0));
+    let vault = network.deposit(leaver, Amount(70_000));
+    for index in 0..2 {
+        fund_and_join(&mut network, Operator(4 + index));
+        network.execute_action(Operator(index), Action::Leave).unwrap();
+        finish_epoch(&mut network);
+    }
+    assert!(
+        network.state.needs_rollover(&network.state.get_vault(vault.index).unwrap().signer_set)
+    );
+    network.execute_action(leaver, Action::Redeem { vault_indexes: vec![vault.index] }).unwrap();
+    network.settle_log();
+    assert!(mine_claim(&mut network, leaver, vault.index));
+    network.mine_block(vec![network.build_repay(leaver, &vault)]);
+    assert_eq!(network.get_balance(leaver), Amount::ZERO);
+}

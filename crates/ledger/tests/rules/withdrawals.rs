@@ -4,7 +4,7 @@ use tovana_ledger::{
     Ledger, LedgerError, MAX_PROOFS_PER_HEIGHT, Queries, RefundReason, WithdrawalId,
     WithdrawalState,
 };
-use tovana_protocol::base::{Tag, TransactionPosition, TxOut};
+use tovana_protocol::base::{OutputKey, Tag, TransactionPosition, TxOut};
 use tovana_protocol::{
     Action, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Segment, Signature, Withdrawal,
     encode,
@@ -309,4 +309,70 @@ fn no_other_encoding_of_a_withdrawal_debits_again_on_either_route() {
     }
     assert_eq!(network.get_balance(PAYER), TOTAL);
     assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
+}
+
+#[test]
+fn payment_to_another_destination_credits_no_payer_in_either_order() {
+    for is_paid_first in [false, true] {
+        let mut network = TestNetwork::start();
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        let redirected = Withdrawal { destination: OutputKey([9; 32]), ..withdrawal.clone() };
+        if is_paid_first {
+            mine_payout(&mut network, PAYER, &redirected);
+            assert_refused(withdraw(&mut network, OWNER, &withdrawal), "connector_spent");
+        } else {
+            withdraw(&mut network, OWNER, &withdrawal).unwrap();
+            mine_payout(&mut network, PAYER, &redirected);
+        }
+        assert_eq!(network.get_balance(OWNER), STARTING_BALANCE);
+    }
+}
+
+#[test]
+fn proof_of_an_output_with_another_amount_is_refused() {
+    let mut network = TestNetwork::start();
+    let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+    withdrawal.connector.amount.0 += 1;
+    let position = network.mine_block(vec![connector]);
+    withdraw(&mut network, OWNER, &withdrawal).unwrap();
+    assert_refused(prove_connector(&mut network, position), "unrelated_transaction");
+}
+
+#[test]
+fn payment_past_payment_count_has_no_payer() {
+    let mut network = TestNetwork::start();
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    withdraw(&mut network, OWNER, &withdrawal).unwrap();
+    let mut payout = network.build_payout(PAYER, &[withdrawal]);
+    payout.outputs[1] = Tag::Payout { payer: PAYER.get_address(), payment_count: 0 }.to_output();
+    let txid = payout.compute_txid();
+    network.mine_block(vec![payout]);
+    assert_eq!(get_state(&network), WithdrawalState::Paid { payer: None, txid });
+}
+
+#[test]
+fn premium_is_paid_only_up_to_max_vault_amount() {
+    for (excess, has_premium) in [(0, true), (1, false)] {
+        let mut network = TestNetwork::start();
+        let limit = network.deposit(OWNER, network.config.parameters.max_vault_amount).amount;
+        let (withdrawal, connector) = network.build_withdrawal(OWNER, Amount(limit.0 + excess));
+        let position = network.mine_block(vec![connector]);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+        prove_connector(&mut network, position).unwrap();
+        network.mine_blocks(network.config.parameters.fronting_timeout);
+        mine_payout(&mut network, PAYER, &withdrawal);
+        let total = withdrawal.amount.saturating_add(withdrawal.fee);
+        assert_eq!(network.get_balance(PAYER) > total, has_premium);
+    }
+}
+
+#[test]
+fn every_withdrawal_with_the_same_deadline_is_refunded() {
+    let mut network = TestNetwork::start();
+    for _ in 0..2 {
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+    }
+    network.mine_blocks(100);
+    assert_eq!(network.get_balance(OWNER), STARTING_BALANCE);
 }

@@ -1,7 +1,8 @@
 use tovana_protocol::merkle::Tree;
 use tovana_protocol::{
-    BaseHeight, CertificateError, CertifiedHeader, Committee, FinalityCertificate, FormatVersion,
-    Header, InclusionProof, NetworkId, Receipt, ReceiptError, Segment, encode,
+    Address, BaseHeight, CertificateError, CertifiedHeader, Committee, FinalityCertificate,
+    FormatVersion, Header, InclusionProof, MAX_VAULT_SIGNERS, NetworkId, Operation, Receipt,
+    ReceiptError, Segment, Signature, VaultCertificate, encode,
 };
 
 use crate::samples::{self, NETWORK_ID};
@@ -62,5 +63,58 @@ fn each_invalid_certificate_has_its_own_error() {
         let mut certified_header = receipt.certified_header.clone();
         change(&mut certified_header);
         assert_eq!(certified_header.verify(&NETWORK_ID, &committee), Err(expected));
+    }
+}
+
+fn build_committee(size: u8) -> Committee {
+    (0..size).map(|byte| Address([byte; 32])).collect()
+}
+
+#[test]
+fn quorum_is_more_than_two_thirds() {
+    let quorums = [1, 2, 3, 4, 6, 39, 40, 64].map(|size| build_committee(size).get_quorum());
+    assert_eq!(quorums, [1, 2, 3, 3, 5, 27, 27, 43]);
+}
+
+#[test]
+fn committee_has_1_to_64_operators() {
+    let mut certified = build_receipt().0.certified_header;
+    for (size, is_valid) in [(0, false), (1, true), (64, true), (65, false)] {
+        certified.certificate.votes = (0..size).map(|index| (index, Signature([0; 64]))).collect();
+        let result = certified.verify_with(&NETWORK_ID, &build_committee(size), |_, _, _| true);
+        assert_eq!(
+            result,
+            is_valid.then_some(()).ok_or(CertificateError::CommitteeSize(size.into()))
+        );
+    }
+}
+
+#[test]
+fn inclusion_proof_is_bound_to_the_segment_count() {
+    let Receipt { operation, proof, certified_header, .. } = build_receipt().0;
+    let (id, root) = (operation.compute_id(), certified_header.header.log_root);
+    assert_eq!([2, 3].map(|count| proof.verify(id, root, count).is_ok()), [true, false]);
+}
+
+#[test]
+fn vault_certificate_needs_its_proof_and_at_most_80_ascending_signers() {
+    let Operation::RegisterVault(mut valid) = samples::list_operations().remove(8) else {
+        panic!("sample 8 is not a vault certificate");
+    };
+    valid.statement.vault_root = valid.proof.compute_root(valid.vault.compute_digest()).unwrap();
+    valid.signatures = (0..MAX_VAULT_SIGNERS as u8)
+        .map(|byte| (Address([byte; 32]), Signature([0; 64])))
+        .collect();
+    assert!(valid.is_well_formed());
+    let changes: [fn(&mut VaultCertificate); 4] = [
+        |it| it.signatures.push((Address([0xff; 32]), Signature([0; 64]))),
+        |it| it.signatures.swap(0, 1),
+        |it| it.signatures[1] = it.signatures[0],
+        |it| it.vault.amount.0 += 1,
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut certificate = valid.clone();
+        change(&mut certificate);
+        assert!(!certificate.is_well_formed(), "change {index}");
     }
 }

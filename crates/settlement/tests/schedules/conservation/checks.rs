@@ -114,7 +114,7 @@ impl Search {
                     }
                     WithdrawalState::Pending(pending) => {
                         pending.withdrawal == *withdrawal
-                            && !payment.is_some_and(|it| it.0.is_some())
+                            && payment.is_none_or(|it| it.0.is_none())
                             && (pending.verified_height.is_some()
                                 || deadline > ledger.get_imported_height())
                     }
