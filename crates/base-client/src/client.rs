@@ -57,7 +57,7 @@ pub struct BaseClient {
 
 impl BaseClient {
     pub fn new(url: &str) -> Self {
-        let builder = reqwest::Client::builder().connect_timeout(READ_TIMEOUT);
+        let builder = reqwest::Client::builder().no_proxy().connect_timeout(READ_TIMEOUT);
         let http = builder.read_timeout(READ_TIMEOUT).build();
         let http = http.expect("a client without TLS always builds");
         Self { http, url: url.trim_end_matches('/').into() }
@@ -122,6 +122,14 @@ impl BaseClient {
 
     pub async fn get_fee_market(&self) -> Result<FeeMarket, ClientError> {
         fetch_json(self.get("/tovana/fee-market")).await
+    }
+
+    /// Returns the fee of each transaction after the coinbase. The base ledger keeps them for the last
+    /// 64 blocks that it has mined since it started.
+    pub async fn get_block_fees(&self, hash: BlockHash) -> Result<Option<Vec<u64>>, ClientError> {
+        let request = self.get(&format!("/tovana/block-fees/{hash}"));
+        let Some(response) = send_optional(request).await? else { return Ok(None) };
+        Ok(Some(response.json().await?))
     }
 
     /// Returns a fee per slot that is in the better half of the next block, and at least 1.

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MAX_INPUT_COUNT, MAX_PACKAGE_TRANSACTIONS, MAX_TRANSACTION_BYTES};
 
-/// A refused package changes nothing. `txid` is its first offending transaction.
+/// `txid` is the first offending transaction of the package. After [`RejectReason::ReplacementFee`]
+/// the package is on standby, and may still confirm.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("transaction {txid} is rejected: {reason}")]
 pub struct Rejection {

@@ -70,7 +70,9 @@ pub struct AdminClient {
 
 impl AdminClient {
     pub fn new(url: &str) -> Self {
-        Self { http: reqwest::Client::new(), url: url.trim_end_matches('/').into() }
+        let http = reqwest::Client::builder().no_proxy().build();
+        let http = http.expect("a client without TLS always builds");
+        Self { http, url: url.trim_end_matches('/').into() }
     }
 
     /// Returns the new tip height, once the blocks are on disk.

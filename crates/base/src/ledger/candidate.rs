@@ -48,7 +48,7 @@ impl VerifiedPackage {
         Ok(Self(candidates))
     }
 
-    /// For a transaction that this node has signed itself.
+    /// For a transaction that this node has signed itself, or has verified before.
     pub fn from_trusted(candidate: Candidate) -> Self {
         Self(vec![candidate])
     }

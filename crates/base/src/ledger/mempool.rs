@@ -1,182 +1,290 @@
-//! Unconfirmed transactions as a graph, and the order in which they get block space.
+//! Every unconfirmed transaction that is valid in the next block, conflicting ones included.
+//!
+//! The *active* entries have no conflicts among them, and are what wallets see as the mempool. The
+//! others are on *standby*. Block selection makes no distinction between the two.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::OnceLock;
 
 use bitcoin::{OutPoint, Txid};
 
 use super::candidate::Candidate;
 use super::chain::list_spent_outpoints;
-use crate::{BLOCK_SLOT_COUNT, FeeBand, FeeMarket};
+use super::selection::{Rank, compute_fee_rate, select_packages};
+use crate::{
+    BLOCK_SLOT_COUNT, FeeBand, FeeMarket, MAX_PACKAGE_TRANSACTIONS, RejectReason, Rejection,
+};
+
+/// Besides its size, an entry counts these toward the capacity, which therefore also bounds the work
+/// of selecting a block.
+const ENTRY_BYTES: usize = 4_096;
+const INPUT_BYTES: usize = 512;
+const ANCESTOR_BYTES: usize = 128;
+/// Senders rebroadcast after every block, so this only has to cover their lag.
+const STANDBY_BLOCKS: u32 = 3;
+
+/// The order of admission. A parent's is below its children's.
+pub(crate) type EntryId = u64;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {
     pub candidate: Candidate,
-    /// The order of admission. A parent's is below its children's.
-    pub sequence: u64,
+    /// Its unconfirmed ancestors, parents first, and then itself.
+    pub(super) package: Vec<EntryId>,
+    pub(super) rank: Rank,
+    /// The best rate of a package that has activated it since the last block.
+    replacement_rate: u64,
+    /// The consecutive blocks that were mined while it was on standby.
+    standby_block_count: u32,
 }
 
-/// A transaction together with its ancestors that have no slot yet, parents first.
-struct Chunk {
-    txids: Vec<Txid>,
-    fee_rate: u64,
+impl Entry {
+    fn count_bytes(&self) -> usize {
+        self.candidate.byte_count
+            + ENTRY_BYTES
+            + INPUT_BYTES * self.candidate.spent.len()
+            + ANCESTOR_BYTES * (self.package.len() - 1)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Mempool {
-    entries: HashMap<Txid, Entry>,
-    spenders: BTreeMap<OutPoint, Txid>,
+    entries: BTreeMap<EntryId, Entry>,
+    ids: HashMap<Txid, EntryId>,
+    next_id: EntryId,
     byte_count: usize,
-    next_sequence: u64,
+    active: BTreeSet<Rank>,
+    /// The inputs of the active entries.
+    spenders: BTreeMap<OutPoint, EntryId>,
     /// Every node asks for it after each block, so it is computed once per change.
     fee_bands: OnceLock<Vec<FeeBand>>,
 }
 
 impl Mempool {
-    pub fn count_transactions(&self) -> usize {
-        self.entries.len()
+    pub fn get_active(&self, txid: &Txid) -> Option<&Candidate> {
+        let id = self.ids.get(txid).filter(|id| self.is_active(**id))?;
+        Some(&self.entries[id].candidate)
     }
 
-    pub fn count_bytes(&self) -> usize {
-        self.byte_count
+    pub fn get_active_or_standby(&self, txid: &Txid) -> Option<&Candidate> {
+        self.ids.get(txid).map(|id| &self.entries[id].candidate)
     }
 
-    pub fn get(&self, txid: &Txid) -> Option<&Candidate> {
-        self.entries.get(txid).map(|entry| &entry.candidate)
-    }
-
+    /// Returns the active transaction that spends `outpoint`.
     pub fn get_spender(&self, outpoint: &OutPoint) -> Option<Txid> {
-        self.spenders.get(outpoint).copied()
+        self.spenders.get(outpoint).map(|id| self.entries[id].candidate.txid)
     }
 
-    /// Iterates in no particular order.
-    pub fn list_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values()
+    /// Iterates newest first.
+    pub fn list_active(&self) -> impl Iterator<Item = &Candidate> {
+        let entries = self.entries.values().rev();
+        entries.filter(|entry| self.active.contains(&entry.rank)).map(|entry| &entry.candidate)
     }
 
-    pub fn insert(&mut self, candidate: Candidate) {
-        self.next_sequence += 1;
-        self.restore(Entry { candidate, sequence: self.next_sequence });
+    fn is_active(&self, id: EntryId) -> bool {
+        self.active.contains(&self.entries[&id].rank)
     }
 
-    pub fn restore(&mut self, entry: Entry) {
-        let Candidate { txid, transaction, byte_count, .. } = &entry.candidate;
-        self.spenders.extend(list_spent_outpoints(transaction).map(|outpoint| (outpoint, *txid)));
-        self.byte_count += byte_count;
-        self.fee_bands.take();
-        self.entries.insert(*txid, entry);
-    }
-
-    /// Leaves the descendants, so the caller must confirm the transaction or remove them too.
-    pub fn remove(&mut self, txid: &Txid) -> Option<Entry> {
-        let entry = self.entries.remove(txid)?;
-        for outpoint in list_spent_outpoints(&entry.candidate.transaction) {
-            self.spenders.remove(&outpoint);
+    /// Puts all of `candidates`, which are listed parents first, on standby. An error changes nothing.
+    /// Returns them together with their ancestors.
+    pub fn insert_package(
+        &mut self,
+        candidates: Vec<Candidate>,
+    ) -> Result<BTreeSet<EntryId>, Rejection> {
+        let (first_id, mut members) = (self.next_id, BTreeSet::new());
+        let mut spent_outpoints = HashSet::new();
+        let result = candidates.into_iter().try_for_each(|candidate| {
+            let txid = candidate.txid;
+            let id = self.ids.get(&txid).copied().unwrap_or_else(|| self.insert_entry(candidate));
+            let package = self.entries[&id].package.iter();
+            let added: Vec<_> = package.filter(|member| members.insert(**member)).collect();
+            if members.len() > MAX_PACKAGE_TRANSACTIONS {
+                return Err(RejectReason::PackageTooLarge { count: members.len() }.for_txid(txid));
+            }
+            let duplicate = (added.into_iter())
+                .flat_map(|id| list_spent_outpoints(&self.entries[id].candidate.transaction))
+                .find(|outpoint| !spent_outpoints.insert(*outpoint));
+            duplicate.map_or(Ok(()), |outpoint| {
+                Err(RejectReason::DuplicateInput { outpoint }.for_txid(txid))
+            })
+        });
+        if let Err(rejection) = result {
+            for entry in self.entries.split_off(&first_id).into_values() {
+                self.ids.remove(&entry.candidate.txid);
+                self.byte_count -= entry.count_bytes();
+            }
+            return Err(rejection);
         }
-        self.byte_count -= entry.candidate.byte_count;
-        self.fee_bands.take();
-        Some(entry)
+        members.iter().for_each(|id| self.get_entry_mut(*id).standby_block_count = 0);
+        Ok(members)
     }
 
-    pub fn remove_with_descendants(&mut self, txid: Txid) -> Vec<Entry> {
-        self.list_descendants(&[txid]).iter().filter_map(|txid| self.remove(txid)).collect()
+    fn insert_entry(&mut self, candidate: Candidate) -> EntryId {
+        let id = self.next_id;
+        self.next_id += 1;
+        let parents = candidate.parents.iter().filter_map(|txid| self.ids.get(txid));
+        let ancestors: BTreeSet<_> = parents.flat_map(|id| &self.entries[id].package).collect();
+        let package = ancestors.into_iter().copied().chain([id]).collect();
+        self.ids.insert(candidate.txid, id);
+        let rank = Rank::new(0, id);
+        let entry = Entry { candidate, package, rank, replacement_rate: 0, standby_block_count: 0 };
+        self.store_entry(id, entry);
+        id
+    }
+
+    fn store_entry(&mut self, id: EntryId, entry: Entry) {
+        self.byte_count += entry.count_bytes();
+        self.entries.insert(id, entry);
+        let fee_rate = compute_fee_rate(&self.entries, &self.entries[&id].package);
+        self.get_entry_mut(id).rank.fee_rate = fee_rate;
+    }
+
+    fn get_entry_mut(&mut self, id: EntryId) -> &mut Entry {
+        self.entries.get_mut(&id).expect("an entry is removed only with all references to it")
+    }
+
+    /// Activates `members`, which include their ancestors, if each pays more than its conflicts.
+    pub fn replace_conflicts(&mut self, members: &BTreeSet<EntryId>) -> Result<(), Rejection> {
+        let mut conflicts = BTreeSet::new();
+        for id in members.iter().filter(|id| !self.is_active(**id)) {
+            let descendants = members.range(id..).map(|member| &self.entries[member]);
+            let descendants = descendants.filter(|entry| entry.package.binary_search(id).is_ok());
+            let fee_rate = descendants.map(|entry| entry.rank.fee_rate).max().unwrap_or(0);
+            let candidate = &self.entries[id].candidate;
+            for outpoint in list_spent_outpoints(&candidate.transaction) {
+                let Some(conflict_id) = self.spenders.get(&outpoint) else { continue };
+                let entry = &self.entries[conflict_id];
+                let (conflict, conflict_rate) = (entry.candidate.txid, entry.replacement_rate);
+                if fee_rate <= conflict_rate {
+                    let reason = RejectReason::ReplacementFee { fee_rate, conflict, conflict_rate };
+                    return Err(reason.for_txid(candidate.txid));
+                }
+                conflicts.insert(*conflict_id);
+            }
+        }
+        self.deactivate_with_descendants(conflicts);
+        members.iter().for_each(|id| self.activate_package(self.entries[id].rank));
+        Ok(())
+    }
+
+    fn activate_package(&mut self, rank: Rank) {
+        self.fee_bands.take();
+        for id in self.entries[&rank.get_id()].package.clone() {
+            let entry = self.get_entry_mut(id);
+            entry.replacement_rate = entry.replacement_rate.max(rank.fee_rate);
+            let entry = &self.entries[&id];
+            if self.active.insert(entry.rank) {
+                let outpoints = list_spent_outpoints(&entry.candidate.transaction);
+                self.spenders.extend(outpoints.map(|outpoint| (outpoint, id)));
+            }
+        }
+    }
+
+    /// No other step of admission visits descendants. Each visit undoes one earlier activation.
+    fn deactivate_with_descendants(&mut self, mut ids: BTreeSet<EntryId>) {
+        while let Some(id) = ids.pop_first() {
+            self.get_entry_mut(id).replacement_rate = 0;
+            let Entry { candidate, rank, .. } = &self.entries[&id];
+            self.active.remove(rank);
+            for outpoint in list_spent_outpoints(&candidate.transaction) {
+                self.spenders.remove(&outpoint);
+            }
+            let txid = candidate.txid;
+            let outputs = OutPoint { txid, vout: 0 }..=OutPoint { txid, vout: u32::MAX };
+            ids.extend(self.spenders.range(outputs).map(|(_, child)| *child));
+        }
+    }
+
+    /// Evicts the lowest rates down to 90% of `max_bytes`, so that the cost of sorting is amortized.
+    ///
+    /// The next block's packages stay whatever their rate. Bids that conflict with each other cost
+    /// their sender one slot in all, so they could outrank every other package.
+    pub fn trim(&mut self, max_bytes: usize) {
+        if self.byte_count <= max_bytes {
+            return;
+        }
+        let next_block = select_packages(&self.entries, BLOCK_SLOT_COUNT);
+        let mut retained: HashSet<_> = self.list_members(&next_block).collect();
+        let mut byte_count: usize = retained.iter().map(|id| self.entries[id].count_bytes()).sum();
+        let mut ranks: Vec<_> = self.entries.values().map(|entry| entry.rank).collect();
+        ranks.sort_unstable_by(|left, right| right.cmp(left));
+        for id in self.list_members(&ranks) {
+            if !retained.contains(&id) {
+                byte_count += self.entries[&id].count_bytes();
+                retained.extend((byte_count <= max_bytes / 10 * 9).then_some(id));
+            }
+        }
+        self.rebuild(&HashSet::new(), |entry| retained.contains(&entry.rank.get_id()));
+    }
+
+    /// Iterates over the distinct entries of `packages`, parents first.
+    fn list_members(&self, packages: &[Rank]) -> impl Iterator<Item = EntryId> {
+        let mut visited = HashSet::new();
+        let members = packages.iter().flat_map(|rank| &self.entries[&rank.get_id()].package);
+        members.copied().filter(move |id| visited.insert(*id))
+    }
+
+    /// Removes the transactions of the next block and their conflicts. Returns them parents first.
+    pub fn take_block(&mut self) -> Vec<Candidate> {
+        let packages = select_packages(&self.entries, BLOCK_SLOT_COUNT);
+        let ids: Vec<_> = self.list_members(&packages).collect();
+        let entries = ids.iter().filter_map(|id| self.entries.remove(id));
+        let block: Vec<_> = entries.map(|entry| entry.candidate).collect();
+        let spent_outpoints: HashSet<_> = block
+            .iter()
+            .flat_map(|candidate| list_spent_outpoints(&candidate.transaction))
+            .collect();
+        for entry in self.entries.values_mut() {
+            let is_active = self.active.contains(&entry.rank);
+            entry.standby_block_count = if is_active { 0 } else { entry.standby_block_count + 1 };
+        }
+        self.rebuild(&ids.into_iter().collect(), |entry| {
+            let mut outpoints = list_spent_outpoints(&entry.candidate.transaction);
+            entry.standby_block_count < STANDBY_BLOCKS
+                && !outpoints.any(|outpoint| spent_outpoints.contains(&outpoint))
+        });
+        block
+    }
+
+    pub fn remove_with_descendants(&mut self, txid: Txid) {
+        self.rebuild(&HashSet::new(), |entry| entry.candidate.txid != txid);
     }
 
     /// Removes everything, and returns it parents first.
     pub fn drain(&mut self) -> Vec<Candidate> {
-        let mut entries: Vec<_> = std::mem::take(self).entries.into_values().collect();
-        entries.sort_unstable_by_key(|entry| entry.sequence);
-        entries.into_iter().map(|entry| entry.candidate).collect()
+        std::mem::take(self).entries.into_values().map(|entry| entry.candidate).collect()
     }
 
-    /// Counts `txid` and its unconfirmed ancestors.
-    pub fn count_ancestors(&self, txid: Txid) -> usize {
-        self.build_chunk(txid, &HashSet::new()).txids.len()
-    }
-
-    /// Returns the best fee per slot of any package that would confirm `txid`.
-    pub fn compute_package_rate(&self, txid: Txid) -> u64 {
-        let (descendants, selected) = (self.list_descendants(&[txid]), HashSet::new());
-        let rates = descendants.iter().map(|txid| self.build_chunk(*txid, &selected).fee_rate);
-        rates.max().unwrap_or(0)
-    }
-
-    /// Returns the transactions of the next block, parents first.
-    pub fn select_block(&self) -> Vec<Txid> {
-        self.select_chunks(BLOCK_SLOT_COUNT).into_iter().flat_map(|chunk| chunk.txids).collect()
-    }
-
-    /// Returns all transactions in the order in which blocks would take them.
-    pub fn linearize(&self) -> Vec<Txid> {
-        self.select_chunks(usize::MAX).into_iter().flat_map(|chunk| chunk.txids).collect()
+    /// Removes the entries that fail `is_retained` with their descendants, and activates the best of
+    /// the others. The entries in `confirmed` are already removed.
+    fn rebuild(&mut self, confirmed: &HashSet<EntryId>, is_retained: impl Fn(&Entry) -> bool) {
+        let Self { entries, next_id, .. } = std::mem::take(self);
+        for (id, mut entry) in entries {
+            entry.package.retain(|member| !confirmed.contains(member));
+            let is_present = |member: &EntryId| *member == id || self.entries.contains_key(member);
+            if is_retained(&entry) && entry.package.iter().all(is_present) {
+                self.ids.insert(entry.candidate.txid, id);
+                self.store_entry(id, Entry { replacement_rate: 0, ..entry });
+            }
+        }
+        for rank in select_packages(&self.entries, usize::MAX) {
+            self.activate_package(rank);
+        }
+        self.next_id = next_id;
     }
 
     pub fn get_fee_market(&self, tip_height: u32) -> FeeMarket {
-        let bands = self.fee_bands.get_or_init(|| {
-            let chunks = self.select_chunks(FeeMarket::SLOT_COUNT);
-            let to_band = |chunks: &[Chunk]| FeeBand {
-                fee_rate: chunks[0].fee_rate,
-                slot_count: chunks.iter().map(|chunk| chunk.txids.len()).sum(),
-            };
-            chunks.chunk_by(|left, right| left.fee_rate == right.fee_rate).map(to_band).collect()
+        FeeMarket { tip_height, bands: self.fee_bands.get_or_init(|| self.compute_bands()).clone() }
+    }
+
+    fn compute_bands(&self) -> Vec<FeeBand> {
+        let mut visited = HashSet::new();
+        let slot_rates = self.active.iter().rev().flat_map(|rank| {
+            let package = self.entries[&rank.get_id()].package.iter();
+            std::iter::repeat_n(rank.fee_rate, package.filter(|id| visited.insert(**id)).count())
         });
-        FeeMarket { tip_height, bands: bands.clone() }
-    }
-
-    /// Fills `slot_count` slots, each time with the chunk that pays most per slot, oldest first.
-    fn select_chunks(&self, slot_count: usize) -> Vec<Chunk> {
-        let rank = |txid: Txid, selected: &HashSet<Txid>| {
-            (self.build_chunk(txid, selected).fee_rate, Reverse(self.entries[&txid].sequence), txid)
-        };
-        let (mut chunks, mut selected) = (Vec::new(), HashSet::new());
-        let mut queue: BinaryHeap<_> = self.entries.keys().map(|id| rank(*id, &selected)).collect();
-        while selected.len() < slot_count
-            && let Some((fee_rate, _, txid)) = queue.pop()
-        {
-            let chunk = self.build_chunk(txid, &selected);
-            let is_stale = chunk.txids.is_empty() || chunk.fee_rate != fee_rate;
-            if is_stale || chunk.txids.len() > slot_count - selected.len() {
-                continue;
-            }
-            selected.extend(&chunk.txids);
-            for descendant in self.list_descendants(&chunk.txids) {
-                if !selected.contains(&descendant) {
-                    queue.push(rank(descendant, &selected));
-                }
-            }
-            chunks.push(chunk);
-        }
-        chunks
-    }
-
-    fn build_chunk(&self, txid: Txid, selected: &HashSet<Txid>) -> Chunk {
-        let mut members = BTreeMap::new();
-        let mut stack = vec![txid];
-        while let Some(txid) = stack.pop() {
-            if let Some(Entry { candidate, sequence }) = self.entries.get(&txid)
-                && !selected.contains(&txid)
-                && members.insert(*sequence, candidate).is_none()
-            {
-                stack.extend(&candidate.parents);
-            }
-        }
-        let fee = members.values().fold(0u64, |total, member| total.saturating_add(member.fee));
-        // A child pays for its parents, but a parent's fee does not buy a slot for its child.
-        let own_fee = members.values().next_back().map_or(0, |last| last.fee);
-        let fee_rate = own_fee.min(fee / members.len().max(1) as u64);
-        Chunk { txids: members.values().map(|member| member.txid).collect(), fee_rate }
-    }
-
-    /// Includes `roots`.
-    fn list_descendants(&self, roots: &[Txid]) -> HashSet<Txid> {
-        let (mut descendants, mut stack) = (HashSet::new(), roots.to_vec());
-        while let Some(txid) = stack.pop() {
-            if descendants.insert(txid) {
-                let outputs = OutPoint { txid, vout: 0 }..=OutPoint { txid, vout: u32::MAX };
-                stack.extend(self.spenders.range(outputs).map(|(_, child)| *child));
-            }
-        }
-        descendants
+        let slot_rates: Vec<_> = slot_rates.take(FeeMarket::SLOT_COUNT).collect();
+        let to_band = |rates: &[u64]| FeeBand { fee_rate: rates[0], slot_count: rates.len() };
+        slot_rates.chunk_by(u64::eq).map(to_band).collect()
     }
 }

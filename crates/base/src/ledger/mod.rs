@@ -6,38 +6,55 @@ pub(crate) mod candidate;
 pub(crate) mod chain;
 mod mempool;
 mod reorg;
-mod standby;
+mod selection;
+
+use std::collections::VecDeque;
 
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::{Hash, sha256};
-use bitcoin::{Block, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut, Txid};
 
 pub use self::block::build_genesis_block;
 use self::candidate::VerifiedPackage;
 use self::chain::{Chain, Coin, ScriptHash, hash_script};
 use self::mempool::Mempool;
 pub use self::reorg::{Reorg, ReorgError};
-use self::standby::Standby;
 use crate::script::is_spendable;
 use crate::{FeeMarket, Rejection};
 
-/// Every transaction in the mempool is valid in the next block.
+const DEFAULT_MAX_MEMPOOL_BYTES: usize = 512 << 20;
+const FEE_HISTORY_BLOCKS: usize = 64;
+
+/// Deterministic: the same calls give the same blocks.
 pub struct Ledger {
     pub(crate) chain: Chain,
     pub(crate) mempool: Mempool,
-    standby: Standby,
+    max_mempool_bytes: usize,
     /// Each coinbase holds a fresh hash of this and `mined_count`, so branches never share a block
     /// hash. A node makes it secret: like proof of work, that makes future hashes unpredictable.
     pub(crate) salt_seed: [u8; 32],
     mined_count: u64,
+    /// Newest first.
+    recent_fees: VecDeque<(BlockHash, Vec<u64>)>,
 }
 
 impl Ledger {
     pub fn new(genesis: Block) -> Self {
-        let (chain, mempool, standby) = Default::default();
-        let mut ledger = Self { chain, mempool, standby, salt_seed: [0; 32], mined_count: 0 };
+        let mut ledger = Self {
+            chain: Chain::default(),
+            mempool: Mempool::default(),
+            max_mempool_bytes: DEFAULT_MAX_MEMPOOL_BYTES,
+            salt_seed: [0; 32],
+            mined_count: 0,
+            recent_fees: VecDeque::new(),
+        };
         ledger.restore_block(&genesis);
         ledger
+    }
+
+    /// Sets the capacity of the mempool and standby together, so that a simulation can fill it.
+    pub fn set_max_mempool_bytes(&mut self, max_mempool_bytes: usize) {
+        self.max_mempool_bytes = max_mempool_bytes;
     }
 
     /// Appends a block that this node mined before a restart.
@@ -65,20 +82,21 @@ impl Ledger {
 
     pub fn clear_mempool(&mut self) {
         self.mempool.drain();
-        self.standby = Standby::default();
     }
 
     pub fn mine_block(&mut self) -> Block {
-        self.readmit_standby();
         self.mined_count += 1;
         let salt =
             sha256::Hash::hash(&serialize(&(self.salt_seed, self.mined_count))).to_byte_array();
-        let selected = self.mempool.select_block();
-        let entries = selected.iter().filter_map(|txid| self.mempool.remove(txid));
-        let transactions = entries.map(|entry| (entry.candidate.txid, entry.candidate.transaction));
+        let selected = self.mempool.take_block();
+        let fees = selected.iter().map(|candidate| candidate.fee).collect();
+        let transactions =
+            selected.into_iter().map(|candidate| (candidate.txid, candidate.transaction));
         let (height, parent) = (self.chain.get_next_height(), self.chain.get_tip().hash);
         let (block, txids) = block::build_block(height, parent, salt, transactions.collect());
         self.chain.connect_block(&block, txids);
+        self.recent_fees.push_front((block.block_hash(), fees));
+        self.recent_fees.truncate(FEE_HISTORY_BLOCKS);
         block
     }
 
@@ -96,13 +114,14 @@ impl Ledger {
 
     /// Returns a confirmed or mempool transaction.
     pub fn get_transaction(&self, txid: &Txid) -> Option<Transaction> {
-        let unconfirmed = self.mempool.get(txid).map(|candidate| candidate.transaction.clone());
+        let unconfirmed =
+            self.mempool.get_active(txid).map(|candidate| candidate.transaction.clone());
         unconfirmed.or_else(|| self.chain.get_transaction(txid))
     }
 
     /// Whether the transaction is confirmed or in the mempool.
     pub fn is_known(&self, txid: &Txid) -> bool {
-        self.mempool.get(txid).is_some() || self.chain.get_position(txid).is_some()
+        self.mempool.get_active(txid).is_some() || self.chain.get_position(txid).is_some()
     }
 
     pub fn get_confirmation_height(&self, txid: &Txid) -> Option<u32> {
@@ -119,14 +138,20 @@ impl Ledger {
         self.chain.get_coin(outpoint).map(|coin| coin.output.clone())
     }
 
+    /// Returns the fee of each transaction after the coinbase, for the last 64 blocks that this ledger
+    /// has mined.
+    pub fn get_block_fees(&self, hash: &BlockHash) -> Option<Vec<u64>> {
+        self.recent_fees.iter().find(|(other, _)| other == hash).map(|(_, fees)| fees.clone())
+    }
+
     pub fn get_fee_market(&self) -> FeeMarket {
         self.mempool.get_fee_market(self.get_tip_height())
     }
 
-    /// Returns a confirmed or mempool output that no confirmed transaction spends.
+    /// Returns a confirmed, mempool or standby output that no confirmed transaction spends.
     fn get_coin(&self, outpoint: &OutPoint) -> Option<Coin> {
         self.chain.get_coin(outpoint).cloned().or_else(|| {
-            let outputs = &self.mempool.get(&outpoint.txid)?.transaction.output;
+            let outputs = &self.mempool.get_active_or_standby(&outpoint.txid)?.transaction.output;
             let output = outputs.get(outpoint.vout as usize)?;
             is_spendable(&output.script_pubkey)
                 .then(|| Coin { output: output.clone(), height: None })
@@ -146,7 +171,7 @@ impl Ledger {
     /// Returns the outputs under a script that would be unspent if the whole mempool confirmed.
     pub(crate) fn list_coins(&self, script_hash: &ScriptHash) -> Vec<(OutPoint, Coin)> {
         let mut coins: Vec<_> = self.list_confirmed_coins(*script_hash).collect();
-        for candidate in self.mempool.list_entries().map(|entry| &entry.candidate) {
+        for candidate in self.mempool.list_active() {
             for (output, vout) in candidate.transaction.output.iter().zip(0..) {
                 let script = &output.script_pubkey;
                 if is_spendable(script) && hash_script(script) == *script_hash {

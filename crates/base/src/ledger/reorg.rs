@@ -51,7 +51,6 @@ impl Ledger {
         let fork_height = self.chain.get_next_height() - reorg.depth;
         let mut displaced = self.resolve_blocks(fork_height)?;
         displaced.extend(self.mempool.drain());
-        self.clear_mempool();
         let replaced_inputs: HashSet<_> =
             reorg.replacements.iter().flat_map(list_spent_outpoints).collect();
         displaced.retain(|Candidate { txid, transaction, .. }| {
@@ -88,7 +87,9 @@ impl Ledger {
         let mut previous_length = usize::MAX;
         while queue.len() < previous_length {
             previous_length = queue.len();
-            queue.retain(|candidate| self.insert_atomically(vec![candidate.clone()]).is_err());
+            queue.retain(|candidate| {
+                self.admit_package(VerifiedPackage::from_trusted(candidate.clone())).is_err()
+            });
         }
     }
 }

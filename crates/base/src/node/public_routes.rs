@@ -6,8 +6,8 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bitcoin::Txid;
 use bitcoin::consensus::deserialize;
+use bitcoin::{BlockHash, Txid};
 
 use super::http::{HttpError, MAX_BODY_BYTES, PublicState};
 use super::{esplora, feed};
@@ -18,6 +18,7 @@ pub(super) fn build_router(state: PublicState) -> Router {
         .route("/tovana/stream/{height}", get(stream_blocks))
         .route("/tovana/finality/{height}", get(get_finality))
         .route("/tovana/fee-market", get(get_fee_market))
+        .route("/tovana/block-fees/{hash}", get(get_block_fees))
         .route("/tovana/package", post(submit_package))
         .route("/tovana/unknown", post(list_unknown))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -38,6 +39,14 @@ async fn get_finality(
 
 async fn get_fee_market(State(state): State<PublicState>) -> Json<FeeMarket> {
     Json(state.ledger.read().get_fee_market())
+}
+
+async fn get_block_fees(
+    State(state): State<PublicState>,
+    Path(hash): Path<BlockHash>,
+) -> Result<Json<Vec<u64>>, HttpError> {
+    let fees = state.ledger.read().get_block_fees(&hash);
+    fees.map(Json).ok_or_else(|| HttpError::NotFound(format!("recent block {hash}")))
 }
 
 /// Takes a Bitcoin-serialized list of transactions. A rejection is JSON, with status 422.

@@ -3,6 +3,7 @@
 mod esplora;
 mod fee_market;
 mod fixture;
+mod inclusion;
 mod node;
 mod reorg;
 mod rules;

@@ -1,7 +1,5 @@
 //! Esplora's broadcast, mempool and fee routes.
 
-use std::cmp::Reverse;
-
 use axum::Json;
 use bitcoin::consensus::deserialize;
 use bitcoin::{Transaction, Txid};
@@ -49,12 +47,12 @@ pub async fn submit_package(state: State, body: String) -> Reply<Json<Value>> {
 
 pub async fn get_statistics(state: State) -> Json<Value> {
     let ledger = state.ledger.read();
-    let candidates = || ledger.mempool.list_entries().map(|entry| &entry.candidate);
+    let candidates = || ledger.mempool.list_active();
     let bands = ledger.get_fee_market().bands.into_iter();
     let histogram =
         bands.map(|band| (convert_fee_rate(band.fee_rate), band.slot_count * SLOT_VBYTES));
     Json(json!({
-        "count": ledger.mempool.count_transactions(),
+        "count": candidates().count(),
         "vsize": candidates().map(|candidate| candidate.transaction.vsize()).sum::<usize>(),
         "total_fee": candidates().map(|candidate| candidate.fee).fold(0, u64::saturating_add),
         "fee_histogram": histogram.collect::<Vec<_>>(),
@@ -62,19 +60,17 @@ pub async fn get_statistics(state: State) -> Json<Value> {
 }
 
 pub async fn list_txids(state: State) -> Json<Vec<Txid>> {
-    Json(state.ledger.read().mempool.list_entries().map(|entry| entry.candidate.txid).collect())
+    Json(state.ledger.read().mempool.list_active().map(|candidate| candidate.txid).collect())
 }
 
 pub async fn list_recent(state: State) -> Json<Value> {
     let ledger = state.ledger.read();
-    let mut entries: Vec<_> = ledger.mempool.list_entries().collect();
-    entries.sort_unstable_by_key(|entry| Reverse(entry.sequence));
-    let recent = entries.iter().take(RECENT_COUNT).map(|entry| {
+    let recent = ledger.mempool.list_active().take(RECENT_COUNT).map(|candidate| {
         json!({
-            "txid": entry.candidate.txid,
-            "fee": entry.candidate.fee,
-            "vsize": entry.candidate.transaction.vsize(),
-            "value": sum_values(&entry.candidate.spent),
+            "txid": candidate.txid,
+            "fee": candidate.fee,
+            "vsize": candidate.transaction.vsize(),
+            "value": sum_values(&candidate.spent),
         })
     });
     Json(recent.collect())

@@ -1,7 +1,5 @@
 //! Esplora's routes for one output script, named by its address or by its hash.
 
-use std::cmp::Reverse;
-
 use axum::Json;
 use axum::extract::Path;
 use bitcoin::address::NetworkUnchecked;
@@ -36,13 +34,11 @@ impl ScriptPath {
 
 /// Returns the mempool transactions that fund or spend the script, newest first.
 fn list_mempool_txids(ledger: &Ledger, script_hash: ScriptHash) -> Vec<Txid> {
-    let mut entries: Vec<_> = ledger.mempool.list_entries().collect();
-    entries.retain(|entry| {
-        let mut outputs = entry.candidate.spent.iter().chain(&entry.candidate.transaction.output);
+    let candidates = ledger.mempool.list_active().filter(|candidate| {
+        let mut outputs = candidate.spent.iter().chain(&candidate.transaction.output);
         outputs.any(|output| hash_script(&output.script_pubkey) == script_hash)
     });
-    entries.sort_unstable_by_key(|entry| Reverse(entry.sequence));
-    entries.iter().map(|entry| entry.candidate.txid).collect()
+    candidates.map(|candidate| candidate.txid).collect()
 }
 
 /// Returns the confirmed transactions of the script before `last_seen`, newest first.

@@ -1,0 +1,217 @@
+//! A package that pays enough confirms, whatever others broadcast, withdraw or replace.
+
+use std::collections::HashMap;
+
+use bitcoin::{Amount, Block, ScriptBuf, Transaction, TxIn, TxOut, absolute, transaction};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tovana_base::{BLOCK_SLOT_COUNT, Ledger, RejectReason};
+
+use crate::fixture::*;
+
+/// Room for about 440 small transactions.
+const SMALL_MEMPOOL_BYTES: usize = 2 << 20;
+
+fn build_anchor(value: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(value), script_pubkey: ScriptBuf::new_p2a() }
+}
+
+fn start_anchor_ledger(coin_count: usize) -> (Ledger, Vec<Coin>) {
+    start_ledger_with(vec![build_anchor(COIN_VALUE); coin_count])
+}
+
+/// Needs no signature. Output 0 holds the value, output 1 holds none, and `nonce` changes the txid.
+fn spend_anchors(coins: &[&Coin], fee: u64, nonce: u32) -> Transaction {
+    let total: u64 = coins.iter().map(|coin| coin.output.value.to_sat()).sum();
+    let to_input = |coin: &&Coin| TxIn { previous_output: coin.outpoint, ..TxIn::default() };
+    Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::from_consensus(nonce),
+        input: coins.iter().map(to_input).collect(),
+        output: vec![build_anchor(total.saturating_sub(fee)), build_anchor(0)],
+    }
+}
+
+fn build_package(coins: &[&Coin], fee_rate: u64) -> Vec<Transaction> {
+    let parent = spend_anchors(coins, 0, 0);
+    let child = spend_anchors(&[&get_coin(&parent)], 2 * fee_rate, 0);
+    vec![parent, child]
+}
+
+#[test]
+fn standby_packages_that_replace_each_other_evict_nothing() {
+    let (mut ledger, coins) = start_anchor_ledger(5);
+    let [target, first, second, shared, released] = &coins[..] else { unreachable!() };
+    let expected = spend_anchors(&[target], 100, 0);
+    ledger.submit_transaction(expected.clone()).unwrap();
+    ledger.submit_transaction(spend_anchors(&[first, second, released], 103, 0)).unwrap();
+    ledger.submit_package(build_package(&[target, first, shared], 101)).unwrap_err();
+    ledger.submit_transaction(spend_anchors(&[second, shared], 102, 0)).unwrap_err();
+    ledger.submit_transaction(spend_anchors(&[released], 104, 0)).unwrap();
+    assert!(ledger.mine_block().txdata.contains(&expected));
+}
+
+#[test]
+fn free_conflicts_that_fill_standby_do_not_displace_a_replaced_package() {
+    let (mut ledger, coins) = start_anchor_ledger(3);
+    for nonce in 0..120_000 {
+        let _ = ledger.submit_transaction(spend_anchors(&[&coins[2]], 0, nonce));
+    }
+    let expected = spend_anchors(&[&coins[0]], 100, 0);
+    ledger.submit_transaction(expected.clone()).unwrap();
+    ledger.submit_transaction(spend_anchors(&[&coins[0], &coins[1]], 101, 0)).unwrap();
+    ledger.submit_transaction(spend_anchors(&[&coins[1]], 102, 0)).unwrap();
+    assert!(ledger.mine_block().txdata.contains(&expected));
+}
+
+#[test]
+fn higher_bids_that_conflict_with_each_other_evict_no_package_of_the_next_block() {
+    let (mut ledger, coins) = start_anchor_ledger(2);
+    ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
+    let expected = build_package(&[&coins[0]], 1);
+    ledger.submit_package(expected.clone()).unwrap();
+    for nonce in 0..1_000 {
+        let _ = ledger.submit_transaction(spend_anchors(&[&coins[1]], 9_000, nonce));
+    }
+    assert_eq!(ledger.mine_block().txdata[2..], expected);
+}
+
+#[test]
+fn full_mempool_evicts_the_lowest_rates() {
+    let (mut ledger, coins) = start_anchor_ledger(600);
+    ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
+    let submit = |(coin, fee)| ledger.submit_transaction(spend_anchors(&[coin], fee, 0)).unwrap();
+    let txids: Vec<_> = coins.iter().zip(0..).map(submit).collect();
+    let is_known: Vec<_> = txids.iter().map(|txid| ledger.is_known(txid)).collect();
+    assert!(is_known.is_sorted() && !is_known[100] && is_known[250]);
+}
+
+#[test]
+fn child_of_a_standby_parent_replaces_the_conflict() {
+    let (mut ledger, coins) = start_anchor_ledger(1);
+    let expected = build_package(&[&coins[0]], 100);
+    ledger.submit_transaction(expected[0].clone()).unwrap();
+    let conflict = spend_anchors(&[&coins[0]], 50, 0);
+    ledger.submit_transaction(conflict.clone()).unwrap();
+
+    let double_spend = spend_anchors(&[&get_coin(&expected[0]), &get_coin(&conflict)], 900, 0);
+    let reason = ledger.submit_transaction(double_spend).unwrap_err().reason;
+    assert_eq!(reason, RejectReason::DuplicateInput { outpoint: coins[0].outpoint });
+    ledger.submit_transaction(expected[1].clone()).unwrap();
+    assert_eq!(ledger.mine_block().txdata[1..], expected);
+}
+
+/// If each conflict visited the descendants, this would take many minutes.
+#[test]
+fn conflicts_of_a_transaction_with_many_descendants_take_linear_time() {
+    const COUNT: u32 = 25_000;
+    let (mut ledger, coins) = start_anchor_ledger(1);
+    let mut root = spend_anchors(&[&coins[0]], 0, 0);
+    root.output.resize(COUNT as usize, build_anchor(0));
+    ledger.submit_transaction(root.clone()).unwrap();
+    for coin in list_coins(&root) {
+        ledger.submit_transaction(spend_anchors(&[&coin], 0, 0)).unwrap();
+    }
+    for nonce in 0..COUNT {
+        ledger.submit_transaction(spend_anchors(&[&coins[0]], 0, nonce)).unwrap_err();
+    }
+    let expected = build_package(&[&coins[0]], 1);
+    ledger.submit_package(expected.clone()).unwrap();
+    assert_eq!(ledger.mine_block().txdata[1..], expected);
+}
+
+/// Sends conflicts, children, batches of bids and their withdrawals.
+struct Adversary {
+    random: ChaCha8Rng,
+    coins: Vec<Coin>,
+    /// Few enough that most transactions conflict. It includes the outputs of refused transactions.
+    contested: Vec<Coin>,
+}
+
+impl Adversary {
+    fn generate_packages(&mut self) -> Vec<Vec<Transaction>> {
+        let Self { random, coins, contested } = self;
+        let (fee_rate, input_count) = (random.random_range(90..110), random.random_range(1..4));
+        let inputs: Vec<_> = contested.sample(random, input_count).collect();
+        let batch: Vec<_> = coins[..random.random_range(1..coins.len())].iter().collect();
+        let action = random.random_range(0..40);
+        let mut build_single =
+            |coins: &[&Coin]| vec![spend_anchors(coins, fee_rate, random.random())];
+        let package = match action {
+            0 => return batch.iter().map(|coin| build_single(&[coin])).collect(),
+            1 => return batch.iter().map(|_| build_single(&inputs)).collect(),
+            2..5 => build_single(&[batch, inputs].concat()),
+            5..20 => build_package(&inputs, fee_rate),
+            _ => build_single(&inputs),
+        };
+        if random.random_ratio(1, 6) {
+            contested.push(get_coin(&package[0]));
+        }
+        vec![package]
+    }
+}
+
+/// Checks that `block` spends only outputs in `unspent`, and returns its total fee.
+fn apply_block(unspent: &mut HashMap<bitcoin::OutPoint, Amount>, block: &Block) -> u64 {
+    let mut total_fee = Amount::ZERO;
+    for transaction in &block.txdata[1..] {
+        for input in &transaction.input {
+            total_fee += unspent.remove(&input.previous_output).expect("the input is unspent");
+        }
+        for coin in list_coins(transaction) {
+            total_fee -= coin.output.value;
+            unspent.insert(coin.outpoint, coin.output.value);
+        }
+    }
+    total_fee.to_sat()
+}
+
+#[test]
+fn package_confirms_unless_an_input_is_spent_or_every_slot_pays_its_rate() {
+    let (mut confirmed_count, mut conflicted_count, mut outbid_count) = (0, 0, 0);
+    for seed in 0..100 {
+        let (mut ledger, mut coins) = start_anchor_ledger(610);
+        let mut unspent = coins.iter().map(|coin| (coin.outpoint, coin.output.value)).collect();
+        let (mut random, contested) = (ChaCha8Rng::seed_from_u64(seed), coins.split_off(600));
+        let generate_offer = |coin| {
+            let fee_rate = random.random_range(90..110);
+            (random.random_range(0..60), build_package(&[coin], fee_rate), fee_rate)
+        };
+        let offers: Vec<_> = contested[..5].iter().map(generate_offer).collect();
+        let mut adversary = Adversary { random, coins, contested };
+        for step in 0..60 {
+            for (_, package, _) in offers.iter().filter(|offer| offer.0 == step) {
+                let _ = ledger.submit_package(package.clone());
+                adversary.contested.push(get_coin(&package[0]));
+            }
+            for package in adversary.generate_packages() {
+                let _ = ledger.submit_package(package);
+            }
+        }
+
+        let block = ledger.mine_block();
+        let total_fee = apply_block(&mut unspent, &block);
+        assert_eq!(
+            ledger.get_block_fees(&block.block_hash()).unwrap().iter().sum::<u64>(),
+            total_fee
+        );
+        for (_, package, fee_rate) in offers {
+            let is_conflicted = |transaction: &Transaction| {
+                let spender = ledger.get_spender(&transaction.input[0].previous_output);
+                spender.is_some_and(|spender| spender != transaction.compute_txid())
+            };
+            if ledger.get_confirmation_height(&package[1].compute_txid()).is_some() {
+                confirmed_count += 1;
+            } else if package.iter().any(is_conflicted) {
+                conflicted_count += 1;
+            } else {
+                outbid_count += 1;
+                let min_total_fee = fee_rate * (BLOCK_SLOT_COUNT - package.len() + 1) as u64;
+                assert!(total_fee >= min_total_fee, "seed {seed}: {total_fee} < {min_total_fee}");
+            }
+        }
+    }
+    let counts = [confirmed_count, conflicted_count, outbid_count];
+    assert!(counts.iter().all(|count| *count >= 10), "an outcome is rare: {counts:?}");
+}
