@@ -7,7 +7,7 @@ use axum::Router;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tovana_api::server::finish_router;
-use tovana_transport::serve_router;
+use tovana_transport::{ServerLimits, serve_router};
 
 use crate::{Config, Context, Service, admin, services};
 
@@ -70,13 +70,20 @@ impl Node {
         }
         let serve_admin = async {
             match self.admin_listener {
-                Some(listener) => serve_router(listener, admin::build_admin_router(&context)).await,
+                Some(listener) => {
+                    serve_router(
+                        listener,
+                        admin::build_admin_router(&context),
+                        ServerLimits::PRIVATE,
+                    )
+                    .await
+                }
                 None => std::future::pending().await,
             }
         };
         tracing::info!(address = %context.keys.get_address(), kind = ?context.kind, "node started");
         let result = tokio::select! {
-            never = serve_router(self.api_listener, finish_router(api_router)) => match never {},
+            never = serve_router(self.api_listener, finish_router(api_router), ServerLimits::default()) => match never {},
             never = serve_admin => match never {},
             error = context.wait_for_failure() => Err(error),
             () = shutdown => Ok(()),

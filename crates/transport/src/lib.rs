@@ -2,11 +2,19 @@
 
 mod blocking;
 mod metrics;
+mod page;
 pub mod peer;
 mod server;
 mod service;
 
 pub use blocking::run_blocking;
 pub use metrics::{METRIC_PREFIX, Metrics};
-pub use server::serve_router;
+pub use page::{PageError, PageReader, decode_prefix};
+pub use server::{ServerLimits, serve_router};
 pub use service::Service;
+
+/// Starts a client for requests to nodes. Neither a peer's redirect nor a proxy variable may point
+/// them at another host.
+pub fn build_http_client() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
+}

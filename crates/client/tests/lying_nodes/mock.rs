@@ -126,7 +126,7 @@ async fn serve_node(node: Node) -> String {
         .with_state(node);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(serve_router(listener, router));
+    tokio::spawn(serve_router(listener, router, Default::default()));
     url
 }
 

@@ -156,7 +156,8 @@ impl Replica {
     }
 
     async fn fetch_page(&self, peer: Peer, query: SegmentQuery) -> Option<Vec<ProvedSegment>> {
-        let page: Vec<ProvedSegment> = self.peers.fetch(&peer, SEGMENTS_PATH, &query).await.ok()?;
+        let page: Vec<ProvedSegment> =
+            self.peers.fetch_page(&peer, SEGMENTS_PATH, &query).await.ok()?;
         let is_valid = move |(index, (segment, proof)): (u64, &ProvedSegment)| {
             (proof.leaf_index, proof.leaf_count) == (index, query.segment_count)
                 && segment.check_limits().is_ok()

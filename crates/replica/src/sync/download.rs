@@ -81,7 +81,7 @@ pub async fn download_commits(
     peer: &Peer,
     cursor: Cursor,
 ) -> Result<(Vec<Commit>, Cursor), SyncError> {
-    let response = peers.fetch(peer, COMMITS_PATH, &cursor.build_query()).await?;
+    let response = peers.fetch_page(peer, COMMITS_PATH, &cursor.build_query()).await?;
     verify_response(chain.network_id, cursor, response).await
 }
 

@@ -102,7 +102,7 @@ async fn download_responses(
             deadline = Instant::now() + PEER_ROTATION_INTERVAL;
         }
         let response: Result<Vec<EncodedCommit>, _> =
-            peers.fetch(&peer, COMMITS_PATH, &query).await;
+            peers.fetch_page(&peer, COMMITS_PATH, &query).await;
         let last = response.as_ref().ok().and_then(|commits| commits.last());
         next_query = (last.map(|commit| &commit.record.certified.header))
             .filter(|header| !cursor.is_ended_by(header))

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, decode};
+use tovana_transport::{PageError, PageReader, build_http_client};
 
 use super::messages::{MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
 use crate::consensus::guard::VoteReport;
@@ -19,12 +20,12 @@ use crate::{Peer, run_blocking};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than a server waits for a new block.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// About 70,000,000 accounts.
 const MAX_STREAM_BYTES: usize = 4_000_000_000;
 const MAX_QUEUED_CHUNKS: usize = 16;
 const MIN_BYTES_PER_SECOND: usize = 1_000_000;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_REPORT_BYTES: usize = 4_096;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
@@ -32,6 +33,8 @@ pub enum RequestError {
     Http(#[from] reqwest::Error),
     #[error(transparent)]
     Body(#[from] BodyError),
+    #[error(transparent)]
+    Page(#[from] PageError),
     #[error("the download is slower than {MIN_BYTES_PER_SECOND} bytes a second")]
     TooSlow,
     #[error(transparent)]
@@ -41,6 +44,7 @@ pub enum RequestError {
 #[derive(Clone)]
 pub struct Peers {
     client: reqwest::Client,
+    pages: PageReader,
     directory: watch::Receiver<Vec<Peer>>,
     own_address: Address,
     is_operator: bool,
@@ -52,13 +56,11 @@ impl Peers {
         own_address: Address,
         is_operator: bool,
     ) -> reqwest::Result<Self> {
-        let client = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
+        let client = build_http_client()
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(READ_TIMEOUT)
             .build()?;
-        Ok(Self { client, directory, own_address, is_operator })
+        Ok(Self { client, pages: PageReader::default(), directory, own_address, is_operator })
     }
 
     /// Whether this node has a consensus key.
@@ -78,15 +80,15 @@ impl Peers {
         peers
     }
 
-    pub async fn fetch<T: BorshDeserialize + Send + 'static>(
+    /// Returns a prefix of the list that `peer` serves.
+    pub async fn fetch_page<T: BorshDeserialize + Send + 'static>(
         &self,
         peer: &Peer,
         path: &str,
         query: &impl Serialize,
-    ) -> Result<T, RequestError> {
-        let request = self.client.get(build_url(peer, path)).query(query).timeout(REQUEST_TIMEOUT);
-        let body = read_body(request.send().await?.error_for_status()?, MAX_RESPONSE_BYTES).await?;
-        Ok(run_blocking(move || decode(&body)).await?)
+    ) -> Result<Vec<T>, RequestError> {
+        let request = self.client.get(build_url(peer, path)).query(query);
+        Ok(self.pages.fetch_page(request, MAX_RESPONSE_BYTES).await?)
     }
 
     /// Runs `read` on a blocking thread, with the response as it arrives. The download stops when
@@ -117,10 +119,9 @@ impl Peers {
         let fetch = async |address: &Address| {
             let peer = peers.iter().find(|peer| peer.address == *address)?;
             let query = VoteQuery { committee_index };
-            tokio::time::timeout(REPORT_TIMEOUT, self.fetch(peer, VOTES_PATH, &query))
-                .await
-                .ok()?
-                .ok()
+            let request = self.client.get(build_url(peer, VOTES_PATH)).query(&query);
+            let response = request.timeout(REPORT_TIMEOUT).send().await.ok()?;
+            decode(&read_body(response.error_for_status().ok()?, MAX_REPORT_BYTES).await.ok()?).ok()
         };
         let requests: Vec<_> = addresses.iter().map(fetch).collect();
         futures::future::join_all(requests).await.into_iter().flatten().collect()

@@ -9,6 +9,8 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::routing::get;
+use borsh::BorshSerialize;
+use futures::StreamExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 use tovana_api::ApiError;
@@ -26,6 +28,11 @@ const OVERHEAD_BYTES: usize = 2_048;
 
 /// Bounds the memory and the disk reads that downloads take at a time.
 static READ_PERMITS: Semaphore = Semaphore::const_new(8);
+/// The same for replicas near the head, which must not queue behind downloads of old pages.
+static TIP_PERMITS: Semaphore = Semaphore::const_new(8);
+const MAX_TIP_SEGMENTS: u64 = 64;
+/// Each download holds an open file. A replica that gets no snapshot executes the log.
+static SNAPSHOT_PERMITS: Semaphore = Semaphore::const_new(64);
 
 pub fn build_sync_router() -> Router<Replica> {
     Router::new()
@@ -58,8 +65,22 @@ async fn list_commits(
     let chain = Arc::clone(&replica.chain);
     let new_block = chain.wait_for_view(|view| view.header.height > query.height);
     tokio::time::timeout(NEW_BLOCK_TIMEOUT, new_block).await.ok();
-    let _permit = READ_PERMITS.acquire().await;
-    Ok(run_blocking(move || read_commits(&chain, query).map(|commits| encode(&commits))).await?)
+    let backlog = chain.get_view().header.segment_count.saturating_sub(query.segment_count);
+    let permits = if backlog <= MAX_TIP_SEGMENTS { &TIP_PERMITS } else { &READ_PERMITS };
+    read_page(permits, move || read_commits(&chain, query)).await
+}
+
+/// The blocking thread holds the permit, because it runs on when the client disconnects.
+async fn read_page<T: BorshSerialize>(
+    permits: &'static Semaphore,
+    read: impl FnOnce() -> Result<Vec<T>, StoreError> + Send + 'static,
+) -> Result<Vec<u8>, ApiError> {
+    let permit = permits.acquire().await;
+    let encode_page = move || {
+        let _permit = permit;
+        read().map(|page| encode(&page))
+    };
+    Ok(run_blocking(encode_page).await?)
 }
 
 /// Stops at the end of an epoch, because the next committee is known only after execution.
@@ -74,7 +95,10 @@ fn read_commits(chain: &Chain, query: CommitQuery) -> Result<Vec<EncodedCommit>,
         let record = record?;
         let header = &record.certified.header;
         let first_epoch = commits.first().map(|first| first.record.certified.header.epoch);
-        if byte_count >= TARGET_COMMITS_BYTES
+        // No correct replica is past a header whose segments it lacks.
+        let is_inconsistent = header.height <= height && header.segment_count > segment_count;
+        if is_inconsistent
+            || byte_count >= TARGET_COMMITS_BYTES
             || first_epoch.is_some_and(|epoch| epoch != header.epoch)
         {
             break;
@@ -97,8 +121,7 @@ async fn list_segments(
 ) -> Result<Vec<u8>, ApiError> {
     let read =
         move |index| replica.get_checkpoint_segment(query.log_root, query.segment_count, index);
-    let _permit = READ_PERMITS.acquire().await;
-    Ok(run_blocking(move || collect_segments(query.start, read).map(|page| encode(&page))).await?)
+    read_page(&READ_PERMITS, move || collect_segments(query.start, read)).await
 }
 
 fn collect_segments(
@@ -127,8 +150,12 @@ async fn send_snapshot(State(replica): State<Replica>, Query(query): Query<Snaps
         file.rewind().ok()?;
         (header.byte_count >= query.min_byte_count).then_some(file)
     };
+    let Ok(permit) = SNAPSHOT_PERMITS.try_acquire() else { return Body::empty() };
     let Some(file) = run_blocking(open).await else { return Body::empty() };
-    Body::from_stream(ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 * 1024))
+    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 * 1024);
+    Body::from_stream(chunks.inspect(move |_| {
+        let _permit = &permit;
+    }))
 }
 
 async fn report_votes(State(replica): State<Replica>, Query(query): Query<VoteQuery>) -> Vec<u8> {

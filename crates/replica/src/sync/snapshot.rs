@@ -67,7 +67,7 @@ async fn download_snapshot(
     let min_distance =
         chain.tuning.snapshot_interval_operations.saturating_mul(BYTES_PER_OPERATION);
     let query = SnapshotQuery { min_byte_count: head.log.byte_count.saturating_add(min_distance) };
-    let changes = peers.fetch(peer, EPOCHS_PATH, &EpochQuery { start: head.epoch }).await?;
+    let changes = peers.fetch_page(peer, EPOCHS_PATH, &EpochQuery { start: head.epoch }).await?;
     let (chain, head) = (Arc::clone(chain), head.clone());
     let read = move |response: &mut dyn Read| read_snapshot(&chain, head, changes, response);
     peers.stream(peer, SNAPSHOT_PATH, &query, read).await?

@@ -45,9 +45,7 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(network_id: NetworkId, key: SecretKey) -> reqwest::Result<Self> {
-        // A peer must not be able to point this node's requests at another host.
-        let http =
-            reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+        let http = crate::build_http_client().build()?;
         Ok(Self { network_id, key, directory: watch::Sender::default(), http })
     }
 
@@ -83,7 +81,19 @@ impl Peers {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response, PeerError> {
-        let url = self.get_api_url(recipient).ok_or(PeerError::UnknownPeer)? + &build_path::<R>();
+        let url = self.get_api_url(recipient).ok_or(PeerError::UnknownPeer)?;
+        self.call_at(&url, recipient, request, timeout).await
+    }
+
+    /// Calls `recipient` at `api_url`, whatever the directory says.
+    pub async fn call_at<R: PeerRequest>(
+        &self,
+        api_url: &str,
+        recipient: &Address,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, PeerError> {
+        let url = api_url.trim_end_matches('/').to_owned() + &build_path::<R>();
         let subject =
             Subject::Request { network_id: self.network_id, name: R::NAME, recipient: *recipient };
         let (frame, request_digest) = subject.seal_payload(&self.key, &encode(request));

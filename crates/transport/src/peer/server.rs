@@ -1,14 +1,17 @@
 //! The answering side of a peer request.
 
-use axum::Router;
+use std::sync::Arc;
+
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::routing::post;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use tovana_protocol::{Address, Digest, decode, encode};
 
 use super::envelope::{Envelope, HEADER_BYTES, Subject};
 use super::{PeerRequest, Peers, build_path};
+use crate::server::ConnectionMeter;
 
 type Refusal = (StatusCode, String);
 
@@ -23,8 +26,14 @@ where
     F: Future<Output = anyhow::Result<R::Response>> + Send + 'static,
 {
     let context = context.clone();
-    let serve = move |frame: Bytes| async move {
+    let serve = move |meter: Option<Extension<Arc<ConnectionMeter>>>, frame: Bytes| async move {
         let (sender, request, request_digest) = open_request::<R>(context.as_ref(), &frame)?;
+        if let Some(meter) = meter
+            && context.as_ref().get_api_url(&sender).is_some()
+        {
+            meter.set_peer(sender);
+        }
+        drop(frame);
         let response = handler(context.clone(), sender, request)
             .await
             .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))?;

@@ -1,0 +1,136 @@
+//! The connection loop of every HTTP listener.
+//!
+//! Connections and buffered bytes are bounded. Refusing newcomers at a bound would let whoever came
+//! first lock out the rest, so the server closes connections of the source that holds the most.
+
+mod eviction;
+mod meter;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::serve::Listener;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{self, AbortHandle, JoinSet};
+
+use self::eviction::{Holder, select_victims};
+use self::meter::ByteBudget;
+pub(crate) use self::meter::ConnectionMeter;
+
+/// After an outage, thousands of requests may wait for an earlier nonce. If they took every stream,
+/// the request with that nonce would queue behind them until their timeout.
+const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
+/// Bounds the headers of an HTTP/1 request, which the byte budget cannot see.
+const MAX_READ_BUFFER_BYTES: usize = 32 * 1024;
+const MAX_CONNECTION_COUNT: u64 = 8_192;
+const MAX_BUFFERED_BYTES: usize = 512 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ServerLimits {
+    pub connection_count: usize,
+    /// Covers requests in progress, and responses that the client has not read.
+    pub buffered_bytes: usize,
+}
+
+impl ServerLimits {
+    /// For a port that only the node's owner can reach.
+    pub const PRIVATE: Self = Self { connection_count: 64, buffered_bytes: 64 << 20 };
+}
+
+impl Default for ServerLimits {
+    /// Leaves three quarters of the process's open files to its stores and its own requests.
+    fn default() -> Self {
+        let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let connection_count = (file_limit / 4).min(MAX_CONNECTION_COUNT) as usize;
+        Self { connection_count, buffered_bytes: MAX_BUFFERED_BYTES }
+    }
+}
+
+/// Serves HTTP/1.1 and cleartext HTTP/2. Dropping the future closes every connection.
+pub async fn serve_router(
+    mut listener: TcpListener,
+    router: Router,
+    limits: ServerLimits,
+) -> Infallible {
+    let budget = Arc::new(ByteBudget::new(limits.buffered_bytes));
+    let (mut tasks, mut connections) = (JoinSet::new(), Connections::default());
+    loop {
+        tokio::select! {
+            Some(result) = tasks.join_next_with_id() => {
+                connections.0.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+            }
+            () = budget.wait_for_excess() => {
+                connections.shed_load(limits.buffered_bytes, ConnectionMeter::count_bytes);
+            }
+            // An evicted connection holds its file until its task has ended.
+            (stream, address) = Listener::accept(&mut listener),
+                if tasks.len() <= limits.connection_count =>
+            {
+                let meter = Arc::new(ConnectionMeter::new(budget.clone()));
+                let task = tasks.spawn(serve_connection(stream, router.clone(), meter.clone()));
+                connections.0.insert(task.id(), Connection { source: address.ip(), meter, task });
+                if connections.0.len() > limits.connection_count {
+                    connections.shed_load(limits.connection_count, |_| 1);
+                }
+            }
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router, meter: Arc<ConnectionMeter>) {
+    // Nagle's algorithm would hold back small frames of a receipt stream.
+    let _ = stream.set_nodelay(true);
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_READ_BUFFER_BYTES);
+    // Otherwise Hyper may copy a response to a buffer of its own, which has no charge.
+    builder.http1().writev(true);
+    // Clients cancel a request once another node has answered. By default, 20 cancellations that a
+    // busy server has not read yet would close the connection, with all its other requests.
+    builder
+        .http2()
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
+    let service = service_fn(move |request: Request<Incoming>| {
+        meter.clone().serve_request(router.clone(), request.map(Body::new))
+    });
+    let _ = builder.serve_connection(TokioIo::new(stream), service).await;
+}
+
+struct Connection {
+    source: IpAddr,
+    meter: Arc<ConnectionMeter>,
+    task: AbortHandle,
+}
+
+#[derive(Default)]
+struct Connections(HashMap<task::Id, Connection>);
+
+impl Connections {
+    /// Frees a sixteenth of `limit` beyond the excess, so that one scan serves many arrivals.
+    fn shed_load(&mut self, limit: usize, measure_usage: impl Fn(&ConnectionMeter) -> usize) {
+        let holders = self.0.iter().map(|(id, Connection { source, meter, .. })| Holder {
+            id: *id,
+            source: *source,
+            peer: meter.get_peer(),
+            usage: measure_usage(meter),
+            is_busy: meter.count_bytes() > 0,
+            last_use: meter.get_last_use(),
+        });
+        for id in select_victims(holders.collect(), limit - limit / 16) {
+            if let Some(connection) = self.0.remove(&id) {
+                tracing::debug!(source = %connection.source, "closing a connection at a limit");
+                connection.task.abort();
+            }
+        }
+    }
+}
