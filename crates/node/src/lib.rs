@@ -20,7 +20,7 @@ mod services;
 mod side_chain;
 mod status;
 
-pub use admin::STATUS_PATH;
+pub use admin::{NodeAdminClient, STATUS_PATH};
 pub use config::Config;
 pub use context::Context;
 pub use node::Node;

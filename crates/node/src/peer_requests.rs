@@ -3,3 +3,4 @@
 pub use tovana_guard::peer_requests::*;
 
 pub use crate::deposit::bootstrap::WaitUntilReady;
+pub use crate::membership::directory::Ping;

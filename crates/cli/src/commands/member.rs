@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use tovana_ledger::MemberStatus;
-use tovana_node::membership::{MembershipChange, MembershipClient, MembershipStatus};
+use tovana_node::NodeAdminClient;
+use tovana_node::membership::{MembershipChange, MembershipStatus};
 use tovana_protocol::Endpoint;
 
 use crate::files::read_json;
@@ -17,6 +18,9 @@ pub struct Arguments {
     /// The node's `admin_listen` address.
     #[arg(long, env = "TOVANA_ADMIN", value_name = "IP:PORT")]
     admin: SocketAddr,
+    /// The admin.token in the node's data directory. On loopback, the node says where that is.
+    #[arg(long, env = "TOVANA_ADMIN_TOKEN_FILE", value_name = "FILE", global = true)]
+    token_file: Option<PathBuf>,
     /// Print the status as JSON.
     #[arg(long, global = true)]
     json: bool,
@@ -64,7 +68,7 @@ struct EndpointArguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = MembershipClient::new(arguments.admin);
+    let client = NodeAdminClient::new(arguments.admin, arguments.token_file);
     let change = match arguments.command {
         Command::Apply => return print_json(&client.prepare_application().await?),
         Command::Approve { application } => {
@@ -85,7 +89,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let status = match &change {
         Some(change) => client.apply_change(change).await?,
-        None => client.get_status().await?,
+        None => client.get_membership().await?,
     };
     if arguments.json {
         return print_json(&status);

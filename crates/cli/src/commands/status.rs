@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use serde_json::Value;
-use tovana_node::{NodeStatus, STATUS_PATH};
+use tovana_node::NodeAdminClient;
 
 use crate::output::print_result;
 
@@ -23,13 +23,9 @@ pub struct Arguments {
 
 /// Fails if the node is not ready, so that a script can wait for it.
 pub async fn run(Arguments { admin_address, json }: Arguments) -> anyhow::Result<()> {
-    let request =
-        reqwest::Client::new().get(format!("http://{admin_address}{STATUS_PATH}")).timeout(TIMEOUT);
-    let fetch_status =
-        async { request.send().await?.error_for_status()?.json::<NodeStatus>().await };
-    let status = fetch_status
-        .await
-        .with_context(|| format!("no node's admin port answers at {admin_address}"))?;
+    let client = NodeAdminClient::new(admin_address, None);
+    let status = (tokio::time::timeout(TIMEOUT, client.get_node_status()).await)
+        .with_context(|| format!("the admin port at {admin_address} does not answer"))??;
     match serde_json::to_value(&status)? {
         Value::Object(fields) if !json => {
             for (name, value) in fields.iter().filter(|(_, value)| !value.is_null()) {

@@ -31,6 +31,7 @@ async fn peers_admin_routes_and_keys_are_protected() {
     let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(fixture.options.build_devnet_config()).await.unwrap();
     check_peer_authentication(&devnet).await;
+    check_admin_token(&devnet).await;
     for (node, paths) in [
         (NodeId::Base, BASE_ADMIN_PATHS),
         (OPERATOR, NODE_ADMIN_PATHS),
@@ -39,9 +40,13 @@ async fn peers_admin_routes_and_keys_are_protected() {
         check_admin_routes(&devnet, node, paths).await;
     }
     // The broadcast store holds the keys of anchors.
-    for path in
-        ["base/base.key", "operator-0/node.key", "watcher-0/node.key", "watcher-0/data/broadcasts"]
-    {
+    for path in [
+        "base/base.key",
+        "operator-0/node.key",
+        "watcher-0/node.key",
+        "watcher-0/data/admin.token",
+        "watcher-0/data/broadcasts",
+    ] {
         let mode = devnet.config.directory.join(path).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{path} has mode {mode:o}");
     }
@@ -73,6 +78,26 @@ async fn check_peer_authentication(devnet: &Devnet) {
     let request = reqwest::Client::new().post(format!("{url}/v1/peer/highest-reservation"));
     let response = request.body(unsigned_frame).send().await.unwrap();
     assert_eq!(response.status(), StatusCode::UNAUTHORIZED);
+}
+
+async fn check_admin_token(devnet: &Devnet) {
+    let address = devnet.get_listen_addresses(OPERATOR).admin;
+    let read_token = |node| {
+        let path = devnet.config.get_data_directory(node).join("admin.token");
+        std::fs::read_to_string(path).unwrap().trim().to_owned()
+    };
+    // The empty body is refused only after the token has passed.
+    for (token, expected) in [
+        (String::new(), StatusCode::UNAUTHORIZED),
+        (read_token(WATCHER), StatusCode::UNAUTHORIZED),
+        (read_token(OPERATOR), StatusCode::UNSUPPORTED_MEDIA_TYPE),
+    ] {
+        for path in ["changes", "application", "approvals"] {
+            let request =
+                reqwest::Client::new().post(format!("http://{address}/membership/{path}"));
+            assert_eq!(request.bearer_auth(&token).send().await.unwrap().status(), expected);
+        }
+    }
 }
 
 /// A GET of a route that takes POST gets 405, so 404 means that the port has no such route.

@@ -98,6 +98,54 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Starts a devnet, and returns a wallet that waits out a restart of its operators.
+async fn start_network(fixture: &Fixture) -> anyhow::Result<(Devnet, Wallet)> {
+    let devnet = Devnet::start(fixture.options.build_devnet_config()).await?;
+    let client = Client::new(devnet.network.clone())?.with_timeout(TIMEOUT);
+    let wallet = Wallet::new(client, devnet.config.get_accounts().derive_account_keys(0));
+    Ok((devnet, wallet))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_announcements_by_every_operator_stop_no_receipt() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, mut wallet) = start_network(&fixture).await?;
+    // A socket that is bound and does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4()?;
+    socket.bind("127.0.0.1:0".parse()?)?;
+    let closed = socket.local_addr()?;
+    for p2p_argument in [String::new(), format!(" --p2p-address {closed}")] {
+        let announce = format!("announce --url http://{closed}{p2p_argument}");
+        for operator in devnet.list_operators() {
+            wait_for_output(&devnet, operator, &announce, "seated").await;
+        }
+        devnet.restart_nodes(&devnet.list_operators())?;
+        wallet.transfer(devnet.get_address(NodeId::Watcher(0)), Amount(1)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn announced_addresses_replace_stale_ones_in_the_network_file() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, mut wallet) = start_network(&fixture).await?;
+    for operator in devnet.list_operators() {
+        let (url, p2p) = (devnet.get_api_url(operator), devnet.get_listen_addresses(operator).p2p);
+        let announce = format!("announce --url {url} --p2p-address {p2p}");
+        wait_for_output(&devnet, operator, &announce, "seated").await;
+    }
+    let socket = tokio::net::TcpSocket::new_v4()?;
+    socket.bind("127.0.0.1:0".parse()?)?;
+    let (closed, mut network) = (socket.local_addr()?, devnet.network.clone());
+    for node in network.nodes.iter_mut().filter(|node| node.p2p_address.is_some()) {
+        (node.api_url, node.p2p_address) = (format!("http://{closed}"), Some(closed));
+    }
+    network.save(&devnet.config.get_genesis_directory().join("network.toml"))?;
+    devnet.restart_nodes(&devnet.list_operators())?;
+    wallet.transfer(devnet.get_address(NodeId::Watcher(0)), Amount(1)).await?;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn replacing_every_operator_strands_no_vault() {
     Fixture::acquire().await.pass_scenario("rotation").await;

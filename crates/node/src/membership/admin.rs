@@ -1,5 +1,5 @@
-//! The membership routes of the admin port. They spend the node's money, and have no
-//! authentication of their own.
+//! The membership routes of the admin port. Each one that changes anything is a POST, and so needs
+//! the admin token.
 
 use anyhow::{Context as _, ensure};
 use axum::extract::State;
@@ -12,14 +12,13 @@ use tovana_ledger::{MemberStatus, Queries};
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role};
 
-use super::directory::describe_network;
+use super::directory::{complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
 use super::{Approval, MembershipChange, MembershipStatus};
 use crate::{Context, NodeKind};
 
 type Response<T> = Result<Json<T>, (StatusCode, String)>;
 
-/// Every POST takes a JSON body, so a web page cannot send one without a preflight.
 pub(crate) fn build_admin_routes() -> Router<Context> {
     Router::new()
         .route(STATUS_PATH, get(async |State(context)| Json(read_status(&context))))
@@ -102,7 +101,9 @@ async fn apply_change(
             check_balance(&status, bond.context("the standing bond overflows")?)?;
             Action::BondWatcher { endpoint }
         }
-        MembershipChange::Announce { endpoint } => Action::Announce { endpoint },
+        MembershipChange::Announce { endpoint } => {
+            Action::Announce { endpoint: complete_endpoint(context, endpoint) }
+        }
         MembershipChange::Leave => Action::Leave,
     };
     let height = context.execute_action(action).await?.certified_header.header.height;
@@ -153,6 +154,12 @@ async fn build_member(context: &Context) -> anyhow::Result<Member> {
     let claim_root = match find_claim_root(context).await? {
         Some(root) => root,
         None => {
+            let script = context.keys.payout.build_script();
+            ensure!(
+                !context.base.get_client().list_coins(&script).await?.is_empty(),
+                "the node has no base coins for the fee of its claim tree root; send some to the \
+                 base address that `tovana key show` prints"
+            );
             let output = TxOut::to_key(context.keys.claim.get_output_key(), Amount::ZERO);
             let mut post = context
                 .broadcaster

@@ -1,47 +1,121 @@
-//! Keeps the peer directory in step with the endpoints that the ledger records.
+//! Keeps the peer directory in step with the network file and the endpoints that the ledger records.
 //!
-//! Former members stay listed, because they may still hold graphs and defend their claims.
+//! Where the two differ, the file's address wins while the peer answers there. Correcting the
+//! ledger's needs a quorum, which a wrong address may have cut off. Former members stay listed,
+//! because they may still hold graphs and defend their claims.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 use tovana_api::{Network, NodeEntry};
 use tovana_ledger::{MemberRecord, Queries};
-use tovana_state::Tree;
+use tovana_protocol::{Address, Endpoint};
+use tovana_transport::peer::{self, Peer, PeerRequest};
 
 use super::MIN_CHECK_INTERVAL;
-use crate::Context;
+use crate::{Context, Service};
 
-pub(super) async fn update_directory(context: Context) -> anyhow::Result<()> {
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Shows by its signed response that a URL reaches the peer.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Ping;
+
+impl PeerRequest for Ping {
+    const NAME: &str = "ping";
+    const MAX_BYTES: usize = 0;
+    const ALLOWS_STRANGERS: bool = true;
+    type Response = ();
+}
+
+pub(super) fn build_service(context: &Context) -> Service {
+    Service::from_task("directory", update_directory)
+        .with_routes(peer::route(context, async |_, _, Ping| Ok(())))
+}
+
+async fn update_directory(context: Context) -> anyhow::Result<()> {
     let mut views = context.replica.watch_view();
     loop {
-        let ledger = views.borrow_and_update().state.clone();
-        insert_endpoints(&context, ledger);
-        tokio::time::sleep(MIN_CHECK_INTERVAL).await;
-        views.changed().await?;
+        let announced = list_announced_peers(&context);
+        let track_peers = async {
+            join_all(announced.values().map(|peer| track_peer(&context, peer))).await;
+            std::future::pending().await
+        };
+        let wait_for_change = async {
+            while list_announced_peers(&context) == announced {
+                sleep(MIN_CHECK_INTERVAL).await;
+                views.changed().await?;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            result = track_peers => return result,
+            result = wait_for_change => result?,
+        }
     }
 }
 
-/// A genesis member that never announced an endpoint keeps the one from the network file.
-fn insert_endpoints(context: &Context, ledger: Tree) {
+async fn track_peer(context: &Context, announced: &Peer) -> Infallible {
+    loop {
+        let Peer { address, mut url, mut p2p_address } = announced.clone();
+        if let Some(listed) = context.network.find_node(&address) {
+            let ping = context.peers.call_at(&listed.api_url, &address, &Ping, PROBE_TIMEOUT);
+            if listed.api_url != url && ping.await.is_ok() {
+                url = listed.api_url.clone();
+            }
+            if let Some(listed) = listed.p2p_address.filter(|listed| Some(*listed) != p2p_address)
+                && let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, TcpStream::connect(listed)).await
+            {
+                p2p_address = Some(listed);
+            }
+        }
+        context.peers.insert(address, &url, p2p_address);
+        sleep(PROBE_INTERVAL).await;
+    }
+}
+
+/// An endpoint with no consensus address keeps the one from the network file.
+fn list_announced_peers(context: &Context) -> BTreeMap<Address, Peer> {
+    let ledger = &context.replica.get_view().state;
     let members =
         ledger.list_members().filter_map(|record| Some((record.member.address, record.endpoint?)));
-    let watchers = ledger
-        .list_standing_watchers()
-        .into_iter()
-        .map(|watcher| (watcher.address, watcher.endpoint));
-    for (address, endpoint) in members.chain(watchers) {
-        let p2p_address = endpoint.consensus_address.and_then(|text| text.parse().ok());
-        context.peers.insert(address, &endpoint.url, p2p_address);
-    }
+    let watchers = ledger.list_standing_watchers().into_iter();
+    let watchers = watchers.map(|watcher| (watcher.address, watcher.endpoint));
+    let build_peer = |(address, Endpoint { url, consensus_address })| {
+        let p2p_address = (consensus_address.and_then(|text| text.parse().ok()))
+            .or_else(|| context.network.find_node(&address)?.p2p_address);
+        (address, Peer { address, p2p_address, url })
+    };
+    members.chain(watchers).map(build_peer).collect()
 }
 
-/// Returns the node's network file, with the seated members in place of the original nodes.
+/// Returns the node's network file, with the seated members and their announced endpoints.
 pub(super) fn describe_network(context: &Context) -> Network {
-    let (view, peers) =
-        (context.replica.get_view(), context.peers.watch_directory().borrow().clone());
-    let build_entry = |MemberRecord { member, .. }| {
-        let peer = peers.iter().find(|peer| peer.address == member.address)?;
-        let (api_url, p2p_address) = (peer.url.clone(), peer.p2p_address);
-        Some(NodeEntry { address: member.address, role: member.role, api_url, p2p_address })
+    let (view, mut announced) = (context.replica.get_view(), list_announced_peers(context));
+    let build_entry = |MemberRecord { member, .. }| match announced.remove(&member.address) {
+        Some(Peer { address, p2p_address, url }) => {
+            Some(NodeEntry { address, role: member.role, api_url: url, p2p_address })
+        }
+        None => context.network.find_node(&member.address).cloned(),
     };
     let nodes = view.state.list_members().filter(MemberRecord::has_seat).filter_map(build_entry);
     Network { nodes: nodes.collect(), ..context.network.clone() }
+}
+
+/// Keeps this node's consensus address if `endpoint` names none.
+pub(super) fn complete_endpoint(context: &Context, mut endpoint: Endpoint) -> Endpoint {
+    let address = context.keys.get_address();
+    let current = match list_announced_peers(context).get(&address) {
+        Some(peer) => peer.p2p_address,
+        None => context.network.find_node(&address).and_then(|node| node.p2p_address),
+    };
+    endpoint.consensus_address =
+        endpoint.consensus_address.or(current.map(|address| address.to_string()));
+    endpoint
 }

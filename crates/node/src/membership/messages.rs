@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 use tovana_ledger::{MemberRecord, StandingWatcher};
 use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Signature};
 
-pub(super) const STATUS_PATH: &str = "/membership";
-pub(super) const NETWORK_PATH: &str = "/membership/network";
-pub(super) const CHANGE_PATH: &str = "/membership/changes";
-pub(super) const APPLICATION_PATH: &str = "/membership/application";
-pub(super) const APPROVAL_PATH: &str = "/membership/approvals";
+pub(crate) const STATUS_PATH: &str = "/membership";
+pub(crate) const NETWORK_PATH: &str = "/membership/network";
+pub(crate) const CHANGE_PATH: &str = "/membership/changes";
+pub(crate) const APPLICATION_PATH: &str = "/membership/application";
+pub(crate) const APPROVAL_PATH: &str = "/membership/approvals";
 
 /// Each change is idempotent: one that is already in effect succeeds.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,10 +5,9 @@
 //! of vaults that are running out of claimants.
 
 mod admin;
-mod client;
-mod directory;
+pub(crate) mod directory;
 mod heartbeat;
-mod messages;
+pub(crate) mod messages;
 mod release;
 mod rollover;
 
@@ -16,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admin::build_admin_routes;
-pub use client::MembershipClient;
 pub use messages::{Approval, MembershipChange, MembershipStatus};
 use tovana_ledger::Queries;
 use tovana_replica::View;
@@ -28,7 +26,7 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let mut services = vec![
-        Service::from_task("directory", directory::update_directory),
+        directory::build_service(context),
         Service::from_task("stake-release", release::release_stake),
         Service::from_task("rollover", rollover::roll_over_vaults),
     ];

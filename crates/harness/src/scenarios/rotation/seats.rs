@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures::future::try_join_all;
-use tovana_node::membership::{MembershipChange, MembershipClient};
+use tovana_node::NodeAdminClient;
+use tovana_node::membership::MembershipChange;
 use tovana_protocol::Endpoint;
 
 use super::{CHEATER, LEAVER};
@@ -60,7 +61,7 @@ pub(super) async fn wait_for_newcomers(run: &Run, seats: Range<usize>) -> anyhow
     let deadline = run.base.get_tip_height().await?.add_blocks(max_block_count);
     for node in seats.map(|seat| get_successor(run, seat)) {
         let client = connect_admin(run, node);
-        while !client.get_status().await?.member.is_some_and(|record| record.has_seat()) {
+        while !client.get_membership().await?.member.is_some_and(|record| record.has_seat()) {
             ensure!(
                 run.base.get_tip_height().await? < deadline,
                 "{node} has no seat at {deadline}"
@@ -76,7 +77,7 @@ async fn stop_idle_leavers(run: &Run, seats: Range<usize>) -> anyhow::Result<()>
     let running = run.devnet.list_running_nodes();
     let is_stoppable = |node: &NodeId| running.contains(node) && ![LEAVER, CHEATER].contains(node);
     for node in seats.map(NodeId::Operator).filter(is_stoppable) {
-        let status = connect_admin(run, node).get_status().await?;
+        let status = connect_admin(run, node).get_membership().await?;
         let is_idle =
             status.member.is_some_and(|record| !record.has_seat() && record.assignment_count == 0);
         if is_idle && status.balance.0 == 0 {
@@ -92,6 +93,6 @@ async fn apply_change(run: &Run, node: NodeId, change: MembershipChange) -> anyh
     wait_until(&format!("{node} has applied {change:?}"), CHANGE_TIMEOUT, apply).await
 }
 
-pub(super) fn connect_admin(run: &Run, node: NodeId) -> MembershipClient {
-    MembershipClient::new(run.devnet.get_listen_addresses(node).admin)
+pub(super) fn connect_admin(run: &Run, node: NodeId) -> NodeAdminClient {
+    NodeAdminClient::new(run.devnet.get_listen_addresses(node).admin, None)
 }

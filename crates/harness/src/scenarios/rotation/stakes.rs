@@ -41,7 +41,8 @@ async fn check_release(run: &Run, node: NodeId) -> anyhow::Result<()> {
     if node == CHEATER {
         let (client, stake) = (connect_admin(run, node), run.get_parameters().operator_stake);
         let read_record = async || {
-            let record = client.get_status().await?.member.context("the cheater is no member")?;
+            let record =
+                client.get_membership().await?.member.context("the cheater is no member")?;
             Ok((record.stake < stake).then_some(record))
         };
         let status =

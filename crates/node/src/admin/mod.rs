@@ -1,14 +1,18 @@
 //! Routes for whoever runs the node: probes on the public port, the rest on the admin port.
 
+mod client;
+mod token;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+pub use self::client::NodeAdminClient;
 use crate::{Context, NodeStatus, Service};
 
 pub const STATUS_PATH: &str = "/status";
@@ -21,10 +25,14 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
 }
 
 pub(crate) fn build_admin_router(context: &Context) -> Router {
+    let token = token::create_token(&context.data_directory);
+    let token_directory = std::path::absolute(&context.data_directory).unwrap_or_default();
     Router::new()
+        .route(token::TOKEN_DIRECTORY_PATH, get(async || Json(token_directory)))
         .route("/metrics", get(get_metrics))
         .merge(crate::membership::build_admin_routes())
         .route(STATUS_PATH, get(async |State(context): State<Context>| Json(context.get_status())))
+        .layer(middleware::from_fn_with_state(token, token::require_token))
         .with_state(context.clone())
 }
 

@@ -1,0 +1,108 @@
+//! The calling side of the admin port.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, bail, ensure};
+use reqwest::RequestBuilder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tovana_api::Network;
+use tovana_protocol::Member;
+use tovana_transport::build_http_client;
+
+use super::STATUS_PATH;
+use super::token::{TOKEN_DIRECTORY_PATH, TOKEN_FILE_NAME, read_token};
+use crate::NodeStatus;
+use crate::membership::{Approval, MembershipChange, MembershipStatus, messages};
+
+/// Calls have no timeout, because creating a claim tree root takes 6 base blocks.
+pub struct NodeAdminClient {
+    admin_address: SocketAddr,
+    token_file: Option<PathBuf>,
+    http: reqwest::Client,
+}
+
+impl NodeAdminClient {
+    /// Without a `token_file`, a node on loopback is asked where its own is.
+    pub fn new(admin_address: SocketAddr, token_file: Option<PathBuf>) -> Self {
+        let http = build_http_client().build().expect("the options are constant");
+        Self { admin_address, token_file, http }
+    }
+
+    pub async fn get_node_status(&self) -> anyhow::Result<NodeStatus> {
+        self.send_query(STATUS_PATH).await
+    }
+
+    pub async fn get_membership(&self) -> anyhow::Result<MembershipStatus> {
+        self.send_query(messages::STATUS_PATH).await
+    }
+
+    /// Returns the node's network file, with the members that are seated now.
+    pub async fn get_network(&self) -> anyhow::Result<Network> {
+        self.send_query(messages::NETWORK_PATH).await
+    }
+
+    /// Returns once the change is final on the side ledger.
+    pub async fn apply_change(
+        &self,
+        change: &MembershipChange,
+    ) -> anyhow::Result<MembershipStatus> {
+        self.send_command(messages::CHANGE_PATH, change).await
+    }
+
+    /// Returns the keys under which the node would join, for others to approve.
+    pub async fn prepare_application(&self) -> anyhow::Result<Member> {
+        self.send_command(messages::APPLICATION_PATH, &()).await
+    }
+
+    pub async fn approve_watcher(&self, member: &Member) -> anyhow::Result<Approval> {
+        self.send_command(messages::APPROVAL_PATH, member).await
+    }
+
+    async fn send_query<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        self.send_request(self.http.get(self.build_url(path))).await
+    }
+
+    async fn send_command<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let token = read_token(&self.find_token_file().await?)?;
+        self.send_request(self.http.post(self.build_url(path)).bearer_auth(token).json(body)).await
+    }
+
+    async fn find_token_file(&self) -> anyhow::Result<PathBuf> {
+        if let Some(path) = &self.token_file {
+            return Ok(path.clone());
+        }
+        // Another machine could name the directory of a node on this one, and get its token.
+        ensure!(
+            self.admin_address.ip().is_loopback(),
+            "{} is not a loopback address; pass --token-file with the node's {TOKEN_FILE_NAME}",
+            self.admin_address
+        );
+        Ok(self.send_query::<PathBuf>(TOKEN_DIRECTORY_PATH).await?.join(TOKEN_FILE_NAME))
+    }
+
+    fn build_url(&self, path: &str) -> String {
+        format!("http://{}{path}", self.admin_address)
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> anyhow::Result<T> {
+        let describe = || format!("cannot reach the admin port at {}", self.admin_address);
+        let response = request.send().await.with_context(describe)?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.json().await?);
+        }
+        match response.text().await?.as_str() {
+            "" => bail!("{} answered {status}; is it a node's admin port?", self.admin_address),
+            reason => bail!("{reason}"),
+        }
+    }
+}
