@@ -4,7 +4,7 @@ use tovana_ledger::Queries;
 use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, StateCommitment};
 use tovana_state::Tree;
 
-use crate::execution::{ChainState, LogState};
+use crate::execution::{ChainState, HeadState, LogState};
 use crate::segment::Position;
 use crate::store::{Cursor, HeaderRecord};
 
@@ -23,13 +23,15 @@ pub struct View {
     pub epoch: u64,
     pub(crate) log: LogState,
     pub(crate) parent_state: Option<StateCommitment>,
+    /// The tree that `header` certifies. `None` after a restart, or if that root is false.
+    pub parent_tree: Option<Tree>,
 }
 
 impl View {
     pub(crate) fn new(
         genesis: &Genesis,
         head: Option<HeaderRecord>,
-        state: ChainState,
+        HeadState { state, parent_tree }: HeadState,
         epoch: u64,
     ) -> Self {
         let (certified, parent_state) =
@@ -43,6 +45,7 @@ impl View {
             log: state.log,
             certified,
             parent_state,
+            parent_tree,
             epoch,
         }
     }

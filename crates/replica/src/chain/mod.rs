@@ -19,7 +19,7 @@ use tovana_protocol::{Genesis, NetworkId, SideHeight};
 use self::recovery::{load_state, replay_log};
 use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
-use crate::execution::{ChainState, Executor};
+use crate::execution::{Executor, HeadState};
 use crate::mempool::Mempool;
 use crate::metrics::Metrics;
 use crate::store::snapshot::Snapshot;
@@ -77,7 +77,7 @@ impl Chain {
         executor.has_replayed_log.store(true, Ordering::Release);
 
         let committee_changes = log.list_committee_changes()?;
-        let view = View::new(&config.genesis, head, state, committee_changes.len() as u64);
+        let view = View::new(&config.genesis, head, state.into(), committee_changes.len() as u64);
         Ok(Arc::new(Self {
             genesis: Arc::clone(&config.genesis),
             network_id: executor.config.network_id,
@@ -134,10 +134,10 @@ impl Chain {
         previous: SideHeight,
         jump: Option<Jump>,
         commits: Vec<Commit>,
-        state: ChainState,
+        head: HeadState,
     ) -> Result<bool, StoreError> {
         let chain = Arc::clone(self);
-        run_blocking(move || chain.append(previous, jump, &commits, state)).await
+        run_blocking(move || chain.append(previous, jump, &commits, head)).await
     }
 
     fn append(
@@ -145,7 +145,7 @@ impl Chain {
         previous_height: SideHeight,
         jump: Option<Jump>,
         commits: &[Commit],
-        state: ChainState,
+        head: HeadState,
     ) -> Result<bool, StoreError> {
         let _guard = self.commit_lock.lock();
         let previous = self.get_view();
@@ -161,7 +161,7 @@ impl Chain {
             }
             None => (previous.get_cursor(), Vec::new()),
         };
-        let next_committee = state.tree.get_committee();
+        let next_committee = head.state.tree.get_committee();
         if next_committee != start.committee {
             let certified_header = last.record.certified.clone();
             changes.push(CommitteeChange { certified_header, next_committee });
@@ -178,7 +178,7 @@ impl Chain {
             self.log.sync()?;
             self.committee_changes.write().extend(changes);
         }
-        let view = View::new(&self.genesis, Some(last.record.clone()), state, epoch);
+        let view = View::new(&self.genesis, Some(last.record.clone()), head, epoch);
         self.metrics.record_view(&view, self.mempool.count_operations());
         self.view.send_replace(Arc::new(view));
         self.mempool

@@ -71,6 +71,7 @@ impl Application {
         let Some(block) = Block::new(header, epoch_height, hashed) else { return Ok(None) };
         let mut executed = Executed::new(block.header.clone(), state);
         (executed.segments, executed.parent_state) = (segments, Some(parent_state));
+        executed.parent_tree = Some(parent.state.tree.clone());
         self.speculation.insert(&block, executed);
         Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)
     }

@@ -83,9 +83,11 @@ impl Automaton {
         if is_valid {
             let start = Instant::now();
             tokio::spawn(async move {
-                self.failure.check(self.application.speculation.execute_ancestry(id).await);
-                self.application.pacer.record_execution(start.elapsed());
-                tracing::debug!(view = id.view, "executed a block");
+                let executed = self.application.speculation.execute_ancestry(id).await;
+                if self.failure.check(executed).flatten().is_some() {
+                    self.application.pacer.record_execution(start.elapsed());
+                    tracing::debug!(view = id.view, "executed a block");
+                }
             });
         }
         Some(is_valid)

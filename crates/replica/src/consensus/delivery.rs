@@ -16,7 +16,8 @@ use super::Operator;
 use super::blocks::{BlockId, BlockStore};
 use super::convert::{Finalization, to_certificate};
 use super::journal::Journal;
-use super::speculation::{Ancestry, Speculation};
+use super::speculation::{Ancestry, Executed, Speculation};
+use crate::execution::HeadState;
 use crate::store::{Commit, HeaderRecord};
 use crate::{StoreError, run_blocking};
 
@@ -62,16 +63,21 @@ impl Delivery {
     async fn deliver_finalization(&self, finalization: &Finalization) -> Result<(), StoreError> {
         let id = BlockId::new(finalization.view(), finalization.proposal.payload);
         while let Some(ancestry) = self.speculation.fetch_ancestry(id).await {
-            if self.try_commit(&ancestry, finalization).await? {
+            let executions = tokio::select! {
+                biased;
+                executions = self.speculation.execute_blocks(&ancestry) => executions?,
+                () = self.speculation.wait_for_head(id.view) => break,
+            };
+            if self.try_commit(&ancestry, &executions, finalization).await? {
                 break;
             }
         }
         let view = self.operator.chain.get_view();
         let head_view = self.speculation.get_head_id(&view).view;
-        if (id.view..=id.view + MAX_DELIVERY_LAG).contains(&head_view) {
+        if head_view.checked_sub(id.view).is_some_and(|lag| lag <= MAX_DELIVERY_LAG) {
             *self.operator.participation.last_delivery.lock() = Some(Instant::now());
         }
-        self.speculation.remove_below(view.header.height, head_view);
+        self.speculation.remove_below(head_view);
         self.blocks.remove_below(head_view.saturating_sub(RETAINED_VIEWS));
         Ok(())
     }
@@ -80,10 +86,10 @@ impl Delivery {
     async fn try_commit(
         &self,
         ancestry: &Ancestry,
+        executions: &[Arc<Executed>],
         finalization: &Finalization,
     ) -> Result<bool, StoreError> {
         let chain = &self.operator.chain;
-        let executions = self.speculation.execute_blocks(ancestry).await?;
         let (Some(last), Some(certificate)) = (executions.last(), to_certificate(finalization))
         else {
             return Ok(true);
@@ -100,8 +106,8 @@ impl Delivery {
         let certified = CertifiedHeader { header: last.header.clone(), certificate };
         let segments = executions.iter().flat_map(|each| &each.segments).cloned().collect();
         let commits = vec![Commit { record: HeaderRecord { certified, parent_state }, segments }];
-        let is_committed =
-            chain.commit(ancestry.head.header.height, None, commits, last.state.clone()).await?;
+        let head = HeadState { state: last.state.clone(), parent_tree: last.parent_tree.clone() };
+        let is_committed = chain.commit(ancestry.head.header.height, None, commits, head).await?;
         tracing::debug!(view = last.header.view, is_committed, "committed a block");
         Ok(is_committed)
     }

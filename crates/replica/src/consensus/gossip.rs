@@ -168,10 +168,14 @@ pub async fn receive_operations(chain: Arc<Chain>, mut receiver: lookup::Receive
 
 /// A spread batch enters the cache before it is verified, because a proposal may already name it.
 fn accept_message(chain: &Chain, peer: &PublicKey, bytes: &[u8]) -> Option<Received> {
-    let bytes = Some(bytes).filter(|bytes| bytes.len() <= size_of::<bool>() + MAX_BATCH_BYTES)?;
+    let (peer, now) = (to_address(peer), Instant::now().into_std());
+    if bytes.len() > size_of::<bool>() + MAX_BATCH_BYTES
+        || chain.mempool.budgets.is_ignored(&peer, now)
+    {
+        return None;
+    }
     let Message { is_spread, operations } = decode(bytes).ok()?;
-    let (peer, operations, now) =
-        (to_address(peer), Batch::new(operations), Instant::now().into_std());
+    let operations = Batch::new(operations);
     let cache = || chain.mempool.batches.insert(Some(peer), bytes, Arc::clone(&operations), now);
     (operations.len() <= MAX_BATCH_OPERATIONS)
         .then(|| (peer, Arc::clone(&operations), is_spread.then(cache)))

@@ -19,6 +19,7 @@ mod deadlines;
 mod delivery;
 mod gossip;
 pub mod guard;
+mod heads;
 mod interceptor;
 mod journal;
 mod leaders;
@@ -107,10 +108,8 @@ pub fn run_operator(
 ) {
     let ConsensusConfig { key, listen_address, interceptor } = config;
     // The runtime syncs the whole file system of its storage directory when it starts, which can
-    // take minutes. Only a migration uses that storage, so otherwise it gets a directory in memory.
-    let placeholder = (!journal::has_partitions(&directory))
-        .then(|| tempfile::tempdir_in("/dev/shm").ok())
-        .flatten();
+    // take minutes. Nothing uses that storage, so it gets a directory in memory.
+    let placeholder = tempfile::tempdir_in("/dev/shm").ok();
     let runtime_config = RuntimeConfig::new()
         .with_worker_threads(chain.tuning.consensus_threads.get())
         .with_tcp_nodelay(Some(true))
@@ -154,7 +153,7 @@ impl Operator {
                 continue;
             };
             let context = context.child("epoch").with_attribute("epoch", view.epoch);
-            let storage = Storage::open(&context, self, &directory, view.epoch).await?;
+            let storage = Storage::open(self, &directory, view.epoch).await?;
             let participate = async {
                 if !is_cleared {
                     guard::wait_until_safe(&context, self, &view, &scheme, &storage).await?;

@@ -3,7 +3,7 @@
 //! Proposals are pipelined, so a block's parent is often unfinalized or still executing. Each
 //! block gets its own copy of the state, and finalization only has to pick one.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use tokio::sync::OnceCell;
 use tovana_ledger::schedule::{self, Suspension};
 use tovana_protocol::{Digest, Header, Parameters, Segment, SideHeight, StateCommitment};
+use tovana_state::Tree;
 
 use super::Block;
 use super::blocks::{BlockId, BlockStore};
@@ -28,6 +29,7 @@ pub struct Executed {
     pub violation: Option<Violation>,
     /// `None` for the finalized head.
     pub parent_state: Option<StateCommitment>,
+    pub parent_tree: Option<Tree>,
     commitment: OnceCell<StateCommitment>,
 }
 
@@ -48,7 +50,7 @@ pub struct Speculation {
     chain: Arc<Chain>,
     anchor: Block,
     pub blocks: Arc<BlockStore>,
-    slots: Mutex<HashMap<(SideHeight, Digest), Arc<Slot>>>,
+    slots: Mutex<BTreeMap<BlockId, Arc<Slot>>>,
 }
 
 impl Executed {
@@ -60,6 +62,7 @@ impl Executed {
             segments: Vec::new(),
             violation: None,
             parent_state: None,
+            parent_tree: None,
             commitment: OnceCell::new(),
         }
     }
@@ -139,21 +142,36 @@ impl Speculation {
                 blocks.reverse();
                 return (next == head_id).then_some(Ancestry { head, blocks });
             }
-            let is_passed = |view: &View| {
-                view.epoch != self.get_epoch() || self.get_head_header(view).view >= next.view
-            };
             tokio::select! {
                 _ = self.blocks.fetch_block(next) => {}
-                _ = self.chain.wait_for_view(is_passed) => {}
+                () = self.wait_for_head(next.view) => {}
             }
         }
     }
 
     /// Executes block `id`, after its ancestors. Returns `None` as [`Self::fetch_ancestry`] does.
+    ///
+    /// It ends once the head reaches the block's view, because an import of a base block that does
+    /// not exist would otherwise keep its task and its state.
     pub async fn execute_ancestry(&self, id: BlockId) -> Result<Option<Arc<Executed>>, StoreError> {
-        let Some(ancestry) = self.fetch_ancestry(id).await else { return Ok(None) };
-        let newest = self.execute_blocks(&ancestry).await?.pop();
-        Ok(Some(newest.unwrap_or_else(|| self.get_head(&ancestry.head))))
+        while let Some(ancestry) = self.fetch_ancestry(id).await {
+            if ancestry.blocks.is_empty() {
+                return Ok(Some(self.get_head(&ancestry.head)));
+            }
+            tokio::select! {
+                biased;
+                executions = self.execute_blocks(&ancestry) => return Ok(executions?.pop()),
+                () = self.wait_for_head(id.view) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns once the finalized head is at `view` or later, or the epoch has ended.
+    pub async fn wait_for_head(&self, view: u64) {
+        let is_reached =
+            |head: &View| head.epoch != self.get_epoch() || self.get_head_header(head).view >= view;
+        self.chain.wait_for_view(is_reached).await;
     }
 
     /// Whether block `id` and its unfinalized ancestors are all valid.
@@ -205,22 +223,18 @@ impl Speculation {
     pub fn list_ancestor_views(&self, block: &Header) -> Vec<u64> {
         let slots = self.slots.lock();
         let get_parent = |child: &&Header| {
-            let height = SideHeight(child.height.0.checked_sub(1)?);
-            Some(&slots.get(&(height, child.parent))?.executed.get()?.header)
+            Some(&slots.get(&BlockId::from_parent(child))?.executed.get()?.header)
         };
         std::iter::successors(Some(block), get_parent).map(|header| header.view).collect()
     }
 
-    pub fn remove_below(&self, height: SideHeight, view: u64) {
-        self.slots.lock().retain(|(slot_height, _), slot| {
-            // An invalid block may claim any height, but consensus checked its view.
-            let is_passed = slot.executed.get().is_some_and(|block| block.header.view < view);
-            *slot_height >= height && !is_passed
-        });
+    pub fn remove_below(&self, view: u64) {
+        self.slots.lock().retain(|id, _| id.view >= view);
     }
 
     fn get_slot(&self, block: &Block) -> Arc<Slot> {
-        Arc::clone(self.slots.lock().entry((block.header.height, block.get_digest())).or_default())
+        let id = BlockId { view: block.header.view, digest: block.get_digest() };
+        Arc::clone(self.slots.lock().entry(id).or_default())
     }
 
     async fn check_signatures<'a>(
@@ -256,6 +270,7 @@ impl Speculation {
                 segments: segments.to_vec(),
                 violation,
                 parent_state: Some(parent_state.clone()),
+                parent_tree: Some(parent.state.tree.clone()),
                 ..Executed::new(block.header.clone(), execution.state)
             }))
         };

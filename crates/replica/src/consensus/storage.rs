@@ -4,10 +4,8 @@ use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
-use commonware_runtime::tokio::Context;
-
 use super::Operator;
-use super::journal::{Journal, Record, Sections, migrate_partitions};
+use super::journal::{Journal, Record, Sections};
 use crate::{Failure, run_blocking};
 
 pub struct Storage {
@@ -18,18 +16,11 @@ pub struct Storage {
 }
 
 impl Storage {
-    pub async fn open(
-        context: &Context,
-        operator: &Operator,
-        directory: &Path,
-        epoch: u64,
-    ) -> Result<Self, Failure> {
+    pub async fn open(operator: &Operator, directory: &Path, epoch: u64) -> Result<Self, Failure> {
         let sync_seconds = operator.chain.metrics.journal_sync_seconds.0.clone();
         let (path, failure) = (directory.to_owned(), operator.failure.clone());
         let opened = run_blocking(move || Journal::open(&path, epoch, sync_seconds, failure)).await;
-        let (journal, mut records) = opened.map_err(describe_failure)?;
-        let migrated = migrate_partitions(context, directory, epoch, &journal).await;
-        records.extend(migrated.map_err(describe_failure)?);
+        let (journal, records) = opened.map_err(describe_failure)?;
         let journal = Arc::new(journal);
         let sections = Arc::new(Sections::new(Arc::clone(&journal), &records));
         Ok(Self { journal, sections, records })

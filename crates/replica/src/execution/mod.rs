@@ -22,7 +22,7 @@ use tovana_protocol::{BaseHeight, Operation, Segment};
 use tovana_state::{Overlay, Store, Tree};
 
 use self::host::{Host, SignatureCache};
-pub use self::state::{ChainState, LogState};
+pub use self::state::{ChainState, HeadState, LogState};
 use self::thread::ExecutionThread;
 use crate::segment::CheckedSegment;
 use crate::store::Log;

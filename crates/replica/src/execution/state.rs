@@ -22,6 +22,20 @@ pub struct ChainState {
     pub log: LogState,
 }
 
+/// The state after a block.
+#[derive(Clone)]
+pub struct HeadState {
+    pub state: ChainState,
+    /// The tree that the block's `parent_state_root` commits to, if it is known.
+    pub parent_tree: Option<Tree>,
+}
+
+impl From<ChainState> for HeadState {
+    fn from(state: ChainState) -> Self {
+        Self { state, parent_tree: None }
+    }
+}
+
 impl LogState {
     pub fn append(&mut self, hashed: &HashedSegment) {
         self.accumulator.append(hashed.digest);

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tovana_ledger::{Account, LedgerError, Queries, schedule};
-use tovana_protocol::{Address, Operation, OperationId, SignedAction};
+use tovana_protocol::{Action, Address, Operation, OperationId, SignedAction};
 use tovana_state::Overlay;
 
 use super::{Outcome, Pending, Waiter};
@@ -98,9 +98,41 @@ pub fn admit_forwarded<'a>(
     chain.mempool.screen_forwarded(&mut decoded);
     let operations = decoded.iter().map(|(_, pending)| &pending.operation);
     let verdicts = verify_actions(&chain.network_id, operations);
-    let valid = decoded.into_iter().zip(verdicts).filter(|(_, is_valid)| *is_valid);
-    let valid = valid.map(|((peer, pending), _)| (peer, Arc::new(pending)));
-    chain.mempool.insert_forwarded(valid.collect());
+    let view = chain.get_view();
+    let admit = |((peer, pending), is_valid): ((Address, Pending), bool)| {
+        if !is_valid {
+            chain.mempool.budgets.record_forgery(peer, arrival);
+        }
+        (is_valid && may_execute(chain, &view, peer, &pending)).then(|| (peer, Arc::new(pending)))
+    };
+    chain.mempool.insert_forwarded(decoded.into_iter().zip(verdicts).filter_map(admit).collect());
+}
+
+/// Executes a forwarded operation whose failure could cost a leader more than a transfer does.
+/// Within the peer's budget it stays even so, because the peer's state may be the newer one.
+fn may_execute(chain: &Chain, view: &View, peer: Address, pending: &Pending) -> bool {
+    let (budgets, Pending { operation, arrival, .. }) = (&chain.mempool.budgets, pending);
+    if let Operation::Signed(SignedAction { action: Action::Transfer { .. }, .. }) = operation {
+        return true;
+    }
+    if !budgets.allows_failure(&peer, *arrival) {
+        return false;
+    }
+    match check_operation(chain, view, operation) {
+        Ok(_) => true,
+        Err(SubmitError::Rejected(LedgerError::NonceUsed { .. })) => false,
+        // The peer has not checked the signatures inside an action that was ahead of its nonce.
+        Err(SubmitError::Rejected(LedgerError::InvalidSignature(_)))
+            if !matches!(operation, Operation::Signed(_)) =>
+        {
+            budgets.record_forgery(peer, *arrival);
+            false
+        }
+        Err(_) => {
+            budgets.record_failure(peer, pending.get_weight(), *arrival);
+            true
+        }
+    }
 }
 
 /// Whether a leader could now include one of the oldest `operations` that arrived within

@@ -60,6 +60,10 @@ impl CommitSample {
 }
 
 impl Limit {
+    pub fn from_weight(max_weight: usize) -> Self {
+        Self { shared: max_weight, first_operation: max_weight }
+    }
+
     /// Whether an operation may enter behind `predecessor_count` others of its sender.
     pub fn has_room(self, owned_weight: usize, predecessor_count: usize) -> bool {
         match predecessor_count {
@@ -98,7 +102,7 @@ impl Congestion {
     }
 
     pub fn get_max_limit(&self) -> Limit {
-        Limit { shared: self.max_weight, first_operation: self.max_weight }
+        Limit::from_weight(self.max_weight)
     }
 
     pub fn get_limit(&self, now: Instant) -> Limit {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tovana_ledger::LedgerError;
+use tovana_ledger::{LedgerError, Queries};
+use tovana_protocol::Address;
 
 use super::admission::check_operation;
 use super::{Mempool, Pending};
@@ -48,6 +49,8 @@ fn evict_owned(chain: &Chain, now: Instant) {
             chain.mempool.evict(&pending, error);
         }
     }
+    let get_nonce = |sender: &Address| chain.get_view().state.get_account(sender).nonce;
+    chain.mempool.limit_gapped(now - RECHECK_AGE, get_nonce);
 }
 
 fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<SubmitError> {
@@ -59,6 +62,37 @@ fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<Su
 }
 
 impl Mempool {
+    /// Keeps an operation that failed in this leader's block out of the next ones. The owner of a
+    /// forwarded copy sends it again, and an owned one is checked again on the finalized state.
+    pub(super) fn record_failure(&self, pending: &Arc<Pending>, error: &LedgerError) {
+        let slot = pending.get_slot();
+        let mut queues = self.stripes.lock_stripe(slot);
+        if matches!(error, LedgerError::NonceGap { .. }) {
+            queues.park(slot);
+        } else if queues
+            .get_mut(slot)
+            .is_some_and(|entry| entry.source.is_some() && Arc::ptr_eq(&entry.pending, pending))
+        {
+            queues.remove(slot);
+        }
+    }
+
+    /// An operation that leaves without executing opens a gap before its sender's later ones.
+    /// `get_nonce` must read the newest state, because a commit empties the queues after it.
+    pub(super) fn limit_gapped(&self, max_arrival: Instant, get_nonce: impl Fn(&Address) -> u64) {
+        let mut gapped = Vec::new();
+        for mut queues in self.stripes.lock_each() {
+            gapped.extend(queues.mark_gapped(max_arrival, &get_nonce));
+        }
+        let mut weight = self.stripes.sum_weights().gapped;
+        while weight > self.get_max_gapped_weight()
+            && let Some(pending) = gapped.pop()
+        {
+            weight = weight.saturating_sub(pending.get_weight());
+            self.evict(&pending, SubmitError::Timeout);
+        }
+    }
+
     fn expire_forwarded(&self, now: Instant) {
         for mut queues in self.stripes.lock_each() {
             for slot in queues.list_forwarded_before(now - FORWARDED_LIFETIME) {

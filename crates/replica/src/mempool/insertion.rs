@@ -56,19 +56,22 @@ impl Mempool {
     pub(super) fn insert_owned(&self, candidates: Vec<Candidate>) -> usize {
         let (mut congestion, now) = (self.congestion.lock(), Instant::now());
         let (mut room, mut refused_count) = (self.measure_room(&congestion, now), 0);
+        let gap_limit = Limit::from_weight(self.get_max_gapped_weight());
         let first_number = self.stripes.reserve_sequence_numbers(candidates.len());
         let mut inserted = Vec::with_capacity(candidates.len());
         for (number, Candidate { pending, waiter, readiness }) in (first_number..).zip(candidates) {
-            let slot @ (_, nonce) = pending.get_slot();
+            let slot @ (sender, nonce) = pending.get_slot();
             let mut queues = self.stripes.lock_stripe(slot);
+            let is_gapped = matches!(readiness, Readiness::Ahead { account_nonce } if queues.has_gap(slot, account_nonce));
             // After a refusal, the sender's later operations would only take up room.
-            let follows_refusal = congestion.is_refusing(now)
-                && matches!(readiness, Readiness::Ahead { account_nonce } if queues.has_gap(slot, account_nonce));
+            let is_gap_refused = is_gapped
+                && (congestion.is_refusing(now)
+                    || !gap_limit.has_room(room.weights.gapped, queues.count_owned(&sender)));
             let has_room = room.admits(&queues, slot);
             match queues.get_owned(slot) {
                 Some(entry) if entry.pending.id == pending.id => entry.add_waiter(waiter),
                 Some(_) => waiter.notify(Err(SubmitError::NoncePending { nonce })),
-                None if follows_refusal || !has_room => {
+                None if is_gap_refused || !has_room => {
                     if !has_room {
                         congestion.record_refusal(now);
                     }
@@ -82,6 +85,10 @@ impl Mempool {
                     entry.waiters = vec![waiter];
                     entry.was_executable = readiness == Readiness::Executable;
                     inserted.push(Arc::clone(&entry.pending));
+                    if is_gapped {
+                        room.weights.gapped += entry.pending.get_weight();
+                        queues.set_gapped(slot);
+                    }
                 }
             }
         }
@@ -122,6 +129,11 @@ impl Mempool {
             }
         }
         self.insertions.send_replace(());
+    }
+
+    /// Operations behind nonce gaps never execute, so they cost their sender nothing to keep.
+    pub(super) fn get_max_gapped_weight(&self) -> usize {
+        self.max_owned_weight / 4
     }
 
     fn measure_room(&self, congestion: &Congestion, now: Instant) -> Room {

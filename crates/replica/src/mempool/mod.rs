@@ -5,6 +5,7 @@
 
 mod admission;
 mod batches;
+mod budgets;
 mod congestion;
 mod eviction;
 mod insertion;
@@ -30,6 +31,7 @@ use tovana_ledger::LedgerError;
 pub use self::admission::{admit_forwarded, has_executable};
 pub use self::batches::Batch;
 use self::batches::BatchCache;
+use self::budgets::PeerBudgets;
 use self::congestion::{CommitSample, Congestion};
 pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};
@@ -46,6 +48,7 @@ const MAX_WAITERS_PER_OPERATION: usize = 16;
 
 pub struct Mempool {
     pub batches: BatchCache,
+    pub budgets: PeerBudgets,
     requests: RequestLimits,
     /// It is locked before a stripe or `unsent`, and lets one request insert at a time.
     congestion: Mutex<Congestion>,
@@ -75,6 +78,7 @@ impl Mempool {
     pub fn new(max_owned_weight: usize) -> Self {
         Self {
             batches: BatchCache::default(),
+            budgets: PeerBudgets::default(),
             requests: RequestLimits::default(),
             congestion: Congestion::new(max_owned_weight).into(),
             stripes: Stripes::default(),

@@ -32,6 +32,11 @@ pub struct Entry {
     pub was_executable: bool,
     /// It has waited so long that it is probably blocked by a gap in the nonces.
     is_stale: bool,
+    /// It is owned, and an earlier nonce was missing when that was last checked.
+    is_gapped: bool,
+    /// It failed in a block for a nonce gap. Leaders skip it and the sender's later ones until an
+    /// earlier nonce arrives or executes.
+    is_parked: bool,
     /// Copies from `pending`, which is rarely in the cache.
     nonce: u64,
     weight: usize,
@@ -47,6 +52,7 @@ pub struct Queues {
     weights: HashMap<Source, usize>,
     total_weight: usize,
     stale_weight: usize,
+    gapped_weight: usize,
 }
 
 /// Returns the index of `nonce`, or the index at which it belongs.
@@ -57,6 +63,12 @@ fn find_nonce(queue: &VecDeque<Entry>, nonce: u64) -> Result<usize, usize> {
         Some(index) if queue.get(index).is_some_and(|entry| entry.nonce == nonce) => Ok(index),
         _ if queue.back().is_some_and(|last| last.nonce < nonce) => Err(queue.len()),
         _ => queue.binary_search_by_key(&nonce, |entry| entry.nonce),
+    }
+}
+
+fn unpark_entry(queue: &mut VecDeque<Entry>, index: usize) {
+    if let Some(entry) = queue.get_mut(index) {
+        entry.is_parked = false;
     }
 }
 
@@ -82,6 +94,62 @@ impl Queues {
                     self.stale_weight += entry.weight;
                 }
             }
+        }
+    }
+
+    /// Returns the weight of the owned operations behind nonce gaps.
+    pub fn get_gapped_weight(&self) -> usize {
+        self.gapped_weight
+    }
+
+    pub fn count_owned(&self, sender: &Address) -> usize {
+        self.owned_counts.get(sender).copied().unwrap_or(0)
+    }
+
+    /// The slot must hold an owned operation that was just inserted.
+    pub fn set_gapped(&mut self, slot: Slot) {
+        if let Some(entry) = self.get_mut(slot) {
+            entry.is_gapped = true;
+            self.gapped_weight += entry.weight;
+        }
+    }
+
+    /// Finds the gaps again for each sender with an operation from `max_arrival` or before.
+    /// Returns the owned operations that are newly behind one, each sender's in nonce order.
+    pub fn mark_gapped(
+        &mut self,
+        max_arrival: Instant,
+        get_nonce: impl Fn(&Address) -> u64,
+    ) -> Vec<Arc<Pending>> {
+        let mut marked = Vec::new();
+        for sender in self.owned_counts.keys() {
+            let Some(queue) = self.entries.get_mut(sender) else { continue };
+            if queue.iter().all(|entry| entry.refreshed > max_arrival) {
+                continue;
+            }
+            let mut next_nonce = get_nonce(sender);
+            for entry in queue {
+                let is_gapped = entry.source.is_none() && entry.nonce > next_nonce;
+                next_nonce = next_nonce.saturating_add((entry.nonce == next_nonce).into());
+                match (std::mem::replace(&mut entry.is_gapped, is_gapped), is_gapped) {
+                    (false, true) => {
+                        self.gapped_weight += entry.weight;
+                        marked.push(Arc::clone(&entry.pending));
+                    }
+                    (true, false) => self.gapped_weight -= entry.weight,
+                    _ => {}
+                }
+            }
+        }
+        marked
+    }
+
+    /// Does nothing if the previous nonce has arrived since the operation failed.
+    pub fn park(&mut self, slot @ (sender, nonce): Slot) {
+        if self.get_mut((sender, nonce.saturating_sub(1))).is_none()
+            && let Some(entry) = self.get_mut(slot)
+        {
+            entry.is_parked = true;
         }
     }
 
@@ -130,17 +198,23 @@ impl Queues {
             waiters: Vec::new(),
             was_executable: false,
             is_stale: false,
+            is_gapped: false,
+            is_parked: false,
             nonce,
             weight,
             rank,
         };
         let queue = self.entries.entry(sender).or_insert_with(|| VecDeque::with_capacity(1));
-        queue.insert_mut(find_nonce(queue, nonce).unwrap_or_else(|index| index), entry)
+        let index = find_nonce(queue, nonce).unwrap_or_else(|index| index);
+        unpark_entry(queue, index);
+        queue.insert_mut(index, entry)
     }
 
     pub fn remove(&mut self, (sender, nonce): Slot) -> Option<Entry> {
         let queue = self.entries.get_mut(&sender)?;
-        let entry = queue.remove(find_nonce(queue, nonce).ok()?)?;
+        let index = find_nonce(queue, nonce);
+        unpark_entry(queue, index.map_or_else(|next| next, |found| found + 1));
+        let entry = queue.remove(index.ok()?)?;
         if queue.is_empty() {
             self.entries.remove(&sender);
         }
@@ -155,6 +229,7 @@ impl Queues {
         *self.weights.entry(entry.source).or_default() -= entry.weight;
         self.total_weight -= entry.weight;
         self.stale_weight -= if entry.is_stale { entry.weight } else { 0 };
+        self.gapped_weight -= if entry.is_gapped { entry.weight } else { 0 };
         Some(entry)
     }
 
@@ -185,7 +260,8 @@ impl Queues {
             |entry: &&Entry| entry.proposed_view.is_none_or(|view| !ancestor_views.contains(&view));
         for queue in self.entries.values() {
             let mut latest = queue[0].rank;
-            for (index, entry) in queue.iter().filter(is_candidate).enumerate() {
+            let unparked = queue.iter().take_while(|entry| !entry.is_parked);
+            for (index, entry) in unparked.filter(is_candidate).enumerate() {
                 latest = latest.max(entry.rank);
                 let delay = TURN_DELAY * (index / OPERATIONS_PER_TURN) as u32;
                 candidates.push(((latest.0 + delay, latest.1), Arc::clone(&entry.pending)));

@@ -2,6 +2,7 @@
 //!
 //! Operations enter in the order of their arrival, except that a busy sender's yield to the others.
 //! The leader executes each operation as it picks it, so every one in the block succeeds.
+//! One that fails is not tried again for the next block, so it costs no more than one that succeeds.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -48,6 +49,7 @@ struct Selection {
     last_segment_bytes: usize,
     /// Senders with a failed operation, which leaves a gap before their later ones.
     blocked_senders: HashSet<Address>,
+    failures: Vec<(Arc<Pending>, LedgerError)>,
 }
 
 impl Selection {
@@ -76,8 +78,13 @@ impl Selection {
             let offset = self.get_next_offset(pending);
             match execute(offset, &pending.operation) {
                 Some(Ok(())) => self.push(offset, Arc::clone(pending)),
-                Some(Err(LedgerError::NonceUsed { .. })) | None => {}
-                Some(Err(_)) => self.blocked_senders.extend([pending.get_slot().0]),
+                Some(Err(error)) => {
+                    if !matches!(error, LedgerError::NonceUsed { .. }) {
+                        self.blocked_senders.insert(pending.get_slot().0);
+                    }
+                    self.failures.push((Arc::clone(pending), error));
+                }
+                None => {}
             }
         }
         has_room
@@ -159,6 +166,9 @@ pub fn select_operations(
     let tried_count = candidates.operations.len() - remaining.len();
     candidates.settled_count = candidates.settled_count.saturating_sub(tried_count);
     candidates.operations.drain(..tried_count);
+    for (pending, error) in &selection.failures {
+        chain.mempool.record_failure(pending, error);
+    }
     let segments;
     (state.tree, segments) = selection.finish(overlay);
     segments.iter().for_each(|checked| state.log.append(&checked.hashed));

@@ -34,6 +34,8 @@ pub struct Weights {
     pub owned: usize,
     /// The part of `owned` that is stale.
     pub stale: usize,
+    /// The part of `owned` that is behind nonce gaps.
+    pub gapped: usize,
 }
 
 impl Stripes {
@@ -51,6 +53,7 @@ impl Stripes {
             total: sum.total + queues.get_total_weight(),
             owned: sum.owned + queues.get_weight(None),
             stale: sum.stale + queues.get_stale_weight(),
+            gapped: sum.gapped + queues.get_gapped_weight(),
         })
     }
 

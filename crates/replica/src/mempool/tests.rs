@@ -90,3 +90,55 @@ fn a_sender_that_fills_the_mempool_leaves_room_for_others_and_no_nonce_gap() {
     assert_eq!(submit(&mempool, 1, 801..810, now), 9);
     assert_eq!(submit(&mempool, 1, 800..810, now), 0);
 }
+
+#[test]
+fn operations_behind_nonce_gaps_leave_room_for_executable_ones() {
+    let (mempool, now) = (Mempool::new(1_000), Instant::now());
+    let submit_descending = |sender, count| {
+        let build_candidate = |nonce| Candidate {
+            pending: build_pending(sender, nonce, now),
+            waiter: Waiter { index: 0, outcomes: mpsc::unbounded_channel().0 },
+            readiness: Readiness::Ahead { account_nonce: 0 },
+        };
+        mempool.insert_owned((1..=count).rev().map(build_candidate).collect())
+    };
+    submit_descending(1, 1_000);
+    assert_eq!(submit_descending(2, 5), 0, "one sender has filled the pool behind gaps");
+    (3..99).for_each(|sender| _ = submit_descending(sender, 100));
+    assert_eq!(mempool.count_operations(), 250);
+    assert_eq!(submit(&mempool, 100, 0..500, now), 0);
+}
+
+#[test]
+fn a_gap_that_opens_later_counts_toward_the_same_limit() {
+    let (mempool, now) = (Mempool::new(1_000), Instant::now());
+    assert_eq!(submit(&mempool, 1, 0..900, now), 0);
+    mempool.limit_gapped(now, |_| 0);
+    assert_eq!(mempool.count_operations(), 900);
+    let first_slot = (Address([1; 32]), 0);
+    mempool.stripes.lock_stripe(first_slot).remove(first_slot);
+    mempool.limit_gapped(now, |_| 0);
+    assert!(list_slots(&mempool, &[]).into_iter().eq((1..=250).map(|nonce| (1, nonce))));
+    mempool.limit_gapped(now, |_| 1);
+    assert_eq!(mempool.stripes.sum_weights().gapped, 0);
+}
+
+#[test]
+fn an_operation_that_failed_in_a_block_is_no_candidate_until_its_gap_closes() {
+    let (mempool, now) = (Mempool::new(1_000), Instant::now());
+    let forward = |sender, nonce| {
+        let pending = Arc::new(build_pending(sender, nonce, now));
+        mempool.insert_forwarded(vec![(Address([9; 32]), Arc::clone(&pending))]);
+        pending
+    };
+    let gap = LedgerError::NonceGap { nonce: 1, expected: 0 };
+    mempool.record_failure(&forward(1, 1), &gap);
+    mempool.record_failure(&forward(2, 1), &gap);
+    mempool.record_failure(&forward(3, 0), &LedgerError::ZeroAmount);
+    forward(1, 2);
+    assert_eq!((list_slots(&mempool, &[]), mempool.count_operations()), (vec![], 3));
+
+    forward(1, 0);
+    mempool.remove_executed(0, [build_segment(&[Arc::new(build_pending(2, 0, now))])].iter());
+    assert_eq!(list_slots(&mempool, &[]), [(2, 1), (1, 0), (1, 1), (1, 2)]);
+}

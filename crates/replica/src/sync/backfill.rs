@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use super::download::{SyncError, download_commits};
+use super::download::{SyncError, verify_response};
+use super::messages::{COMMITS_PATH, EncodedCommit};
+use super::prefix::{LogId, check_prefix};
 use super::{Peers, RETRY_DELAY};
 use crate::chain::Chain;
 use crate::store::{Gap, LogBatch};
@@ -27,14 +29,22 @@ pub async fn fill_gaps(chain: Arc<Chain>, peers: Peers) -> StoreError {
     }
 }
 
+/// Stores only a prefix of the followed log, because readers take its segments without a proof.
 async fn shrink_gap(
     chain: &Arc<Chain>,
     peers: &Peers,
     peer: &Peer,
     gap: Gap,
 ) -> Result<(), SyncError> {
-    let (commits, mut start) = download_commits(chain, peers, peer, gap.start.clone()).await?;
-    if commits.last().is_some_and(|last| start.is_ended_by(&last.record.certified.header))
+    let head = LogId::from(&chain.get_view().header);
+    let mut response: Vec<EncodedCommit> =
+        peers.fetch(peer, COMMITS_PATH, &gap.start.build_query()).await?;
+    response.retain(|commit| commit.record.certified.header.segment_count <= head.segment_count);
+    let (commits, mut start) =
+        verify_response(chain.network_id, gap.start.clone(), response).await?;
+    let Some(last) = commits.last() else { return Ok(()) };
+    check_prefix(peers, peer, LogId::from(&start.log.accumulator), head).await?;
+    if start.is_ended_by(&last.record.certified.header)
         && let Some(change) = chain.log.get_committee_change(start.epoch)?
     {
         (start.epoch, start.committee) = (start.epoch + 1, change.next_committee);

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tovana_protocol::{CertificateError, Header, NetworkId, SegmentError};
+use tovana_protocol::{CertificateError, Digest, Header, NetworkId, SegmentError};
 
 use super::Peers;
 use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
@@ -41,6 +41,10 @@ pub enum SyncError {
     Violation(#[from] Violation),
     #[error("the header at height {0} is out of order, or has another parent state")]
     Inconsistent(u64),
+    #[error("the peer does not prove segment {index} of the log with root {log_root}")]
+    Unproved { log_root: Digest, index: u64 },
+    #[error("the first {segment_count} segments are not those of the log with root {log_root}")]
+    Fork { log_root: Digest, segment_count: u64 },
     #[error("invalid snapshot: {0}")]
     Snapshot(std::io::Error),
     #[error(transparent)]
@@ -132,8 +136,8 @@ mod tests {
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::{Actor, TestNetwork};
     use tovana_protocol::{
-        BaseHeight, CertifiedHeader, Digest, FinalityCertificate, Segment, SideHeight,
-        StateCommitment, decode, encode,
+        BaseHeight, CertifiedHeader, FinalityCertificate, Segment, SideHeight, StateCommitment,
+        decode, encode,
     };
 
     use super::*;

@@ -16,7 +16,7 @@ use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
 use super::{Peers, RETRY_DELAY, snapshot};
 use crate::chain::Chain;
 use crate::consensus::Participation;
-use crate::execution::{ChainState, Violation};
+use crate::execution::{ChainState, HeadState, Violation};
 use crate::store::{Commit, Cursor};
 use crate::{Peer, StoreError, run_blocking};
 
@@ -141,13 +141,14 @@ async fn execute_responses(
     chain: &Chain,
     mut state: ChainState,
     mut input: Input<Vec<Commit>>,
-    output: Output<(Vec<Commit>, ChainState)>,
+    output: Output<(Vec<Commit>, HeadState)>,
 ) {
     while let Some(commits) = input.recv().await {
         let execute = async {
             let commits = commits?;
-            state = execute_commits(chain, state.clone(), &commits).await?;
-            Ok((commits, state.clone()))
+            let head = execute_commits(chain, state.clone(), &commits).await?;
+            state = head.state.clone();
+            Ok((commits, head))
         };
         let result = execute.await;
         let has_failed = result.is_err();
@@ -161,7 +162,7 @@ async fn execute_responses(
 async fn commit_responses(
     chain: &Arc<Chain>,
     mut height: SideHeight,
-    mut input: Input<(Vec<Commit>, ChainState)>,
+    mut input: Input<(Vec<Commit>, HeadState)>,
 ) -> Result<(), SyncError> {
     while let Some((commits, state)) = input.recv().await.transpose()?
         && let Some(last_height) = commits.last().map(|last| last.record.certified.header.height)
@@ -177,8 +178,8 @@ async fn execute_commits(
     chain: &Chain,
     state: ChainState,
     commits: &[Commit],
-) -> Result<ChainState, SyncError> {
-    let Some(last) = commits.last().map(|commit| &commit.record) else { return Ok(state) };
+) -> Result<HeadState, SyncError> {
+    let Some(last) = commits.last().map(|commit| &commit.record) else { return Ok(state.into()) };
     let header = &last.certified.header;
     let segments: Vec<_> = commits.iter().flat_map(|commit| &commit.segments).cloned().collect();
     // One state root covers all that came before it.
@@ -186,7 +187,7 @@ async fn execute_commits(
         last.parent_state.segment_count.saturating_sub(state.log.get_segment_count());
     let (ancestors, own) = segments.split_at(segments.len().min(parent_count as usize));
     let parent = chain.executor.execute(state.clone(), ancestors).await?;
-    let parent_state = parent.state.clone();
+    let (parent_state, parent_tree) = (parent.state.clone(), parent.state.tree.clone());
     // The import that ends forced progress needs its ancestors, and the log does not have them yet.
     let (start, remaining) = match schedule::get_progress(&parent.state.tree).mode {
         Mode::Normal => (parent.state, own),
@@ -205,7 +206,8 @@ async fn execute_commits(
         chain.metrics.certified_violations.inc();
         check_committee(&execution.state, header)?;
     }
-    Ok(execution.state)
+    let parent_tree = (state_root == header.parent_state_root).then_some(parent_tree);
+    Ok(HeadState { state: execution.state, parent_tree })
 }
 
 /// No header after a false `next_committee` can be verified, so the chain stops before it.

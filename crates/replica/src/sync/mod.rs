@@ -10,6 +10,7 @@ mod follower;
 mod forwarder;
 mod messages;
 mod peers;
+mod prefix;
 mod server;
 mod snapshot;
 

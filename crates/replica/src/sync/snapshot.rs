@@ -13,6 +13,7 @@ use tovana_protocol::SideHeight;
 use super::Peers;
 use super::download::{SyncError, download_commits};
 use super::messages::{EPOCHS_PATH, EpochQuery, SNAPSHOT_PATH, SnapshotQuery};
+use super::prefix::{LogId, check_prefix};
 use crate::chain::{Chain, Jump};
 use crate::execution::Violation;
 use crate::signatures::verify_certificates;
@@ -48,6 +49,8 @@ async fn try_jump(chain: &Arc<Chain>, peers: &Peers, peer: &Peer) -> Result<bool
     if schedule::get_progress(&jump.snapshot.state.tree).mode != schedule::Mode::Normal {
         return Ok(false);
     }
+    let [own_log, snapshot_log] = [&head, &jump.cursor].map(|it| LogId::from(&it.log.accumulator));
+    check_prefix(peers, peer, own_log, snapshot_log).await?;
     // The state root does not cover the log's byte count. The next header does.
     let (mut commits, _) = download_commits(chain, peers, peer, jump.cursor.clone()).await?;
     commits.truncate(1);
@@ -55,7 +58,7 @@ async fn try_jump(chain: &Arc<Chain>, peers: &Peers, peer: &Peer) -> Result<bool
     let execution = chain.executor.execute(jump.snapshot.state.clone(), &first.segments).await?;
     execution.state.check_header(&first.record.certified.header)?;
     tracing::info!(url = peer.url, height = %jump.cursor.height, "continuing from a peer's snapshot");
-    Ok(chain.commit(head.height, Some(jump), commits, execution.state).await?)
+    Ok(chain.commit(head.height, Some(jump), commits, execution.state.into()).await?)
 }
 
 async fn download_snapshot(

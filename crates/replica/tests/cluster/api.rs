@@ -75,9 +75,9 @@ async fn bad_operations_get_specific_errors_and_repeats_get_their_receipt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_full_mempool_refuses_the_excess() {
+async fn a_full_pool_behind_nonce_gaps_refuses_only_its_own_excess() {
     let mut cluster = Cluster::configure(Default::default(), 1).await;
-    cluster.tuning.max_pending_operations = 10;
+    cluster.tuning.max_pending_operations = 40;
     cluster.start_all().await;
     let replica = cluster.get_replica(0);
     for nonce in 1..=10 {
@@ -85,6 +85,9 @@ async fn a_full_mempool_refuses_the_excess() {
     }
     let error = replica.submit(cluster.sign_transfer(11, 1)).await.unwrap_err();
     assert_eq!(ApiError::from(error).code, ErrorCode::Overloaded);
+    for nonce in [0, 10] {
+        replica.execute(cluster.sign_transfer(nonce, 1)).await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

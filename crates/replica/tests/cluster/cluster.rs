@@ -229,10 +229,14 @@ impl Cluster {
     }
 
     pub fn read_counter(&self, index: usize, name: &str) -> u64 {
+        self.read_metric(index, &format!("{name}_total"))
+    }
+
+    pub fn read_metric(&self, index: usize, name: &str) -> u64 {
         let (mut registry, mut text) = (Registry::default(), String::new());
         self.get_replica(index).register_metrics(&mut registry);
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
-        let prefix = format!("side_{name}_total ");
+        let prefix = format!("side_{name} ");
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 }

@@ -3,31 +3,19 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use commonware_codec::DecodeExt as _;
-use commonware_cryptography::ChaCha20Poly1305;
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
-use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{AddressableManager as _, Receiver, Recipients, Sender};
-use commonware_runtime::{Quota, Runner as _, Supervisor as _};
-use commonware_stream::cups::{self, Cups};
-use commonware_stream::sake::{self, Sake};
-use commonware_utils::ordered::Map;
-use commonware_utils::{NZU32, NZUsize};
+use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::join_all;
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use tovana_ledger::testkit::Actor;
-use tovana_protocol::get_consensus_namespace;
-use tovana_replica::Peer;
 
 use crate::cluster::{Cluster, wait_for};
+use crate::mock_operator::spawn_mock_operator;
 
 const MUTATOR_INDEX: usize = 3;
 /// Channels below this carry votes and certificates. The consensus library decodes those, and
 /// disconnects the sender of the first bad one.
-const FIRST_OWN_CHANNEL: u64 = 3;
-const CHANNEL_COUNT: u64 = 7;
+const FIRST_OWN_CHANNEL: usize = 3;
 const MESSAGES_PER_CHANNEL: usize = 2_000;
 /// Within the rate limit of a channel.
 const SEND_INTERVAL: Duration = Duration::from_millis(3);
@@ -48,9 +36,10 @@ async fn mutated_consensus_messages_panic_no_replica_and_stop_no_transfer() {
     for index in 0..MUTATOR_INDEX {
         cluster.start_node(index).await;
     }
-    let namespace = get_consensus_namespace(&cluster.ledger.config.network_id).to_vec();
-    let (actor, peers) = (cluster.nodes[MUTATOR_INDEX].actor, cluster.peers.borrow().clone());
-    let mutator = tokio::task::spawn_blocking(move || run_mutator(actor, &namespace, &peers));
+    let mutator = spawn_mock_operator(&cluster, MUTATOR_INDEX, async |channels| {
+        let own_channels = (0..).zip(channels).skip(FIRST_OWN_CHANNEL);
+        join_all(own_channels.map(|(seed, channel)| send_mutations(seed, channel))).await;
+    });
 
     let mut receipts = Vec::new();
     for count in [1, 20, 300].into_iter().cycle().take_while(|_| !mutator.is_finished()) {
@@ -60,39 +49,6 @@ async fn mutated_consensus_messages_panic_no_replica_and_stop_no_transfer() {
     receipts.extend(cluster.execute_transfers(1, 1).await);
     cluster.assert_proved(2, &receipts).await;
     assert!(!HAS_PANICKED.load(Ordering::Relaxed), "a task panicked");
-}
-
-fn run_mutator(actor: Actor, namespace: &[u8], peers: &[Peer]) {
-    let handshake = Sake {
-        signer: PrivateKey::decode(actor.derive_key().to_seed().to_vec()).unwrap(),
-        synchrony_bound: Duration::from_secs(10),
-        max_handshake_age: Duration::from_secs(20),
-        version: sake::Version::V1,
-    };
-    let mut config = lookup::Config::local(
-        Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-        namespace,
-        peers[MUTATOR_INDEX].p2p_address.unwrap(),
-        NZUsize!(8),
-        1 << 20,
-        NZUsize!(1_024),
-    );
-    config.bypass_ip_check = true;
-    let addresses = Map::from_iter_dedup(peers.iter().filter_map(|peer| {
-        Some((PublicKey::decode(peer.address.0.to_vec()).ok()?, peer.p2p_address?.into()))
-    }));
-    let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-    let runtime = commonware_runtime::tokio::Config::new().with_storage_directory(directory.path());
-    commonware_runtime::tokio::Runner::new(runtime).start(async move |context| {
-        let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
-        let mut channels: Vec<_> = (0..CHANNEL_COUNT)
-            .map(|channel| (channel, network.register(channel, Quota::per_second(NZU32!(512)))))
-            .collect();
-        oracle.track(0, addresses);
-        network.start();
-        let own_channels = channels.drain(FIRST_OWN_CHANNEL as usize..);
-        join_all(own_channels.map(|(seed, channel)| send_mutations(seed, channel))).await;
-    });
 }
 
 async fn send_mutations(seed: u64, (mut sender, mut receiver): (impl Sender, impl Receiver)) {

@@ -124,31 +124,16 @@ async fn an_operator_that_was_down_for_long_restores_a_lost_quorum() {
     cluster.assert_proved(3, &receipts).await;
 }
 
-/// The fixture is the `consensus/` of a sole operator of version 0.1, after six transfers in views
-/// 2 to 4. The log is left out, as if a power loss had dropped it.
+/// The log is deleted, as if a power loss had dropped it.
 #[tokio::test(flavor = "multi_thread")]
-async fn votes_and_blocks_of_the_first_release_survive_the_upgrade() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/released-consensus");
-    for lost_archive in ["epoch-0-blocks", "epoch-0-marshal"] {
-        let mut cluster = Cluster::configure(Parameters::default(), 1).await;
-        let directory = cluster.get_directory(0).join("consensus");
-        for entry in fs::read_dir(&fixture).unwrap().map(Result::unwrap) {
-            if !entry.file_name().to_string_lossy().starts_with(lost_archive) {
-                copy_directory(&entry.path(), &directory.join(entry.file_name()));
-            }
-        }
-        // The second start has only the migrated journal.
-        for _ in 0..2 {
-            cluster.start_node(0).await;
-            wait_for(cluster.get_replica(0).wait_until_synced()).await;
-            let header = cluster.get_replica(0).get_view().header.clone();
-            let expected_root = "54616e7929d3ef4927d670f232dfa4a9dcc97e405aaa09671c7bde34fad6725a";
-            assert_eq!(header.log_root.to_string(), expected_root);
-            assert!(header.view > 4 && !directory.join("epoch-0-votes").exists());
-            cluster.stop_node(0).await;
-            fs::remove_dir_all(cluster.get_directory(0).join("log")).unwrap();
-        }
-    }
+async fn a_sole_operator_commits_the_blocks_of_its_journal_again() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_node(0).await;
+    let receipts = cluster.execute_transfers(0, 6).await;
+    cluster.stop_node(0).await;
+    fs::remove_dir_all(cluster.get_directory(0).join("log")).unwrap();
+    cluster.start_node(0).await;
+    cluster.assert_proved(0, &receipts).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,6 @@
 
 mod files;
 mod gate;
-mod migration;
 mod sections;
 
 use std::path::Path;
@@ -21,7 +20,6 @@ use prometheus_client::metrics::histogram::Histogram;
 use self::files::Files;
 pub use self::files::{Record, RecordKind};
 pub use self::gate::GatedSender;
-pub use self::migration::{has_partitions, migrate_partitions};
 pub use self::sections::{BUFFER_BYTES, JournalEntry, Section, Sections, build_page_cache};
 use crate::replica::FailureSignal;
 
@@ -77,12 +75,6 @@ impl Journal {
     /// Runs `action` on the journal's thread, or never if the disk fails. It must not block.
     pub fn run_after(&self, barrier: Barrier, action: impl FnOnce() + Send + 'static) {
         self.submit_command(Command::Run(barrier, Box::new(action)));
-    }
-
-    pub async fn sync(&self) -> io::Result<()> {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.run_after(Barrier::Records, || sender.send(()).unwrap_or_default());
-        receiver.await.map_err(|_| io::Error::other("the consensus journal has failed"))
     }
 
     /// Allows the records of earlier views to be overwritten.
