@@ -1,18 +1,21 @@
 //! What a node reports about itself to whoever runs it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tovana_chain::ToProtocol;
 use tovana_ledger::{MemberStatus, Queries};
 use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
 use crate::Context;
+use tovana_guard::health::Duty;
 use tovana_guard::lease::get_lease_end;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: Address,
     pub network_id: NetworkId,
-    /// The node has caught up with both ledgers.
+    /// The node has caught up with both ledgers, and no duty is failing.
     pub is_ready: bool,
     pub is_voting: bool,
     /// `None` for a node that is not a member.
@@ -44,11 +47,14 @@ pub struct NodeStatus {
     /// Live vaults that this node signed, and whose presigned transactions it cannot recover.
     #[serde(default)]
     pub missing_graph_count: usize,
+    /// The cause of each failure, and its remedy.
+    #[serde(default)]
+    pub failing_duties: BTreeMap<Duty, String>,
 }
 
 impl Context {
     pub fn is_ready(&self) -> bool {
-        self.base.is_synced() && self.replica.is_synced()
+        self.base.is_synced() && self.replica.is_synced() && self.health.list_failures().is_empty()
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -81,6 +87,7 @@ impl Context {
             is_signing: self.get_signer().is_some(),
             is_mirrored: self.is_mirrored(),
             missing_graph_count: self.count_missing_graphs(),
+            failing_duties: self.health.list_failures(),
         }
     }
 }

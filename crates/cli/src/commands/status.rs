@@ -35,6 +35,6 @@ pub async fn run(Arguments { admin_address, json }: Arguments) -> anyhow::Result
         }
         value => print_result(format!("{value:#}"))?,
     }
-    anyhow::ensure!(status.is_ready, "the node is still catching up");
+    anyhow::ensure!(status.is_ready, "the node is catching up, or a duty is failing");
     Ok(())
 }

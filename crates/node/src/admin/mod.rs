@@ -9,7 +9,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 pub use self::client::NodeAdminClient;
@@ -40,7 +41,7 @@ async fn get_readiness(State(context): State<Context>) -> (StatusCode, &'static 
     if context.is_ready() {
         (StatusCode::OK, "ready\n")
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "catching up\n")
+        (StatusCode::SERVICE_UNAVAILABLE, "catching up, or a duty is failing\n")
     }
 }
 
@@ -55,7 +56,7 @@ fn build_status_gauges(status: &NodeStatus) -> Registry {
     let mut add_gauge =
         |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     for (name, help, value) in [
-        ("node_ready", "1 if the node has caught up with both ledgers", status.is_ready.into()),
+        ("node_ready", "1 if the node is current and no duty fails", status.is_ready.into()),
         ("node_signing", "1 if the node signs vaults", status.is_signing.into()),
         ("node_mirrored", "1 if the node has a mirror_dir", status.is_mirrored.into()),
         ("base_tip_height", "The base ledger's newest block", status.base_tip_height.0.into()),
@@ -79,5 +80,10 @@ fn build_status_gauges(status: &NodeStatus) -> Registry {
         let help = "The fewest blocks left when a transaction confirmed";
         add_gauge("min_deadline_margin_blocks", help, block_count as f64);
     }
+    let failures = Family::<[(&str, String); 1], Gauge>::default();
+    for duty in status.failing_duties.keys() {
+        failures.get_or_create(&[("duty", duty.to_string())]).set(1);
+    }
+    registry.register("duty_failing", "1 while a duty of the guard is failing", failures);
     registry
 }
