@@ -1,18 +1,29 @@
 //! Tables of versioned Borsh values in one redb file.
+//!
+//! redb verifies its checksums only in a repair. So the whole file is verified when it is opened,
+//! and each row has a checksum of its own for corruption that happens later.
 
+use std::io;
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use sha2::{Digest, Sha256};
 use tokio::sync::SetOnce;
-use tovana_protocol::{DecodeError, FormatVersion, decode, encode};
+use tovana_protocol::{DecodeError, decode, encode};
 
 use crate::create_atomically;
 
 /// The default of 1 GiB would be a node's whole memory budget.
 const CACHE_BYTES: usize = 16 << 20;
+
+/// The first byte of a row that holds only its value.
+const PLAIN_ROW_VERSION: u8 = 0;
+/// The first byte of a row that holds a checksum, and then its value.
+const CHECKSUMMED_ROW_VERSION: u8 = 1;
+const ROW_CHECKSUM_BYTES: usize = 8;
 
 type Bytes = &'static [u8];
 
@@ -20,6 +31,8 @@ type Bytes = &'static [u8];
 pub enum StorageError {
     #[error("cannot open database {}: {cause}", path.display())]
     Open { path: PathBuf, cause: redb::DatabaseError },
+    #[error("database {} is corrupt ({cause}); restore it from a backup, or delete it", path.display())]
+    Corrupt { path: PathBuf, cause: String },
     #[error("database operation failed: {0}")]
     Database(redb::Error),
     #[error("table {table} holds an unreadable record: {cause}")]
@@ -52,11 +65,51 @@ impl<K, V> Table<K, V> {
         decode(bytes).map_err(|cause| StorageError::Record { table: self.name, cause })
     }
 
-    fn decode_value(self, bytes: &[u8]) -> Result<V, StorageError>
+    fn decode_value(self, key: &[u8], row: &[u8]) -> Result<V, StorageError>
     where
         V: BorshDeserialize,
     {
-        self.decode(bytes).map(|(FormatVersion::V1, value)| value)
+        let value = match row {
+            [PLAIN_ROW_VERSION, value @ ..] => Some(value),
+            _ => row.get(1 + ROW_CHECKSUM_BYTES..).filter(|value| encode_row(key, value) == row),
+        };
+        let describe = || format!("checksum mismatch in a row of table {}", self.name);
+        self.decode(value.ok_or_else(|| redb::Error::Corrupted(describe()))?)
+    }
+}
+
+fn encode_row(key: &[u8], value: &[u8]) -> Vec<u8> {
+    let checksum = Sha256::new().chain_update(key).chain_update(value).finalize();
+    [&[CHECKSUMMED_ROW_VERSION], &checksum[..ROW_CHECKSUM_BYTES], value].concat()
+}
+
+/// Opens the file and verifies every page.
+fn open_verified(path: &Path) -> Result<redb::Database, StorageError> {
+    let open = || {
+        let mut builder = redb::Database::builder();
+        builder.set_cache_size(CACHE_BYTES);
+        create_atomically(path, |path| builder.create(path).map(drop))?;
+        let mut file = builder.open(path)?;
+        file.check_integrity().map(|_| file)
+    };
+    // redb trusts the pages that it reads before the check, and may panic on a corrupt one.
+    let cause = match std::panic::catch_unwind(open) {
+        Ok(Ok(file)) => return Ok(file),
+        Ok(Err(cause)) if is_corruption(&cause) => cause.to_string(),
+        Ok(Err(cause)) => return Err(StorageError::Open { path: path.to_owned(), cause }),
+        Err(_) => "malformed page".to_owned(),
+    };
+    Err(StorageError::Corrupt { path: path.to_owned(), cause })
+}
+
+fn is_corruption(error: &redb::DatabaseError) -> bool {
+    match error {
+        redb::DatabaseError::Storage(redb::StorageError::Io(error)) => {
+            matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        }
+        redb::DatabaseError::Storage(redb::StorageError::Corrupted(_))
+        | redb::DatabaseError::UpgradeRequired(_) => true,
+        _ => false,
     }
 }
 
@@ -81,14 +134,28 @@ pub struct Batch(redb::WriteTransaction);
 impl Database {
     /// Opens or creates the file, and locks it against other processes.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
-        let open = |path: &Path| redb::Database::builder().set_cache_size(CACHE_BYTES).create(path);
-        match create_atomically(path, |path| open(path).map(drop)).and_then(|()| open(path)) {
-            Ok(file) => Ok(Self { file: Arc::new(file), failure: Arc::default() }),
-            Err(cause) => Err(StorageError::Open { path: path.to_owned(), cause }),
+        Ok(Self { file: Arc::new(open_verified(path)?), failure: Arc::default() })
+    }
+
+    /// As [`Self::open`], but renames a corrupt file to `*.corrupt` and starts with an empty one.
+    /// For a node that must not stay down.
+    pub fn open_or_reset(path: &Path) -> Result<Self, StorageError> {
+        match Self::open(path) {
+            Err(StorageError::Corrupt { cause, .. }) => {
+                let corrupt_path = path.with_added_extension("corrupt");
+                std::fs::rename(path, &corrupt_path)?;
+                tracing::error!(
+                    ?corrupt_path,
+                    cause,
+                    "replaced a corrupt database with an empty one"
+                );
+                Self::open(path)
+            }
+            result => result,
         }
     }
 
-    /// Returns the first I/O error. Every later write fails too, until the file is opened again.
+    /// Returns the first I/O error or corruption. Only opening the file again recovers from it.
     pub async fn wait_for_failure(&self) -> &str {
         self.failure.wait().await
     }
@@ -100,8 +167,9 @@ impl Database {
     ) -> Result<Option<V>, StorageError> {
         self.record_failure(|| {
             let Some(rows) = self.open_for_reading(table)? else { return Ok(None) };
-            let value = rows.get(encode(key).as_slice())?;
-            value.map(|value| table.decode_value(value.value())).transpose()
+            let key = encode(key);
+            let value = rows.get(key.as_slice())?;
+            value.map(|value| table.decode_value(&key, value.value())).transpose()
         })
     }
 
@@ -126,7 +194,10 @@ impl Database {
                 .take(limit)
                 .map(|row| {
                     let (key, value) = row?;
-                    Ok((table.decode(key.value())?, table.decode_value(value.value())?))
+                    Ok((
+                        table.decode(key.value())?,
+                        table.decode_value(key.value(), value.value())?,
+                    ))
                 })
                 .collect()
         })
@@ -167,7 +238,10 @@ impl Database {
         access: impl FnOnce() -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {
         access().inspect_err(|error| {
-            if let StorageError::Database(redb::Error::Io(_) | redb::Error::PreviousIo) = error {
+            if let StorageError::Database(
+                redb::Error::Io(_) | redb::Error::PreviousIo | redb::Error::Corrupted(_),
+            ) = error
+            {
                 self.failure.set(error.to_string()).ok();
             }
         })
@@ -192,8 +266,9 @@ impl Batch {
         key: &K,
     ) -> Result<Option<V>, StorageError> {
         let rows = self.0.open_table(table.get_definition())?;
-        let value = rows.get(encode(key).as_slice())?;
-        value.map(|value| table.decode_value(value.value())).transpose()
+        let key = encode(key);
+        let value = rows.get(key.as_slice())?;
+        value.map(|value| table.decode_value(&key, value.value())).transpose()
     }
 
     pub fn put<K: BorshSerialize, V: BorshSerialize>(
@@ -203,7 +278,8 @@ impl Batch {
         value: &V,
     ) -> Result<(), StorageError> {
         let mut rows = self.0.open_table(table.get_definition())?;
-        rows.insert(encode(key).as_slice(), encode(&(FormatVersion::V1, value)).as_slice())?;
+        let key = encode(key);
+        rows.insert(key.as_slice(), encode_row(&key, &encode(value)).as_slice())?;
         Ok(())
     }
 

@@ -1,9 +1,18 @@
-//! Durable typed tables and atomic files. Every write is on disk when its call returns.
+//! Durable storage. Every write is on disk when its call returns.
+//!
+//! - [`Store`] keeps write-once records that cannot be recomputed, in up to two copies.
+//! - [`Database`] keeps mutable tables whose loss costs only time.
 
 mod database;
+pub mod disk;
 mod file;
+mod store;
 
 pub use database::{Batch, Database, StorageError, Table};
+pub use disk::{Disk, FileSystem};
+#[cfg(feature = "testing")]
+pub use disk::{FailureRates, MemoryDisk};
 pub use file::{
     FileAccess, create_atomically, list_directory, remove_partial_files, write_file_atomically,
 };
+pub use store::{MirrorConfig, RecordTable, Scrubber, Store, StoreError};
