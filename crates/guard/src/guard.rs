@@ -11,7 +11,7 @@ use tovana_broadcaster::Broadcaster;
 use tovana_chain::{BaseClient, Follower, Keys};
 use tovana_ledger::Queries;
 use tovana_protocol::{Action, Address, Genesis, NetworkId, Receipt, SignedAction};
-use tovana_storage::{Database, Table};
+use tovana_storage::{Database, Store, Table};
 use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
 
@@ -21,6 +21,7 @@ use crate::health::Health;
 use crate::mirror::Mirror;
 use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{ExecuteError, SegmentSource, SideChain};
+use crate::store::{open_peer_store, open_store};
 
 /// The network and the node to which a data directory belongs.
 const OWNER: Table<(), (NetworkId, Address)> = Table::new("owner");
@@ -50,8 +51,12 @@ pub struct Shared {
     pub network_id: NetworkId,
     pub keys: Keys,
     pub data_directory: PathBuf,
-    /// Each service defines its own tables.
+    /// For tables whose loss costs only time: a corrupt file is replaced with an empty one.
     pub database: Database,
+    /// For what a signature relies on, or a move needs.
+    pub(crate) store: Store,
+    /// The copies that this node holds for others.
+    pub(crate) peer_store: Store,
     pub(crate) mirror: Mirror,
     pub base: Follower,
     /// Spends the coins of `keys.payout`. Nothing else may.
@@ -75,6 +80,7 @@ pub struct GuardBuilder {
     pub peers: Peers,
     config: Config,
     database: Database,
+    store: Store,
     mirror: Mirror,
 }
 
@@ -86,6 +92,7 @@ impl GuardBuilder {
         let network_id = network.genesis.compute_network_id();
         let database = open_database(&config, network_id)?;
         let owner = (network_id, keys.get_address());
+        let store = open_store(&config, owner)?;
         let mirror = Mirror::open(config.mirror_directory.as_deref(), data_directory, owner)?;
 
         let peers = Peers::new(network_id, keys.identity.clone())?;
@@ -94,7 +101,7 @@ impl GuardBuilder {
         }
         let client = BaseClient::new(&network.base_url);
         let base = Follower::start(client, &network.genesis, data_directory).await?;
-        Ok(Self { base, peers, config, database, mirror })
+        Ok(Self { base, peers, config, database, store, mirror })
     }
 
     /// Loads the newest settlement snapshot, which blocks.
@@ -104,7 +111,7 @@ impl GuardBuilder {
         segments: Arc<dyn SegmentSource>,
         load_genesis_ledger: GenesisLoader,
     ) -> anyhow::Result<Guard> {
-        let Self { base, peers, config, database, mirror } = self;
+        let Self { base, peers, config, database, store, mirror } = self;
         let broadcaster =
             Broadcaster::start(base.clone(), config.keys.payout, &config.data_directory)?;
         let related = side_chain.get_head().ledger;
@@ -115,6 +122,7 @@ impl GuardBuilder {
             segments.clone(),
             &related,
         )?;
+        let peer_store = open_peer_store(&config)?;
         let Config { kind, network, keys, data_directory, .. } = config;
         Ok(Guard(Arc::new(Shared {
             kind,
@@ -123,9 +131,11 @@ impl GuardBuilder {
             network,
             keys,
             channels: Channels::open(&database, &data_directory, &mirror)?,
-            graphs: GraphStore::open(&data_directory, &mirror)?,
+            graphs: GraphStore::open(&data_directory, &store)?,
             data_directory,
             database,
+            store,
+            peer_store,
             mirror,
             cosigner: Cosigner::new()?,
             base,
@@ -142,8 +152,9 @@ impl GuardBuilder {
 }
 
 impl Guard {
+    /// Whether a mirror is known to hold every record.
     pub fn is_mirrored(&self) -> bool {
-        self.mirror.is_enabled()
+        self.store.has_mirror() && self.store.check_mirror().is_ok()
     }
 
     /// Completes when a store has failed. Only a restart opens it again, and a node that carried
@@ -151,7 +162,6 @@ impl Guard {
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         tokio::select! {
             error = self.base.wait_for_failure() => anyhow!("{error}"),
-            error = self.graphs.wait_for_failure() => anyhow!("graph store: {error}"),
             error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
         }
     }
@@ -185,7 +195,7 @@ fn open_database(config: &Config, network_id: NetworkId) -> anyhow::Result<Datab
     let directory = config.data_directory.display();
     std::fs::create_dir_all(&config.data_directory)
         .with_context(|| format!("cannot create data directory {directory}"))?;
-    let database = Database::open(&config.data_directory.join("node.redb"))?;
+    let database = Database::open_or_reset(&config.data_directory.join("node.redb"))?;
     let owner = (network_id, config.keys.get_address());
     match database.get(OWNER, &())? {
         None => database.put(OWNER, &(), &owner)?,

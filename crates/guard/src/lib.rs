@@ -16,6 +16,7 @@ pub mod peer_requests;
 pub mod repayment;
 pub mod settlement;
 pub mod side_chain;
+mod store;
 
 pub use guard::{Config, Guard, GuardBuilder, NodeKind, Shared};
 use tovana_transport::{Metrics, peer};
@@ -25,6 +26,7 @@ pub type Service = tovana_transport::Service<Guard>;
 /// Returns the services of an honest guard.
 pub fn build_services(guard: &Guard) -> Vec<Service> {
     let topics = [
+        store::build_services,
         cosign::build_services,
         lease::build_services,
         payout::build_services,

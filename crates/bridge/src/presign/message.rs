@@ -73,7 +73,7 @@ pub enum Objection {
 }
 
 impl Refusal {
-    pub(super) fn from_reason(reason: impl ToString) -> Self {
+    pub fn from_reason(reason: impl ToString) -> Self {
         Self::InvalidRequest(reason.to_string())
     }
 }

@@ -116,13 +116,13 @@ async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_inde
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
 
-    // Operators without this file answer as those do that hide their reservations and graphs.
-    let get_graph_file = |node| devnet.config.get_data_directory(node).join("graphs.redb");
+    // Operators without this directory answer as those do that hide their reservations and graphs.
+    let get_records = |node| devnet.config.get_data_directory(node).join("records");
     let members = devnet.config.list_members();
     devnet.kill_nodes(&members);
     devnet.erase_data(WATCHER)?;
     for operator in devnet.list_operators() {
-        fs::rename(get_graph_file(operator), get_graph_file(operator).with_extension("hidden"))?;
+        fs::rename(get_records(operator), get_records(operator).with_extension("hidden"))?;
     }
     members.iter().try_for_each(|node| devnet.start_node(*node))?;
 
@@ -137,7 +137,8 @@ async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_inde
     assert!(status.missing_graph_count > 0 && !status.is_signing, "{status:?}");
 
     devnet.kill_nodes(&[CHEATER]);
-    fs::rename(get_graph_file(CHEATER).with_extension("hidden"), get_graph_file(CHEATER))?;
+    fs::remove_dir_all(get_records(CHEATER))?;
+    fs::rename(get_records(CHEATER).with_extension("hidden"), get_records(CHEATER))?;
     devnet.start_node(CHEATER)?;
     wait_for_watcher_status(&devnet, "the watcher signs again", |status| status.is_signing).await?;
     assert!(deposit_vault(&devnet).await?.index > vault.index);

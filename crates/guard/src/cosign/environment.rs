@@ -1,11 +1,13 @@
 //! The node's view, as the signer and the coordinator need it.
 
+use std::collections::BTreeSet;
+
 use tovana_bridge::presign::{Environment, Roster};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{MemberStatus, Queries};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, BaseHeight, Member};
+use tovana_protocol::{Address, BaseHeight, Member, Role};
 
 use crate::{Guard, dispute};
 
@@ -15,7 +17,7 @@ impl Environment for Guard {
     }
 
     fn get_member(&self, address: &Address) -> Option<Member> {
-        Some(self.side_chain.get_head().ledger.get_member(address)?.member)
+        Some(self.list_ledgers().iter().find_map(|ledger| ledger.get_member(address))?.member)
     }
 
     fn is_spent(&self, outpoint: &OutPoint) -> bool {
@@ -31,10 +33,12 @@ impl Environment for Guard {
 
     fn list_required_channels(&self, claimant: &Member) -> Option<Vec<FanOutTree>> {
         // A newcomer is unknown to a lagging node. The ledger checks its keys at registration.
-        let record = self.side_chain.get_head().ledger.get_member(&claimant.address);
-        if record.is_some_and(|record| {
-            record.member != *claimant || record.status == MemberStatus::Slashed
-        }) {
+        let records = self.list_ledgers().map(|ledger| ledger.get_member(&claimant.address));
+        if records
+            .into_iter()
+            .flatten()
+            .any(|record| record.member != *claimant || record.status == MemberStatus::Slashed)
+        {
             return None;
         }
         dispute::list_required(self, claimant)
@@ -45,6 +49,20 @@ impl Environment for Guard {
     fn generate_entropy(&self) -> [u8; 32] {
         rand::random()
     }
+}
+
+/// No ledger registers a vault without such signers. Signing one anyway would let a single member
+/// make this node certify any index.
+pub(super) fn has_operator_quorum(guard: &Guard, signers: &[Member]) -> bool {
+    guard.list_ledgers().iter().any(|ledger| {
+        let operators = signers.iter().filter(|signer| signer.role == Role::Operator);
+        let is_known = |signer: &&Member| {
+            ledger.get_member(&signer.address).is_some_and(|record| record.member == **signer)
+        };
+        let addresses: BTreeSet<_> = operators.filter(is_known).map(|it| it.address).collect();
+        let roster = ledger.get_roster(ledger.get_imported_height());
+        roster.is_some_and(|roster| addresses.len() >= roster.quorum as usize)
+    })
 }
 
 /// Returns the roster at the highest base height that the ledger has imported.

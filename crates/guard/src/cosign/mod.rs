@@ -1,6 +1,7 @@
 //! Runs the signer of [`tovana_bridge::presign`], and keeps the graph of each vault that it signed.
 
 mod environment;
+mod migration;
 pub(crate) mod recovery;
 mod signer;
 mod store;
@@ -50,8 +51,10 @@ impl Guard {
 
     /// Returns `None` while this node must not sign vaults.
     pub fn get_signer(&self) -> Option<&Signer> {
-        // Balances are fungible, so a new deposit shares the risk of a vault with no Rejects.
-        let is_unprotected = self.kind == NodeKind::Watcher && self.count_missing_graphs() > 0;
+        // Balances are fungible, so a new deposit shares the risk of a vault with no Rejects, and
+        // of any record that one more fault would destroy.
+        let is_unprotected = self.kind == NodeKind::Watcher
+            && (self.count_missing_graphs() > 0 || self.store.check_redundancy().is_err());
         // Without the base tip, the node cannot tell whether a claim tree leaf is spent.
         self.cosigner.signer.get().filter(|_| self.base.is_synced() && !is_unprotected)
     }

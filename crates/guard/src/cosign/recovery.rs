@@ -19,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tovana_bridge::presign::{BatchGraph, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, VaultIndex};
@@ -28,6 +28,7 @@ use tovana_state::Tree;
 use super::build_config;
 use super::environment::get_roster;
 use super::workers::run_job;
+use crate::health::Duty;
 use crate::peer::{self, PeerRequest};
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
@@ -56,9 +57,8 @@ impl PeerRequest for GetGraph {
 
 /// These answer from the disk alone, so a cluster that restarts all at once does not deadlock.
 pub(super) fn build_routes(guard: &Guard) -> Router {
-    let get_reservation = async |guard: Guard, _, GetHighestReservation| {
-        Ok(guard.graphs.get_highest_reservation()?)
-    };
+    let get_reservation =
+        async |guard: Guard, _, GetHighestReservation| read_highest_reservation(&guard).await;
     let get_graph = async |guard: Guard, _, GetGraph(index)| {
         let graph = run_blocking(&guard, move |guard| Ok(guard.graphs.get_graph(index)?)).await?;
         Ok(graph.map(Arc::unwrap_or_clone))
@@ -66,8 +66,19 @@ pub(super) fn build_routes(guard: &Guard) -> Router {
     peer::route(guard, get_reservation).merge(peer::route(guard, get_graph))
 }
 
+async fn read_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Reservation>> {
+    run_blocking(guard, |guard| Ok(guard.graphs.get_highest_reservation())).await
+}
+
+async fn write_reservation(guard: &Guard, reservation: Reservation) -> anyhow::Result<()> {
+    let record = Record::Reservation(reservation);
+    run_blocking(guard, move |guard| Ok(guard.graphs.write_record(&record)?)).await
+}
+
 pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {
     guard.base.wait_until_synced().await;
+    // An earlier attempt may have failed for want of the mirror, which may know a higher index.
+    run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
     match guard.kind {
         NodeKind::Operator => guard.side_chain.wait_until_synced().await,
         NodeKind::Watcher => check_watcher_disk(&guard).await?,
@@ -81,10 +92,7 @@ pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {
 /// deposits. One that has none may have lost its disk, and the operators may hide what it signed.
 /// It first executes settlement, which they cannot falsify, and skips every registered index.
 async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
-    if !guard.mirror.is_enabled() {
-        tracing::warn!("mirror_dir is not set, so only peers can restore lost Reject signatures");
-    }
-    if guard.graphs.get_highest_reservation()?.is_some() {
+    if read_highest_reservation(guard).await?.is_some() {
         return recover_graphs(guard).await;
     }
     guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
@@ -94,7 +102,7 @@ async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
     if let Some(last_index) = next_indexes.into_iter().max().and_then(|next| next.checked_sub(1)) {
         let (key, address) = (&guard.keys.identity, guard.keys.get_address());
         let floor = Reservation::sign(&guard.network_id, key, address, VaultIndex(last_index), 1);
-        guard.graphs.write_record(&Record::Reservation(floor))?;
+        write_reservation(guard, floor).await?;
     }
     Ok(())
 }
@@ -103,9 +111,15 @@ async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
 /// because a vault may be registered, or seen by this replica, long after it was signed.
 pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> {
     let mut interval = MIN_RETRY_DELAY;
+    let mut restores = guard.store.subscribe_to_restores();
+    restores.mark_changed();
     loop {
+        if timeout(interval, restores.changed()).await.is_ok() {
+            sleep(MIN_RETRY_DELAY).await;
+            run_blocking(&guard, |guard| Ok(guard.graphs.reload()?)).await?;
+        }
         recover_graphs(&guard).await?;
-        sleep(interval).await;
+        run_blocking(&guard, |guard| Ok(guard.graphs.repair_reservation()?)).await?;
         interval = (interval * 2).min(MAX_SCAN_INTERVAL);
     }
 }
@@ -114,7 +128,7 @@ pub(super) async fn scan_for_missing_graphs(guard: Guard) -> anyhow::Result<()> 
 /// in common with it. An operator counts itself, and makes up for its own disk with a watcher's.
 async fn recover_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Reservation>> {
     let (config, own_address) = (build_config(guard), guard.keys.get_address());
-    let mut highest = guard.graphs.get_highest_reservation()?;
+    let mut highest = read_highest_reservation(guard).await?;
     let mut answered = BTreeSet::from([own_address]);
     let mut delay = MIN_RETRY_DELAY;
     loop {
@@ -142,7 +156,7 @@ async fn recover_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Res
         delay = (delay * 2).min(MAX_RETRY_DELAY);
     }
     if let Some(highest) = &highest {
-        guard.graphs.write_record(&Record::Reservation(highest.clone()))?;
+        write_reservation(guard, highest.clone()).await?;
     }
     Ok(highest)
 }
@@ -157,33 +171,43 @@ fn has_enough_answers(guard: &Guard, answered: &BTreeSet<Address>) -> bool {
 }
 
 async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
-    let missing = run_blocking(guard, |guard| {
-        let ledgers = guard.list_ledgers();
-        let indexes = ledgers.iter().flat_map(|ledger| list_missing_vaults(guard, ledger));
-        Ok(BTreeSet::from_iter(indexes))
+    let [unsettled, settled] = run_blocking(guard, |guard| {
+        Ok(guard.list_ledgers().map(|ledger| list_missing_vaults(guard, &ledger)))
     })
     .await?;
+    let report_missing = || {
+        let missing = settled.union(&unsettled).filter(|index| !guard.graphs.has_graph(**index));
+        let count = missing.count();
+        guard.cosigner.missing_graph_count.store(count, Ordering::Relaxed);
+        count
+    };
     // Peers that stall can make the fetches take arbitrarily long.
-    guard.cosigner.missing_graph_count.store(missing.len(), Ordering::Relaxed);
+    report_missing();
     let mut peers = guard.peers.list_addresses();
     peers.shuffle(&mut rand::rng());
-    let mut unavailable_count = 0;
-    for index in missing {
-        if !guard.graphs.has_graph(index) && !fetch_graph(guard, &mut peers, index).await? {
-            unavailable_count += 1;
+    for index in settled.iter().copied().chain(guard.graphs.list_lost_batches()) {
+        fetch_graph(guard, &mut peers, index).await?;
+    }
+    // A quorum can invent any number of these, which must not delay the next scan.
+    let mut indexes = Vec::from_iter(unsettled.difference(&settled));
+    indexes.shuffle(&mut rand::rng());
+    for index in indexes {
+        if !fetch_graph(guard, &mut peers, *index).await? {
+            break;
         }
     }
-    guard.cosigner.missing_graph_count.store(unavailable_count, Ordering::Relaxed);
-    if unavailable_count > 0 {
-        tracing::error!(
-            unavailable_count,
-            "no peer has the graphs of vaults that this node signed"
-        );
-    }
+    let result = match report_missing() {
+        0 => Ok(()),
+        count => Err(format!(
+            "no peer has the graphs of {count} vaults that this node signed; restore mirror_dir, \
+             or bring back a signer that has them"
+        )),
+    };
+    guard.health.report(Duty::Cosigning, result);
     Ok(())
 }
 
-fn list_missing_vaults(guard: &Guard, state: &Tree) -> Vec<VaultIndex> {
+fn list_missing_vaults(guard: &Guard, state: &Tree) -> BTreeSet<VaultIndex> {
     let mut is_signer_by_set = BTreeMap::new();
     (state.list_registered_vaults().chain(state.list_free_vaults()))
         .chain(state.list_assigned_vaults())
@@ -203,6 +227,9 @@ async fn fetch_graph(
     peers: &mut [Address],
     index: VaultIndex,
 ) -> anyhow::Result<bool> {
+    if guard.graphs.has_graph(index) {
+        return Ok(true);
+    }
     for _ in 0..peers.len() {
         if let Ok(Some(graph)) = guard.peers.call(&peers[0], &GetGraph(index), CALL_TIMEOUT).await
             && graph.get_indexes().contains(&index.0)
@@ -219,7 +246,7 @@ async fn store_if_valid(guard: &Guard, graph: BatchGraph) -> anyhow::Result<bool
     let job = move |guard: &Guard| {
         let is_valid = graph.verify_for_signer(&build_config(guard), &guard.keys.get_address());
         if is_valid {
-            guard.graphs.write_record(&Record::Graph(Box::new(graph)))?;
+            guard.graphs.restore_record(&Record::Graph(Box::new(graph)))?;
         }
         Ok(is_valid)
     };

@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tovana_bridge::presign::{MAX_MESSAGE_BYTES, Refusal, Request, Response};
 use tovana_protocol::Address;
 
+use super::environment::has_operator_quorum;
 use super::workers::run_job;
 use crate::Guard;
 use crate::peer::PeerRequest;
@@ -52,6 +53,13 @@ pub async fn answer_call(
         let Some(signer) = guard.get_signer() else {
             return Ok(Response::Refused(Refusal::NotReady));
         };
+        if let Request::Propose(proposal) = &request
+            && !has_operator_quorum(guard, &proposal.signers)
+        {
+            return Ok(Response::Refused(Refusal::from_reason(
+                "signers has no quorum of operators",
+            )));
+        }
         let (response, record) = signer.handle_request(guard, coordinator, request);
         if let Some(record) = record {
             guard.graphs.write_record(&record).inspect_err(|error| {

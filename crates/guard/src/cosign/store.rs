@@ -4,52 +4,53 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use tovana_bridge::presign::{BatchGraph, Record, Reservation};
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, Signature, VaultIndex};
-use tovana_storage::{Database, StorageError, Table};
+use tovana_storage::{RecordTable, Store, StoreError};
 
-use crate::mirror::{Mirror, MirrorTable};
+use super::migration;
 
-/// Keyed by first vault index, big-endian so that new batches append.
-const GRAPHS: Table<[u8; 4], BatchGraph> = Table::new("graphs");
-/// The end of each batch's index range, so that opening the store reads no graph.
-const RANGES: Table<[u8; 4], u32> = Table::new("ranges");
-const HIGHEST_RESERVATION: Table<(), Reservation> = Table::new("highest_reservation");
-const MIRRORED_GRAPHS: MirrorTable<[u8; 4], BatchGraph> = MirrorTable::new("graphs");
-const MIRRORED_RESERVATION: MirrorTable<(), Reservation> = MirrorTable::new("reservation");
+/// By the start and end of the batch's indexes, so that opening the store reads no graph.
+const GRAPHS: RecordTable<(u32, u32), BatchGraph> = RecordTable::new("batch-graphs");
+/// By the end of the reserved indexes. Only the highest is kept.
+const RESERVATIONS: RecordTable<(u32, Signature), Reservation> = RecordTable::new("reservations");
 
-/// Has its own file, so that a large write does not hold up other services.
 pub struct GraphStore {
-    database: Database,
-    mirror: Mirror,
+    store: Store,
     /// Held while a reservation is written, so that a lower one never replaces a higher.
-    reservation_lock: Mutex<()>,
+    highest_reservation: Mutex<Option<Reservation>>,
     ranges: RwLock<BTreeMap<u32, u32>>,
+    /// Shared by writes of graphs, so that a reload misses none of them.
+    reload_lock: RwLock<()>,
     /// Lookups come in runs of neighbouring indexes.
     last_graph: Mutex<Option<Arc<BatchGraph>>>,
 }
 
 impl GraphStore {
-    pub(crate) fn open(data_directory: &Path, mirror: &Mirror) -> anyhow::Result<Self> {
-        let database = Database::open(&data_directory.join("graphs.redb"))?;
-        let rows = database.list(RANGES)?.into_iter();
-        let ranges = rows.map(|(start, end)| (u32::from_be_bytes(start), end)).collect();
-        let store = Self {
-            database,
-            mirror: mirror.clone(),
-            reservation_lock: Mutex::default(),
-            ranges: RwLock::new(ranges),
-            last_graph: Mutex::default(),
-        };
-        store.synchronize_mirror()?;
-        Ok(store)
+    pub(crate) fn open(data_directory: &Path, store: &Store) -> anyhow::Result<Self> {
+        let (highest_reservation, ranges, reload_lock, last_graph) = Default::default();
+        let graphs =
+            Self { store: store.clone(), highest_reservation, ranges, reload_lock, last_graph };
+        migration::import_database(&graphs, data_directory)?;
+        graphs.reload()?;
+        Ok(graphs)
     }
 
-    pub(crate) async fn wait_for_failure(&self) -> &str {
-        self.database.wait_for_failure().await
+    /// Reads the index again, for records that came back from the mirror.
+    pub(super) fn reload(&self) -> Result<(), StoreError> {
+        if let Err(error) = migration::import_mirror(self, &self.store) {
+            tracing::warn!("cannot convert the mirror's graphs: {error}");
+        }
+        let _reload_lock = self.reload_lock.write();
+        let ranges = self.store.list_keys(GRAPHS)?.into_iter().collect();
+        *self.ranges.write() = ranges;
+        let mut highest = self.highest_reservation.lock();
+        for (_, reservation) in self.store.list(RESERVATIONS)? {
+            reservation.replace_if_higher(&mut highest);
+        }
+        Ok(())
     }
 
     /// Returns the MuSig2 signature of the vault input of `claimant`'s Repay.
@@ -57,7 +58,7 @@ impl GraphStore {
         &self,
         claimant: &Address,
         index: VaultIndex,
-    ) -> Result<Option<Signature>, StorageError> {
+    ) -> Result<Option<Signature>, StoreError> {
         Ok(self.get_graph(index)?.and_then(|graph| graph.get_repay_signature(claimant, index)))
     }
 
@@ -67,7 +68,7 @@ impl GraphStore {
         claimant: &Address,
         reject_tree: &FanOutTree,
         index: VaultIndex,
-    ) -> Result<Option<Signature>, StorageError> {
+    ) -> Result<Option<Signature>, StoreError> {
         let graph = self.get_graph(index)?;
         Ok(graph.and_then(|graph| graph.get_reject_signature(claimant, reject_tree, index)))
     }
@@ -78,75 +79,112 @@ impl GraphStore {
     }
 
     pub fn has_graph(&self, index: VaultIndex) -> bool {
-        self.find_batch(index).is_some()
+        self.find_batch(index).is_some_and(|key| !self.store.is_lost(GRAPHS, &key))
     }
 
-    /// Returns the graph of the batch that holds the vault.
-    pub fn get_graph(&self, index: VaultIndex) -> Result<Option<Arc<BatchGraph>>, StorageError> {
-        let Some(start) = self.find_batch(index) else { return Ok(None) };
+    /// Returns the graph of the batch that holds the vault. A lost one counts as absent, because
+    /// the store reports it, and the caller's other vaults must not wait for it.
+    pub fn get_graph(&self, index: VaultIndex) -> Result<Option<Arc<BatchGraph>>, StoreError> {
+        let Some(key) = self.find_batch(index) else { return Ok(None) };
         let last = self.last_graph.lock().clone();
-        if let Some(graph) = last.filter(|graph| graph.get_indexes().start == start) {
+        if let Some(graph) = last.filter(|graph| build_graph_key(graph) == key) {
             return Ok(Some(graph));
         }
-        let graph = self.database.get(GRAPHS, &start.to_be_bytes())?.map(Arc::new);
+        let graph = match self.store.get(GRAPHS, &key) {
+            Err(StoreError::Lost(_)) => None,
+            result => result?.map(Arc::new),
+        };
         self.last_graph.lock().clone_from(&graph);
         Ok(graph)
     }
 
-    pub(super) fn get_highest_reservation(&self) -> Result<Option<Reservation>, StorageError> {
-        self.database.get(HIGHEST_RESERVATION, &())
+    /// Returns the first index of each batch whose graph has no readable copy.
+    pub(super) fn list_lost_batches(&self) -> impl Iterator<Item = VaultIndex> {
+        self.store.list_lost_keys(GRAPHS).into_iter().map(|(start, _)| VaultIndex(start))
     }
 
-    /// Returns once the record is on disk, and in the mirror.
-    pub(super) fn write_record(&self, record: &Record) -> anyhow::Result<()> {
+    /// Blocks while a reservation is written.
+    pub(super) fn get_highest_reservation(&self) -> Option<Reservation> {
+        self.highest_reservation.lock().clone()
+    }
+
+    /// Returns once every copy has the record, so that a signature may rely on it.
+    pub(super) fn write_record(&self, record: &Record) -> Result<(), StoreError> {
         match record {
             Record::Reservation(reservation) => self.raise_reservation(reservation),
-            Record::Graph(graph) => {
-                let key = graph.get_indexes().start.to_be_bytes();
-                self.mirror.put(&MIRRORED_GRAPHS, &key, graph)?;
-                Ok(self.insert_graph(graph)?)
+            Record::Graph(graph) => self.insert_graph(graph, Store::insert),
+        }
+    }
+
+    /// Stores a verified record on which an earlier signature relies, in any copy that works.
+    pub(super) fn restore_record(&self, record: &Record) -> Result<(), StoreError> {
+        match record {
+            Record::Reservation(reservation) => {
+                let key = build_reservation_key(reservation);
+                self.store.insert_best_effort(RESERVATIONS, &key, reservation)
             }
+            Record::Graph(graph) => self.insert_graph(graph, |store, table, key, graph| {
+                store.insert_best_effort(table, key, graph).or_else(StoreError::ignore_conflict)
+            }),
         }
     }
 
-    fn synchronize_mirror(&self) -> anyhow::Result<()> {
-        if let Some(reservation) = self.mirror.get(&MIRRORED_RESERVATION, &())? {
-            self.raise_reservation(&reservation)?;
+    /// Writes the highest reservation again if its file is lost.
+    pub(super) fn repair_reservation(&self) -> Result<(), StoreError> {
+        match &*self.highest_reservation.lock() {
+            Some(highest) if !self.store.list_lost_keys(RESERVATIONS).is_empty() => {
+                self.restore_record(&Record::Reservation(highest.clone()))?;
+                self.remove_lower_reservations(highest)
+            }
+            _ => Ok(()),
         }
-        if let Some(reservation) = self.get_highest_reservation()? {
-            self.mirror.put(&MIRRORED_RESERVATION, &(), &reservation)?;
-        }
-        let keys: Vec<_> = self.ranges.read().keys().map(|start| start.to_be_bytes()).collect();
-        self.mirror.synchronize(
-            &MIRRORED_GRAPHS,
-            keys,
-            |key| self.database.get(GRAPHS, key)?.context("a stored index range has no graph"),
-            |_, graph| Ok(self.insert_graph(&graph)?),
-        )
     }
 
-    fn raise_reservation(&self, reservation: &Reservation) -> anyhow::Result<()> {
-        let _guard = self.reservation_lock.lock();
-        if reservation.replace_if_higher(&mut self.get_highest_reservation()?) {
-            self.mirror.put(&MIRRORED_RESERVATION, &(), reservation)?;
-            self.database.put(HIGHEST_RESERVATION, &(), reservation)?;
+    fn raise_reservation(&self, reservation: &Reservation) -> Result<(), StoreError> {
+        let mut highest = self.highest_reservation.lock();
+        if reservation.replace_if_higher(&mut highest.clone()) {
+            self.store.insert(RESERVATIONS, &build_reservation_key(reservation), reservation)?;
+            *highest = Some(reservation.clone());
+            self.remove_lower_reservations(reservation)?;
         }
         Ok(())
     }
 
-    fn insert_graph(&self, graph: &BatchGraph) -> Result<(), StorageError> {
-        let indexes = graph.get_indexes();
-        self.database.write(|batch| {
-            batch.put(GRAPHS, &indexes.start.to_be_bytes(), graph)?;
-            batch.put(RANGES, &indexes.start.to_be_bytes(), &indexes.end)
-        })?;
-        self.ranges.write().insert(indexes.start, indexes.end);
+    fn remove_lower_reservations(&self, highest: &Reservation) -> Result<(), StoreError> {
+        let highest_key = build_reservation_key(highest);
+        (self.store.list_keys(RESERVATIONS)?.iter())
+            .filter(|key| key.0 <= highest_key.0 && **key != highest_key)
+            .try_for_each(|key| self.store.remove(RESERVATIONS, key))
+    }
+
+    fn insert_graph(
+        &self,
+        graph: &BatchGraph,
+        insert: impl Fn(
+            &Store,
+            RecordTable<(u32, u32), BatchGraph>,
+            &(u32, u32),
+            &BatchGraph,
+        ) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let _reload_lock = self.reload_lock.read();
+        let key @ (start, end) = build_graph_key(graph);
+        insert(&self.store, GRAPHS, &key, graph)?;
+        self.ranges.write().insert(start, end);
         Ok(())
     }
 
-    fn find_batch(&self, index: VaultIndex) -> Option<u32> {
+    fn find_batch(&self, index: VaultIndex) -> Option<(u32, u32)> {
         let ranges = self.ranges.read();
         let (&start, &end) = ranges.range(..=index.0).next_back()?;
-        (index.0 < end).then_some(start)
+        (index.0 < end).then_some((start, end))
     }
+}
+
+fn build_graph_key(graph: &BatchGraph) -> (u32, u32) {
+    (graph.get_indexes().start, graph.get_indexes().end)
+}
+
+fn build_reservation_key(reservation: &Reservation) -> (u32, Signature) {
+    (reservation.get_indexes().end, reservation.signature)
 }

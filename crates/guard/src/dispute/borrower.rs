@@ -27,7 +27,7 @@ use crate::Guard;
 use tovana_transport::run_blocking;
 
 /// The only services that a borrower's node needs.
-pub const BORROWER_SERVICES: &[&str] = &["settlement", "download", "challenger"];
+pub const BORROWER_SERVICES: &[&str] = &["store", "settlement", "download", "challenger"];
 
 /// By Claim txid.
 const BONDS: Table<Txid, Bond> = Table::new("dispute_bonds");

@@ -166,7 +166,12 @@ impl Devnet {
     /// Leaves a stopped node with only its seed.
     pub fn erase_data(&self, node: NodeId) -> anyhow::Result<()> {
         ensure!(!self.processes.lock().contains_key(&node), "{node} is still running");
-        Ok(std::fs::remove_dir_all(self.config.get_data_directory(node))?)
+        let data_directory = self.config.get_data_directory(node);
+        let default_mirror = data_directory.with_added_extension("mirror");
+        if default_mirror.exists() {
+            std::fs::remove_dir_all(default_mirror)?;
+        }
+        Ok(std::fs::remove_dir_all(data_directory)?)
     }
 
     /// Fails every file write of `node` for `duration`. The node may carry on, or exit when it

@@ -143,6 +143,9 @@ impl Copies {
                 let (primary, mirrored) = (primary.err(), mirrored.err());
                 let is_lost = primary.is_some() || mirrored.is_some();
                 let fault = Fault { primary, mirror: mirrored.or(unverified), is_lost };
+                if known.is_lost && !is_lost {
+                    self.restores.send_replace(());
+                }
                 return self.set_fault(path, fault).map(|()| 0);
             }
         };
@@ -154,11 +157,12 @@ impl Copies {
         if mirror.is_none() {
             fault.mirror = known.mirror;
         }
-        if !has_primary && fault.primary.is_none() {
+        let is_restored = !has_primary && fault.primary.is_none();
+        if is_restored {
             tracing::warn!(path = %path.display(), "restored a record from the mirror");
         }
         let result = self.set_fault(path, fault);
-        if known.is_lost || (!has_primary && known.primary.is_none()) {
+        if known.is_lost || is_restored {
             self.restores.send_replace(());
         }
         result.map(|()| byte_count)

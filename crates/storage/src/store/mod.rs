@@ -168,6 +168,25 @@ impl Store {
         }
     }
 
+    /// Passes each record of an obsolete table to `convert`, and then removes it. A record whose
+    /// every copy is corrupt is removed too, so its owner must be able to notice the gap.
+    pub fn drain_table<K: BorshSerialize + BorshDeserialize, V: BorshDeserialize>(
+        &self,
+        table: RecordTable<K, V>,
+        mut convert: impl FnMut(&K, V) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let drain_record = |key| {
+            match self.get(table, &key) {
+                Err(StoreError::Lost(error)) if error.is_corruption() => {}
+                Ok(None) => return Ok(()),
+                Ok(Some(value)) => convert(&key, value)?,
+                Err(error) => return Err(error),
+            }
+            self.remove(table, &key)
+        };
+        self.list_keys(table)?.into_iter().map(drain_record).fold(Ok(()), Result::and)
+    }
+
     /// Whether the record was found to have no readable copy. It does not access the disks.
     pub fn is_lost<K: BorshSerialize, V>(&self, table: RecordTable<K, V>, key: &K) -> bool {
         self.0.faults.lock().get(&table.build_path(key)).is_some_and(|fault| fault.is_lost)
@@ -180,7 +199,8 @@ impl Store {
         lost.filter_map(|(path, _)| table.parse_key(path)).collect()
     }
 
-    /// Fires when a record has become readable that an earlier read or listing may have missed.
+    /// Fires when a record has become readable that an earlier read or listing may have missed, and
+    /// when the user has deleted a lost one.
     pub fn subscribe_to_restores(&self) -> watch::Receiver<()> {
         self.0.restores.subscribe()
     }
