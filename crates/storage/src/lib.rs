@@ -3,11 +3,14 @@
 //! - [`Store`] keeps write-once records that cannot be recomputed, in up to two copies.
 //! - [`Database`] keeps mutable tables whose loss costs only time.
 
+#[cfg(feature = "database")]
 mod database;
 pub mod disk;
 mod file;
+#[cfg(feature = "database")]
 mod store;
 
+#[cfg(feature = "database")]
 pub use database::{Batch, Database, StorageError, Table};
 pub use disk::{Disk, FileSystem};
 #[cfg(feature = "testing")]
@@ -15,4 +18,5 @@ pub use disk::{FailureRates, MemoryDisk};
 pub use file::{
     FileAccess, create_atomically, list_directory, remove_partial_files, write_file_atomically,
 };
+#[cfg(feature = "database")]
 pub use store::{MirrorConfig, RecordTable, Scrubber, Store, StoreError};
