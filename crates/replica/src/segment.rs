@@ -7,8 +7,7 @@ use tovana_protocol::{
     Digest, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, OperationId, Segment, SegmentError,
     SegmentSummary, merkle,
 };
-
-use crate::signatures::verify_actions;
+use tovana_signatures::verify_actions;
 
 /// Less work than this runs on the calling thread, because waking a pool would cost more.
 pub const MIN_SEGMENTS_PER_JOB: usize = 4;

@@ -8,12 +8,12 @@ use std::time::Instant;
 use tokio::sync::mpsc;
 use tovana_ledger::{Account, LedgerError, Queries, schedule};
 use tovana_protocol::{Action, Address, Operation, OperationId, SignedAction};
+use tovana_signatures::verify_actions;
 use tovana_state::Overlay;
 
 use super::{Outcome, Pending, Waiter};
 use crate::chain::Chain;
 use crate::segment::BatchPosition;
-use crate::signatures::verify_actions;
 use crate::{SubmitError, View};
 
 /// How far an operation's nonce may be ahead of its account's.

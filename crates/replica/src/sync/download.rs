@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tovana_protocol::{CertificateError, Digest, Header, NetworkId, SegmentError};
+use tovana_signatures::verify_certificates;
 
 use super::Peers;
 use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
@@ -12,7 +13,6 @@ use super::peers::RequestError;
 use crate::chain::Chain;
 use crate::execution::Violation;
 use crate::segment::{CheckedSegment, HashedSegment};
-use crate::signatures::verify_certificates;
 use crate::store::{Commit, Cursor, HeaderRecord};
 use crate::{Peer, StoreError, run_blocking};
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tovana_api::CommitteeChange;
 use tovana_ledger::schedule;
 use tovana_protocol::SideHeight;
+use tovana_signatures::verify_certificates;
 
 use super::Peers;
 use super::download::{SyncError, download_commits};
@@ -16,7 +17,6 @@ use super::messages::{EPOCHS_PATH, EpochQuery, SNAPSHOT_PATH, SnapshotQuery};
 use super::prefix::{LogId, check_prefix};
 use crate::chain::{Chain, Jump};
 use crate::execution::Violation;
-use crate::signatures::verify_certificates;
 use crate::store::Cursor;
 use crate::store::snapshot::Preamble;
 use crate::{Peer, StoreError};
