@@ -38,7 +38,7 @@ async fn shrink_gap(
 ) -> Result<(), SyncError> {
     let head = LogId::from(&chain.get_view().header);
     let mut response: Vec<EncodedCommit> =
-        peers.fetch(peer, COMMITS_PATH, &gap.start.build_query()).await?;
+        peers.fetch_page(peer, COMMITS_PATH, &gap.start.build_query()).await?;
     response.retain(|commit| commit.record.certified.header.segment_count <= head.segment_count);
     let (commits, mut start) =
         verify_response(chain.network_id, gap.start.clone(), response).await?;

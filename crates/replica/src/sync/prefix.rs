@@ -39,7 +39,7 @@ pub async fn check_prefix(
         log
     } else {
         let query = SegmentQuery { log_root: log.root, segment_count: log.segment_count, start };
-        let page: Vec<ProvedSegment> = peers.fetch(peer, SEGMENTS_PATH, &query).await?;
+        let page: Vec<ProvedSegment> = peers.fetch_page(peer, SEGMENTS_PATH, &query).await?;
         (page.first())
             .and_then(|(segment, proof)| derive_prefix(log, segment.compute_digest(), proof))
             .filter(|derived| derived.segment_count == prefix.segment_count)
