@@ -2,11 +2,12 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tovana_protocol::{Address, Amount, Operation, OperationId, SideHeight};
+use tovana_protocol::{Address, Amount, Operation, OperationId, SideHeight, Withdrawal};
 
 pub const DEFAULT_PAGE_ENTRIES: usize = 50;
 pub const MAX_PAGE_ENTRIES: usize = 500;
 pub const MAX_LISTED_ACCOUNTS: usize = 1_024;
+pub const MAX_LISTED_WITHDRAWALS: usize = 4_096;
 
 /// An account in the finalized state. An unknown address has balance 0 and nonce 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -17,6 +18,13 @@ pub struct Account {
     pub nonce: u64,
     /// The side block after which the node read the account.
     pub height: SideHeight,
+}
+
+/// A withdrawal that the ledger has debited, and has not seen paid or refunded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnpaidWithdrawal {
+    pub nonce: u64,
+    pub withdrawal: Withdrawal,
 }
 
 /// An operation that an account sent or that names it as the recipient.

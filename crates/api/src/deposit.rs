@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub use tovana_bridge::{DepositRequest, DepositResponse, DepositTerms};
 use tovana_protocol::Address;
 
+pub const MAX_WATCHER_ACTIONS: usize = 512;
+
 /// How one signer failed the presigning rounds that a node coordinated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SignerFault {

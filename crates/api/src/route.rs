@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use tovana_protocol::{Address, Connector, Genesis, Operation, Receipt};
+use tovana_protocol::{Address, Connector, Genesis, Operation, Receipt, SignedAction};
 
 use super::*;
 
@@ -90,6 +90,8 @@ routes! {
     /// Lists up to 64 committee changes, oldest first.
     LIST_COMMITTEE_CHANGES: Get "/v1/committees" (CommitteeQuery) -> Vec<CommitteeChange>;
 
+    /// Lists the `Join` and `Leave` actions of cosigning watchers, in log order.
+    LIST_WATCHER_ACTIONS: Get "/v1/watcher-actions" (()) -> Vec<SignedAction>;
     /// Presigns the vaults of a deposit, and answers with their certificates.
     REQUEST_DEPOSIT: Post "/v1/deposits" (DepositRequest) -> DepositResponse;
     /// Lists the signers that failed this node's presigning rounds since it started.
@@ -109,6 +111,8 @@ routes! {
     /// Posts a withdrawal on the base ledger, at the node's expense.
     RELAY_EXIT: Post "/v1/exits" (Operation) -> RelayResponse;
 
+    /// Lists up to 4,096 withdrawals of an account that are debited and not yet paid.
+    LIST_WITHDRAWALS: Get "/v1/accounts/{address}/withdrawals" (()) -> Vec<UnpaidWithdrawal>;
     /// Returns the state of the withdrawal with this sender and nonce.
     GET_WITHDRAWAL: Get "/v1/accounts/{address}/withdrawals/{nonce}" (()) -> WithdrawalStatus;
     /// Returns the state of a registered vault.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
-use tovana_chain::{BaseClient, ClientError as BaseError};
+use tovana_base_client::{BaseClient, ClientError as BaseError, Coin};
+use tovana_keys::key_path::build_script;
+use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, BaseHeight};
 
 use crate::directory::compute_retry_delay;
@@ -62,6 +64,19 @@ impl Client {
     /// Returns the base fee that gets one transaction into the next block.
     pub async fn quote_base_fee(&self) -> Result<Amount, ClientError> {
         self.retry_base_request(|| self.base.client.estimate_fee_rate()).await.map(Amount)
+    }
+
+    /// Lists the unspent outputs under `key`, those in the mempool included.
+    pub async fn list_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
+        let script = build_script(key);
+        self.retry_base_request(|| self.base.client.list_coins(&script)).await
+    }
+
+    pub async fn broadcast_transaction(
+        &self,
+        transaction: &bitcoin::Transaction,
+    ) -> Result<(), ClientError> {
+        self.retry_base_request(|| self.base.client.broadcast(transaction)).await
     }
 
     /// Repeats `request` until the client's timeout, while the base ledger is unreachable.

@@ -13,6 +13,7 @@ use crate::base_ledger::BaseLedger;
 use crate::directory::Directory;
 use crate::node::Connections;
 use crate::task_counter::TaskCounter;
+use crate::watchers::Watchers;
 use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,7 +27,9 @@ pub struct Client {
     pub(crate) directory: Arc<Directory>,
     pub(crate) base: Arc<BaseLedger>,
     pub(crate) certifications: TaskCounter,
+    pub(crate) watchers: Arc<tokio::sync::Mutex<Watchers>>,
     honest_threshold: usize,
+    pub(crate) interrupts_requests: bool,
     timeout: Duration,
 }
 
@@ -45,6 +48,8 @@ impl Client {
             honest_threshold: committee.get_operators().len() - committee.get_quorum() + 1,
             base: Arc::new(BaseLedger::new(&network.base_url)),
             certifications: TaskCounter::default(),
+            watchers: Arc::new(Watchers::new(&network.genesis).into()),
+            interrupts_requests: false,
             timeout: DEFAULT_TIMEOUT,
             network: Arc::new(network),
         })
@@ -73,7 +78,13 @@ impl Client {
     /// Sets how long a request is retried.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout, ..self }
+        Self { timeout, interrupts_requests: false, ..self }
+    }
+
+    /// Like [`Self::with_timeout`], but also abandons the requests that are open by then.
+    #[must_use]
+    pub fn with_strict_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, interrupts_requests: true, ..self }
     }
 
     /// Returns a client that asks only watchers, and believes any one of them. It is for exits,

@@ -45,18 +45,24 @@ pub enum ClientError {
     FeeTooLow { fee: Amount, minimum: Amount },
     #[error("the wallet's base coins hold {total}, which is below the required {required}")]
     InsufficientCoins { total: Amount, required: Amount },
+    #[error("paying {required} takes {coin_count} base coins; one transaction spends {max_count}")]
+    TooManyCoins { required: Amount, coin_count: usize, max_count: usize },
     #[error("the withdrawal with nonce {nonce} was not paid, and has been refunded")]
     Refunded { nonce: u64 },
     #[error("input {input} is spent by final transaction {txid}, so the deposit can never confirm")]
     DepositConflict { input: OutPoint, txid: Txid },
+    #[error("the deposit spends transaction {txid}, which was replaced or dropped")]
+    DepositOrphaned { txid: Txid },
     #[error("cannot save the payroll's progress")]
     Save(#[source] std::io::Error),
     #[error(transparent)]
     Deposit(#[from] tovana_bridge::DepositError),
     #[error(transparent)]
-    Funding(#[from] tovana_chain::FundingError),
+    UnsafeVault(#[from] crate::UnsafeVault),
     #[error(transparent)]
-    Base(#[from] tovana_chain::ClientError),
+    Recipient(#[from] tovana_keys::RecipientError),
+    #[error(transparent)]
+    Base(#[from] tovana_base_client::ClientError),
     #[error("the network lists no {0}")]
     NoNodes(&'static str),
     #[error("cannot create an HTTP client")]
@@ -74,7 +80,7 @@ impl ClientError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Unavailable { .. } | Self::Unacknowledged { .. } => true,
-            Self::Base(error) => !matches!(error, tovana_chain::ClientError::Rejected(_)),
+            Self::Base(error) => !matches!(error, tovana_base_client::ClientError::Rejected(_)),
             _ => false,
         }
     }
@@ -91,7 +97,10 @@ impl ClientError {
             }
             Self::InvalidAmount(_) => Some(ErrorCode::InvalidAmount),
             Self::FeeTooLow { .. } => Some(ErrorCode::FeeTooLow),
-            Self::Deposit(_) | Self::DepositConflict { .. } => Some(ErrorCode::InvalidDeposit),
+            Self::Deposit(_)
+            | Self::DepositConflict { .. }
+            | Self::DepositOrphaned { .. }
+            | Self::UnsafeVault(_) => Some(ErrorCode::InvalidDeposit),
             _ => None,
         }
     }

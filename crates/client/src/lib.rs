@@ -15,6 +15,7 @@ mod submission;
 mod task_counter;
 mod verifier;
 mod wallet;
+mod watchers;
 
 pub use client::{Client, DEFAULT_TIMEOUT};
 pub use error::{ClientError, NodeError};
@@ -22,8 +23,10 @@ pub use node::{NodeClient, PathParameters};
 pub use payments::Payment;
 pub use submission::{Inclusion, Resolution, Submission};
 pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, NodeEntry, read_body};
+pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
     DepositProgress, PayrollEntry, PendingDeposit, PendingWithdrawal, SpareConnector, Wallet,
     WithdrawalProgress,
 };
+pub use watchers::UnsafeVault;

@@ -99,11 +99,21 @@ impl Poll {
         is_equal: impl Fn(&T, &T) -> bool,
     ) -> Result<T, ClientError> {
         let start = Instant::now();
-        let mut pass_count = 0;
+        let (mut pass_count, mut last_error) = (0, "too few nodes answer or agree".to_owned());
         loop {
-            let tally = Tally::new(self.vote_count, client.get_honest_threshold(), &is_equal);
+            let tally = Tally {
+                answer_vote_count: self.vote_count,
+                refusal_vote_count: client.get_honest_threshold(),
+                is_equal: &is_equal,
+                votes: Vec::new(),
+                last_error,
+            };
             match self.run_pass(client, start, &ask, tally).await {
-                Err(ClientError::Unavailable { .. }) if start.elapsed() < self.timeout => {}
+                Err(ClientError::Unavailable { last_error: error, .. })
+                    if start.elapsed() < self.timeout =>
+                {
+                    last_error = error
+                }
                 decision => return decision,
             }
             pass_count += 1;
@@ -148,6 +158,11 @@ impl Poll {
                     Some(answer) => answer,
                     None => return tally.decide_by_watcher(start.elapsed()),
                 },
+                () = sleep(client.get_timeout().saturating_sub(start.elapsed())),
+                    if client.interrupts_requests =>
+                {
+                    return tally.decide_by_watcher(start.elapsed());
+                }
                 () = self.wait_for_hedge(client, hedge_factor) => {
                     waiting_indexes.drain(..).for_each(|index| directory.suspend_node(index));
                     fanout.start_round();
@@ -193,11 +208,6 @@ fn record_answer<T>(
 }
 
 impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
-    fn new(answer_vote_count: usize, refusal_vote_count: usize, is_equal: IsEqual) -> Self {
-        let last_error = "too few nodes agree".to_owned();
-        Self { answer_vote_count, refusal_vote_count, is_equal, votes: Vec::new(), last_error }
-    }
-
     /// Returns the answer if this vote decides it.
     fn add_vote(&mut self, vote: Vote<T>) -> Option<Result<T, ApiError>> {
         let agrees = |other: &&Vote<T>| match (&vote.answer, &other.answer) {

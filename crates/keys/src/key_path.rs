@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use bitcoin::hashes::Hash;
+use bitcoin::key::TapTweak as _;
 use bitcoin::secp256k1::{All, Message, Secp256k1, XOnlyPublicKey, schnorr};
 use bitcoin::sighash::{Prevouts, SighashCache};
 use bitcoin::{ScriptBuf, TapSighashType, Transaction, TxOut, Witness};
@@ -14,6 +15,12 @@ pub(crate) static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::n
 /// Returns the script of an output that `key` owns.
 pub fn build_script(key: OutputKey) -> ScriptBuf {
     ScriptBuf::from_bytes(base::TxOut::to_key(key, Amount::ZERO).script)
+}
+
+/// Applies the BIP 86 tweak. Returns `None` if `key` is not on the curve.
+pub fn tweak_key(key: OutputKey) -> Option<OutputKey> {
+    let (tweaked, _) = XOnlyPublicKey::from_slice(&key.0).ok()?.tap_tweak(&CONTEXT, None);
+    Some(OutputKey(tweaked.serialize()))
 }
 
 /// # Panics

@@ -2,8 +2,9 @@
 
 use std::fmt;
 
+use bitcoin::key::TapTweak as _;
 use bitcoin::secp256k1::{Keypair, Message, Parity, XOnlyPublicKey, ecdh};
-use bitcoin::{ScriptBuf, TapSighashType, Transaction};
+use bitcoin::{NetworkKind, PrivateKey, ScriptBuf, TapSighashType, Transaction};
 use tovana_protocol::base::{OutPoint, OutputKey};
 use tovana_protocol::{Address, Digest, Domain, Member, MusigKey, Role, SecretKey, Signature};
 
@@ -108,6 +109,17 @@ impl Keys {
         self.address
     }
 
+    /// Returns `payout` with the BIP 86 tweak. A `tr()` descriptor always applies that tweak, so
+    /// other wallets can spend the coins under this key, and not those under `payout` itself.
+    pub fn get_descriptor_key(&self) -> BaseKey {
+        BaseKey(self.payout.0.tap_tweak(&CONTEXT, None).to_keypair())
+    }
+
+    /// Returns the BIP 386 descriptor of [`Self::get_descriptor_key`]. It contains the secret key.
+    pub fn format_descriptor(&self) -> String {
+        format!("tr({})", PrivateKey::new(self.payout.0.secret_key(), NetworkKind::Test))
+    }
+
     /// Derives an independent secret for each `(purpose, context)`, such as a channel's seed.
     pub fn derive_secret(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
         derive_secret(&self.seed, purpose, context)
@@ -133,4 +145,24 @@ impl fmt::Debug for Keys {
 
 fn derive_secret(seed: &[u8; 32], purpose: &str, context: &[u8]) -> [u8; 32] {
     Digest::hash_value(Domain::KeyDerivation, &(seed, purpose, context)).0
+}
+
+#[cfg(test)]
+mod tests {
+    use miniscript::Descriptor;
+
+    use super::*;
+    use crate::key_path::tweak_key;
+
+    #[test]
+    fn descriptor_holds_the_secret_of_the_descriptor_key() {
+        for keys in (0..8).map(|byte| Keys::from_seed([byte; 32])) {
+            let (descriptor, secrets) =
+                Descriptor::parse_descriptor(&CONTEXT, &keys.format_descriptor()).unwrap();
+            let script = descriptor.at_derivation_index(0).unwrap().script_pubkey();
+            let key = keys.get_descriptor_key();
+            assert_eq!((script, secrets.len()), (key.build_script(), 1));
+            assert_eq!(tweak_key(keys.payout.get_output_key()), Some(key.get_output_key()));
+        }
+    }
 }

@@ -3,6 +3,8 @@
 mod convert;
 pub mod key_path;
 mod keys;
+mod recipient;
 
 pub use convert::{ToBitcoin, ToProtocol};
 pub use keys::{BaseKey, Keys};
+pub use recipient::{RecipientError, check_recipient, parse_recipient};

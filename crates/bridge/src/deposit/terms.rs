@@ -54,7 +54,7 @@ impl DepositTerms {
     ///
     /// The tag makes the txid commit to every field of the vaults. So an aborted attempt leaves
     /// signatures only for a transaction that the wallet never signs.
-    pub(crate) fn build_deposit(
+    pub fn build_deposit(
         &self,
         network_id: &NetworkId,
         parameters: &Parameters,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tovana_chain::{BaseKey, Coin, ToProtocol as _, build_script};
+use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, BaseHeight, Connector, Digest};
 
@@ -52,7 +52,7 @@ impl Wallet {
     /// blocks later. If the node does nothing, the withdrawal asks again, and waits.
     pub async fn request_spare_connector(&self, spare: &SpareConnector) -> Result<(), ClientError> {
         let request = SpareConnectorRequest { key: self.derive_key(spare).get_output_key() };
-        if !self.list_connector_coins(request.key).await?.is_empty() {
+        if !self.client.list_coins(request.key).await?.is_empty() {
             return Ok(());
         }
         let ask = |node: NodeClient| async move {
@@ -81,7 +81,7 @@ impl Wallet {
         );
         let mut next_request_height = self.client.get_base_tip().await?.add_blocks(SUPPLIER_BLOCKS);
         // Operators that censor this account refuse too.
-        if self.list_connector_coins(request.key).await?.is_empty()
+        if self.client.list_coins(request.key).await?.is_empty()
             && let Err(error) = request_connector(&self.client, &request).await
             && self.ask_watchers(&request).await.is_err()
         {
@@ -119,7 +119,7 @@ impl Wallet {
     async fn find_connector(&self, key: OutputKey) -> Result<ConnectorState, ClientError> {
         // In this order, a reorg in between cannot overstate the confirmations.
         let tip = self.client.get_base_tip().await?;
-        let coins = self.list_connector_coins(key).await?;
+        let coins = self.client.list_coins(key).await?;
         let confirmed = coins.iter().filter_map(|coin| Some((coin.height?, coin)));
         let Some((height, coin)) = confirmed.min_by_key(|(height, _)| *height) else {
             return Ok(ConnectorState::Unconfirmed { tip });
@@ -129,11 +129,6 @@ impl Wallet {
         }
         let (outpoint, amount) = (coin.outpoint.to_protocol(), coin.amount.to_protocol());
         Ok(ConnectorState::Final(Connector { outpoint, key, amount }))
-    }
-
-    async fn list_connector_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
-        let script = build_script(key);
-        self.client.retry_base_request(|| self.client.get_base_client().list_coins(&script)).await
     }
 
     fn derive_key(&self, spare: &SpareConnector) -> BaseKey {
@@ -149,7 +144,7 @@ impl Wallet {
     }
 
     async fn fund_connector(&self, key: OutputKey) -> Result<(), ClientError> {
-        self.post_output(TxOut::to_key(key, Amount::ZERO)).await.map(drop)
+        self.post_outputs(vec![TxOut::to_key(key, Amount::ZERO).to_bitcoin()]).await.map(drop)
     }
 }
 

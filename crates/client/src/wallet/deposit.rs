@@ -1,26 +1,26 @@
 //! Deposits: from base coins to a side balance.
 //!
 //! 1. The signers presign the vaults' graphs, and return certificates.
-//! 2. The ledger registers the certificates. Its receipts show that the signers are the required
-//!    ones, every live cosigning watcher among them.
+//! 2. The wallet checks that the cosigning watchers are among the signers, and the ledger registers
+//!    the certificates.
 //! 3. Only then does the wallet sign its inputs and broadcast. Until then, no money has moved.
 //! 4. The ledger credits the vaults at 6 confirmations.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use bitcoin::{Transaction, TxOut};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tovana_base_client::Coin;
 use tovana_bridge::MAX_DEPOSIT_INPUTS;
-use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _};
+use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, BaseHeight, DepositPurpose, Operation, Vault};
 
 use super::Wallet;
+use super::coins::{OwnedCoin, select_coins, sum_coins};
 use super::deposit_tracker::DepositTracker;
 use crate::api::{DepositRequest, DepositResponse, DepositTerms, route};
-use crate::base_ledger::count_confirmations;
 use crate::poll::Poll;
 use crate::{ClientError, NodeClient, NodeError};
 
@@ -29,6 +29,8 @@ use crate::{ClientError, NodeClient, NodeError};
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const HEDGE_DELAY_PER_VAULT: Duration = Duration::from_millis(250);
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(180);
+const DEFAULT_MAX_FEE_MULTIPLE: u64 = 4;
+const DEFAULT_MAX_FEE_AMOUNT_DIVISOR: u64 = 100;
 
 /// A certified and registered deposit. It holds no signature that moves money.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,9 +38,16 @@ pub struct PendingDeposit {
     pub terms: DepositTerms,
     pub input_amounts: Vec<Amount>,
     pub response: DepositResponse,
+    /// The limit for the fees of the deposit and its child. `None` is [`Self::compute_max_fee`].
+    #[serde(default)]
+    pub max_fee: Option<Amount>,
+    /// A caller that stores the deposit sets this at [`DepositProgress::Broadcast`]. If the vault
+    /// becomes unsafe, the deposit is then cancelled on the base ledger, not merely dropped.
+    #[serde(default)]
+    pub is_broadcast: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case", tag = "event")]
 pub enum DepositProgress {
     Broadcast {
@@ -46,6 +55,14 @@ pub enum DepositProgress {
     },
     FeeBumped {
         fee: Amount,
+    },
+    /// The next block costs more than `max_fee` allows, or than the wallet's coins hold.
+    FeeLimited {
+        max_fee: Amount,
+    },
+    /// The vault is no longer safe to fund, so the wallet spends the inputs back to itself.
+    Cancelling {
+        reason: String,
     },
     /// It may fall after a reorg.
     Confirmed {
@@ -58,6 +75,22 @@ pub enum DepositProgress {
 }
 
 impl PendingDeposit {
+    /// Returns the default fee limit: 4 times the first `fee`, or 1% of `amount` if that is more.
+    pub fn compute_max_fee(amount: Amount, fee: Amount) -> Amount {
+        let share = amount.0 / DEFAULT_MAX_FEE_AMOUNT_DIVISOR;
+        Amount(fee.0.saturating_mul(DEFAULT_MAX_FEE_MULTIPLE).max(share))
+    }
+
+    pub fn get_max_fee(&self) -> Amount {
+        self.max_fee.unwrap_or_else(|| Self::compute_max_fee(self.terms.amount, self.get_fee()))
+    }
+
+    /// The fee of the deposit transaction itself.
+    pub fn get_fee(&self) -> Amount {
+        let total = self.input_amounts.iter().copied().fold(Amount::ZERO, Amount::saturating_add);
+        total.saturating_sub(self.terms.amount).saturating_sub(self.terms.change_amount)
+    }
+
     pub fn list_vaults(&self) -> impl Iterator<Item = &Vault> {
         self.response.certificates.iter().map(|certificate| &certificate.vault)
     }
@@ -85,24 +118,26 @@ impl Wallet {
         coins: &[Coin],
     ) -> Result<PendingDeposit, ClientError> {
         let required = amount.checked_add(fee).ok_or(ClientError::InvalidAmount(amount))?;
-        let (coins, change_amount) = select_coins(coins, required)?;
+        let coins = self.select_deposit_inputs(coins, required)?;
         let terms = DepositTerms {
-            inputs: coins.iter().map(|coin| coin.outpoint.to_protocol()).collect(),
+            inputs: coins.iter().map(|owned| owned.coin.outpoint.to_protocol()).collect(),
             amount,
             recipient: self.get_address(),
             purpose,
-            change_key: self.keys.payout.get_output_key(),
-            change_amount,
+            change_key: self.base_key.get_output_key(),
+            change_amount: sum_coins(&coins).saturating_sub(required),
         };
         let (network_id, parameters) = (self.client.get_network_id(), self.client.get_parameters());
         let vault_count = terms.count_vaults(parameters)?;
-        let request = &DepositRequest::sign(network_id, terms.clone(), &self.keys.payout);
+        let request = &DepositRequest::sign(network_id, terms.clone(), &self.base_key);
         let ask = |node: NodeClient| async move {
             let response = node.call(&route::REQUEST_DEPOSIT, &[], request).await?;
             response
                 .verify(network_id, parameters, &request.terms)
                 .map_err(NodeError::from_invalid)?;
             // A coordinator could otherwise return a well-formed certificate by other signers.
+            let certificate = &response.certificates[0];
+            self.client.check_vault(certificate).await.map_err(NodeError::from_invalid)?;
             self.register_vaults(&response).await.map_err(NodeError::from_invalid)?;
             Ok(response)
         };
@@ -117,51 +152,33 @@ impl Wallet {
         let _vaults: Vec<_> =
             (0..vault_count).map(|_| self.client.certifications.start_task()).collect();
         let response = poll.run(&self.client, ask, |_, _| true).await?;
-        let input_amounts = coins.iter().map(|coin| coin.amount.to_protocol()).collect();
-        Ok(PendingDeposit { terms, input_amounts, response })
+        let input_amounts = coins.iter().map(|owned| owned.coin.amount.to_protocol()).collect();
+        Ok(PendingDeposit { terms, input_amounts, response, max_fee: None, is_broadcast: false })
     }
 
-    /// Broadcasts a deposit from [`Self::certify_deposit`], raises its fee as needed, and waits
-    /// without limit for the credit.
+    /// Whether one deposit can take `required` from `coins`, or they must be merged first.
+    pub fn can_fund_deposit(&self, coins: &[Coin], required: Amount) -> bool {
+        self.select_deposit_inputs(coins, required).is_ok()
+    }
+
+    /// Broadcasts a deposit from [`Self::certify_deposit`], raises its fee up to its limit, and waits
+    /// for the credit. An error with the code `invalid_deposit` means that no money has moved into
+    /// the vaults, and that the deposit is over.
     pub async fn complete_deposit(
         &self,
         deposit: &PendingDeposit,
-        mut on_progress: impl FnMut(DepositProgress),
+        on_progress: impl FnMut(DepositProgress),
     ) -> Result<(), ClientError> {
-        let transaction = self.sign_deposit(deposit)?;
-        let tip = self.client.get_base_tip().await?;
-        self.broadcast_deposit(&transaction).await?;
-        on_progress(DepositProgress::Broadcast { txid: transaction.compute_txid().to_protocol() });
-        DepositTracker::new(self, deposit, transaction, tip, on_progress).wait_for_credit().await
+        DepositTracker::new(self, deposit, on_progress)?.wait_for_credit().await
     }
 
-    /// A rejection fails the deposit only once a conflicting spend is final.
-    pub(super) async fn broadcast_deposit(
+    fn select_deposit_inputs(
         &self,
-        transaction: &Transaction,
-    ) -> Result<(), ClientError> {
-        let base = self.client.get_base_client();
-        let Err(error) = self.client.retry_base_request(|| base.broadcast(transaction)).await
-        else {
-            return Ok(());
-        };
-        tracing::debug!(%error, "the base ledger did not accept the deposit");
-        let (tip, final_count) =
-            (self.client.get_base_tip().await?, self.client.get_parameters().confirmations);
-        for input in transaction.input.iter().map(|input| input.previous_output) {
-            if let Some(spend) = base.get_spend(input).await?
-                && spend.txid != transaction.compute_txid()
-                && spend
-                    .height
-                    .is_some_and(|height| count_confirmations(height, tip) >= final_count)
-            {
-                return Err(ClientError::DepositConflict {
-                    input: input.to_protocol(),
-                    txid: spend.txid.to_protocol(),
-                });
-            }
-        }
-        Ok(())
+        coins: &[Coin],
+        required: Amount,
+    ) -> Result<Vec<OwnedCoin>, ClientError> {
+        let coins = coins.iter().map(|&coin| OwnedCoin { coin, key: self.base_key });
+        select_coins(coins.collect(), required, MAX_DEPOSIT_INPUTS)
     }
 
     async fn register_vaults(&self, response: &DepositResponse) -> Result<(), ClientError> {
@@ -170,16 +187,20 @@ impl Wallet {
         Ok(())
     }
 
-    fn sign_deposit(&self, deposit: &PendingDeposit) -> Result<Transaction, ClientError> {
+    pub(super) fn sign_deposit(
+        &self,
+        deposit: &PendingDeposit,
+        key: &BaseKey,
+    ) -> Result<Transaction, ClientError> {
         let (network_id, parameters) = (self.client.get_network_id(), self.client.get_parameters());
         let mut transaction = deposit.response.verify(network_id, parameters, &deposit.terms)?;
         let build_spent = |index| TxOut {
             value: deposit.input_amounts.get(index).copied().unwrap_or(Amount::ZERO).to_bitcoin(),
-            script_pubkey: self.keys.payout.build_script(),
+            script_pubkey: key.build_script(),
         };
         let spent: Vec<_> = (0..transaction.input.len()).map(build_spent).collect();
         for input_index in 0..spent.len() {
-            self.keys.payout.sign_input(&mut transaction, input_index, &spent);
+            key.sign_input(&mut transaction, input_index, &spent);
         }
         Ok(transaction)
     }
@@ -188,18 +209,4 @@ impl Wallet {
 pub(super) fn list_registrations(response: &DepositResponse) -> impl Iterator<Item = Operation> {
     let certificates = response.certificates.iter().cloned();
     certificates.map(|certificate| Operation::RegisterVault(Box::new(certificate)))
-}
-
-/// Takes the largest coins first. Returns them and the change.
-fn select_coins(coins: &[Coin], required: Amount) -> Result<(Vec<Coin>, Amount), ClientError> {
-    let mut coins = coins.to_vec();
-    coins.sort_by_key(|coin| Reverse(coin.amount));
-    let mut total = Amount::ZERO;
-    for (index, coin) in coins.iter().enumerate().take(MAX_DEPOSIT_INPUTS) {
-        total = total.saturating_add(coin.amount.to_protocol());
-        if let Some(change_amount) = total.checked_sub(required) {
-            return Ok((coins[..=index].to_vec(), change_amount));
-        }
-    }
-    Err(ClientError::InsufficientCoins { total, required })
 }

@@ -4,15 +4,17 @@
 //! carries that value out, and may be repeated. A caller that stores the value in between
 //! survives a crash without losing money or paying twice.
 
+mod coins;
 mod connector;
 mod deposit;
+mod deposit_funding;
 mod deposit_tracker;
 mod payroll;
 mod posting;
 mod withdrawal;
 mod withdrawal_tracker;
 
-use tovana_chain::Keys;
+use tovana_keys::{BaseKey, Keys, check_recipient};
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};
 
 pub use self::connector::SpareConnector;
@@ -26,13 +28,14 @@ use crate::{Client, ClientError};
 pub struct Wallet {
     client: Client,
     keys: Keys,
+    base_key: BaseKey,
     /// Every lower nonce is known to be used. `None` until the account is first read.
     next_nonce: Option<u64>,
 }
 
 impl Wallet {
     pub fn new(client: Client, keys: Keys) -> Self {
-        Self { client, keys, next_nonce: None }
+        Self { client, base_key: keys.payout, keys, next_nonce: None }
     }
 
     pub fn get_client(&self) -> &Client {
@@ -112,6 +115,7 @@ impl Wallet {
         recipient: Address,
         amount: Amount,
     ) -> Result<Receipt, ClientError> {
+        check_recipient(recipient)?;
         self.execute_action(Action::Transfer { recipient, amount }).await
     }
 

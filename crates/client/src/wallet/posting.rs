@@ -1,8 +1,8 @@
 //! Getting an operation onto the base ledger, where no operator can censor it.
 
 use bitcoin::Txid;
-use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _, fund_transaction};
-use tovana_protocol::base::{Tag, TxOut};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_protocol::base::Tag;
 use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, encode};
 
 use super::Wallet;
@@ -74,8 +74,8 @@ impl Posting {
     async fn start_attempt(&self, wallet: &Wallet) -> Result<Txid, ClientError> {
         if self.attempt_count > RELAY_ATTEMPT_COUNT {
             let tag = Tag::Operations(vec![encode(&self.operation)]);
-            match wallet.post_output(tag.to_output()).await {
-                Err(ClientError::Funding(_)) => {}
+            match wallet.post_outputs(vec![tag.to_output().to_bitcoin()]).await {
+                Err(ClientError::InsufficientCoins { .. } | ClientError::TooManyCoins { .. }) => {}
                 result => return result,
             }
         }
@@ -86,21 +86,5 @@ impl Posting {
             node.call(&route::RELAY_EXIT, &[], &self.operation).await
         };
         Ok(relays.ask_once(ask).await?.txid.to_bitcoin())
-    }
-}
-
-impl Wallet {
-    /// Lists the wallet's unspent base coins, those in the mempool included.
-    pub async fn list_coins(&self) -> Result<Vec<Coin>, ClientError> {
-        Ok(self.client.get_base_client().list_coins(&self.keys.payout.build_script()).await?)
-    }
-
-    /// Broadcasts a transaction with `output`, paid from the wallet's coins.
-    pub(super) async fn post_output(&self, output: TxOut) -> Result<Txid, ClientError> {
-        let (coins, fee) = (self.list_coins().await?, self.client.quote_base_fee().await?);
-        let outputs = vec![output.to_bitcoin()];
-        let funded = fund_transaction(&self.keys.payout, &coins, outputs, fee.to_bitcoin())?;
-        self.client.get_base_client().broadcast(&funded.transaction).await?;
-        Ok(funded.transaction.compute_txid())
     }
 }

@@ -1,6 +1,6 @@
 //! Follows a withdrawal on the base ledger, and forces the exit if no Payout confirms.
 
-use tovana_chain::{ToBitcoin as _, ToProtocol as _};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Txid;
 

@@ -1,5 +1,6 @@
 //! The SDK against nodes that lie, stall and lose answers.
 
+mod deposits;
 mod mock;
 
 use std::io;
@@ -15,7 +16,7 @@ use tovana_client::api::batch::BatchEvent;
 use tovana_client::{Client, ClientError, PayrollEntry, Wallet};
 use tovana_protocol::{Action, Address, Amount, Operation, SignedAction, encode};
 
-const RECIPIENT: Address = Address([9; 32]);
+const RECIPIENT: Address = Address([1; 32]);
 const FAULTS: [Behaviour; 8] = [
     Unavailable,
     Stalled,

@@ -8,11 +8,15 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::routing::{get, post};
 use parking_lot::Mutex;
-use tovana_chain::Keys;
+use tovana_bridge::SignerSet;
 use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
-use tovana_client::api::{Account, ApiError, CommitteeChange, CommitteeQuery, ErrorCode, route};
+use tovana_client::api::{
+    Account, ApiError, CommitteeChange, CommitteeQuery, DepositRequest, DepositResponse, ErrorCode,
+    route,
+};
 use tovana_client::{Client, Network, NodeEntry};
+use tovana_keys::Keys;
 use tovana_protocol::base::{BlockHash, OutPoint, OutputKey, Txid};
 use tovana_protocol::*;
 use tovana_transport::serve_router;
@@ -49,6 +53,9 @@ pub struct Chain {
     pub behaviours: Vec<Behaviour>,
     accounts: HashMap<Address, (Amount, u64)>,
     height: SideHeight,
+    /// The signers and the base height of the next vault certificate.
+    pub vault_offer: (Vec<(u8, Role)>, BaseHeight),
+    pub watcher_actions: Vec<SignedAction>,
 }
 
 #[derive(Clone)]
@@ -61,21 +68,23 @@ pub fn derive_keys(index: u8) -> Keys {
     Keys::from_seed([index; 32])
 }
 
+pub fn build_member(index: u8, role: Role) -> Member {
+    derive_keys(index).build_member(role, OutPoint { txid: Txid([0; 32]), vout: index.into() })
+}
+
 /// Starts one operator for each behaviour but the last, which is the watcher's.
 pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain>>) {
-    let build_member = |index: usize| {
-        let role =
-            if index + 1 < behaviours.len() { Role::Operator } else { Role::CosigningWatcher };
-        derive_keys(index as u8)
-            .build_member(role, OutPoint { txid: Txid([0; 32]), vout: index as u32 })
-    };
+    let get_role =
+        |index| if index + 1 < behaviours.len() { Role::Operator } else { Role::CosigningWatcher };
     let genesis = Genesis {
         version: FormatVersion::V1,
         base_genesis_hash: BlockHash([0; 32]),
         base_finality_key: OutputKey([0; 32]),
         parameters: Parameters::default(),
         allocation: Allocation::from_balances(&[]).unwrap(),
-        members: (0..behaviours.len()).map(build_member).collect(),
+        members: (0..behaviours.len())
+            .map(|index| build_member(index as u8, get_role(index)))
+            .collect(),
         era_2: None,
     };
     let chain = Arc::new(Mutex::new(Chain {
@@ -87,6 +96,8 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         behaviours: behaviours.to_vec(),
         accounts: HashMap::new(),
         height: SideHeight(0),
+        vault_offer: Default::default(),
+        watcher_actions: Vec::new(),
     }));
     let mut nodes = Vec::new();
     for (index, member) in genesis.members.iter().enumerate() {
@@ -123,6 +134,8 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_ACCOUNT.path, get(get_account))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(get_receipt_by_nonce))
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_changes))
+        .route(route::REQUEST_DEPOSIT.path, post(certify_deposit))
+        .route(route::LIST_WATCHER_ACTIONS.path, get(list_watcher_actions))
         .with_state(node);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -154,7 +167,7 @@ impl Chain {
             ..
         }) = operation
         else {
-            panic!("expected a transfer");
+            return Ok(self.append_operation(operation));
         };
         let (balance, next_nonce) = self.get_account(sender);
         if nonce != next_nonce {
@@ -292,4 +305,35 @@ async fn list_changes(
     // Short pages make the client ask repeatedly.
     changes.truncate(2);
     Json(changes)
+}
+
+async fn list_watcher_actions(State(node): State<Node>) -> Json<Vec<SignedAction>> {
+    Json(node.chain.lock().watcher_actions.clone())
+}
+
+async fn certify_deposit(
+    State(node): State<Node>,
+    Json(DepositRequest { terms, .. }): Json<DepositRequest>,
+) -> Json<DepositResponse> {
+    let chain = node.chain.lock();
+    let (mut offer, base_height) = chain.vault_offer.clone();
+    offer.sort_by_key(|(index, _)| derive_keys(*index).get_address());
+    let signers: Vec<_> = offer.iter().map(|&(index, role)| build_member(index, role)).collect();
+    let signer_set = SignerSet::new(signers.clone()).unwrap();
+    let (network_id, parameters) = (chain.genesis.compute_network_id(), &chain.genesis.parameters);
+    let deposit = terms.build_deposit(&network_id, parameters, &signer_set, VaultIndex(0));
+    let vault = deposit.unwrap().1.remove(0);
+    let statement = BatchStatement {
+        version: FormatVersion::V1,
+        base_height,
+        signer_set: signer_set.get_digest(),
+        vault_root: vault.compute_digest(),
+        graph_digest: Digest::ZERO,
+    };
+    let digest = statement.compute_signed_digest(&network_id);
+    let keys = offer.iter().map(|(index, _)| derive_keys(*index).identity);
+    let signatures = keys.map(|key| (key.get_address(), key.sign_digest(&digest))).collect();
+    let proof = merkle::Proof { leaf_index: 0, leaf_count: 1, siblings: Vec::new() };
+    let certificates = vec![VaultCertificate { vault, proof, statement, signatures }];
+    Json(DepositResponse { signers, certificates })
 }

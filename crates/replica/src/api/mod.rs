@@ -3,6 +3,8 @@
 mod accounts;
 mod errors;
 mod operations;
+mod pending_withdrawals;
+mod watchers;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
@@ -34,6 +36,8 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::GET_RECEIPT_BY_NONCE.path, get(accounts::get_receipt))
         .route(route::LIST_HISTORY.path, get(accounts::list_history))
         .route(route::STREAM_PAYMENTS.path, get(accounts::stream_payments))
+        .route(route::LIST_WITHDRAWALS.path, get(pending_withdrawals::list_withdrawals))
+        .route(route::LIST_WATCHER_ACTIONS.path, watchers::build_route())
         .merge(build_sync_router())
         .with_state(replica)
 }

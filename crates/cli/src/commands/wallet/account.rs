@@ -3,13 +3,15 @@
 use std::pin::pin;
 
 use futures::StreamExt as _;
+use futures::future::try_join_all;
 use serde_json::json;
-use tovana_chain::{ToProtocol as _, build_script};
 use tovana_client::Client;
 use tovana_client::api::HistoryQuery;
-use tovana_protocol::base::OutputKey;
+use tovana_keys::ToProtocol as _;
+use tovana_keys::key_path::build_script;
 use tovana_protocol::{Address, Amount};
 
+use super::key_file::KeyFile;
 use super::session::Session;
 
 #[derive(clap::Args)]
@@ -34,7 +36,7 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
     let mut value = json!(account);
     let mut text = format!("Address       {address}\nBalance       {}", account.balance);
     if arguments.address.is_none() {
-        let base_balance = read_base_balance(&client, session.load_key_file()?.base_key).await;
+        let base_balance = read_base_balance(&client, &session.load_key_file()?).await;
         value["base_balance"] = json!(base_balance.as_ref().ok());
         let base_balance = base_balance
             .map_or_else(|error| format!("unknown: {error}"), |amount| amount.to_string());
@@ -77,10 +79,12 @@ pub fn resolve_address(session: &Session, address: Option<Address>) -> anyhow::R
     address.map_or_else(|| Ok(session.load_key_file()?.address), Ok)
 }
 
-async fn read_base_balance(client: &Client, key: OutputKey) -> anyhow::Result<Amount> {
-    let coins = client.get_base_client().list_coins(&build_script(key)).await?;
+async fn read_base_balance(client: &Client, key_file: &KeyFile) -> anyhow::Result<Amount> {
+    let list_coins = async |key| client.get_base_client().list_coins(&build_script(key)).await;
+    let coins = try_join_all(key_file.list_base_keys().map(list_coins)).await?;
     Ok(coins
         .iter()
+        .flatten()
         .map(|coin| coin.amount.to_protocol())
         .fold(Amount::ZERO, Amount::saturating_add))
 }

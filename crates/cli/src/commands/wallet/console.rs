@@ -25,6 +25,15 @@ impl Console {
         let _ = writeln!(io::stderr(), "{}", self.format_line(value, text));
     }
 
+    pub fn print_warning(&self, text: impl Display) {
+        self.print_progress(&json!({ "event": "warning", "message": text.to_string() }), text);
+    }
+
+    /// For bookkeeping after money has moved, whose failure must not hide the payment.
+    pub fn warn_on_error<T>(&self, result: anyhow::Result<T>) -> Option<T> {
+        result.inspect_err(|error| self.print_warning(format_args!("Warning: {error:#}"))).ok()
+    }
+
     /// Shows what is about to be paid. At a terminal, fails unless the user agrees.
     pub fn confirm_payment(
         &self,

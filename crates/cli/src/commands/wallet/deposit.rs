@@ -1,13 +1,15 @@
 //! `deposit` and `faucet`.
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
+use bitcoin::{OutPoint, Transaction};
 use futures::future::join_all;
 use serde_json::json;
 use tovana_base::AdminClient;
-use tovana_chain::{ToBitcoin as _, ToProtocol as _};
-use tovana_client::{ClientError, DepositProgress, PendingDeposit, Wallet};
+use tovana_client::api::ErrorCode;
+use tovana_client::{Coin, DepositProgress, PendingDeposit, Wallet};
+use tovana_keys::ToBitcoin as _;
 use tovana_protocol::base::{OutputKey, TxOut, Txid};
-use tovana_protocol::{Amount, DepositPurpose};
+use tovana_protocol::{Address, Amount, DepositPurpose};
 use tovana_spreadsheet::parse_amount;
 
 use super::history::{TransactionKind, record_transaction};
@@ -24,6 +26,18 @@ pub struct DepositArguments {
     /// The base ledger fee [default: enough for the next block]
     #[arg(long, value_parser = parse_amount)]
     fee: Option<Amount>,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+#[derive(clap::Args)]
+pub struct Limits {
+    /// The most that a deposit pays in base fees [default: 4 times its fee, or 1% of its amount]
+    #[arg(long, value_name = "FEE", value_parser = parse_amount)]
+    max_fee: Option<Amount>,
+    /// Let this cosigning watcher guard a deposit, although no earlier watcher approved it.
+    #[arg(long, value_name = "ADDRESS")]
+    trust_watcher: Option<Address>,
 }
 
 #[derive(clap::Args)]
@@ -39,7 +53,7 @@ pub struct FaucetArguments {
 pub async fn request_coins(session: &Session, arguments: FaucetArguments) -> anyhow::Result<()> {
     let key = match arguments.destination {
         Some(key) => key,
-        None => session.load_key_file()?.base_key,
+        None => session.load_key_file()?.get_receiving_key(),
     };
     let output = TxOut::to_key(key, arguments.amount);
     let admin_url = session.load_network()?.base_admin_url;
@@ -57,20 +71,30 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
         Some(fee) => fee,
         None => wallet.get_client().quote_base_fee().await?,
     };
-    let text =
-        format!("Depositing {amount}. Base ledger fee: {fee}, raised if it does not confirm.");
-    session.console.confirm_payment(&json!({ "amount": amount, "fee": fee }), text)?;
+    let max_fee = arguments.limits.max_fee.unwrap_or(PendingDeposit::compute_max_fee(amount, fee));
+    ensure!(fee <= max_fee, "the base ledger fee is {fee}, which exceeds --max-fee {max_fee}");
+    arguments.limits.apply_trust(&wallet).await;
 
     let lock = store.lock().await?;
-    let (mut coins, unfinished) =
-        (wallet.list_coins().await?, store.list::<PendingDeposit>(DEPOSITS)?);
-    coins.retain(|coin| {
-        !unfinished
-            .iter()
-            .any(|deposit| deposit.terms.inputs.contains(&coin.outpoint.to_protocol()))
-    });
+    let merge = sign_merge(&wallet, &store, amount.saturating_add(fee), fee).await?;
+    let mut text = format!(
+        "Depositing {amount}. Base ledger fee: {fee}, raised up to {max_fee} if it does not confirm."
+    );
+    let merge_fee = merge.as_ref().map(|_| fee);
+    text.extend(merge_fee.map(|fee| format!(" Merging the coins first costs another {fee}.")));
+    let quote = json!({ "amount": amount, "fee": fee, "max_fee": max_fee, "merge_fee": merge_fee });
+    session.console.confirm_payment(&quote, text)?;
+    if let Some(merge) = &merge {
+        wallet.get_client().broadcast_transaction(merge).await?;
+    }
+    let text = "Waiting for a quorum of operators and every cosigning watcher to sign the vault.";
+    session.console.print_progress(&json!({ "event": "certifying" }), text);
+    let coins = list_free_coins(&wallet, &store).await?;
     let deposit = wallet.certify_deposit(amount, fee, DepositPurpose::Balance, &coins).await;
-    let deposit = deposit.context("the deposit was not made, and no money has moved")?;
+    let deposit = PendingDeposit {
+        max_fee: Some(max_fee),
+        ..deposit.context("the deposit was not made, and no money has moved")?
+    };
     store.save(DEPOSITS, &get_txid(&deposit)?.to_string(), &deposit)?;
     drop(lock);
 
@@ -90,8 +114,13 @@ pub async fn resume_deposits(
     session: &Session,
     wallet: &Wallet,
     store: &Store,
+    limits: &Limits,
 ) -> anyhow::Result<()> {
-    let deposits = store.list(DEPOSITS)?;
+    limits.apply_trust(wallet).await;
+    let mut deposits = store.list::<PendingDeposit>(DEPOSITS)?;
+    for deposit in &mut deposits {
+        deposit.max_fee = limits.max_fee.or(deposit.max_fee);
+    }
     let results =
         join_all(deposits.iter().map(|deposit| finish_deposit(session, wallet, store, deposit)));
     results.await.into_iter().collect()
@@ -105,8 +134,19 @@ async fn finish_deposit(
 ) -> anyhow::Result<()> {
     let required_count = wallet.get_client().get_parameters().confirmations;
     let print_progress = |progress| {
-        let text = match progress {
-            DepositProgress::Broadcast { txid } => format!("Broadcast transaction {txid}"),
+        let text = match &progress {
+            DepositProgress::Broadcast { txid } => {
+                let deposit = PendingDeposit { is_broadcast: true, ..deposit.clone() };
+                session.console.warn_on_error(store.save(DEPOSITS, &txid.to_string(), &deposit));
+                format!("Broadcast transaction {txid}")
+            }
+            DepositProgress::FeeLimited { max_fee } => format!(
+                "Waiting for base fees to fall: they exceed the limit of {max_fee}, or the \
+                 wallet's coins. `tovana wallet resume --max-fee FEE` sets another limit."
+            ),
+            DepositProgress::Cancelling { reason } => {
+                format!("Cancelling the deposit on the base ledger: {reason}")
+            }
             DepositProgress::FeeBumped { fee } => format!("Added a fee of {fee}"),
             DepositProgress::Confirmed { confirmation_count } => {
                 format!("Confirmation {confirmation_count} of {required_count}")
@@ -121,16 +161,57 @@ async fn finish_deposit(
             &json!({ "txid": txid, "amount": amount }),
             format!("Credited {amount}"),
         )?,
-        Err(error @ ClientError::DepositConflict { .. }) => {
+        Err(error) if error.get_code() == Some(ErrorCode::InvalidDeposit) => {
             store.remove(DEPOSITS, &txid.to_string())?;
-            return Err(error.into());
+            return Err(error)
+                .context("the deposit was not made; run `tovana wallet deposit` again");
         }
         Err(error) => {
             return Err(error).context("the deposit is unfinished; run `tovana wallet resume`");
         }
     }
-    record_transaction(store, TransactionKind::Deposit, txid, amount)?;
+    session.console.warn_on_error(record_transaction(
+        store,
+        TransactionKind::Deposit,
+        txid,
+        amount,
+    ));
     store.remove(DEPOSITS, &txid.to_string())
+}
+
+impl Limits {
+    async fn apply_trust(&self, wallet: &Wallet) {
+        if let Some(watcher) = self.trust_watcher {
+            wallet.get_client().trust_watcher(watcher).await;
+        }
+    }
+}
+
+/// Lists the inputs of unfinished deposits, which no other transaction may spend.
+pub fn list_reserved_coins(store: &Store) -> anyhow::Result<Vec<OutPoint>> {
+    let deposits = store.list::<PendingDeposit>(DEPOSITS)?.into_iter();
+    Ok(deposits.flat_map(|deposit| deposit.terms.inputs).map(|input| input.to_bitcoin()).collect())
+}
+
+async fn list_free_coins(wallet: &Wallet, store: &Store) -> anyhow::Result<Vec<Coin>> {
+    let (mut coins, reserved) = (wallet.list_coins().await?, list_reserved_coins(store)?);
+    coins.retain(|coin| !reserved.contains(&coin.outpoint));
+    Ok(coins)
+}
+
+/// A deposit spends at most 64 coins, under one key. If those hold less than `required`, returns a
+/// transaction that makes one coin of it.
+async fn sign_merge(
+    wallet: &Wallet,
+    store: &Store,
+    required: Amount,
+    fee: Amount,
+) -> anyhow::Result<Option<Transaction>> {
+    if wallet.can_fund_deposit(&list_free_coins(wallet, store).await?, required) {
+        return Ok(None);
+    }
+    let output = TxOut::to_key(wallet.get_base_key().get_output_key(), required).to_bitcoin();
+    Ok(Some(wallet.sign_base_payment(vec![output], fee, &list_reserved_coins(store)?).await?))
 }
 
 fn get_txid(deposit: &PendingDeposit) -> anyhow::Result<Txid> {

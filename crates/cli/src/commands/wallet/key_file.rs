@@ -2,14 +2,18 @@
 //!
 //! The public keys are in the clear, so that commands that only read need no passphrase.
 
+use std::collections::BTreeSet;
+
 use anyhow::{anyhow, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::aead::Aead as _;
 use chacha20poly1305::{KeyInit as _, XChaCha20Poly1305};
 use serde::{Deserialize, Serialize};
-use tovana_chain::Keys;
+use tovana_keys::Keys;
+use tovana_keys::key_path::tweak_key;
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, FormatVersion};
+use unicode_normalization::UnicodeNormalization as _;
 
 /// The second recommended option of RFC 9106, section 4. `version` fixes these values.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
@@ -21,7 +25,10 @@ const ARGON2_LANES: u32 = 4;
 pub struct KeyFile {
     version: FormatVersion,
     pub address: Address,
-    pub base_key: OutputKey,
+    base_key: OutputKey,
+    /// Whether the base address is the descriptor's. Older wallets keep that of `base_key`.
+    #[serde(default)]
+    pub has_descriptor_address: bool,
     /// If false, the passphrase is empty.
     pub has_passphrase: bool,
     #[serde(with = "hex")]
@@ -36,12 +43,15 @@ impl KeyFile {
     pub fn encrypt_seed(seed: [u8; 32], passphrase: &str) -> anyhow::Result<Self> {
         let (keys, salt, nonce) =
             (Keys::from_seed(seed), rand::random(), rand::random::<[u8; 24]>());
+        // Keyboards differ in how they compose an accented letter. BIP 39 uses this form too.
+        let passphrase: String = passphrase.nfkd().collect();
         let encrypted_seed =
-            derive_cipher(passphrase, &salt)?.encrypt(&nonce.into(), seed.as_slice());
+            derive_cipher(&passphrase, &salt)?.encrypt(&nonce.into(), seed.as_slice());
         Ok(Self {
             version: FormatVersion::V1,
             address: keys.get_address(),
             base_key: keys.payout.get_output_key(),
+            has_descriptor_address: true,
             has_passphrase: !passphrase.is_empty(),
             salt,
             nonce,
@@ -50,7 +60,31 @@ impl KeyFile {
         })
     }
 
+    /// Returns the keys that may hold the wallet's base coins.
+    pub fn list_base_keys(&self) -> impl Iterator<Item = OutputKey> {
+        [self.base_key].into_iter().chain(tweak_key(self.base_key))
+    }
+
+    pub fn get_receiving_key(&self) -> OutputKey {
+        tweak_key(self.base_key).filter(|_| self.has_descriptor_address).unwrap_or(self.base_key)
+    }
+
+    /// Older key files are encrypted under the passphrase as it was typed, so each form is tried.
     pub fn decrypt_seed(&self, passphrase: &str) -> anyhow::Result<[u8; 32]> {
+        let normalized: String = passphrase.nfkd().collect();
+        let mut others = BTreeSet::from([
+            passphrase.to_owned(),
+            passphrase.nfc().collect(),
+            passphrase.nfd().collect(),
+        ]);
+        others.remove(&normalized);
+        let try_form = |result: anyhow::Result<_>, form: &String| {
+            result.or_else(|error| self.decrypt_with_exact(form).or(Err(error)))
+        };
+        others.iter().fold(self.decrypt_with_exact(&normalized), try_form)
+    }
+
+    fn decrypt_with_exact(&self, passphrase: &str) -> anyhow::Result<[u8; 32]> {
         let seed = derive_cipher(passphrase, &self.salt)?
             .decrypt(&self.nonce.into(), self.encrypted_seed.as_slice());
         let seed = seed.ok().and_then(|seed| seed.try_into().ok());
@@ -77,6 +111,18 @@ fn derive_cipher(passphrase: &str, salt: &[u8; 16]) -> anyhow::Result<XChaCha20P
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn passphrase_opens_new_and_older_files_in_either_normalization_form() {
+        let forms = ["Zo\u{eb}", "Zoe\u{308}"];
+        for (chosen, typed) in [(forms[0], forms[1]), (forms[1], forms[0])] {
+            let mut key_file = KeyFile::encrypt_seed([7; 32], chosen).unwrap();
+            assert_eq!(key_file.decrypt_seed(typed).unwrap(), [7; 32]);
+            let cipher = derive_cipher(chosen, &key_file.salt).unwrap();
+            key_file.encrypted_seed = cipher.encrypt(&key_file.nonce.into(), &[7; 32][..]).unwrap();
+            assert_eq!(key_file.decrypt_seed(typed).unwrap(), [7; 32]);
+        }
+    }
 
     #[test]
     fn decryption_requires_the_passphrase_and_the_original_address() {

@@ -1,6 +1,7 @@
 //! `tovana wallet`: the user's side.
 
 mod account;
+mod base_coins;
 mod console;
 mod deposit;
 mod history;
@@ -58,6 +59,8 @@ enum Command {
     Address,
     /// Show the mnemonic, from which `new --restore` recreates the wallet.
     Backup,
+    /// Show the secret descriptor with which another wallet can spend the base coins.
+    Descriptor,
     /// Replace the stored list of nodes with the network's current members.
     Refresh,
     /// Show the side balance, the base coins and unfinished work.
@@ -68,12 +71,14 @@ enum Command {
     Deposit(deposit::DepositArguments),
     /// Pay an address, or every row of a payroll CSV.
     Send(send::Arguments),
+    /// Pay a base ledger address from the base coins. Needs only the base ledger.
+    SendBase(base_coins::SendArguments),
     /// Move side balance to the base ledger. It becomes a forced exit if no operator pays.
     Withdraw(withdraw::WithdrawArguments),
     /// Withdraw with only the base ledger and a watcher.
     Exit(withdraw::ExitArguments),
     /// Finish every interrupted transfer, deposit and withdrawal.
-    Resume,
+    Resume(deposit::Limits),
     /// List sent and received operations, newest first.
     History(history::HistoryArguments),
     /// Print incoming payments as they become final.
@@ -95,14 +100,16 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
         Command::New(arguments) => setup::create_wallet(session, &arguments).await,
         Command::Address => setup::show_addresses(session),
         Command::Backup => setup::show_mnemonic(session),
+        Command::Descriptor => base_coins::show_descriptor(session),
         Command::Refresh => setup::refresh_nodes(session).await,
         Command::Balance(arguments) => account::show_balance(session, arguments).await,
         Command::Faucet(arguments) => deposit::request_coins(session, arguments).await,
         Command::Deposit(arguments) => deposit::start_deposit(session, arguments).await,
         Command::Send(arguments) => send::send_transfers(session, arguments).await,
+        Command::SendBase(arguments) => base_coins::send_coins(session, arguments).await,
         Command::Withdraw(arguments) => withdraw::start_withdrawal(session, arguments).await,
         Command::Exit(arguments) => withdraw::start_exit(session, arguments).await,
-        Command::Resume => resume_work(session).await,
+        Command::Resume(limits) => resume_work(session, &limits).await,
         Command::History(arguments) => history::show_history(session, arguments).await,
         Command::Watch(arguments) => account::watch_payments(session, arguments).await,
         Command::Receipt(arguments) => receipts::download_receipt(session, arguments).await,
@@ -110,17 +117,18 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
     }
 }
 
-/// The three kinds run side by side, and a failure of one does not abandon the others.
-async fn resume_work(session: &Session) -> anyhow::Result<()> {
+/// The kinds of work run side by side, and a failure of one does not abandon the others.
+async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Result<()> {
     session.load_key_file()?;
     if session.open_store(&session.create_client()?).list_unfinished()?.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }
     let (wallet, store) = session.open_wallet()?;
-    let (transfers, deposits, withdrawals) = tokio::join!(
+    let (transfers, payments, deposits, withdrawals) = tokio::join!(
         send::resume_transfers(session, wallet.clone(), &store),
-        deposit::resume_deposits(session, &wallet, &store),
+        base_coins::resume_payments(session, &wallet, &store),
+        deposit::resume_deposits(session, &wallet, &store, limits),
         withdraw::resume_withdrawals(session, &wallet, &store),
     );
-    transfers.and(deposits).and(withdrawals)
+    transfers.and(payments).and(deposits).and(withdrawals)
 }

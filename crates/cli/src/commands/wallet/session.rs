@@ -4,8 +4,8 @@ use std::io::{self, IsTerminal as _};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
-use tovana_chain::Keys;
 use tovana_client::{Client, Network, Wallet};
+use tovana_keys::Keys;
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::Options;
@@ -64,7 +64,7 @@ impl Session {
     }
 
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(self.load_network()?)?.with_timeout(self.options.timeout))
+        Ok(Client::new(self.load_network()?)?.with_strict_timeout(self.options.timeout))
     }
 
     pub fn open_store(&self, client: &Client) -> Store {
@@ -76,7 +76,7 @@ impl Session {
         let key_file = self.load_key_file()?;
         let client = self.create_client()?;
         let store = self.open_store(&client);
-        Ok((Wallet::new(client, Keys::from_seed(self.unlock_seed(&key_file)?)), store))
+        Ok((build_wallet(client, &key_file, self.unlock_seed(&key_file)?), store))
     }
 
     pub fn unlock_seed(&self, key_file: &KeyFile) -> anyhow::Result<[u8; 32]> {
@@ -96,6 +96,11 @@ impl Session {
             .with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Some(text.trim_end_matches(['\r', '\n']).to_owned()))
     }
+}
+
+pub fn build_wallet(client: Client, key_file: &KeyFile, seed: [u8; 32]) -> Wallet {
+    let wallet = Wallet::new(client, Keys::from_seed(seed));
+    if key_file.has_descriptor_address { wallet.with_descriptor_key() } else { wallet }
 }
 
 /// Reads a line from the terminal, without echo.

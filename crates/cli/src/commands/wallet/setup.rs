@@ -7,8 +7,8 @@ use std::io::{self, IsTerminal as _};
 use anyhow::{Context as _, anyhow, ensure};
 use bip39::Mnemonic;
 use serde_json::json;
-use tovana_chain::Keys;
 use tovana_client::{Client, Network, Wallet};
+use tovana_keys::Keys;
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::key_file::KeyFile;
@@ -48,7 +48,7 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
     if let Some(network) = &network {
         network.save(&session.directory.join(NETWORK_FILE_NAME))?;
     }
-    let (mut value, mut text) = describe_addresses(key_file.address, key_file.base_key);
+    let (mut value, mut text) = describe_addresses(key_file.address, key_file.get_receiving_key());
     if !arguments.restore {
         let mnemonic = Mnemonic::from_entropy(&seed)?;
         let grid = format_word_grid(&mnemonic);
@@ -67,8 +67,8 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
 }
 
 pub fn show_addresses(session: &Session) -> anyhow::Result<()> {
-    let KeyFile { address, base_key, .. } = session.load_key_file()?;
-    let (mut value, mut text) = describe_addresses(address, base_key);
+    let key_file = session.load_key_file()?;
+    let (mut value, mut text) = describe_addresses(key_file.address, key_file.get_receiving_key());
     if let Some(network) = session.find_network()? {
         let network_id = network.genesis.compute_network_id();
         text += &format!("\nNetwork       {network_id}");

@@ -14,6 +14,7 @@ use tovana_client::{PendingDeposit, PendingWithdrawal};
 use tovana_protocol::FormatVersion;
 use tovana_storage::{FileAccess, list_directory, write_file_atomically};
 
+use super::base_coins::BasePayment;
 use super::payroll_store::list_unfinished_payrolls;
 use crate::files::read_json;
 
@@ -22,6 +23,7 @@ use crate::files::read_json;
 pub struct Collection(&'static str);
 
 pub const ACCOUNT: Collection = Collection("account");
+pub const BASE_PAYMENTS: Collection = Collection("base-payments");
 pub const DEPOSITS: Collection = Collection("deposits");
 pub const WITHDRAWALS: Collection = Collection("withdrawals");
 pub const PAYROLLS: Collection = Collection("payrolls");
@@ -118,7 +120,9 @@ impl Store {
         let payrolls = list_unfinished_payrolls(self)?.into_iter();
         let deposits = self.list::<PendingDeposit>(DEPOSITS)?.into_iter();
         let withdrawals = self.list::<PendingWithdrawal>(WITHDRAWALS)?.into_iter();
+        let payments = self.list::<BasePayment>(BASE_PAYMENTS)?.into_iter();
         Ok((payrolls.map(|payroll| payroll.to_string()))
+            .chain(payments.map(|payment| format!("base payment of {}", payment.amount)))
             .chain(deposits.map(|deposit| format!("deposit of {}", deposit.terms.amount)))
             .chain(
                 withdrawals.map(|pending| format!("withdrawal of {}", pending.withdrawal.amount)),

@@ -1,0 +1,129 @@
+//! The wallet's base coins, which are under two keys: see [`Keys::get_descriptor_key`].
+//!
+//! [`Keys::get_descriptor_key`]: tovana_keys::Keys::get_descriptor_key
+
+use std::cmp::Reverse;
+
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, absolute, transaction};
+use tovana_base_client::{Coin, MAX_INPUT_COUNT};
+use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
+use tovana_protocol::Amount;
+
+use super::Wallet;
+use crate::ClientError;
+
+#[derive(Clone, Copy)]
+pub(super) struct OwnedCoin {
+    pub coin: Coin,
+    pub key: BaseKey,
+}
+
+impl Wallet {
+    /// Receives change under the key that a descriptor can express, in place of `keys.payout`.
+    #[must_use]
+    pub fn with_descriptor_key(self) -> Self {
+        Self { base_key: self.keys.get_descriptor_key(), ..self }
+    }
+
+    /// The key that receives change, and that owns the inputs of a deposit.
+    pub fn get_base_key(&self) -> &BaseKey {
+        &self.base_key
+    }
+
+    /// Lists the unspent coins of [`Self::get_base_key`], those in the mempool included.
+    pub async fn list_coins(&self) -> Result<Vec<Coin>, ClientError> {
+        self.client.list_coins(self.base_key.get_output_key()).await
+    }
+
+    /// Signs a transaction that pays `outputs` from any of the wallet's coins but `reserved`.
+    pub async fn sign_base_payment(
+        &self,
+        outputs: Vec<TxOut>,
+        fee: Amount,
+        reserved: &[OutPoint],
+    ) -> Result<Transaction, ClientError> {
+        let mut coins = self.list_owned_coins().await?;
+        coins.retain(|owned| !reserved.contains(&owned.coin.outpoint));
+        let inputs = select_coins(coins, sum_costs(&outputs, fee), MAX_INPUT_COUNT)?;
+        Ok(self.sign_spend(&inputs, outputs, fee))
+    }
+
+    /// Broadcasts a transaction with `outputs` at the current base fee.
+    pub(super) async fn post_outputs(
+        &self,
+        outputs: Vec<TxOut>,
+    ) -> Result<bitcoin::Txid, ClientError> {
+        let fee = self.client.quote_base_fee().await?;
+        let transaction = self.sign_base_payment(outputs, fee, &[]).await?;
+        self.client.broadcast_transaction(&transaction).await?;
+        Ok(transaction.compute_txid())
+    }
+
+    pub(super) fn list_base_keys(&self) -> [BaseKey; 2] {
+        [self.keys.payout, self.keys.get_descriptor_key()]
+    }
+
+    pub(super) async fn list_owned_coins(&self) -> Result<Vec<OwnedCoin>, ClientError> {
+        let mut owned = Vec::new();
+        for key in self.list_base_keys() {
+            let coins = self.client.list_coins(key.get_output_key()).await?.into_iter();
+            // A zero-value output is a connector or a root, never a coin.
+            let coins = coins.filter(|coin| coin.amount > bitcoin::Amount::ZERO);
+            owned.extend(coins.map(|coin| OwnedCoin { coin, key }));
+        }
+        Ok(owned)
+    }
+
+    /// `inputs` cover `outputs` and `fee`. The change goes last, or before a tag.
+    pub(super) fn sign_spend(
+        &self,
+        inputs: &[OwnedCoin],
+        mut outputs: Vec<TxOut>,
+        fee: Amount,
+    ) -> Transaction {
+        let value = sum_coins(inputs).saturating_sub(sum_costs(&outputs, fee)).to_bitcoin();
+        let has_tag = outputs.last().is_some_and(|last| last.script_pubkey.is_op_return());
+        let change = TxOut { value, script_pubkey: self.base_key.build_script() };
+        outputs.insert(outputs.len() - usize::from(has_tag), change);
+        let describe_input = |OwnedCoin { coin, key }: &OwnedCoin| {
+            let spent = TxOut { value: coin.amount, script_pubkey: key.build_script() };
+            (TxIn { previous_output: coin.outpoint, ..TxIn::default() }, spent)
+        };
+        let (input, spent): (_, Vec<_>) = inputs.iter().map(describe_input).unzip();
+        let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);
+        let mut transaction = Transaction { version, lock_time, input, output: outputs };
+        for (input_index, owned) in inputs.iter().enumerate() {
+            owned.key.sign_input(&mut transaction, input_index, &spent);
+        }
+        transaction
+    }
+}
+
+/// Takes the largest of `coins` until they hold `required`.
+pub(super) fn select_coins(
+    mut coins: Vec<OwnedCoin>,
+    required: Amount,
+    max_count: usize,
+) -> Result<Vec<OwnedCoin>, ClientError> {
+    coins.sort_by_key(|owned| (Reverse(owned.coin.amount), owned.coin.outpoint));
+    let mut total = Amount::ZERO;
+    let last_index = coins.iter().position(|owned| {
+        total = total.saturating_add(owned.coin.amount.to_protocol());
+        total >= required
+    });
+    let coin_count = 1 + last_index.ok_or(ClientError::InsufficientCoins { total, required })?;
+    if coin_count > max_count {
+        return Err(ClientError::TooManyCoins { required, coin_count, max_count });
+    }
+    coins.truncate(coin_count);
+    Ok(coins)
+}
+
+pub(super) fn sum_coins(coins: &[OwnedCoin]) -> Amount {
+    let amounts = coins.iter().map(|owned| owned.coin.amount.to_protocol());
+    amounts.fold(Amount::ZERO, Amount::saturating_add)
+}
+
+fn sum_costs(outputs: &[TxOut], fee: Amount) -> Amount {
+    outputs.iter().map(|output| output.value.to_protocol()).fold(fee, Amount::saturating_add)
+}

@@ -1,0 +1,218 @@
+//! Which cosigning watchers must have signed a vault, decided without trusting any quorum.
+//!
+//! A receipt for a vault's registration proves nothing against a quorum or a retired committee,
+//! which can certify any log. The client relies only on the genesis, on the watchers' own
+//! signatures, and on the base ledger:
+//!
+//! - A watcher is *established* if the genesis lists it, or an established watcher approved it.
+//! - Each established watcher must sign, unless it has signed a `Leave` or its lease has lapsed.
+//! - At least one established watcher with a live lease must sign.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use tokio::time::{Instant, timeout};
+use tovana_keys::ToProtocol as _;
+use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::{
+    Action, Address, Application, BaseHeight, Genesis, MAX_VAULT_SIGNERS, NetworkId, Role,
+    SignedAction, VaultCertificate,
+};
+
+use crate::api::{MAX_WATCHER_ACTIONS, route};
+use crate::{Client, ClientError, NodeClient};
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ROSTER_AGE: Duration = Duration::from_secs(60);
+const CONCURRENT_BLOCK_REQUESTS: usize = 4;
+
+/// Why a vault must not be funded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnsafeVault {
+    #[error("cosigning watcher {0} has a live lease, and did not sign the vault")]
+    MissingWatcher(Address),
+    #[error(
+        "no signer is a live cosigning watcher that the genesis or another watcher vouches for"
+    )]
+    NoWatcher,
+    #[error("the vault's certificate expired at base height {expiry}; the tip is {tip}")]
+    Expired { expiry: BaseHeight, tip: BaseHeight },
+}
+
+pub(crate) struct Watchers {
+    established: BTreeSet<Address>,
+    leavers: BTreeSet<Address>,
+    /// When the nodes were last asked for the watchers' actions.
+    request_time: Option<Instant>,
+    leases: BTreeMap<Address, LeaseSearch>,
+}
+
+/// What earlier searches of the base ledger found. A genesis lease starts at height 0.
+#[derive(Default)]
+struct LeaseSearch {
+    renewal_height: BaseHeight,
+    /// No block below this has a renewal that is still live.
+    next_height: BaseHeight,
+}
+
+impl Watchers {
+    pub fn new(genesis: &Genesis) -> Self {
+        let members = genesis.list_members(Role::CosigningWatcher);
+        Self {
+            established: members.map(|member| member.address).collect(),
+            leavers: BTreeSet::new(),
+            request_time: None,
+            leases: BTreeMap::new(),
+        }
+    }
+
+    /// Asks every node, because one honest answer is enough to reveal a watcher.
+    async fn refresh_roster(&mut self, client: &Client) {
+        let request_time = Instant::now();
+        let ask = async |node: &NodeClient| {
+            let actions = timeout(NODE_TIMEOUT, node.call(&route::LIST_WATCHER_ACTIONS, &[], &()));
+            actions.await.ok()?.ok()
+        };
+        for actions in join_all(client.get_nodes().iter().map(ask)).await.into_iter().flatten() {
+            for action in actions.iter().take(MAX_WATCHER_ACTIONS) {
+                self.apply_action(client.get_network_id(), action);
+            }
+        }
+        self.request_time = Some(request_time);
+    }
+
+    fn apply_action(&mut self, network_id: &NetworkId, signed: &SignedAction) {
+        match &signed.action {
+            Action::Join(application) if self.is_approved(network_id, application) => {
+                self.established.insert(application.member.address);
+            }
+            Action::Leave
+                if self.established.contains(&signed.sender)
+                    && signed.verify_signature(network_id) =>
+            {
+                self.leavers.insert(signed.sender);
+            }
+            _ => {}
+        }
+    }
+
+    fn is_approved(&self, network_id: &NetworkId, application: &Application) -> bool {
+        let digest = application.member.compute_approval_digest(network_id);
+        let approvals: BTreeMap<_, _> =
+            application.approvals.iter().take(MAX_VAULT_SIGNERS).copied().collect();
+        let has_approved = |watcher: &Address| {
+            approvals.get(watcher).is_some_and(|it| watcher.verify_signature(&digest.0, it))
+        };
+        application.member.role == Role::CosigningWatcher
+            && self.established.iter().any(has_approved)
+    }
+
+    async fn check_signers(
+        &mut self,
+        client: &Client,
+        certificate: &VaultCertificate,
+        tip: BaseHeight,
+    ) -> Result<(), ClientError> {
+        // A signature on the certificate shows as much as a renewal at its height.
+        let lease_blocks = client.get_parameters().cosigner_lease;
+        let is_recent = tip <= certificate.statement.base_height.add_blocks(lease_blocks);
+        let mut has_live_signer = false;
+        for watcher in self.established.clone() {
+            if certificate.signatures.iter().any(|(signer, _)| *signer == watcher) {
+                has_live_signer = has_live_signer
+                    || is_recent
+                    || self.has_live_lease(client, watcher, tip).await?;
+            } else if !self.leavers.contains(&watcher)
+                && self.has_live_lease(client, watcher, tip).await?
+            {
+                return Err(UnsafeVault::MissingWatcher(watcher).into());
+            }
+        }
+        has_live_signer.then_some(()).ok_or(UnsafeVault::NoWatcher.into())
+    }
+
+    /// Reads blocks from the tip down, because only whole blocks show that no renewal exists.
+    async fn has_live_lease(
+        &mut self,
+        client: &Client,
+        watcher: Address,
+        tip: BaseHeight,
+    ) -> Result<bool, ClientError> {
+        let (parameters, search) =
+            (client.get_parameters(), self.leases.entry(watcher).or_default());
+        let oldest_live = BaseHeight(tip.0.saturating_sub(parameters.cosigner_lease));
+        let heights = (search.next_height.max(oldest_live).0..=tip.0).rev();
+        let mut renewals = stream::iter(heights)
+            .map(|height| find_renewal(client, watcher, BaseHeight(height)))
+            .buffered(CONCURRENT_BLOCK_REQUESTS);
+        while search.renewal_height < oldest_live {
+            let Some(height) = renewals.try_next().await? else {
+                // A reorg may still add a renewal to the blocks that are not final.
+                search.next_height = BaseHeight(tip.0.saturating_sub(parameters.confirmations));
+                return Ok(false);
+            };
+            search.renewal_height = search.renewal_height.max(height.unwrap_or_default());
+        }
+        Ok(true)
+    }
+}
+
+/// Returns the height that `watcher`'s best renewal in the block at `height` counts for.
+async fn find_renewal(
+    client: &Client,
+    watcher: Address,
+    height: BaseHeight,
+) -> Result<Option<BaseHeight>, ClientError> {
+    let block = client.retry_base_request(|| client.get_base_client().get_block(height)).await?;
+    let block = block.ok_or_else(|| {
+        tovana_base_client::ClientError::Malformed(format!("height {height} has no block"))
+    })?;
+    let read_renewal = |transaction: &bitcoin::Transaction| {
+        let Tag::LeaseRenewal(renewal) = Tag::from_transaction(&transaction.to_protocol())? else {
+            return None;
+        };
+        let digest = LeaseRenewal::compute_signed_digest(client.get_network_id(), renewal.height);
+        let is_valid =
+            renewal.watcher == watcher && watcher.verify_signature(&digest.0, &renewal.signature);
+        let confirmations = client.get_parameters().confirmations;
+        renewal.get_effective_height(height, confirmations).filter(|_| is_valid)
+    };
+    Ok(block.txdata.iter().filter_map(read_renewal).max())
+}
+
+impl Client {
+    /// Treats `watcher` like one in the genesis. It is for a watcher that the operators appointed
+    /// alone, after all others fell silent. The address must not come from the operators.
+    pub async fn trust_watcher(&self, watcher: Address) {
+        self.watchers.lock().await.established.insert(watcher);
+    }
+
+    /// Checks that the vault may be funded now. The caller has verified `certificate`'s signatures.
+    pub(crate) async fn check_vault(
+        &self,
+        certificate: &VaultCertificate,
+    ) -> Result<(), ClientError> {
+        let (call_time, tip) = (Instant::now(), self.get_base_tip().await?);
+        // Leaves time to confirm the deposit, and to post a registration that was only on a fork.
+        let parameters = self.get_parameters();
+        let lifetime = parameters.certificate_lifetime;
+        let usable_blocks = lifetime - parameters.challenge_window.min(lifetime / 2);
+        let expiry = certificate.statement.base_height.add_blocks(usable_blocks);
+        if tip >= expiry {
+            return Err(UnsafeVault::Expired { expiry, tip }.into());
+        }
+        let mut watchers = self.watchers.lock().await;
+        if watchers.request_time.is_none_or(|time| time.elapsed() > MAX_ROSTER_AGE) {
+            watchers.refresh_roster(self).await;
+        }
+        match watchers.check_signers(self, certificate, tip).await {
+            Err(ClientError::UnsafeVault(_)) if watchers.request_time < Some(call_time) => {
+                watchers.refresh_roster(self).await;
+                watchers.check_signers(self, certificate, tip).await
+            }
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Deposits on a real base ledger, with operators that all lie: they offer vaults by any signers,
+//! and certify any registration.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{Transaction, TxOut};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::task::JoinHandle;
+use tovana_base::{AdminClient, BaseConfig, BaseNode, Congestion};
+use tovana_client::{Client, ClientError, DepositProgress, Network, PendingDeposit, Wallet};
+use tovana_keys::ToBitcoin as _;
+use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::*;
+
+use crate::mock::Behaviour::Honest;
+use crate::mock::{Chain, build_member, derive_keys, start_network};
+
+const OPERATORS: [(u8, Role); 3] = [(0, Role::Operator), (1, Role::Operator), (2, Role::Operator)];
+const WATCHER: u8 = 4;
+const SUCCESSOR: u8 = 50;
+const IMPOSTOR: u8 = 60;
+const AMOUNT: Amount = Amount(10_000);
+const FEE: Amount = Amount(100);
+const MISSING_WATCHER: &str = "has a live lease, and did not sign";
+const NO_WATCHER: &str = "no signer is a live cosigning watcher";
+
+struct Fixture {
+    client: Client,
+    wallet: Wallet,
+    chain: Arc<Mutex<Chain>>,
+    admin: AdminClient,
+    _base: BaseNode,
+}
+
+struct RunningDeposit {
+    task: JoinHandle<Result<(), ClientError>>,
+    progress: UnboundedReceiver<DepositProgress>,
+}
+
+fn build_coin(owner: u8, amount: u64) -> TxOut {
+    let script_pubkey = derive_keys(owner).payout.build_script();
+    TxOut { value: bitcoin::Amount::from_sat(amount), script_pubkey }
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let coins = vec![build_coin(200, 1_000_000), build_coin(WATCHER, 1_000_000)];
+        let base = BaseNode::start(BaseConfig::for_test(coins)).await.unwrap();
+        let (client, chain) = start_network(&[Honest; 5]).await;
+        let network = Network { base_url: base.get_url(), ..client.get_network().clone() };
+        let client = Client::new(network).unwrap().with_timeout(Duration::from_secs(2));
+        let wallet = Wallet::new(client.clone(), derive_keys(200));
+        Self { client, wallet, chain, admin: base.get_admin(), _base: base }
+    }
+
+    async fn certify_deposit(&self, watchers: &[u8]) -> Result<PendingDeposit, ClientError> {
+        let coins = self.wallet.list_coins().await?;
+        let smallest = *coins.iter().min_by_key(|coin| coin.amount).unwrap();
+        let watchers = watchers.iter().map(|&index| (index, Role::CosigningWatcher));
+        let tip = self.client.get_base_tip().await?;
+        self.chain.lock().vault_offer = (OPERATORS.into_iter().chain(watchers).collect(), tip);
+        self.wallet.certify_deposit(AMOUNT, FEE, DepositPurpose::Balance, &[smallest]).await
+    }
+
+    async fn expect_refusal(&self, watchers: &[u8], expected: &str) {
+        let error = self.certify_deposit(watchers).await.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+
+    fn publish_action(&self, signer: u8, sender: u8, action: Action) {
+        let key = derive_keys(signer).identity;
+        let signed = SignedAction::sign(self.client.get_network_id(), &key, 0, action);
+        let sender = derive_keys(sender).get_address();
+        self.chain.lock().watcher_actions.push(SignedAction { sender, ..signed });
+    }
+
+    /// Each approval is the index of its signer, and of the member that it names.
+    fn publish_join(&self, applicant: u8, approvals: &[(u8, u8)]) {
+        let member = build_member(applicant, Role::CosigningWatcher);
+        let digest = member.compute_approval_digest(self.client.get_network_id());
+        let sign_approval = |&(signer, named): &(u8, u8)| {
+            (derive_keys(named).get_address(), derive_keys(signer).identity.sign_digest(&digest))
+        };
+        let endpoint = Endpoint { url: String::new(), consensus_address: None };
+        let approvals = approvals.iter().map(sign_approval).collect();
+        let application = Application { member, endpoint, approvals };
+        self.publish_action(applicant, applicant, Action::Join(Box::new(application)));
+    }
+
+    async fn renew_lease(&self, signer: u8, watcher: u8) {
+        let (key, tip) = (derive_keys(signer).identity, self.client.get_base_tip().await.unwrap());
+        let renewal = LeaseRenewal::sign(self.client.get_network_id(), &key, tip);
+        let renewal = LeaseRenewal { watcher: derive_keys(watcher).get_address(), ..renewal };
+        let outputs = vec![Tag::LeaseRenewal(renewal).to_output().to_bitcoin()];
+        let poster = Wallet::new(self.client.clone(), derive_keys(WATCHER));
+        self.confirm_transaction(&poster.sign_base_payment(outputs, FEE, &[]).await.unwrap()).await;
+    }
+
+    async fn confirm_transaction(&self, transaction: &Transaction) {
+        self.client.broadcast_transaction(transaction).await.unwrap();
+        self.admin.mine_blocks(1).await.unwrap();
+    }
+
+    async fn expire_leases(&self) {
+        self.admin.mine_blocks(self.client.get_parameters().cosigner_lease + 1).await.unwrap();
+    }
+
+    async fn set_fee_rate(&self, rate: u64) {
+        let congestion = Congestion {
+            initial_fee_rate: rate,
+            fee_rate_increase_per_block: 0,
+            max_fee_rate: rate,
+        };
+        self.admin.set_congestion(Some(congestion)).await.unwrap();
+        self.admin.mine_blocks(1).await.unwrap();
+    }
+
+    fn start_deposit(&self, deposit: &PendingDeposit) -> RunningDeposit {
+        let (wallet, deposit) = (self.wallet.clone(), deposit.clone());
+        let (sender, progress) = unbounded_channel();
+        let report = move |progress| drop(sender.send(progress));
+        let task = tokio::spawn(async move { wallet.complete_deposit(&deposit, report).await });
+        RunningDeposit { task, progress }
+    }
+
+    /// Mines one block at a time until `future` completes.
+    async fn mine_until<T>(&self, future: impl Future<Output = T>) -> T {
+        let mine_blocks = async {
+            for _ in 0..300 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                self.admin.mine_blocks(1).await.unwrap();
+            }
+        };
+        tokio::select! {
+            output = future => output,
+            () = mine_blocks => panic!("the deposit made no progress in 300 blocks"),
+        }
+    }
+
+    async fn is_published(&self, deposit: &PendingDeposit) -> bool {
+        let txid = deposit.list_vaults().next().unwrap().outpoint.txid.to_bitcoin();
+        self.client.get_base_client().get_transaction(txid).await.unwrap().is_some()
+    }
+}
+
+impl RunningDeposit {
+    /// Returns the progress up to the first that `is_expected`.
+    async fn wait_for(
+        &mut self,
+        is_expected: fn(&DepositProgress) -> bool,
+    ) -> Vec<DepositProgress> {
+        let mut events = Vec::new();
+        while !events.last().is_some_and(is_expected) {
+            events.push(self.progress.recv().await.expect("the deposit is still running"));
+        }
+        events
+    }
+}
+
+#[tokio::test]
+async fn vault_without_the_live_watcher_is_refused_despite_a_receipt() {
+    let fixture = Fixture::start().await;
+    fixture.expect_refusal(&[], MISSING_WATCHER).await;
+
+    // The genesis lease is over, and the operators forge the watcher's approval and departure.
+    fixture.expire_leases().await;
+    fixture.renew_lease(WATCHER, WATCHER).await;
+    fixture.admin.mine_blocks(fixture.client.get_parameters().cosigner_lease - 1).await.unwrap();
+    fixture.publish_join(IMPOSTOR, &[(0, 0), (1, 1), (2, 2), (0, WATCHER)]);
+    fixture.publish_action(0, WATCHER, Action::Leave);
+    fixture.expect_refusal(&[IMPOSTOR], MISSING_WATCHER).await;
+    fixture.certify_deposit(&[WATCHER]).await.unwrap();
+}
+
+#[tokio::test]
+async fn committee_cannot_appoint_the_only_watcher() {
+    let fixture = Fixture::start().await;
+    // The wallet cannot tell this from a retired committee that signs a history of its own.
+    fixture.chain.lock().replace_committee(10..14);
+    fixture.expire_leases().await;
+    fixture.publish_join(IMPOSTOR, &[(0, 0), (1, 1), (2, 2), (0, WATCHER)]);
+    fixture.renew_lease(IMPOSTOR, IMPOSTOR).await;
+    fixture.expect_refusal(&[IMPOSTOR], NO_WATCHER).await;
+
+    fixture.client.trust_watcher(derive_keys(IMPOSTOR).get_address()).await;
+    fixture.certify_deposit(&[IMPOSTOR]).await.unwrap();
+}
+
+#[tokio::test]
+async fn approved_successor_is_required_and_replaces_a_watcher_that_left() {
+    let fixture = Fixture::start().await;
+    fixture.publish_join(SUCCESSOR, &[(WATCHER, WATCHER)]);
+    fixture.renew_lease(SUCCESSOR, SUCCESSOR).await;
+    fixture.expect_refusal(&[WATCHER], MISSING_WATCHER).await;
+
+    fixture.publish_action(WATCHER, WATCHER, Action::Leave);
+    fixture.certify_deposit(&[SUCCESSOR]).await.unwrap();
+    fixture.publish_join(SUCCESSOR + 1, &[(SUCCESSOR, SUCCESSOR)]);
+    fixture.publish_action(SUCCESSOR, SUCCESSOR, Action::Leave);
+    fixture.certify_deposit(&[SUCCESSOR + 1]).await.unwrap();
+}
+
+#[tokio::test]
+async fn silent_watcher_is_passed_over_until_it_renews_its_lease() {
+    let fixture = Fixture::start().await;
+    fixture.publish_join(SUCCESSOR, &[(WATCHER, WATCHER)]);
+    fixture.expire_leases().await;
+    fixture.renew_lease(IMPOSTOR, WATCHER).await;
+    let deposit = fixture.certify_deposit(&[SUCCESSOR]).await.unwrap();
+
+    fixture.renew_lease(WATCHER, WATCHER).await;
+    let error =
+        fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no broadcast")).await;
+    assert!(error.unwrap_err().to_string().contains(MISSING_WATCHER));
+    assert!(!fixture.is_published(&deposit).await);
+}
+
+#[tokio::test]
+async fn stale_certificate_is_never_broadcast() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    let resume_deposit = async || {
+        let result = fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no broadcast"));
+        result.await.unwrap_err().to_string()
+    };
+    fixture.expire_leases().await;
+    assert!(resume_deposit().await.contains(NO_WATCHER));
+    fixture.admin.mine_blocks(fixture.client.get_parameters().certificate_lifetime).await.unwrap();
+    fixture.renew_lease(WATCHER, WATCHER).await;
+    assert!(resume_deposit().await.contains("expired"));
+    assert!(!fixture.is_published(&deposit).await);
+}
+
+#[tokio::test]
+async fn evicted_deposit_is_cancelled_once_its_vault_is_unsafe() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.expire_leases().await;
+    let running = fixture.start_deposit(&PendingDeposit { is_broadcast: true, ..deposit });
+    let error = fixture.mine_until(running.task).await.unwrap().unwrap_err();
+    assert!(matches!(error, ClientError::DepositConflict { .. }), "{error}");
+    assert_eq!(fixture.wallet.list_coins().await.unwrap()[0].amount.to_sat(), 1_000_000 - 101);
+}
+
+#[tokio::test]
+async fn deposit_whose_input_was_replaced_fails() {
+    let fixture = Fixture::start().await;
+    let sign_split = async |fee| {
+        let outputs = vec![build_coin(200, 20_000)];
+        fixture.wallet.sign_base_payment(outputs, Amount(fee), &[]).await.unwrap()
+    };
+    let (parent, replacement) = (sign_split(10).await, sign_split(5_000).await);
+    fixture.client.broadcast_transaction(&parent).await.unwrap();
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.confirm_transaction(&replacement).await;
+    let error =
+        fixture.mine_until(fixture.start_deposit(&deposit).task).await.unwrap().unwrap_err();
+    assert!(matches!(error, ClientError::DepositOrphaned { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn deposit_without_change_is_bumped_up_to_its_fee_limit() {
+    let fixture = Fixture::start().await;
+    fixture.admin.request_coins(vec![build_coin(200, AMOUNT.0 + FEE.0)]).await.unwrap();
+    fixture.admin.mine_blocks(1).await.unwrap();
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    assert_eq!(deposit.terms.change_amount, Amount::ZERO);
+    fixture.set_fee_rate(5_000).await;
+
+    let mut running = fixture.start_deposit(&deposit);
+    let is_limited = |event: &_| matches!(event, DepositProgress::FeeLimited { .. });
+    let events = fixture.mine_until(running.wait_for(is_limited)).await;
+    assert_eq!(
+        events[1..],
+        [
+            DepositProgress::FeeBumped { fee: Amount(300) },
+            DepositProgress::FeeLimited { max_fee: Amount(400) }
+        ]
+    );
+    running.task.abort();
+
+    let mut running =
+        fixture.start_deposit(&PendingDeposit { max_fee: Some(Amount(50_000)), ..deposit });
+    let is_confirmed = |event: &_| matches!(event, DepositProgress::Confirmed { .. });
+    fixture.mine_until(running.wait_for(is_confirmed)).await;
+}
