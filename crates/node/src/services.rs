@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Extension;
-use tovana_replica::LedgerWithoutQuorum;
+use tovana_replica::{LedgerWithoutQuorum, get_settled_position};
 
 use crate::{Context, Service};
 
@@ -28,5 +28,17 @@ fn build_replica_services(context: &Context) -> Vec<Service> {
     let (router, context) =
         (tovana_replica::build_router(context.replica.clone()), context.clone());
     let fallback = LedgerWithoutQuorum(Arc::new(move || context.get_ledger_without_quorum()));
-    vec![Service::from_routes("side-ledger", router.layer(Extension(fallback)))]
+    vec![
+        Service::from_routes("side-ledger", router.layer(Extension(fallback))),
+        Service::from_task("settled-log", report_settled_positions),
+    ]
+}
+
+async fn report_settled_positions(context: Context) -> anyhow::Result<()> {
+    let mut views = context.settlement.watch_view();
+    loop {
+        let position = get_settled_position(&views.borrow_and_update().records);
+        context.replica.set_settled_position(position);
+        views.changed().await?;
+    }
 }

@@ -35,6 +35,7 @@ pub struct Config {
 }
 
 /// The node votes in every epoch whose committee lists `key`, and follows in the others.
+#[derive(Clone)]
 pub struct ConsensusConfig {
     pub key: SecretKey,
     pub listen_address: SocketAddr,

@@ -44,9 +44,9 @@ pub enum StoreError {
     #[error("side chain database has no {kind} {index}")]
     Missing { kind: &'static str, index: u64 },
     #[error(
-        "the snapshot is unusable, and the log cannot be replayed without the state of base height {0}; delete the replica directory to download the chain again"
+        "the log after segment {segment_count} needs the settled state of base height {height}"
     )]
-    MissingResumption(BaseHeight),
+    MissingResumption { segment_count: u64, height: BaseHeight },
     /// Not a fault: the node has just caught up.
     #[error("the history index is {segment_count} segments behind the log")]
     IndexBehind { segment_count: u64 },

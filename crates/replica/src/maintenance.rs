@@ -18,6 +18,9 @@ const MAX_SEGMENTS_PER_INDEX_RUN: u64 = 3_072;
 const INDEX_RUN_DELAY: Duration = Duration::from_secs(3);
 /// Long enough for the readers of a view and for consensus to have released its state.
 const STATE_RETENTION: Duration = Duration::from_millis(150);
+const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// Commits wait for a sync of the log, so a slow disk spends only a small share of its time on them.
+const SYNC_INTERVAL_PER_DURATION: u32 = 16;
 
 /// Holds the last reference to each replaced state, so that its nodes are freed here and not on a
 /// thread that votes or answers. Never returns.
@@ -52,10 +55,25 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
             _ = requests.wait_for(|count| *count > start) => {}
         }
         let end = chain.log.get_extent().count_contiguous().min(max_end);
-        let indexer = Arc::clone(&chain);
-        match run_blocking(move || indexer.index.insert_segments(&indexer.log, start..end)).await {
+        match chain
+            .run_write(move |chain| chain.index.insert_segments(&chain.log, start..end))
+            .await
+        {
             Ok(()) => chain.indexed_count.send_replace(end),
             Err(error) => return error,
         };
+    }
+}
+
+/// Makes the log durable, and notices a database whose background work has failed. Returns only then.
+pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
+    loop {
+        let (header, start) = (chain.get_view().header.clone(), Instant::now());
+        match chain.run_write(|chain| chain.log.sync().and(chain.index.flush())).await {
+            Ok(()) => chain.durable_header.send_replace(Some(header)),
+            Err(error) => return error,
+        };
+        tokio::time::sleep(MIN_SYNC_INTERVAL.max(SYNC_INTERVAL_PER_DURATION * start.elapsed()))
+            .await;
     }
 }

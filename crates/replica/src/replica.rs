@@ -1,24 +1,25 @@
 //! The handle through which a node uses the side chain, and the tasks behind it.
 
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::FutureExt;
 use prometheus_client::registry::Registry;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
+use tovana_ledger::schedule::LogPosition;
 use tovana_protocol::{Committee, Operation, OperationId, Receipt, Segment, encode};
 
-use crate::chain::{Chain, write_snapshots};
-use crate::consensus::{self, Participation};
-use crate::mempool::{self, Submission};
-use crate::sync::{self, Peers};
-use crate::{
-    Config, Failure, SettledLedger, StoreError, SubmitError, View, maintenance, run_blocking,
-};
+use crate::chain::Chain;
+use crate::consensus::Participation;
+use crate::mempool::Submission;
+use crate::sync::Peers;
+use crate::tasks::{FailureSignal, Tasks};
+use crate::{Config, Failure, SettledLedger, StoreError, SubmitError, View, run_blocking};
+
+const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Cheap to clone, and usable from any Tokio runtime. The tasks stop when the last clone drops.
 #[derive(Clone)]
@@ -30,25 +31,6 @@ pub struct Replica {
     tasks: TaskTracker,
     cancellation: CancellationToken,
     _cancel_on_drop: Arc<DropGuard>,
-}
-
-/// Holds the first fatal error of any task.
-#[derive(Clone, Default)]
-pub struct FailureSignal(Arc<SetOnce<Failure>>);
-
-impl FailureSignal {
-    pub fn report(&self, failure: Failure) {
-        tracing::error!(%failure, "the replica failed");
-        self.0.set(failure).ok();
-    }
-
-    pub fn check<T>(&self, result: Result<T, StoreError>) -> Option<T> {
-        result.map_err(|error| self.report(error.into())).ok()
-    }
-
-    fn report_panic(&self, task: &'static str) {
-        self.report(Failure::Task { task, reason: "panic".to_owned() });
-    }
 }
 
 impl Replica {
@@ -67,69 +49,52 @@ impl Replica {
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
             cancellation,
         };
-        let share = || (Arc::clone(&chain), peers.clone(), Arc::clone(&replica.participation));
-        let (follower, forwarder) = (share(), share());
-        replica.spawn("follower", sync::follow_peers(follower.0, follower.1, follower.2));
-        replica.spawn("forwarder", sync::forward_operations(forwarder.0, forwarder.1, forwarder.2));
-        replica.spawn("backfill", sync::fill_gaps(Arc::clone(&chain), peers.clone()));
-        replica.spawn("eviction", mempool::evict_stale_operations(Arc::clone(&chain)));
-        replica.spawn("release", maintenance::release_states(Arc::clone(&chain)));
-        replica.spawn("indexer", maintenance::update_index(Arc::clone(&chain)));
-        replica.spawn("snapshots", write_snapshots(Arc::clone(&chain)));
-        if let Some(consensus) = config.consensus {
-            let (directory, shared) = (config.data_directory.join("consensus"), share());
-            let (failure, cancellation) = (replica.failure.clone(), replica.cancellation.clone());
-            let token = replica.tasks.token();
-            let run = move || {
-                let run = || {
-                    consensus::run_operator(
-                        consensus,
-                        directory,
-                        shared,
-                        failure.clone(),
-                        cancellation,
-                    )
-                };
-                if std::panic::catch_unwind(AssertUnwindSafe(run)).is_err() {
-                    failure.report_panic("consensus");
-                }
-                drop(token);
-            };
-            std::thread::Builder::new()
-                .name("consensus".to_owned())
-                .spawn(run)
-                .map_err(StoreError::from)?;
-        }
+        let tasks = Tasks {
+            chain,
+            peers,
+            participation: Arc::clone(&replica.participation),
+            failure: replica.failure.clone(),
+            consensus: config.consensus,
+            journal_directory: config.data_directory.join("consensus"),
+        };
+        replica.tasks.spawn(tasks.supervise(replica.cancellation.clone()));
         Ok(replica)
-    }
-
-    fn spawn(&self, name: &'static str, task: impl Future<Output = StoreError> + Send + 'static) {
-        let (failure, cancellation) = (self.failure.clone(), self.cancellation.clone());
-        self.tasks.spawn(async move {
-            match cancellation.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await {
-                Some(Ok(error)) => failure.report(error.into()),
-                Some(Err(_)) => failure.report_panic(name),
-                None => {}
-            }
-        });
     }
 
     /// Stops every task and syncs the log. The files close when the last clone drops.
     pub async fn stop(&self) {
         self.cancellation.cancel();
         self.tasks.close();
-        self.tasks.wait().await;
         let chain = Arc::clone(&self.chain);
-        self.failure.check(run_blocking(move || chain.log.sync()).await);
+        let finish = async {
+            self.tasks.wait().await;
+            self.failure.check(run_blocking(move || chain.log.sync()).await);
+        };
+        // A write that waits for a failed compaction never returns.
+        let give_up = async {
+            self.failure.wait().await;
+            tokio::time::sleep(FAILED_STOP_TIMEOUT).await;
+        };
+        tokio::select! {
+            () = finish => {}
+            () = give_up => {}
+        }
     }
 
     pub async fn wait_for_failure(&self) -> Failure {
-        self.failure.0.wait().await.clone()
+        self.failure.wait().await
     }
 
     /// Until this is called, the replica waits at the end of forced progress.
     pub fn set_settled_ledger(&self, settled_ledger: SettledLedger) {
         self.chain.executor.settled_ledger.set(settled_ledger).ok();
+    }
+
+    /// Names the end of the settled log. A replica that has followed a fork of it rolls back.
+    pub fn set_settled_position(&self, position: LogPosition) {
+        self.chain.settled_position.send_if_modified(|current| {
+            current.replace(position.clone()).is_none_or(|previous| previous != position)
+        });
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {

@@ -14,9 +14,10 @@ use tokio::sync::watch;
 use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
-use tovana_protocol::{Genesis, NetworkId, SideHeight};
+use tovana_ledger::schedule::LogPosition;
+use tovana_protocol::{Genesis, Header, NetworkId, SideHeight};
 
-use self::recovery::{load_state, replay_log};
+use self::recovery::recover_state;
 use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
 use crate::execution::{Executor, HeadState};
@@ -24,7 +25,7 @@ use crate::mempool::Mempool;
 use crate::metrics::Metrics;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
-use crate::{Config, StoreError, Tuning, View, get_unix_time_ms, run_blocking};
+use crate::{Config, GenesisLoader, StoreError, Tuning, View, get_unix_time_ms, run_blocking};
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -48,6 +49,13 @@ pub struct Chain {
     pub indexed_count: watch::Sender<u64>,
     /// The number of segments that readers of `index` wait for.
     pub requested_count: watch::Sender<u64>,
+    /// The head as of the last sync of the log.
+    pub durable_header: watch::Sender<Option<Header>>,
+    /// The end of the settled log, once settlement has named it.
+    pub settled_position: watch::Sender<Option<LogPosition>>,
+    load_genesis_state: GenesisLoader,
+    /// Each write shares it, because a write outlives the cancellation of its task.
+    writes: Arc<tokio::sync::RwLock<()>>,
     view: watch::Sender<Arc<View>>,
     committee_changes: RwLock<Vec<CommitteeChange>>,
     start_time_ms: u64,
@@ -63,17 +71,14 @@ impl Chain {
         // The log's lock shows that no other process writes here.
         tovana_storage::remove_partial_files(&directory)?;
         let index = Index::open(&directory.join("index"))?;
-        let head = log.get_head()?;
-        let segment_count = log.get_extent().segment_count;
         let ledger_config = tovana_ledger::Config::from_genesis(&config.genesis);
         let snapshot_path = directory.join("snapshot");
         let executor = Arc::new(Executor::new(ledger_config, base, Arc::clone(&log), directory)?);
 
-        let (path, load_genesis) = (snapshot_path.clone(), Arc::clone(&config.load_genesis_state));
-        let state = run_blocking(move || load_state(&path, &*load_genesis, segment_count)).await?;
-        let snapshot_interval = config.tuning.snapshot_interval_operations;
-        let snapshots = Snapshots::new(snapshot_path, snapshot_interval, &state.log);
-        let state = replay_log(&executor, state, segment_count).await?;
+        let snapshots = Snapshots::new(snapshot_path, config.tuning.snapshot_interval_operations);
+        let load_genesis_state = Arc::clone(&config.load_genesis_state);
+        let state = recover_state(&executor, &log, &snapshots, &load_genesis_state).await?;
+        let head = log.get_head()?;
         executor.has_replayed_log.store(true, Ordering::Release);
 
         let committee_changes = log.list_committee_changes()?;
@@ -87,6 +92,10 @@ impl Chain {
             // After a power loss the index may be ahead. The log grows back to the same segments.
             indexed_count: watch::Sender::new(index.get_segment_count()?),
             requested_count: watch::Sender::new(0),
+            durable_header: watch::Sender::default(),
+            settled_position: watch::Sender::default(),
+            load_genesis_state,
+            writes: Arc::default(),
             view: watch::Sender::new(Arc::new(view)),
             committee_changes: RwLock::new(committee_changes),
             start_time_ms: get_unix_time_ms(),
@@ -136,8 +145,21 @@ impl Chain {
         commits: Vec<Commit>,
         head: HeadState,
     ) -> Result<bool, StoreError> {
-        let chain = Arc::clone(self);
-        run_blocking(move || chain.append(previous, jump, &commits, head)).await
+        self.run_write(move |chain| chain.append(previous, jump, &commits, head)).await
+    }
+
+    /// Runs `write` off the async threads. A rollback waits for it.
+    pub async fn run_write<T: Send + 'static>(
+        self: &Arc<Self>,
+        write: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (chain, guard) = (Arc::clone(self), Arc::clone(&self.writes).read_owned().await);
+        run_blocking(move || (write(&chain), guard).0).await
+    }
+
+    fn publish_view(&self, view: View) {
+        self.metrics.record_view(&view, self.mempool.count_operations());
+        self.view.send_replace(Arc::new(view));
     }
 
     fn append(
@@ -179,8 +201,7 @@ impl Chain {
             self.committee_changes.write().extend(changes);
         }
         let view = View::new(&self.genesis, Some(last.record.clone()), head, epoch);
-        self.metrics.record_view(&view, self.mempool.count_operations());
-        self.view.send_replace(Arc::new(view));
+        self.publish_view(view);
         self.mempool
             .remove_executed(first_index, commits.iter().flat_map(|commit| &commit.segments));
         self.snapshots.schedule_if_due(&previous, &first.record);

@@ -1,36 +1,112 @@
-//! Rebuilds the state at start-up, from the newest snapshot and the log after it.
+//! Rebuilds the state from the newest snapshot and the log after it, at start-up and for a rollback.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tovana_state::Tree;
+use tovana_protocol::SideHeight;
 
-use crate::StoreError;
+use super::Chain;
+use super::snapshots::Snapshots;
 use crate::execution::{ChainState, Executor, LogState};
+use crate::store::Log;
 use crate::store::snapshot::Snapshot;
+use crate::{GenesisLoader, StoreError, View, run_blocking};
 
 const SEGMENTS_PER_REPLAY: u64 = 256;
 
-/// A snapshot only saves time, so one that is damaged or ahead of the log is ignored.
-pub(super) fn load_state(
-    path: &Path,
-    load_genesis: &dyn Fn() -> io::Result<Tree>,
+impl Chain {
+    /// Returns to the last block that is known to have settled. No task may be running.
+    pub async fn roll_back(self: &Arc<Self>, settled_height: SideHeight) -> Result<(), StoreError> {
+        drop(self.writes.write().await);
+        let head = self.log.find_last_header(self.log.get_settled_count()?, settled_height)?;
+        let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
+        tracing::error!(
+            segment_count,
+            "the followed log is a fork of the settled one; rolling back"
+        );
+        let state = load_state(&self.snapshots, &self.load_genesis_state, segment_count).await?;
+        let state = replay_log(&self.executor, state, segment_count).await?;
+        self.run_write(move |chain| {
+            // What derives from the fork goes first, so that a crash leaves none of it behind.
+            chain.index.clear()?;
+            chain.indexed_count.send_replace(0);
+            chain.requested_count.send_replace(0);
+            chain.log.truncate(head.as_ref())?;
+            let changes = chain.log.list_committee_changes()?;
+            let view = View::new(&chain.genesis, head, state.into(), changes.len() as u64);
+            *chain.committee_changes.write() = changes;
+            chain.publish_view(view);
+            chain.metrics.rollbacks.inc();
+            Ok(())
+        })
+        .await
+    }
+
+    pub fn has_rolled_back(&self) -> bool {
+        self.metrics.rollbacks.get() > 0
+    }
+}
+
+/// Returns the state at the head. Without a snapshot, the log cannot be replayed across a gap or a
+/// past resumption. It then ends there, and peers supply the rest again.
+pub(super) async fn recover_state(
+    executor: &Arc<Executor>,
+    log: &Log,
+    snapshots: &Snapshots,
+    load_genesis: &GenesisLoader,
+) -> Result<ChainState, StoreError> {
+    loop {
+        let extent = log.get_extent().clone();
+        let state = load_state(snapshots, load_genesis, extent.segment_count).await?;
+        let start = state.log.get_segment_count();
+        let segment_count = if extent.gap.as_ref().is_some_and(|gap| start < gap.end) {
+            extent.count_contiguous()
+        } else {
+            match replay_log(executor, state, extent.segment_count).await {
+                Err(StoreError::MissingResumption { segment_count, .. }) => segment_count,
+                result => return result,
+            }
+        };
+        tracing::warn!(segment_count, "dropping the part of the log that cannot be replayed");
+        log.truncate(log.find_last_header(segment_count, SideHeight(u64::MAX))?.as_ref())?;
+    }
+}
+
+async fn load_state(
+    snapshots: &Snapshots,
+    load_genesis: &GenesisLoader,
     segment_count: u64,
-) -> io::Result<ChainState> {
+) -> Result<ChainState, StoreError> {
+    let (path, load_genesis) = (snapshots.path.clone(), Arc::clone(load_genesis));
+    let state = run_blocking(move || match load_snapshot(&path, segment_count)? {
+        Some(state) => Ok(state),
+        None => load_genesis().map(|tree| ChainState { tree, log: LogState::default() }),
+    })
+    .await?;
+    snapshots.reset_schedule(&state.log);
+    Ok(state)
+}
+
+/// A snapshot only saves time. One that is ahead of the log is deleted, since it may be of a fork.
+fn load_snapshot(path: &Path, segment_count: u64) -> std::io::Result<Option<ChainState>> {
     match Snapshot::load(path) {
         Ok(snapshot) if snapshot.state.log.get_segment_count() <= segment_count => {
-            return Ok(snapshot.state);
+            return Ok(Some(snapshot.state));
+        }
+        Ok(_) => {
+            tracing::warn!(segment_count, "deleting a snapshot that is ahead of the log");
+            std::fs::remove_file(path)?;
+            path.parent().map(|parent| std::fs::File::open(parent)?.sync_all()).transpose()?;
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(error) => tracing::warn!(%error, "ignoring an unreadable snapshot"),
-        Ok(_) => tracing::warn!(segment_count, "ignoring a snapshot that is ahead of the log"),
     }
-    Ok(ChainState { tree: load_genesis()?, log: LogState::default() })
+    Ok(None)
 }
 
 /// Executes the stored segments up to `segment_count`, and reads each range during the one before.
-pub(super) async fn replay_log(
+async fn replay_log(
     executor: &Arc<Executor>,
     mut state: ChainState,
     segment_count: u64,

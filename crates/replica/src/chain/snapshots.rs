@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tovana_ledger::Queries;
 
 use super::Chain;
 use crate::execution::LogState;
 use crate::store::HeaderRecord;
 use crate::store::snapshot::Snapshot;
-use crate::{StoreError, View, run_blocking};
+use crate::{StoreError, View};
 
 /// What replaying a segment costs besides its operations, in operations.
 const SEGMENT_WEIGHT: u64 = 16;
@@ -30,6 +31,7 @@ pub struct Snapshots {
     saved_segment_count: Mutex<u64>,
 }
 
+#[derive(Default)]
 struct Schedule {
     /// The weight of the log at the last snapshot.
     last_weight: u64,
@@ -38,16 +40,22 @@ struct Schedule {
 }
 
 impl Snapshots {
-    /// `log` is that of the snapshot at `path`, or empty.
-    pub(super) fn new(path: PathBuf, min_interval_operations: u64, log: &LogState) -> Self {
-        let schedule = Schedule { last_weight: weigh_log(log), next_time: Some(Instant::now()) };
+    pub(super) fn new(path: PathBuf, min_interval_operations: u64) -> Self {
         Self {
             path,
             min_interval_operations,
-            schedule: Mutex::new(schedule),
+            schedule: Mutex::default(),
             pending: watch::Sender::new(None),
             saved_segment_count: Mutex::new(0),
         }
+    }
+
+    /// `log` is that of the snapshot on disk, or empty.
+    pub(super) fn reset_schedule(&self, log: &LogState) {
+        *self.schedule.lock() =
+            Schedule { last_weight: weigh_log(log), next_time: Some(Instant::now()) };
+        *self.saved_segment_count.lock() = log.get_segment_count();
+        self.pending.send_replace(None);
     }
 
     /// A snapshot is due once replaying the log would cost about as much as writing one. `next` is
@@ -57,7 +65,7 @@ impl Snapshots {
         let (weight, mut schedule) = (weigh_log(&previous.log), self.schedule.lock());
         let is_proved = next.parent_state.segment_count == previous.header.segment_count;
         if is_proved
-            && weight >= schedule.last_weight + interval
+            && weight >= schedule.last_weight.saturating_add(interval)
             && schedule.next_time.take_if(|time| *time <= Instant::now()).is_some()
         {
             schedule.last_weight = weight;
@@ -89,13 +97,14 @@ pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
     loop {
         requests.wait_for(Option::is_some).await.ok();
         let Some(snapshot) = chain.snapshots.pending.send_replace(None) else { continue };
-        let (writer, start) = (Arc::clone(&chain), Instant::now());
-        let write = move || {
+        let start = Instant::now();
+        let write = move |chain: &Chain| {
             // A snapshot that is ahead of the log would be useless after a power loss.
-            writer.log.sync()?;
-            writer.snapshots.save_snapshot(&snapshot)
+            chain.log.sync()?;
+            chain.snapshots.save_snapshot(&snapshot)?;
+            chain.executor.remove_settled_ledgers(snapshot.state.tree.get_imported_height())
         };
-        if let Err(error) = run_blocking(write).await {
+        if let Err(error) = chain.run_write(write).await {
             return error;
         }
         let delay = MAX_DELAY.min(DELAY_FACTOR * start.elapsed());
@@ -104,5 +113,5 @@ pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
 }
 
 fn weigh_log(log: &LogState) -> u64 {
-    log.operation_count + SEGMENT_WEIGHT * log.get_segment_count()
+    log.operation_count.saturating_add(SEGMENT_WEIGHT.saturating_mul(log.get_segment_count()))
 }

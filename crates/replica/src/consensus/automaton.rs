@@ -22,7 +22,7 @@ use super::blocks::{BlockId, BlockStore};
 use super::broadcast::Broadcaster;
 use super::convert::to_consensus_digest;
 use super::leaders::Leaders;
-use crate::replica::FailureSignal;
+use crate::tasks::FailureSignal;
 
 #[derive(Clone)]
 pub struct Automaton {

@@ -5,7 +5,6 @@
 //! only when the log is durable beyond it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use commonware_consensus::Viewable;
 use tokio::sync::broadcast::{self, error::RecvError};
@@ -17,13 +16,12 @@ use super::blocks::{BlockId, BlockStore};
 use super::convert::{Finalization, to_certificate};
 use super::journal::Journal;
 use super::speculation::{Ancestry, Executed, Speculation};
+use crate::StoreError;
 use crate::execution::HeadState;
 use crate::store::{Commit, HeaderRecord};
-use crate::{StoreError, run_blocking};
 
 /// Older ones are dropped, because a later finalization covers them.
 pub const MAX_QUEUED_FINALIZATIONS: usize = 256;
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// The views below the head whose blocks are kept for peers that are slightly behind.
 pub const RETAINED_VIEWS: u64 = 48;
 /// Consensus is keeping up if it finalizes views that are at most this far behind the chain.
@@ -50,13 +48,14 @@ impl Delivery {
         }
     }
 
-    pub async fn release_journal(&self) -> Result<(), StoreError> {
+    pub async fn release_journal(&self) -> ! {
+        let mut headers = self.operator.chain.durable_header.subscribe();
         loop {
-            let chain = Arc::clone(&self.operator.chain);
-            let head_view = self.speculation.get_head_id(&chain.get_view()).view;
-            run_blocking(move || chain.log.sync()).await?;
-            self.journal.release_below(head_view.saturating_sub(RETAINED_VIEWS));
-            tokio::time::sleep(SYNC_INTERVAL).await;
+            let header = headers.borrow_and_update().clone();
+            if let Some(header) = header.filter(|it| it.epoch == self.speculation.get_epoch()) {
+                self.journal.release_below(header.view.saturating_sub(RETAINED_VIEWS));
+            }
+            headers.changed().await.ok();
         }
     }
 

@@ -46,7 +46,7 @@ use tokio_util::sync::CancellationToken;
 use tovana_protocol::{Address, Committee, NetworkId, SecretKey, get_consensus_namespace};
 
 use self::activity::VoteLog;
-pub use self::block::Block;
+pub use self::block::{Block, MAX_BLOCK_BYTES};
 use self::convert::{to_private_key, to_public_key};
 pub use self::interceptor::Interceptor;
 pub use self::manifest::Manifest;
@@ -54,8 +54,8 @@ use self::network::Network;
 pub use self::shards::{Coding, Commitment, ShardSets};
 use self::storage::{Storage, describe_failure};
 use crate::chain::Chain;
-use crate::replica::FailureSignal;
 use crate::sync::Peers;
+use crate::tasks::FailureSignal;
 use crate::{ConsensusConfig, Failure};
 
 type Scheme = simplex::scheme::ed25519::Scheme;

@@ -108,6 +108,16 @@ impl Executor {
         state: ChainState,
         segments: &[Arc<CheckedSegment>],
     ) -> Result<Execution, StoreError> {
+        self.execute_after(state, &[], segments).await
+    }
+
+    /// The same, for a `state` whose last segments, `ancestors`, are not on their way into the log.
+    pub async fn execute_after(
+        self: &Arc<Self>,
+        state: ChainState,
+        ancestors: &[Arc<CheckedSegment>],
+        segments: &[Arc<CheckedSegment>],
+    ) -> Result<Execution, StoreError> {
         self.wait_for_imports(&state.tree, segments).await?;
         let first_index = state.log.get_segment_count();
         let mut execution = Execution { state, violation: None };
@@ -119,8 +129,11 @@ impl Executor {
                 self.run(move || executor.apply_until_resumption(execution, &remaining)).await?;
             applied_count = (execution.state.log.get_segment_count() - first_index) as usize;
             if let Some(progress) = resumption {
-                let applied = &segments[..applied_count];
-                execution.state.tree = self.resume(&progress, first_index, applied).await?;
+                let (applied, remaining) = segments.split_at(applied_count);
+                let stored_count = first_index - ancestors.len() as u64;
+                let unstored = [ancestors, applied].concat();
+                execution.state.tree = self.resume(&progress, stored_count, &unstored).await?;
+                self.wait_for_imports(&execution.state.tree, remaining).await?;
             }
         }
         Ok(execution)
@@ -160,7 +173,7 @@ impl Executor {
         .await
     }
 
-    async fn wait_for_imports(
+    pub async fn wait_for_imports(
         &self,
         tree: &Tree,
         segments: &[Arc<CheckedSegment>],

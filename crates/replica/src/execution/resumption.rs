@@ -19,6 +19,7 @@ use crate::segment::CheckedSegment;
 use crate::{StoreError, run_blocking};
 
 const SEGMENTS_PER_READ: u64 = 256;
+const FILE_PREFIX: &str = "resumption-";
 
 impl Executor {
     /// `unstored` are the segments from `first_index` up to the import that ends forced progress.
@@ -29,7 +30,7 @@ impl Executor {
         unstored: &[Arc<CheckedSegment>],
     ) -> Result<Tree, StoreError> {
         tracing::info!(height = %progress.height, "forced progress ended; adopting its order");
-        let mut tree = self.load_settled_ledger(progress.height).await?;
+        let mut tree = self.load_settled_ledger(progress.height, first_index).await?;
         self.log.wait_for_extent(|extent| extent.count_contiguous() >= first_index).await;
         let mut index = progress.segment_count;
         while index < first_index {
@@ -47,6 +48,8 @@ impl Executor {
         first_index: u64,
         segments: Vec<Arc<CheckedSegment>>,
     ) -> Result<Tree, StoreError> {
+        // An import that was out of order in the log may be the next one now.
+        self.wait_for_imports(&tree, &segments).await?;
         let executor = Arc::clone(self);
         self.run(move || {
             let mut overlay = Overlay::new(tree);
@@ -59,19 +62,38 @@ impl Executor {
         .await
     }
 
-    /// Keeps a copy on disk, because a restart replays the log before settlement is running.
-    async fn load_settled_ledger(&self, height: BaseHeight) -> Result<Tree, StoreError> {
-        let path = self.directory.join(format!("resumption-{height}"));
-        match File::open(&path) {
-            Ok(file) => {
-                let tree = run_blocking(|| Tree::read_snapshot(BufReader::new(file))).await;
-                return Ok(tree.map_err(std::io::Error::other)?);
+    /// Deletes the copies up to `max_height`, which a snapshot has made unnecessary.
+    pub fn remove_settled_ledgers(&self, max_height: BaseHeight) -> Result<(), StoreError> {
+        for entry in std::fs::read_dir(&self.directory)? {
+            let name = entry?.file_name();
+            let height =
+                name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX)?.parse().ok());
+            if height.is_some_and(|height| BaseHeight(height) <= max_height) {
+                std::fs::remove_file(self.directory.join(name))?;
             }
+        }
+        Ok(())
+    }
+
+    /// Keeps a copy on disk, because a restart replays the log before settlement is running.
+    async fn load_settled_ledger(
+        &self,
+        height: BaseHeight,
+        segment_count: u64,
+    ) -> Result<Tree, StoreError> {
+        let path = self.directory.join(format!("{FILE_PREFIX}{height}"));
+        match File::open(&path) {
+            Ok(file) => match run_blocking(|| Tree::read_snapshot(BufReader::new(file))).await {
+                Ok(tree) => return Ok(tree),
+                Err(error) => {
+                    tracing::warn!(%height, %error, "ignoring an unreadable settled state")
+                }
+            },
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error.into()),
         }
         if !self.has_replayed_log.load(Ordering::Acquire) {
-            return Err(StoreError::MissingResumption(height));
+            return Err(StoreError::MissingResumption { segment_count, height });
         }
         let tree = self.settled_ledger.wait().await(height).await;
         run_blocking(move || {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fjall::compaction::Leveled;
-use fjall::{Database, Guard, Keyspace, Slice};
+use fjall::{Database, Guard, Keyspace, PersistMode, Slice};
 use tovana_protocol::{Action, Address, Operation, OperationId, decode};
 
 use super::{Log, MIB, build_keyspace_options, open_database, read_value};
@@ -36,11 +36,31 @@ pub struct Index {
 }
 
 impl Index {
+    /// Starts again from an empty index if the stored one is unreadable. The caller must hold the log.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        Self::open_stored(directory).or_else(|error| {
+            tracing::warn!(%error, "rebuilding the history index");
+            std::fs::remove_dir_all(directory)?;
+            Self::open_stored(directory)
+        })
+    }
+
+    fn open_stored(directory: &Path) -> Result<Self, StoreError> {
         let database = open_database(directory)?;
         let build_options = || build_keyspace_options().compaction_strategy(build_strategy());
         let entries = database.keyspace("entries", build_options)?;
-        Ok(Self { database, entries })
+        let index = Self { database, entries };
+        index.get_segment_count().map(|_| index)
+    }
+
+    /// Fails if any earlier write or compaction has failed.
+    pub fn flush(&self) -> Result<(), StoreError> {
+        Ok(self.database.persist(PersistMode::Buffer)?)
+    }
+
+    pub fn clear(&self) -> Result<(), StoreError> {
+        self.entries.clear()?;
+        Ok(self.database.persist(PersistMode::SyncData)?)
     }
 
     /// Returns the number of indexed segments.

@@ -24,6 +24,7 @@ use crate::segment::HashedSegment;
 
 pub(super) const HEAD_KEY: &[u8] = b"head";
 pub(super) const GAP_KEY: &[u8] = b"gap";
+const SETTLED_KEY: &[u8] = b"settled";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeaderRecord {
@@ -73,7 +74,7 @@ pub struct Log {
     pub(super) headers: Keyspace,
     /// Epoch to the [`CommitteeChange`] that ended it.
     pub(super) epochs: Keyspace,
-    /// The head, the gap, and the index of each segment with an invalid signature.
+    /// The head, the gap, the settled count, and the index of each segment with an invalid signature.
     pub(super) metadata: Keyspace,
     /// Log root, segment count and index to the segment and its proof.
     forks: Keyspace,
@@ -126,6 +127,62 @@ impl Log {
         index: u64,
     ) -> impl Iterator<Item = Result<HeaderRecord, StoreError>> + use<> {
         self.headers.range(index.saturating_add(1).to_be_bytes()..).map(decode_entry)
+    }
+
+    /// Returns the newest header that adds a segment, and is within both limits and before any gap.
+    pub fn find_last_header(
+        &self,
+        max_segment_count: u64,
+        max_height: SideHeight,
+    ) -> Result<Option<HeaderRecord>, StoreError> {
+        let max_segment_count = max_segment_count.min(self.get_extent().count_contiguous());
+        for entry in self.headers.range(..=max_segment_count.to_be_bytes()).rev() {
+            let record: HeaderRecord = decode_entry(entry)?;
+            if record.certified.header.height <= max_height {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the number of segments that are known to be those of the settled log.
+    pub fn get_settled_count(&self) -> Result<u64, StoreError> {
+        Ok(read_value(&self.metadata, SETTLED_KEY)?.unwrap_or(0))
+    }
+
+    pub fn set_settled_count(&self, segment_count: u64) -> Result<(), StoreError> {
+        Ok(self.metadata.insert(SETTLED_KEY, encode(&segment_count))?)
+    }
+
+    /// Durably removes all that follows `head`, which [`Self::find_last_header`] returned.
+    pub fn truncate(&self, head: Option<&HeaderRecord>) -> Result<(), StoreError> {
+        let segment_count = head.map_or(0, |head| head.certified.header.segment_count);
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        // Merkle nodes stay, because no reader reaches one before it is overwritten.
+        for entry in self.segments.range(segment_count.to_be_bytes()..) {
+            let key = entry.key()?;
+            batch.remove(&self.metadata, key.clone());
+            batch.remove(&self.segments, key);
+        }
+        for entry in self.headers.range((segment_count + 1).to_be_bytes()..) {
+            batch.remove(&self.headers, entry.key()?);
+        }
+        for CommitteeChange { certified_header, .. } in self.list_committee_changes()? {
+            if certified_header.header.segment_count > segment_count {
+                batch.remove(&self.epochs, certified_header.header.epoch.to_be_bytes());
+            }
+        }
+        batch.remove(&self.metadata, GAP_KEY);
+        let settled_count = segment_count.min(self.get_settled_count()?);
+        batch.insert(&self.metadata, SETTLED_KEY, encode(&settled_count));
+        match head {
+            Some(head) => batch.insert(&self.metadata, HEAD_KEY, encode(head)),
+            None => batch.remove(&self.metadata, HEAD_KEY),
+        }
+        batch.commit()?;
+        self.recent_segments.write().clear();
+        self.extent.send_replace(Extent { segment_count, gap: None });
+        Ok(())
     }
 
     pub fn get_committee_change(&self, epoch: u64) -> Result<Option<CommitteeChange>, StoreError> {

@@ -3,6 +3,7 @@
 mod batch;
 mod index;
 mod log;
+mod repair;
 pub mod snapshot;
 
 use std::path::Path;
@@ -15,7 +16,7 @@ use tovana_storage::create_atomically;
 
 pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index};
-pub use self::log::{Cursor, Gap, HeaderRecord, Log};
+pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log};
 use crate::StoreError;
 
 const MIB: u64 = 1024 * 1024;
@@ -24,13 +25,20 @@ fn open_database(directory: &Path) -> Result<Database, StoreError> {
     create_atomically(directory, |path| {
         Database::builder(path).worker_threads(1).open().map(drop)
     })?;
-    Ok(Database::builder(directory)
-        .cache_size(8 * MIB)
-        .max_journaling_size(128 * MIB)
-        // Keys, signatures and digests do not compress.
-        .journal_compression(CompressionType::None)
-        .worker_threads(1)
-        .open()?)
+    let open = || {
+        Database::builder(directory)
+            .cache_size(8 * MIB)
+            .max_journaling_size(128 * MIB)
+            // Keys, signatures and digests do not compress.
+            .journal_compression(CompressionType::None)
+            .worker_threads(1)
+            .open()
+    };
+    match open() {
+        Err(fjall::Error::JournalRecovery(_)) => repair::truncate_journal(directory)?,
+        result => return Ok(result?),
+    }
+    Ok(open()?)
 }
 
 fn build_keyspace_options() -> KeyspaceCreateOptions {
@@ -52,4 +60,30 @@ fn read_value<T: BorshDeserialize>(
 
 fn decode_entry<T: BorshDeserialize>(entry: Guard) -> Result<T, StoreError> {
     Ok(decode(&entry.value()?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_page_of_the_journal_loses_only_the_writes_from_there_on() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("database");
+        let open = || {
+            let database = open_database(&path).unwrap();
+            (database.keyspace("values", build_keyspace_options).unwrap(), database)
+        };
+        let (values, database) = open();
+        (1..=9).for_each(|byte| values.insert([byte], [byte; 12_000]).unwrap());
+        drop((values, database));
+
+        let mut journal = std::fs::read(path.join("0.jnl")).unwrap();
+        let page = journal.chunks_mut(4_096).find(|page| page.iter().all(|byte| *byte == 6));
+        page.unwrap().fill(0);
+        std::fs::write(path.join("0.jnl"), journal).unwrap();
+        open().0.insert([10], []).unwrap();
+        let keys: Vec<_> = open().0.iter().map(|entry| entry.key().unwrap()[0]).collect();
+        assert_eq!(keys, [1, 2, 3, 4, 5, 10]);
+    }
 }

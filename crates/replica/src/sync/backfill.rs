@@ -9,7 +9,7 @@ use super::prefix::{LogId, check_prefix};
 use super::{Peers, RETRY_DELAY};
 use crate::chain::Chain;
 use crate::store::{Gap, LogBatch};
-use crate::{Peer, StoreError, run_blocking};
+use crate::{Peer, StoreError};
 
 /// Returns only if the disk fails.
 pub async fn fill_gaps(chain: Arc<Chain>, peers: Peers) -> StoreError {
@@ -49,13 +49,14 @@ async fn shrink_gap(
     {
         (start.epoch, start.committee) = (start.epoch + 1, change.next_committee);
     }
-    let chain = Arc::clone(chain);
-    run_blocking(move || {
-        let mut batch = LogBatch::new(&chain.log);
-        batch.insert_commits(gap.start.log.accumulator, &commits);
-        let is_closed = start.log.get_segment_count() >= gap.end;
-        batch.set_gap((!is_closed).then_some(Gap { start, end: gap.end }));
-        Ok(batch.write()?)
-    })
-    .await
+    chain
+        .run_write(move |chain| {
+            let mut batch = LogBatch::new(&chain.log);
+            batch.insert_commits(gap.start.log.accumulator, &commits);
+            let is_closed = start.log.get_segment_count() >= gap.end;
+            batch.set_gap((!is_closed).then_some(Gap { start, end: gap.end }));
+            batch.write()
+        })
+        .await
+        .map_err(SyncError::from)
 }

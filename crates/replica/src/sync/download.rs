@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tovana_protocol::{CertificateError, Digest, Header, NetworkId, SegmentError};
+use tovana_protocol::{CertificateError, CertifiedHeader, Digest, Header, NetworkId, SegmentError};
 use tovana_signatures::verify_certificates;
 
 use super::Peers;
@@ -20,6 +20,8 @@ use crate::{Peer, StoreError, run_blocking};
 const BATCHES_PER_RESPONSE: usize = 6;
 /// Keeps the short responses of a follower that is not behind in one batch.
 const MIN_BATCH_LENGTH: usize = 4;
+/// No honest chain reaches this height, view or segment count, and no sum of them overflows.
+const MAX_COUNTER: u64 = 1 << 52;
 
 /// A batch takes tens of milliseconds. On the global pool, the merges of execution, which limits
 /// catch-up, would wait for it.
@@ -45,6 +47,10 @@ pub enum SyncError {
     Unproved { log_root: Digest, index: u64 },
     #[error("the first {segment_count} segments are not those of the log with root {log_root}")]
     Fork { log_root: Digest, segment_count: u64 },
+    #[error("the log has {byte_count} unsettled bytes; the limit is {limit}")]
+    UnsettledData { byte_count: u64, limit: u64 },
+    #[error("the log imports a base block that is not final")]
+    FutureImport,
     #[error("invalid snapshot: {0}")]
     Snapshot(std::io::Error),
     #[error(transparent)]
@@ -68,6 +74,7 @@ impl Cursor {
         let header = &record.certified.header;
         let is_consistent = header.epoch == self.epoch
             && header.height > self.height
+            && has_valid_round(&record.certified)
             && record.parent_state.compute_root() == header.parent_state_root;
         if !is_consistent {
             return Err(SyncError::Inconsistent(header.height.0));
@@ -76,6 +83,14 @@ impl Cursor {
         self.height = header.height;
         Ok(self.log.check_header(header)?)
     }
+}
+
+/// Consensus starts from the head's certificate, and counts on from its view and height.
+fn has_valid_round(CertifiedHeader { header, certificate }: &CertifiedHeader) -> bool {
+    let counters = [header.height.0, header.segment_count, header.view, certificate.view];
+    certificate.epoch == header.epoch
+        && certificate.parent_view < certificate.view
+        && counters.into_iter().all(|counter| counter <= MAX_COUNTER)
 }
 
 /// Returns the commits after `cursor`, up to the end of its epoch at most, and the new cursor.
@@ -136,8 +151,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::{Actor, TestNetwork};
     use tovana_protocol::{
-        BaseHeight, CertifiedHeader, FinalityCertificate, Segment, SideHeight, StateCommitment,
-        decode, encode,
+        BaseHeight, FinalityCertificate, Segment, SideHeight, StateCommitment, decode, encode,
     };
 
     use super::*;

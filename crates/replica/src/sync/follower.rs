@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tovana_ledger::schedule::{self, Mode};
 use tovana_protocol::{Header, SideHeight};
 
 use super::download::{SyncError, verify_response};
 use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
-use super::{Peers, RETRY_DELAY, snapshot};
+use super::{Peers, RETRY_DELAY, settled, snapshot};
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::execution::{ChainState, HeadState, Violation};
+use crate::segment::CheckedSegment;
 use crate::store::{Commit, Cursor};
 use crate::{Peer, StoreError, run_blocking};
 
@@ -72,7 +72,7 @@ async fn follow_chain(
     let earlier_stages = async {
         tokio::join!(
             download_responses(peers, peer, participation, &cursor, response_sender),
-            verify_responses(chain, cursor.clone(), responses, verified_sender),
+            verify_responses(chain, peers, cursor.clone(), responses, verified_sender),
             execute_responses(chain, state, verified, executed_sender),
         );
         std::future::pending().await
@@ -89,7 +89,7 @@ async fn download_responses(
     peer: &Peer,
     participation: &Participation,
     cursor: &Cursor,
-    output: Output<Vec<EncodedCommit>>,
+    output: Output<(Peer, Vec<EncodedCommit>)>,
 ) {
     let (mut peer, mut deadline) = (peer.clone(), Instant::now() + PEER_ROTATION_INTERVAL);
     let mut next_query = Some(cursor.build_query());
@@ -111,21 +111,23 @@ async fn download_responses(
                 height: header.height,
                 segment_count: header.segment_count,
             });
-        permit.send(response.map_err(SyncError::from));
+        permit.send(response.map(|commits| (peer.clone(), commits)).map_err(SyncError::from));
     }
 }
 
 async fn verify_responses(
     chain: &Chain,
+    peers: &Peers,
     mut cursor: Cursor,
-    mut input: Input<Vec<EncodedCommit>>,
+    mut input: Input<(Peer, Vec<EncodedCommit>)>,
     output: Output<Vec<Commit>>,
 ) {
     while let Some(response) = input.recv().await {
         let verify = async {
+            let ((peer, response), log) = (response?, cursor.log.accumulator.clone());
             let commits;
-            (commits, cursor) =
-                verify_response(chain.network_id, cursor.clone(), response?).await?;
+            (commits, cursor) = verify_response(chain.network_id, cursor.clone(), response).await?;
+            settled::check_commits(chain, peers, &peer, log, &commits).await?;
             Ok(commits)
         };
         let result: Result<Vec<Commit>, _> = verify.await;
@@ -186,18 +188,15 @@ async fn execute_commits(
     let parent_count =
         last.parent_state.segment_count.saturating_sub(state.log.get_segment_count());
     let (ancestors, own) = segments.split_at(segments.len().min(parent_count as usize));
-    let parent = chain.executor.execute(state.clone(), ancestors).await?;
+    wait_for_imports(chain, &state, &segments).await?;
+    let parent = chain.executor.execute(state, ancestors).await?;
     let (parent_state, parent_tree) = (parent.state.clone(), parent.state.tree.clone());
-    // The import that ends forced progress needs its ancestors, and the log does not have them yet.
-    let (start, remaining) = match schedule::get_progress(&parent.state.tree).mode {
-        Mode::Normal => (parent.state, own),
-        Mode::Forced { .. } | Mode::Resuming { .. } => (state, segments.as_slice()),
-    };
     let (state_root, execution) = tokio::join!(
         run_blocking(move || parent_state.compute_commitment().compute_root()),
-        chain.executor.execute(start, remaining),
+        chain.executor.execute_after(parent.state, ancestors, own),
     );
     let execution = execution?;
+    settled::check_unsettled_data(chain, &execution.state)?;
     let violation = (parent.violation.or(execution.violation))
         .or(Violation::check_field("parent_state_root", header.parent_state_root, state_root).err())
         .or(execution.state.check_header(header).err());
@@ -208,6 +207,23 @@ async fn execute_commits(
     }
     let parent_tree = (state_root == header.parent_state_root).then_some(parent_tree);
     Ok(HeadState { state: execution.state, parent_tree })
+}
+
+/// Gives up in time to try another peer, because the base block may not exist for years.
+pub(super) async fn wait_for_imports(
+    chain: &Chain,
+    state: &ChainState,
+    segments: &[Arc<CheckedSegment>],
+) -> Result<(), SyncError> {
+    let executor = &chain.executor;
+    loop {
+        let imports = executor.wait_for_imports(&state.tree, segments);
+        match tokio::time::timeout(PEER_ROTATION_INTERVAL, imports).await {
+            Ok(result) => return Ok(result?),
+            Err(_) if executor.base.is_synced() => return Err(SyncError::FutureImport),
+            Err(_) => {}
+        }
+    }
 }
 
 /// No header after a false `next_committee` can be verified, so the chain stops before it.

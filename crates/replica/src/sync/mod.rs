@@ -12,6 +12,7 @@ mod messages;
 mod peers;
 mod prefix;
 mod server;
+mod settled;
 mod snapshot;
 
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use self::follower::follow_peers;
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
 pub use self::server::{build_segment_router, build_sync_router};
+pub use self::settled::{get_settled_position, wait_for_fork};
 
 /// The pause after a failed request, before the next peer is asked.
 const RETRY_DELAY: Duration = Duration::from_millis(20);

@@ -13,6 +13,7 @@ use tovana_signatures::verify_certificates;
 
 use super::Peers;
 use super::download::{SyncError, download_commits};
+use super::follower::wait_for_imports;
 use super::messages::{EPOCHS_PATH, EpochQuery, SNAPSHOT_PATH, SnapshotQuery};
 use super::prefix::{LogId, check_prefix};
 use crate::chain::{Chain, Jump};
@@ -55,6 +56,7 @@ async fn try_jump(chain: &Arc<Chain>, peers: &Peers, peer: &Peer) -> Result<bool
     let (mut commits, _) = download_commits(chain, peers, peer, jump.cursor.clone()).await?;
     commits.truncate(1);
     let Some(first) = commits.first() else { return Ok(false) };
+    wait_for_imports(chain, &jump.snapshot.state, &first.segments).await?;
     let execution = chain.executor.execute(jump.snapshot.state.clone(), &first.segments).await?;
     execution.state.check_header(&first.record.certified.header)?;
     tracing::info!(url = peer.url, height = %jump.cursor.height, "continuing from a peer's snapshot");

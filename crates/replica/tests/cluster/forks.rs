@@ -1,8 +1,13 @@
 //! Logs that a colluding or retired quorum certifies beside the true one.
 
-use tovana_protocol::{FormatVersion, Parameters, Segment, StateCommitment, encode, merkle};
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::LogPosition;
+use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
+use tovana_protocol::{
+    FormatVersion, Header, Parameters, Segment, SideHeight, StateCommitment, encode, merkle,
+};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::mock_peer::{MockPeer, certify_log};
 
 /// Returns a log of one transfer in each segment.
@@ -59,4 +64,91 @@ async fn backfill_accepts_only_the_segments_under_the_snapshot() {
     }
     peer.serve_commit(0, &certify_log(&cluster, &log[..4], |_, _| {}), &log[..4]);
     wait_until(|| list_stored_segments(&cluster, 3) == log).await;
+}
+
+fn settle_log(cluster: &Cluster, index: usize, log: &[Segment]) {
+    let Header { height, byte_count, next_committee, .. } =
+        certify_log(cluster, log, |_, _| {}).0.header;
+    cluster.get_replica(index).set_settled_position(LogPosition {
+        log: accumulate_log(log),
+        weight: byte_count,
+        side_height: height,
+        next_committee,
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_on_a_fork_returns_to_the_settled_log() {
+    // An operator or a watcher, on a fork that is longer, shorter, or differs only in its height.
+    let cases: [(usize, &[u64], u64); 4] =
+        [(0, &[7; 8], 10), (4, &[7; 8], 10), (4, &[7], 3), (4, &[], 1_000)];
+    for (index, amounts, height) in cases {
+        let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+        let log = build_log(&cluster, &[1; 6]);
+        let fork = build_log(&cluster, &[&[1, 1], amounts].concat());
+        let peer = MockPeer::start(&cluster, log.clone()).await;
+        peer.serve_commit(0, &certify_log(&cluster, &log[..2], |_, _| {}), &log[..2]);
+        let record = certify_log(&cluster, &fork, |header, _| header.height = SideHeight(height));
+        peer.serve_commit(2, &record, &fork);
+        cluster.start_node(index).await;
+        settle_log(&cluster, index, &log[..2]);
+        let replica = cluster.get_replica(index);
+        wait_for(replica.wait_for_view(|view| view.header.height.0 == height)).await;
+        // This makes the index cover the fork.
+        let true_id = cluster.sign_transfer(2, 1).compute_id();
+        assert_eq!(replica.get_receipt(true_id).await.unwrap(), None);
+
+        settle_log(&cluster, index, &log);
+        wait_until(|| cluster.read_counter(index, "rollbacks") > 0).await;
+        let request_count = peer.count_requests(2);
+        wait_until(|| peer.count_requests(2) > request_count + 2).await;
+        peer.serve_commit(2, &certify_log(&cluster, &log, |_, _| {}), &log);
+        wait_until(|| list_stored_segments(&cluster, index) == log).await;
+        assert_eq!(cluster.read_counter(index, "rollbacks"), 1);
+
+        cluster.stop_node(index).await;
+        cluster.start_node(index).await;
+        let replica = cluster.get_replica(index);
+        let balance = replica.get_view().state.get_account(&Actor::User(1).get_address()).balance;
+        assert_eq!(balance.0, STARTING_BALANCE.0 + 6);
+        let receipt = replica.get_receipt(true_id).await.unwrap().unwrap();
+        let committee = cluster.ledger.genesis.get_committee();
+        receipt.verify(&cluster.ledger.config.network_id, &committee).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_with_a_gap_and_no_snapshot_is_downloaded_again() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    let log = build_log(&cluster, &[1; 9]);
+    let peer = MockPeer::start(&cluster, log.clone()).await;
+    serve_snapshot(&cluster, &peer, &log, 4);
+    cluster.start_node(3).await;
+    wait_for(cluster.get_replica(3).wait_for_view(|view| view.header.segment_count == 9)).await;
+    cluster.stop_node(3).await;
+    std::fs::write(cluster.get_directory(3).join("snapshot"), b"damaged").unwrap();
+    peer.serve_commit(0, &certify_log(&cluster, &log[..4], |_, _| {}), &log[..4]);
+    cluster.start_node(3).await;
+    wait_until(|| list_stored_segments(&cluster, 3) == log).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_passes_over_certified_blocks_that_it_cannot_follow() {
+    let parameters = Parameters { max_availability_delay: 0, ..Parameters::default() };
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    // No valid genesis has a limit on unsettled data that is small enough for a test.
+    cluster.ledger.genesis.parameters = parameters;
+    let peer = MockPeer::start(&cluster, Vec::new()).await;
+    cluster.start_node(1).await;
+    let small = vec![Segment::Operations(vec![vec![0; 100]])];
+    let oversized = vec![Segment::Operations(vec![vec![0; 16_000]; 7]); 100];
+    let heights = (1..100).map(|offset| cluster.ledger.get_height().add_blocks(offset));
+    let future_imports = heights.map(Segment::Import).collect();
+    for (log, height) in [(oversized, 1), (future_imports, 1), (small.clone(), u64::MAX)] {
+        let record = certify_log(&cluster, &log, |header, _| header.height = SideHeight(height));
+        peer.serve_commit(0, &record, &log);
+        wait_until(|| peer.count_requests(0) > 1).await;
+    }
+    peer.serve_commit(0, &certify_log(&cluster, &small, |_, _| {}), &small);
+    wait_until(|| list_stored_segments(&cluster, 1) == small).await;
 }

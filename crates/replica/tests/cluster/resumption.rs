@@ -7,10 +7,11 @@ use futures::future::BoxFuture;
 use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
 use tovana_ledger::schedule;
 use tovana_protocol::base::{Tag, TxOut};
-use tovana_protocol::{Amount, BaseHeight, Parameters, merkle};
+use tovana_protocol::{Amount, BaseHeight, Parameters, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
 use crate::cluster::{Cluster, wait_for};
+use crate::mock_peer::{MockPeer, certify_log};
 
 /// With no checkpoint, progress is forced at four inclusion timeouts, which is height 256.
 const CHECKPOINT_HEIGHT: BaseHeight = BaseHeight(280);
@@ -58,8 +59,8 @@ async fn broadcast_resumption(cluster: &Cluster) {
     BaseClient::new(&cluster.base.get_url()).broadcast(&funded.transaction).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_watcher_rolls_back_at_the_last_block_of_a_response() {
+/// Returns a stopped operator and watcher, whose base chain has ended forced progress.
+async fn configure_resumption() -> Cluster {
     let parameters = Parameters {
         availability_window: 16,
         max_availability_delay: 16,
@@ -67,12 +68,17 @@ async fn a_watcher_rolls_back_at_the_last_block_of_a_response() {
         ..Parameters::default()
     };
     let final_tip = RESUMPTION_HEIGHT.add_blocks(parameters.get_finality_depth());
-    let mut cluster = Cluster::configure(parameters, 1).await;
-    cluster.nodes[0].interceptor = Some(Arc::new(StoppingLeader));
+    let cluster = Cluster::configure(parameters, 1).await;
     mine_until(&cluster, BaseHeight(CHECKPOINT_HEIGHT.0 - 1)).await;
     broadcast_resumption(&cluster).await;
     mine_until(&cluster, final_tip).await;
+    cluster
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_rolls_back_at_the_last_block_of_a_response() {
+    let mut cluster = configure_resumption().await;
+    cluster.nodes[0].interceptor = Some(Arc::new(StoppingLeader));
     let mut roots = Vec::new();
     for index in [0, 1] {
         start_with_settlement(&mut cluster, index).await;
@@ -84,4 +90,50 @@ async fn a_watcher_rolls_back_at_the_last_block_of_a_response() {
         roots.push(view.state.compute_root());
     }
     assert_eq!(roots[0], roots[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imports_out_of_order_before_a_resumption_do_not_fail_a_watcher() {
+    const LAST_HEIGHT: u32 = 320;
+    let mut cluster = configure_resumption().await;
+    let peer = MockPeer::start(&cluster, Vec::new()).await;
+    let ordered = cluster.ledger.get_height().0 + 1..=RESUMPTION_HEIGHT.0;
+    let heights = (RESUMPTION_HEIGHT.0..=LAST_HEIGHT).chain(ordered);
+    let log: Vec<_> = heights.map(|height| Segment::Import(BaseHeight(height))).collect();
+    let prefix = &log[..log.len() - 1];
+    peer.serve_commit(0, &certify_log(&cluster, prefix, |_, _| {}), prefix);
+    peer.serve_commit(prefix.len(), &certify_log(&cluster, &log, |_, _| {}), &log);
+
+    cluster.start_node(1).await;
+    let replica = cluster.get_replica(1);
+    // Forced progress has imported the same blocks, so this is the settled ledger.
+    let view = wait_for(replica.wait_for_view(|view| view.header.segment_count > 0)).await;
+    replica.set_settled_ledger(Arc::new(move |_| Box::pin(ready(view.state.clone()))));
+    let timeout = std::time::Duration::from_secs(1);
+    tokio::time::timeout(timeout, replica.wait_for_failure()).await.unwrap_err();
+    mine_until(&cluster, BaseHeight(LAST_HEIGHT + 10)).await;
+    wait_for(replica.wait_for_view(|view| view.header.segment_count == log.len() as u64)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_replaces_the_settled_state_and_its_loss_costs_only_a_download() {
+    let mut cluster = configure_resumption().await;
+    cluster.tuning.snapshot_interval_operations = 1;
+    for index in [0, 1] {
+        start_with_settlement(&mut cluster, index).await;
+    }
+    let is_resumed = |view: &tovana_replica::View| view.header.base_height >= RESUMPTION_HEIGHT;
+    wait_for(cluster.get_replica(1).wait_for_view(is_resumed)).await;
+    let directory = cluster.get_directory(1);
+    wait_for(async {
+        while directory.join(format!("resumption-{RESUMPTION_HEIGHT}")).exists() {
+            cluster.base.get_admin().mine_blocks(1).await.unwrap();
+            cluster.get_replica(1).watch_view().changed().await.unwrap();
+        }
+    })
+    .await;
+    cluster.stop_node(1).await;
+    std::fs::remove_file(directory.join("snapshot")).unwrap();
+    start_with_settlement(&mut cluster, 1).await;
+    wait_for(cluster.get_replica(1).wait_for_view(is_resumed)).await;
 }

@@ -21,7 +21,7 @@ use self::files::Files;
 pub use self::files::{Record, RecordKind};
 pub use self::gate::GatedSender;
 pub use self::sections::{BUFFER_BYTES, JournalEntry, Section, Sections, build_page_cache};
-use crate::replica::FailureSignal;
+use crate::tasks::FailureSignal;
 
 /// Past this, callers block until the disk catches up.
 const MAX_QUEUED_COMMANDS: usize = 1_024;

@@ -1,0 +1,132 @@
+//! The tasks of a replica. They stop together for a rollback, and then start from the new head.
+
+use std::panic::AssertUnwindSafe;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::chain::{Chain, write_snapshots};
+use crate::consensus::{Participation, run_operator};
+use crate::sync::{self, Peers};
+use crate::{ConsensusConfig, Failure, StoreError, maintenance, mempool};
+
+pub struct Tasks {
+    pub chain: Arc<Chain>,
+    pub peers: Peers,
+    pub participation: Arc<Participation>,
+    pub failure: FailureSignal,
+    pub consensus: Option<ConsensusConfig>,
+    pub journal_directory: PathBuf,
+}
+
+/// The tasks between two rollbacks.
+struct Generation {
+    tracker: TaskTracker,
+    cancellation: CancellationToken,
+    failure: FailureSignal,
+}
+
+/// Holds the first fatal error of any task.
+#[derive(Clone, Default)]
+pub struct FailureSignal(Arc<SetOnce<Failure>>);
+
+impl FailureSignal {
+    pub fn report(&self, failure: Failure) {
+        tracing::error!(%failure, "the replica failed");
+        self.0.set(failure).ok();
+    }
+
+    pub fn check<T>(&self, result: Result<T, StoreError>) -> Option<T> {
+        result.map_err(|error| self.report(error.into())).ok()
+    }
+
+    pub async fn wait(&self) -> Failure {
+        self.0.wait().await.clone()
+    }
+
+    /// Returns `None` after a cancellation, or after it has reported an error or a panic.
+    async fn run_task<T>(
+        &self,
+        name: &'static str,
+        cancellation: &CancellationToken,
+        task: impl Future<Output = Result<T, StoreError>>,
+    ) -> Option<T> {
+        let result =
+            cancellation.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await?;
+        self.check(result.map_err(|_| self.report_panic(name)).ok()?)
+    }
+
+    fn report_panic(&self, task: &'static str) {
+        self.report(Failure::Task { task, reason: "panic".to_owned() });
+    }
+}
+
+impl Tasks {
+    /// Returns after `cancellation`, once every task has stopped.
+    pub async fn supervise(self, cancellation: CancellationToken) -> Option<()> {
+        loop {
+            let generation = Generation {
+                tracker: TaskTracker::new(),
+                cancellation: cancellation.child_token(),
+                failure: self.failure.clone(),
+            };
+            self.spawn_all(&generation);
+            let fork = sync::wait_for_fork(&self.chain, &self.peers);
+            let settled_height = self.failure.run_task("fork detection", &cancellation, fork).await;
+            generation.stop().await;
+            let rollback = self.chain.roll_back(settled_height?);
+            self.failure.run_task("rollback", &cancellation, rollback).await?;
+        }
+    }
+
+    fn spawn_all(&self, tasks: &Generation) {
+        let (chain, peers) = (|| Arc::clone(&self.chain), || self.peers.clone());
+        let participation = || Arc::clone(&self.participation);
+        tasks.spawn("follower", sync::follow_peers(chain(), peers(), participation()));
+        tasks.spawn("forwarder", sync::forward_operations(chain(), peers(), participation()));
+        tasks.spawn("backfill", sync::fill_gaps(chain(), peers()));
+        tasks.spawn("eviction", mempool::evict_stale_operations(chain()));
+        tasks.spawn("release", maintenance::release_states(chain()));
+        tasks.spawn("indexer", maintenance::update_index(chain()));
+        tasks.spawn("log sync", maintenance::sync_log(chain()));
+        tasks.spawn("snapshots", write_snapshots(chain()));
+        if let Some(config) = self.consensus.clone() {
+            let shared = (chain(), peers(), participation());
+            let (directory, failure) = (self.journal_directory.clone(), self.failure.clone());
+            let cancellation = tasks.cancellation.clone();
+            tasks.spawn_thread("consensus", || {
+                run_operator(config, directory, shared, failure, cancellation);
+            });
+        }
+    }
+}
+
+impl Generation {
+    fn spawn(&self, name: &'static str, task: impl Future<Output = StoreError> + Send + 'static) {
+        let (failure, cancellation) = (self.failure.clone(), self.cancellation.clone());
+        self.tracker
+            .spawn(async move { failure.run_task::<()>(name, &cancellation, task.map(Err)).await });
+    }
+
+    fn spawn_thread(&self, name: &'static str, work: impl FnOnce() + Send + 'static) {
+        let (failure, token) = (self.failure.clone(), self.tracker.token());
+        let run = move || {
+            if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() {
+                failure.report_panic(name);
+            }
+            drop(token);
+        };
+        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(run);
+        self.failure.check(thread.map_err(StoreError::from));
+    }
+
+    async fn stop(self) {
+        self.cancellation.cancel();
+        self.tracker.close();
+        self.tracker.wait().await;
+    }
+}
