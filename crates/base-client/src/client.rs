@@ -9,15 +9,20 @@ use std::time::Duration;
 use bitcoin::consensus::{Decodable, deserialize, serialize};
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction, Txid};
+use bytes::{Bytes, BytesMut};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tovana_protocol::BaseHeight;
 
-use crate::{BLOCK_SLOT_COUNT, Coin, FeeMarket, Rejection};
+use crate::stream::Frame;
+use crate::{BLOCK_SLOT_COUNT, Coin, FeeMarket, FinalityRecord, Rejection};
 
 /// The longest silence on a connection. The block stream has a heartbeat well within it.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Socket buffers hide an upload's progress, so the kernel detects its silence. This rate only ends
+/// the wait for a peer that acknowledges every byte and never answers.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 2_048;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -25,6 +30,8 @@ pub enum ClientError {
     Rejected(#[from] Rejection),
     #[error("the base ledger is unreachable: {0}")]
     Transport(#[from] reqwest::Error),
+    #[error("the base ledger sent nothing for {0:?}")]
+    Timeout(Duration),
     #[error("the base ledger answered {status}: {message}")]
     Status { status: StatusCode, message: String },
     #[error("the base ledger's answer is malformed: {0}")]
@@ -53,38 +60,46 @@ struct Status {
 pub struct BaseClient {
     http: reqwest::Client,
     url: String,
+    idle_timeout: Duration,
 }
 
 impl BaseClient {
     pub fn new(url: &str) -> Self {
-        let builder = reqwest::Client::builder().no_proxy().connect_timeout(READ_TIMEOUT);
-        let http = builder.read_timeout(READ_TIMEOUT).build();
-        let http = http.expect("a client without TLS always builds");
-        Self { http, url: url.trim_end_matches('/').into() }
+        Self::with_idle_timeout(url, DEFAULT_IDLE_TIMEOUT)
+    }
+
+    /// A request fails once its connection makes no progress for `idle_timeout`.
+    pub fn with_idle_timeout(url: &str, idle_timeout: Duration) -> Self {
+        let builder = reqwest::Client::builder().no_proxy().connect_timeout(idle_timeout);
+        let builder = builder.pool_idle_timeout(idle_timeout);
+        #[cfg(target_os = "linux")]
+        let builder = builder.tcp_user_timeout(idle_timeout);
+        let http = builder.build().expect("a client without TLS always builds");
+        Self { http, url: url.trim_end_matches('/').into(), idle_timeout }
     }
 
     pub async fn get_tip_height(&self) -> Result<BaseHeight, ClientError> {
-        fetch_json(self.get("/blocks/tip/height")).await
+        self.fetch_json(self.get("/blocks/tip/height")).await
     }
 
     pub async fn get_block(&self, height: BaseHeight) -> Result<Option<Block>, ClientError> {
         let request = self.get(&format!("/block-height/{height}"));
-        let Some(response) = send_optional(request).await? else { return Ok(None) };
+        let Some(body) = self.fetch_optional(request).await? else { return Ok(None) };
         let hash: BlockHash =
-            response.text().await?.parse().map_err(ClientError::from_malformed)?;
-        fetch_optional_raw(self.get(&format!("/block/{hash}/raw"))).await
+            String::from_utf8_lossy(&body).parse().map_err(ClientError::from_malformed)?;
+        self.fetch_optional_raw(self.get(&format!("/block/{hash}/raw"))).await
     }
 
     /// Returns a confirmed or mempool transaction.
     pub async fn get_transaction(&self, txid: Txid) -> Result<Option<Transaction>, ClientError> {
-        fetch_optional_raw(self.get(&format!("/tx/{txid}/raw"))).await
+        self.fetch_optional_raw(self.get(&format!("/tx/{txid}/raw"))).await
     }
 
     pub async fn get_confirmation_height(
         &self,
         txid: Txid,
     ) -> Result<Option<BaseHeight>, ClientError> {
-        let status: Status = fetch_json(self.get(&format!("/tx/{txid}/status"))).await?;
+        let status: Status = self.fetch_json(self.get(&format!("/tx/{txid}/status"))).await?;
         Ok(status.block_height)
     }
 
@@ -96,7 +111,7 @@ impl BaseClient {
             status: Status,
         }
         let request = self.get(&format!("/tx/{}/outspend/{}", outpoint.txid, outpoint.vout));
-        let reply: Reply = fetch_json(request).await?;
+        let reply: Reply = self.fetch_json(request).await?;
         Ok(reply.txid.map(|txid| Spend { txid, height: reply.status.block_height }))
     }
 
@@ -111,7 +126,7 @@ impl BaseClient {
         }
         let script_hash = sha256::Hash::hash(script.as_bytes());
         let rows: Vec<Row> =
-            fetch_json(self.get(&format!("/scripthash/{script_hash}/utxo"))).await?;
+            self.fetch_json(self.get(&format!("/scripthash/{script_hash}/utxo"))).await?;
         let to_coin = |row: Row| Coin {
             outpoint: OutPoint { txid: row.txid, vout: row.vout },
             amount: Amount::from_sat(row.value),
@@ -121,15 +136,23 @@ impl BaseClient {
     }
 
     pub async fn get_fee_market(&self) -> Result<FeeMarket, ClientError> {
-        fetch_json(self.get("/tovana/fee-market")).await
+        self.fetch_json(self.get("/tovana/fee-market")).await
     }
 
     /// Returns the fee of each transaction after the coinbase. The base ledger keeps them for the last
     /// 64 blocks that it has mined since it started.
     pub async fn get_block_fees(&self, hash: BlockHash) -> Result<Option<Vec<u64>>, ClientError> {
         let request = self.get(&format!("/tovana/block-fees/{hash}"));
-        let Some(response) = send_optional(request).await? else { return Ok(None) };
-        Ok(Some(response.json().await?))
+        self.fetch_optional(request).await?.as_deref().map(decode_json).transpose()
+    }
+
+    /// Returns the finality signature of a block, which the caller must verify.
+    pub async fn get_finality(
+        &self,
+        height: BaseHeight,
+    ) -> Result<Option<FinalityRecord>, ClientError> {
+        let request = self.get(&format!("/tovana/finality/{height}"));
+        self.fetch_optional(request).await?.as_deref().map(decode_json).transpose()
     }
 
     /// Returns a fee per slot that is in the better half of the next block, and at least 1.
@@ -139,7 +162,7 @@ impl BaseClient {
 
     /// Returns those of `txids` that are neither confirmed nor in the mempool.
     pub async fn list_unknown(&self, txids: &[Txid]) -> Result<Vec<Txid>, ClientError> {
-        fetch_json(self.post("/tovana/unknown").json(txids)).await
+        self.fetch_json(self.post("/tovana/unknown").json(txids)).await
     }
 
     pub async fn broadcast(&self, transaction: &Transaction) -> Result<(), ClientError> {
@@ -149,15 +172,17 @@ impl BaseClient {
     /// Submits `transactions`, parents first, atomically. Known transactions are skipped.
     pub async fn broadcast_package(&self, transactions: &[Transaction]) -> Result<(), ClientError> {
         let body = serialize(&transactions.to_vec());
-        let response = self.post("/tovana/package").body(body).send().await?;
-        if response.status() == StatusCode::UNPROCESSABLE_ENTITY {
-            return Err(ClientError::Rejected(response.json().await?));
+        match self.send(self.post("/tovana/package").body(body)).await {
+            Err(ClientError::Status { status: StatusCode::UNPROCESSABLE_ENTITY, message }) => {
+                Err(ClientError::Rejected(decode_json(message.as_bytes())?))
+            }
+            result => result.map(drop),
         }
-        check_status(response).await.map(drop)
     }
 
-    pub async fn open_stream(&self, first_height: BaseHeight) -> Result<Response, ClientError> {
-        check_status(self.get(&format!("/tovana/stream/{first_height}")).send().await?).await
+    pub async fn open_stream(&self, first_height: BaseHeight) -> Result<BlockStream, ClientError> {
+        let body = self.send(self.get(&format!("/tovana/stream/{first_height}"))).await?;
+        Ok(BlockStream { body, buffer: BytesMut::new() })
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
@@ -167,29 +192,102 @@ impl BaseClient {
     fn post(&self, path: &str) -> RequestBuilder {
         self.http.post(format!("{}{path}", self.url))
     }
-}
 
-async fn check_status(response: Response) -> Result<Response, ClientError> {
-    match response.status() {
-        status if status.is_success() => Ok(response),
-        status => Err(ClientError::Status { status, message: response.text().await? }),
+    /// `reqwest`'s read timeout is not used, because it also counts the time of the upload.
+    async fn send(&self, request: RequestBuilder) -> Result<ResponseBody, ClientError> {
+        let request = request.build()?;
+        let byte_count = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
+        let max_upload_time = Duration::from_secs(byte_count as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let response =
+            run_with_timeout(self.idle_timeout + max_upload_time, self.http.execute(request))
+                .await?;
+        let status = response.status();
+        let body = ResponseBody { response, idle_timeout: self.idle_timeout };
+        if status.is_success() {
+            return Ok(body);
+        }
+        let message = String::from_utf8_lossy(&body.read_to_end().await?).into_owned();
+        Err(ClientError::Status { status, message })
+    }
+
+    async fn fetch_optional(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<Option<Vec<u8>>, ClientError> {
+        match self.send(request).await {
+            Err(ClientError::Status { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
+            result => result?.read_to_end().await.map(Some),
+        }
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<T, ClientError> {
+        decode_json(&self.send(request).await?.read_to_end().await?)
+    }
+
+    async fn fetch_optional_raw<T: Decodable>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<Option<T>, ClientError> {
+        let body = self.fetch_optional(request).await?;
+        body.as_deref().map(deserialize).transpose().map_err(ClientError::from_malformed)
     }
 }
 
-async fn send_optional(request: RequestBuilder) -> Result<Option<Response>, ClientError> {
-    match request.send().await? {
-        response if response.status() == StatusCode::NOT_FOUND => Ok(None),
-        response => check_status(response).await.map(Some),
+struct ResponseBody {
+    response: Response,
+    idle_timeout: Duration,
+}
+
+impl ResponseBody {
+    async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
+        run_with_timeout(self.idle_timeout, self.response.chunk()).await
+    }
+
+    async fn read_to_end(mut self) -> Result<Vec<u8>, ClientError> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.read_chunk().await? {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes)
     }
 }
 
-async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
-    Ok(check_status(request.send().await?).await?.json().await?)
+/// The frames of [`crate::stream`], unverified.
+pub struct BlockStream {
+    body: ResponseBody,
+    buffer: BytesMut,
 }
 
-async fn fetch_optional_raw<T: Decodable>(
-    request: RequestBuilder,
-) -> Result<Option<T>, ClientError> {
-    let Some(response) = send_optional(request).await? else { return Ok(None) };
-    deserialize(&response.bytes().await?).map(Some).map_err(ClientError::from_malformed)
+impl BlockStream {
+    /// Waits for at least one frame. The end of the stream is an error.
+    pub async fn read_frames(&mut self) -> Result<Vec<Frame>, ClientError> {
+        let mut frames = Vec::new();
+        while frames.is_empty() {
+            let chunk = self.body.read_chunk().await?;
+            let chunk =
+                chunk.ok_or_else(|| ClientError::from_malformed("the block stream ended"))?;
+            self.buffer.extend_from_slice(&chunk);
+            while let Some(frame) =
+                Frame::decode_from(&mut self.buffer).map_err(ClientError::from_malformed)?
+            {
+                frames.push(frame);
+            }
+        }
+        Ok(frames)
+    }
+}
+
+async fn run_with_timeout<T>(
+    timeout: Duration,
+    operation: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, ClientError> {
+    let result = tokio::time::timeout(timeout, operation).await;
+    Ok(result.map_err(|_| ClientError::Timeout(timeout))??)
+}
+
+fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(body).map_err(ClientError::from_malformed)
 }

@@ -4,14 +4,16 @@
 #[cfg(feature = "client")]
 mod client;
 mod fee_market;
+mod finality;
 mod rejection;
 pub mod stream;
 #[cfg(feature = "client")]
 pub mod wallet;
 
 #[cfg(feature = "client")]
-pub use client::{BaseClient, ClientError, Spend};
+pub use client::{BaseClient, BlockStream, ClientError, Spend};
 pub use fee_market::{FeeBand, FeeMarket};
+pub use finality::FinalityRecord;
 pub use rejection::{RejectReason, Rejection};
 #[cfg(feature = "client")]
 pub use wallet::{Coin, FundedTransaction, FundingError, fund_transaction};

@@ -2,25 +2,15 @@
 
 use bitcoin::hashes::{Hash, HashEngine, sha256};
 use bitcoin::key::TweakedPublicKey;
-use bitcoin::secp256k1::schnorr::Signature;
 use bitcoin::secp256k1::{self, Keypair, Message};
 use bitcoin::{Amount, BlockHash, ScriptBuf, TxOut, XOnlyPublicKey};
-use serde::{Deserialize, Serialize};
 
+use crate::FinalityRecord;
 use crate::script::CONTEXT;
 
 const FINALITY_TAG: &str = "tovana/base-finality/v1";
 const FAUCET_TAG: &str = "tovana/base-faucet/v1";
 const TRAFFIC_TAG: &str = "tovana/base-traffic/v1";
-
-/// A block with 6 confirmations, under the node's BIP 340 signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FinalityRecord {
-    pub height: u32,
-    pub hash: BlockHash,
-    pub transaction_count: u32,
-    pub signature: Signature,
-}
 
 #[derive(Clone, Debug)]
 pub struct FinalityKey(Keypair);

@@ -14,11 +14,12 @@ mod node;
 mod script;
 
 pub use admin::{AdminClient, AdminError, Congestion, Phase, Schedule, Trigger};
-pub use finality::{FinalityKey, FinalityRecord};
+pub use finality::FinalityKey;
 pub use ledger::{Ledger, Reorg, ReorgError, build_genesis_block};
 pub use node::{BaseConfig, BaseNode, NodeError};
 pub use script::{sign_key_spend, verify_scripts};
 pub use tovana_base_client::{
-    BLOCK_SLOT_COUNT, FeeBand, FeeMarket, MAX_INPUT_COUNT, MAX_PACKAGE_TRANSACTIONS,
-    MAX_REORG_DEPTH, MAX_TRANSACTION_BYTES, RejectReason, Rejection, stream,
+    BLOCK_SLOT_COUNT, FeeBand, FeeMarket, FinalityRecord, MAX_INPUT_COUNT,
+    MAX_PACKAGE_TRANSACTIONS, MAX_REORG_DEPTH, MAX_TRANSACTION_BYTES, RejectReason, Rejection,
+    stream,
 };

@@ -1,4 +1,7 @@
-//! Failures of the local disk.
+//! Failures of the local copy of the base chain.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
 
 use bitcoin::BlockHash;
 use tovana_storage::StorageError;
@@ -15,4 +18,27 @@ pub enum StoreError {
     Corrupt(&'static str),
     #[error("the base block store has genesis block {stored}; expected {expected}")]
     OtherGenesis { stored: BlockHash, expected: BlockHash },
+    #[error(
+        "halted: the base ledger replaced a finalized block, so deposits and payouts may have been \
+         reversed. Its operator must restore the original chain; then delete {} and restart this node",
+        evidence_path.display()
+    )]
+    FinalityViolated { evidence_path: PathBuf },
+}
+
+impl StoreError {
+    /// Whether a new copy of the files would help, unlike for a full disk or a held lock.
+    pub(crate) fn is_corruption(&self) -> bool {
+        const EIO: i32 = 5;
+        match self {
+            Self::Blocks(
+                fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)),
+            ) => {
+                matches!(error.raw_os_error(), None | Some(EIO))
+                    || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists)
+            }
+            Self::Blocks(error) => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
+            error => matches!(error, Self::Corrupt(_)),
+        }
+    }
 }

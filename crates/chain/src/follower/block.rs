@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use bitcoin::consensus::{deserialize, encode};
 use bitcoin::{Block, BlockHash, OutPoint, Transaction, Txid, merkle_tree};
-use tovana_protocol::BaseHeight;
-use tovana_protocol::base::{FinalizedBlock, TransactionPosition};
+use tovana_keys::key_path::verify_signature;
+use tovana_protocol::base::{FinalizedBlock, OutputKey, TransactionPosition};
+use tovana_protocol::{BaseHeight, Signature};
+
+use crate::ToProtocol;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BaseBlock {
@@ -37,7 +40,7 @@ impl BaseBlock {
         &self,
         index: u32,
     ) -> Option<tovana_protocol::base::Transaction> {
-        self.block.txdata.get(index as usize).map(crate::ToProtocol::to_protocol)
+        self.block.txdata.get(index as usize).map(ToProtocol::to_protocol)
     }
 
     pub(super) fn decode(height: BaseHeight, bytes: &[u8]) -> Result<Self, encode::Error> {
@@ -71,6 +74,27 @@ impl BaseBlock {
             transaction.input.iter().map(move |input| (input.previous_output, txid, position))
         })
     }
+}
+
+impl FinalBlock {
+    /// Returns `None` unless `signature` is the finality signature of `contents` under `key`.
+    pub(super) fn verify(
+        contents: Arc<BaseBlock>,
+        signature: [u8; 64],
+        key: OutputKey,
+    ) -> Option<Self> {
+        let finality = FinalizedBlock {
+            height: contents.height,
+            hash: contents.hash.to_protocol(),
+            transaction_count: contents.txids.len() as u32,
+            signature: Signature(signature),
+        };
+        verify_finality(&finality, key).then_some(Self { finality, contents })
+    }
+}
+
+pub(super) fn verify_finality(finality: &FinalizedBlock, key: OutputKey) -> bool {
+    verify_signature(key, finality.compute_signed_message(), &finality.signature)
 }
 
 impl Deref for FinalBlock {

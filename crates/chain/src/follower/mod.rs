@@ -5,7 +5,11 @@
 //! local disk, and an outage of the base ledger only stops the heights.
 
 mod block;
+mod halt;
 mod index;
+mod progress;
+mod repair;
+mod state;
 mod store;
 mod sync;
 mod view;
@@ -14,15 +18,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Transaction, TxOut, Txid};
-use parking_lot::RwLock;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::watch;
 use tovana_protocol::base::{self, OutputKey, TransactionPosition};
 use tovana_protocol::{BaseHeight, Genesis};
 
 pub use self::block::{BaseBlock, Confirmation, FinalBlock};
-use self::store::Store;
-use self::sync::State;
-use self::view::View;
+pub use self::progress::FollowerStatus;
+use self::state::State;
+use self::view::BlockLocation;
 use crate::task::{TaskGuard, run_blocking};
 use crate::{BaseClient, StoreError, ToBitcoin};
 
@@ -56,29 +59,11 @@ impl Follower {
         finality_key: OutputKey,
         directory: &Path,
     ) -> Result<Self, StoreError> {
-        let directory = directory.join("base-blocks");
-        let (store, view) = run_blocking(move || open_store(&directory)).await?;
-        let unindexed_height = store.get_unindexed_height()?;
-        if let Some(stored) =
-            store.get_block(BaseHeight(0))?.filter(|block| block.hash != genesis_hash)
-        {
-            return Err(StoreError::OtherGenesis { stored: stored.hash, expected: genesis_hash });
-        }
-
-        let stored_heights = view.get_heights();
-        let heights =
-            stored_heights.unwrap_or(Heights { tip: BaseHeight(0), finalized: BaseHeight(0) });
-        let state = Arc::new(State {
-            client,
-            genesis_hash,
-            finality_key,
-            store,
-            view: RwLock::new(view),
-            heights: watch::Sender::new(heights),
-            is_synced: watch::Sender::new(false),
-            failure: SetOnce::new(),
-        });
-        let task = TaskGuard::spawn(Arc::clone(&state).run(unindexed_height));
+        let directory = directory.to_owned();
+        let open = move || State::open(client, genesis_hash, finality_key, directory);
+        let state = Arc::new(run_blocking(open).await?);
+        let stored_heights = state.view.read().get_heights();
+        let task = TaskGuard::spawn(Arc::clone(&state).run());
         let follower = Self { state, _task: Arc::new(task) };
         if stored_heights.is_none() {
             tokio::select! {
@@ -112,17 +97,20 @@ impl Follower {
         self.state.heights.subscribe()
     }
 
-    /// Whether the stream is connected and has reached the base ledger's tip.
+    /// Whether the view is current. Otherwise a lookup may miss a spend, so nothing may be signed.
     pub fn is_synced(&self) -> bool {
-        *self.state.is_synced.borrow()
+        self.get_status().is_synced
+    }
+
+    pub fn get_status(&self) -> FollowerStatus {
+        self.state.progress.get_status(*self.state.is_corrupt.borrow())
     }
 
     pub fn get_finalized_block(
         &self,
         height: BaseHeight,
     ) -> Result<Option<FinalBlock>, StoreError> {
-        let cached = self.state.view.read().get_finalized(height).cloned();
-        cached.map_or_else(|| self.state.store.get_block(height), |block| Ok(Some(block)))
+        self.state.get_finalized_block(height)
     }
 
     /// Returns a finalized transaction without its witnesses, at a cost that does not depend on
@@ -131,10 +119,13 @@ impl Follower {
         &self,
         position: TransactionPosition,
     ) -> Result<Option<base::Transaction>, StoreError> {
-        let cached = self.state.view.read().get_finalized(position.height).cloned();
-        match cached {
-            Some(block) => Ok(block.strip_transaction(position.index)),
-            None => self.state.store.get_transaction(position),
+        let location = self.state.view.read().locate_block(position.height);
+        match location {
+            BlockLocation::Cached(block) => Ok(block.strip_transaction(position.index)),
+            BlockLocation::Stored => {
+                self.state.access_store(|store| store.get_transaction(position))
+            }
+            BlockLocation::Unfinalized(_) | BlockLocation::Absent => Ok(None),
         }
     }
 
@@ -153,48 +144,52 @@ impl Follower {
 
     pub fn get_confirmation(&self, txid: &Txid) -> Result<Option<Confirmation>, StoreError> {
         let recent = self.state.view.read().get_confirmation(txid);
-        recent.map_or_else(|| self.state.store.get_confirmation(txid), |found| Ok(Some(found)))
+        let read_stored = || self.state.access_store(|store| store.get_confirmation(txid));
+        recent.map_or_else(read_stored, |found| Ok(Some(found)))
     }
 
     /// Returns the confirmation of the transaction that spends `outpoint`.
     pub fn get_spend(&self, outpoint: &OutPoint) -> Result<Option<Confirmation>, StoreError> {
         let recent = self.state.view.read().get_spend(outpoint);
-        recent.map_or_else(|| self.state.store.get_spend(outpoint), |found| Ok(Some(found)))
+        let read_stored = || self.state.access_store(|store| store.get_spend(outpoint));
+        recent.map_or_else(read_stored, |found| Ok(Some(found)))
     }
 
-    /// Returns a confirmed transaction, with its witnesses.
+    /// Returns a confirmed transaction with its witnesses, at a cost that does not depend on the size
+    /// of its block.
     pub fn get_transaction(&self, txid: &Txid) -> Result<Option<Transaction>, StoreError> {
-        self.read_transaction(txid, |transaction| Some(transaction.clone()))
+        let Some(Confirmation { position, .. }) = self.get_confirmation(txid)? else {
+            return Ok(None);
+        };
+        let read_transaction =
+            |block: &BaseBlock| block.block.txdata.get(position.index as usize).cloned();
+        let location = self.state.view.read().locate_block(position.height);
+        let transaction = match location {
+            BlockLocation::Unfinalized(block) => read_transaction(&block),
+            BlockLocation::Cached(block) => read_transaction(&block),
+            BlockLocation::Stored => {
+                self.state.access_store(|store| store.get_transaction_with_witnesses(position))?
+            }
+            BlockLocation::Absent => None,
+        };
+        // A reorg between the two lookups may have replaced the block.
+        Ok(transaction.filter(|transaction| transaction.compute_txid() == *txid))
     }
 
     /// Returns an output of a confirmed transaction, whether it is spent or not.
     pub fn get_output(&self, outpoint: &OutPoint) -> Result<Option<TxOut>, StoreError> {
-        let vout = outpoint.vout as usize;
-        self.read_transaction(&outpoint.txid, |transaction| transaction.output.get(vout).cloned())
+        let transaction = self.get_transaction(&outpoint.txid)?;
+        Ok(transaction.and_then(|found| found.output.into_iter().nth(outpoint.vout as usize)))
     }
 
-    fn read_transaction<T>(
-        &self,
-        txid: &Txid,
-        read: impl FnOnce(&Transaction) -> Option<T>,
-    ) -> Result<Option<T>, StoreError> {
-        let Some(Confirmation { position, .. }) = self.get_confirmation(txid)? else {
-            return Ok(None);
-        };
-        let index = position.index as usize;
-        // A reorg between the two lookups may have replaced the block.
-        let block =
-            self.get_block(position.height)?.filter(|block| block.txids.get(index) == Some(txid));
-        Ok(block.and_then(|block| read(&block.block.txdata[index])))
-    }
-
-    /// Completes when a write has failed. The follower then sees no more blocks.
+    /// Completes when a write has failed, or the base ledger has replaced a finalized block. The
+    /// follower then sees no more blocks.
     pub async fn wait_for_failure(&self) -> &StoreError {
         self.state.failure.wait().await
     }
 
     pub async fn wait_until_synced(&self) {
-        wait_for_value(&self.state.is_synced, |is_synced| *is_synced).await;
+        self.state.progress.wait_until_synced().await;
     }
 
     pub async fn wait_for_tip(&self, height: BaseHeight) {
@@ -220,17 +215,6 @@ impl Follower {
             self.wait_for_finalized_block(next_height).await?;
         }
     }
-}
-
-fn open_store(directory: &Path) -> Result<(Store, View), StoreError> {
-    let (store, mut view) = (Store::open(directory)?, View::default());
-    let mut height = store.get_unindexed_height()?;
-    while let Some(block) = store.get_block(height)? {
-        view.index.insert_block(&block);
-        height = height.next();
-    }
-    store.get_last_block()?.into_iter().for_each(|block| view.push_finalized(block));
-    Ok((store, view))
 }
 
 async fn wait_for_value<T>(sender: &watch::Sender<T>, is_expected: impl FnMut(&T) -> bool) {

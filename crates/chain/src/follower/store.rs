@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
-use bitcoin::consensus::serialize;
-use bitcoin::{OutPoint, Txid};
+use bitcoin::consensus::{Decodable, serialize};
+use bitcoin::{OutPoint, Transaction, Txid, Witness};
 use borsh::BorshDeserialize;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ const MAX_UNSPLIT_BLOCK_BYTES: usize = 128 << 10;
 /// Each service that catches up reads the transactions of one block after another.
 const MAX_DECODED_BLOCKS: usize = 4;
 
-/// Stored among the positions, so that it changes atomically with them. No txid is this short.
+/// Stored in each index, so that it changes atomically with the rows. No other key is this short.
 const UNINDEXED_HEIGHT_KEY: &[u8] = b"unindexed-height";
 
 pub(super) struct Store {
@@ -40,6 +40,8 @@ pub(super) struct Store {
     blocks: Keyspace,
     /// Position to transaction without witnesses, for large blocks only.
     transactions: Keyspace,
+    /// Position to the witnesses of a row of `transactions`. Older stores lack these rows.
+    witnesses: Keyspace,
     /// Txid to position.
     positions: Keyspace,
     /// Outpoint to the txid and position of its spender.
@@ -58,14 +60,20 @@ impl Store {
         let build_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
         let build_blob_options =
             || build_options().with_kv_separation(Some(KvSeparationOptions::default()));
-        Ok(Self {
+        let store = Self {
             blocks: database.keyspace("blocks", build_blob_options)?,
             transactions: database.keyspace("transactions", build_blob_options)?,
+            witnesses: database.keyspace("witnesses", build_blob_options)?,
             positions: database.keyspace("positions", build_options)?,
             spends: database.keyspace("spends", build_options)?,
             database,
             decoded_blocks: Mutex::default(),
-        })
+        };
+        // The library replaces a keyspace whose manifest is missing by an empty one.
+        if store.spends.is_empty()? && !store.positions.is_empty()? {
+            return Err(StoreError::Corrupt("base transaction index"));
+        }
+        Ok(store)
     }
 
     pub fn append_block(&self, block: &FinalBlock) -> Result<(), StoreError> {
@@ -75,6 +83,9 @@ impl Store {
             for (index, transaction) in (0..).zip(&block.block.txdata) {
                 let key = build_position_key(TransactionPosition { height: block.height, index });
                 self.transactions.insert(key, transaction.to_protocol().encode())?;
+                let witnesses: Vec<_> =
+                    transaction.input.iter().map(|input| serialize(&input.witness)).collect();
+                self.witnesses.insert(key, witnesses.concat())?;
             }
         }
         Ok(self.blocks.insert(block.height.0.to_be_bytes(), record)?)
@@ -93,19 +104,14 @@ impl Store {
     ) -> Result<(), StoreError> {
         // No row may outlive its block in a crash.
         self.database.persist(PersistMode::SyncAll)?;
-        let spends = index.spends.iter();
-        ingest_rows(
-            &self.spends,
-            spends.map(|(outpoint, (txid, position))| {
-                (serialize(outpoint), encode(&(txid.to_protocol(), position)))
-            }),
-        )?;
+        let marker = [(UNINDEXED_HEIGHT_KEY.to_vec(), encode(&last_height.next()))];
+        let spends = index.spends.iter().map(|(outpoint, (txid, position))| {
+            (serialize(outpoint), encode(&(txid.to_protocol(), position)))
+        });
+        ingest_rows(&self.spends, spends.chain(marker.clone()))?;
         let positions =
             index.positions.iter().map(|(txid, position)| (serialize(txid), encode(position)));
-        ingest_rows(
-            &self.positions,
-            positions.chain([(UNINDEXED_HEIGHT_KEY.to_vec(), encode(&last_height.next()))]),
-        )
+        ingest_rows(&self.positions, positions.chain(marker))
     }
 
     pub fn get_block(&self, height: BaseHeight) -> Result<Option<FinalBlock>, StoreError> {
@@ -120,6 +126,10 @@ impl Store {
             blocks.push_front(block.clone());
         }
         Ok(Some(block))
+    }
+
+    pub fn get_required_block(&self, height: BaseHeight) -> Result<FinalBlock, StoreError> {
+        self.get_block(height)?.ok_or(StoreError::Corrupt("base block range"))
     }
 
     fn find_decoded_block(&self, height: BaseHeight) -> Option<FinalBlock> {
@@ -141,9 +151,50 @@ impl Store {
         if self.transactions.contains_key(build_position_key(coinbase))? {
             return Ok(None);
         }
-        Ok(self
-            .get_block(position.height)?
-            .and_then(|block| block.strip_transaction(position.index)))
+        Ok(self.get_required_block(position.height)?.strip_transaction(position.index))
+    }
+
+    pub fn get_transaction_with_witnesses(
+        &self,
+        position: TransactionPosition,
+    ) -> Result<Option<Transaction>, StoreError> {
+        let Some(row) = self.witnesses.get(build_position_key(position))? else {
+            let block = self.get_required_block(position.height)?;
+            return Ok(block.block.txdata.get(position.index as usize).cloned());
+        };
+        let stripped =
+            self.get_transaction(position)?.ok_or(StoreError::Corrupt("base transaction"))?;
+        let (mut transaction, mut witnesses) = (stripped.to_bitcoin(), &row[..]);
+        for input in &mut transaction.input {
+            input.witness = Witness::consensus_decode(&mut witnesses)
+                .map_err(|_| StoreError::Corrupt("witness"))?;
+        }
+        Ok(Some(transaction))
+    }
+
+    /// Checks a block that must be stored, and that each table has the rows of its last transaction.
+    pub fn verify_block(&self, height: BaseHeight) -> Result<(), StoreError> {
+        let record = self.blocks.get(height.0.to_be_bytes())?;
+        let block = decode_block(record.as_deref().unwrap_or_default())?;
+        let mut is_intact =
+            block.hash.to_protocol() == block.finality.hash && block.matches_header();
+        if let Some((outpoint, txid, position)) = block.list_spends().last()
+            && height < self.get_unindexed_height()?
+        {
+            let expected = Some(Confirmation { txid, position, is_final: true });
+            is_intact &=
+                self.get_confirmation(&txid)? == expected && self.get_spend(&outpoint)? == expected;
+        }
+        for table in [&self.transactions, &self.witnesses] {
+            table.prefix(height.0.to_be_bytes()).try_for_each(|row| row.value().map(drop))?;
+        }
+        is_intact.then_some(()).ok_or(StoreError::Corrupt("base block"))
+    }
+
+    /// Reads the index rows whose key starts with `first_byte`, which verifies their checksums.
+    pub fn verify_index(&self, first_byte: u8) -> Result<(), StoreError> {
+        let mut rows = self.positions.prefix([first_byte]).chain(self.spends.prefix([first_byte]));
+        Ok(rows.try_for_each(|row| row.value().map(drop))?)
     }
 
     pub fn get_last_block(&self) -> Result<Option<FinalBlock>, StoreError> {

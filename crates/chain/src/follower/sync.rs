@@ -3,39 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::BlockHash;
-use bytes::BytesMut;
-use parking_lot::RwLock;
-use tokio::sync::{SetOnce, watch};
 use tovana_base_client::MAX_REORG_DEPTH;
-use tovana_base_client::stream::{Frame, FrameError};
-use tovana_keys::key_path::verify_signature;
-use tovana_protocol::base::{FinalizedBlock, OutputKey};
-use tovana_protocol::{BaseHeight, Signature};
+use tovana_base_client::stream::Frame;
+use tovana_protocol::BaseHeight;
 
-use super::store::Store;
-use super::view::View;
-use super::{BaseBlock, FinalBlock, Heights};
+use super::state::State;
+use super::{BaseBlock, FinalBlock};
 use crate::task::run_blocking;
-use crate::{BaseClient, ClientError, StoreError, ToProtocol};
+use crate::{ClientError, StoreError};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The index moves to disk once it has both.
-const MIN_INDEXED_ROWS: usize = 50_000;
+pub(super) const MIN_INDEXED_ROWS: usize = 50_000;
 const MIN_INDEXED_BLOCKS: u32 = 16;
 
 #[derive(Debug, thiserror::Error)]
-enum SyncError {
+pub(super) enum SyncError {
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(transparent)]
-    Frame(#[from] FrameError),
-    #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the stream ended")]
-    Ended,
+    #[error("the base ledger has lost blocks: its tip is {0}")]
+    RolledBack(BaseHeight),
     #[error("block {0} is malformed, or does not match its header")]
     Malformed(BaseHeight),
     #[error("block {0} does not extend the finalized chain of this network")]
@@ -44,35 +35,18 @@ enum SyncError {
     Finality(BaseHeight),
 }
 
-pub(super) struct State {
-    pub client: BaseClient,
-    pub genesis_hash: BlockHash,
-    pub finality_key: OutputKey,
-    pub store: Store,
-    pub view: RwLock<View>,
-    pub heights: watch::Sender<Heights>,
-    /// Whether the stream is connected and has reached the base ledger's tip.
-    pub is_synced: watch::Sender<bool>,
-    /// The store refuses every write after its first failed one.
-    pub failure: SetOnce<StoreError>,
-}
-
 impl State {
-    pub async fn run(self: Arc<Self>, unindexed_height: BaseHeight) {
-        let error = tokio::select! {
+    /// Returns only an error that reconnecting cannot resolve.
+    pub(super) async fn follow_chain(self: &Arc<Self>) -> StoreError {
+        tokio::select! {
             error = self.follow_streams() => error,
-            Err(error) = self.store_indexes(unindexed_height) => error,
-        };
-        tracing::error!(%error, "the base follower has stopped");
-        self.is_synced.send_replace(false);
-        self.failure.set(error).ok();
+            Err(error) = self.store_indexes() => error,
+        }
     }
 
     /// Runs beside the stream, so that a slow disk does not delay blocks.
-    async fn store_indexes(
-        self: &Arc<Self>,
-        mut unindexed_height: BaseHeight,
-    ) -> Result<(), StoreError> {
+    async fn store_indexes(self: &Arc<Self>) -> Result<(), StoreError> {
+        let mut unindexed_height = BaseHeight(0);
         let mut heights = self.heights.subscribe();
         while heights.changed().await.is_ok() {
             let last_height = heights.borrow().finalized;
@@ -91,7 +65,7 @@ impl State {
 
     fn store_index(&self, last_height: BaseHeight) -> Result<(), StoreError> {
         let index = self.view.read().index.copy_until(last_height);
-        self.store.append_index(&index, last_height)?;
+        self.access_store(|store| store.append_index(&index, last_height))?;
         self.view.write().index.retain_heights(|height| height > last_height);
         Ok(())
     }
@@ -101,11 +75,17 @@ impl State {
         let mut delay = MIN_RETRY_DELAY;
         loop {
             let Err(error) = self.follow_stream().await;
+            if self.progress.record_disconnection() {
+                delay = MIN_RETRY_DELAY;
+            }
+            let error = match error {
+                SyncError::Disconnected(_) | SyncError::RolledBack(_) => {
+                    self.check_finality().await.err().unwrap_or(error)
+                }
+                error => error,
+            };
             if let SyncError::Store(error) = error {
                 return error;
-            }
-            if self.is_synced.send_replace(false) {
-                delay = MIN_RETRY_DELAY;
             }
             if delay < MAX_RETRY_DELAY || !matches!(error, SyncError::Client(_)) {
                 tracing::warn!(%error, "base block stream failed; reconnecting");
@@ -117,18 +97,11 @@ impl State {
 
     async fn follow_stream(self: &Arc<Self>) -> Result<std::convert::Infallible, SyncError> {
         let first_height = self.view.read().get_first_unfinalized_height();
-        let mut response = self.client.open_stream(first_height).await?;
-        let mut buffer = BytesMut::new();
-        while let Some(chunk) = response.chunk().await.map_err(ClientError::from)? {
-            buffer.extend_from_slice(&chunk);
-            let frames = std::iter::from_fn(|| Frame::decode_from(&mut buffer).transpose());
-            let frames: Vec<_> = frames.collect::<Result<_, _>>()?;
-            if !frames.is_empty() {
-                let state = Arc::clone(self);
-                run_blocking(move || state.apply_frames(frames)).await?;
-            }
+        let mut stream = self.client.open_stream(first_height).await?;
+        loop {
+            let (frames, state) = (stream.read_frames().await?, Arc::clone(self));
+            run_blocking(move || state.apply_frames(frames)).await?;
         }
-        Err(SyncError::Ended)
     }
 
     fn apply_frames(&self, frames: Vec<Frame>) -> Result<(), SyncError> {
@@ -136,21 +109,27 @@ impl State {
         let result = frames.into_iter().try_for_each(|frame| match frame {
             Frame::Block { height, bytes } => self.apply_block(BaseHeight(height), &bytes),
             Frame::Finality { height, signature } => {
-                self.apply_finality(BaseHeight(height), Signature(signature))
+                self.apply_finality(BaseHeight(height), signature)
             }
-            Frame::Tip { height } => {
-                self.view.write().truncate(BaseHeight(height).next());
-                is_at_tip = true;
-                Ok(())
-            }
+            Frame::Tip { height } => self.apply_tip(BaseHeight(height)).map(|()| is_at_tip = true),
         });
         let heights = self.view.read().get_heights();
         if let Some(heights) = heights {
+            // A service that wakes on new heights must already see their status.
+            self.progress.record_heights(heights, is_at_tip);
             self.heights.send_if_modified(|current| std::mem::replace(current, heights) != heights);
-            self.is_synced
-                .send_if_modified(|is_synced| is_at_tip && !std::mem::replace(is_synced, true));
         }
         result
+    }
+
+    fn apply_tip(&self, height: BaseHeight) -> Result<(), SyncError> {
+        let mut view = self.view.write();
+        let Some(heights) = view.get_heights() else { return Ok(()) };
+        if height.count_blocks_since(heights.finalized) < MAX_REORG_DEPTH {
+            return Err(SyncError::RolledBack(height));
+        }
+        view.truncate(height.min(heights.tip).next());
+        Ok(())
     }
 
     fn apply_block(&self, height: BaseHeight, bytes: &[u8]) -> Result<(), SyncError> {
@@ -178,19 +157,17 @@ impl State {
         Ok(())
     }
 
-    fn apply_finality(&self, height: BaseHeight, signature: Signature) -> Result<(), SyncError> {
+    fn apply_finality(&self, height: BaseHeight, signature: [u8; 64]) -> Result<(), SyncError> {
         let contents = self.view.read().unfinalized.front().cloned();
         let contents =
             contents.filter(|block| block.height == height).ok_or(SyncError::Finality(height))?;
-        let (hash, transaction_count) = (contents.hash.to_protocol(), contents.txids.len() as u32);
-        let finality = FinalizedBlock { height, hash, transaction_count, signature };
-        if !verify_signature(self.finality_key, finality.compute_signed_message(), &signature) {
+        let Some(block) = FinalBlock::verify(contents, signature, self.finality_key) else {
             self.view.write().truncate(height);
             return Err(SyncError::Finality(height));
-        }
-        let block = FinalBlock { finality, contents };
-        self.store.append_block(&block)?;
-        self.view.write().push_finalized(block);
-        Ok(())
+        };
+        // A repair must not replace the store between these two steps.
+        Ok(self.access_store(|store| {
+            store.append_block(&block).map(|()| self.view.write().push_finalized(block))
+        })?)
     }
 }

@@ -14,6 +14,13 @@ use super::{BaseBlock, Confirmation, FinalBlock, Heights};
 const MAX_CACHED_BLOCKS: usize = 64;
 const MAX_CACHED_BYTES: usize = 16 << 20;
 
+pub(super) enum BlockLocation {
+    Unfinalized(Arc<BaseBlock>),
+    Cached(FinalBlock),
+    Stored,
+    Absent,
+}
+
 #[derive(Default)]
 pub(super) struct View {
     /// Each block with its size. It is empty only until block 0 is final.
@@ -45,8 +52,23 @@ impl View {
         self.finalized.get(index as usize).map(|(block, _)| block)
     }
 
+    /// Returns nothing unless the block at `height` is cached.
+    pub fn list_finalized_from(&self, height: BaseHeight) -> Vec<FinalBlock> {
+        (height.0..).map_while(|height| self.get_finalized(BaseHeight(height)).cloned()).collect()
+    }
+
     pub fn get_unfinalized(&self, height: BaseHeight) -> Option<&Arc<BaseBlock>> {
         self.unfinalized.iter().find(|block| block.height == height)
+    }
+
+    pub fn locate_block(&self, height: BaseHeight) -> BlockLocation {
+        if height < self.get_first_unfinalized_height() {
+            self.get_finalized(height).cloned().map_or(BlockLocation::Stored, BlockLocation::Cached)
+        } else {
+            self.get_unfinalized(height)
+                .cloned()
+                .map_or(BlockLocation::Absent, BlockLocation::Unfinalized)
+        }
     }
 
     pub fn get_confirmation(&self, txid: &Txid) -> Option<Confirmation> {

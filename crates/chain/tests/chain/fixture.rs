@@ -41,6 +41,15 @@ pub fn presign(previous_output: OutPoint, delay_blocks: u16, output_count: usize
     transaction
 }
 
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll).await.expect("the condition holds before the timeout");
+}
+
 pub struct Fixture {
     pub config: BaseConfig,
     pub node: BaseNode,

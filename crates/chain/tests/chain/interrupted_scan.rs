@@ -20,14 +20,16 @@ async fn run_proxy(listener: TcpListener, upstream: SocketAddr, connection_count
     loop {
         let (mut client, _) = listener.accept().await.unwrap();
         let limit = MIN_RESPONSE_BYTES + 101 * connection_count.fetch_add(1, Ordering::Relaxed);
-        let mut server = TcpStream::connect(upstream).await.unwrap();
-        let ((mut requests, mut to_client), (responses, mut to_server)) =
-            (client.split(), server.split());
-        let mut responses = responses.take(limit);
-        tokio::select! {
-            _ = io::copy(&mut requests, &mut to_server) => {}
-            _ = io::copy(&mut responses, &mut to_client) => {}
-        }
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(upstream).await.unwrap();
+            let ((mut requests, mut to_client), (responses, mut to_server)) =
+                (client.split(), server.split());
+            let mut responses = responses.take(limit);
+            tokio::select! {
+                _ = io::copy(&mut requests, &mut to_server) => {}
+                _ = io::copy(&mut responses, &mut to_client) => {}
+            }
+        });
     }
 }
 

@@ -2,4 +2,7 @@
 
 mod fixture;
 mod follower;
+mod halt;
 mod interrupted_scan;
+mod lag;
+mod repair;
