@@ -13,7 +13,7 @@ groups:
       - alert: TovanaDeadlineMargin
         expr: tovana_min_deadline_margin_blocks < 10
         labels: { severity: page }
-        annotations: { summary: "A transaction confirmed {{ $value }} blocks before its deadline" }
+        annotations: { summary: "An unconfirmed move or Reject is {{ $value }} blocks from its deadline" }
       - alert: TovanaFeeReserve
         expr: tovana_base_balance < tovana_required_fee_reserve
         for: 2m

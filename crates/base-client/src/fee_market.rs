@@ -35,11 +35,4 @@ impl FeeMarket {
         let last_displaced = self.get_slot_rate(BLOCK_SLOT_COUNT.saturating_sub(slot_count));
         last_displaced.map_or(0, |fee_rate| fee_rate.saturating_add(1))
     }
-
-    /// Leaves out slots that the caller holds at `fee_rate`, so that it does not outbid itself.
-    pub fn exclude_slots(&mut self, fee_rate: u64, slot_count: usize) {
-        if let Some(band) = self.bands.iter_mut().find(|band| band.fee_rate == fee_rate) {
-            band.slot_count = band.slot_count.saturating_sub(slot_count);
-        }
-    }
 }

@@ -7,7 +7,7 @@ use tovana_keys::BaseKey;
 use tovana_protocol::BaseHeight;
 
 /// Leaves half of the base ledger's input limit to connectors and anchors.
-const MAX_SELECTED_COINS: usize = crate::MAX_INPUT_COUNT / 2;
+pub const MAX_SELECTED_COINS: usize = crate::MAX_INPUT_COUNT / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Coin {
@@ -70,10 +70,6 @@ impl CoinPool {
         Self(coins)
     }
 
-    pub fn count_coins(&self) -> usize {
-        self.0.len()
-    }
-
     /// Moves coins to `selected` until it has at least one, and `required` in total.
     /// An error changes nothing.
     pub fn select_coins(
@@ -90,11 +86,6 @@ impl CoinPool {
         }
         selected.extend(self.0.drain(..count));
         Ok(())
-    }
-
-    /// Moves up to `count` of the smallest coins to `selected`, so that its change merges them.
-    pub fn select_smallest(&mut self, selected: &mut Vec<Coin>, count: usize) {
-        selected.extend(self.0.drain(self.0.len().saturating_sub(count)..));
     }
 }
 

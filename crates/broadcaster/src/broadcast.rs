@@ -1,11 +1,10 @@
-//! A signed transaction whose txid must not change, and its record on disk.
+//! A signed transaction whose txid must not change.
 
-use bitcoin::consensus::{deserialize, serialize};
-use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Txid};
-use borsh::{BorshDeserialize, BorshSerialize};
+use bitcoin::{Amount, OutPoint, Transaction, TxIn, TxOut, Txid};
+use tovana_chain::{BaseKey, Confirmation};
 use tovana_protocol::BaseHeight;
 
-use tovana_chain::{BaseKey, Confirmation, StoreError};
+use crate::Class;
 
 /// The output through which a child pays a transaction's fee.
 #[derive(Clone, Copy, Debug)]
@@ -22,8 +21,9 @@ pub struct Broadcast {
     pub anchor: Option<Anchor>,
     /// The height by which it must confirm. It sets the order and the fee, and is no expiry.
     pub deadline: Option<BaseHeight>,
-    pub class: crate::Class,
-    pub fee_cap: Option<bitcoin::Amount>,
+    pub class: Class,
+    /// The most that it may cost, with its share of a fee child.
+    pub fee_cap: Option<Amount>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,16 +33,8 @@ pub enum Outcome {
     Conflicted,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Record {
-    transaction: Vec<u8>,
-    /// The output index and the secret key.
-    anchor: Option<(u32, Option<[u8; 32]>)>,
-    deadline: Option<BaseHeight>,
-}
-
 impl Broadcast {
-    pub fn new(class: crate::Class, transaction: Transaction) -> Self {
+    pub fn new(class: Class, transaction: Transaction) -> Self {
         Self { transaction, anchor: None, deadline: None, class, fee_cap: None }
     }
 
@@ -57,7 +49,7 @@ impl Broadcast {
     }
 
     #[must_use]
-    pub fn with_fee_cap(self, fee_cap: bitcoin::Amount) -> Self {
+    pub fn with_fee_cap(self, fee_cap: Amount) -> Self {
         Self { fee_cap: Some(fee_cap), ..self }
     }
 
@@ -67,36 +59,12 @@ impl Broadcast {
     }
 
     /// Returns the fee child's unsigned input, the output that it spends, and the key to sign with.
-    pub(super) fn build_anchor_input(
+    pub(crate) fn build_anchor_input(
         &self,
         txid: Txid,
     ) -> Option<((TxIn, TxOut), Option<BaseKey>)> {
         let Anchor { vout, key } = self.anchor?;
         let spent = self.transaction.output.get(vout as usize)?.clone();
         Some(((TxIn { previous_output: OutPoint { txid, vout }, ..TxIn::default() }, spent), key))
-    }
-
-    pub(super) fn to_record(&self) -> Record {
-        let to_secret = |key: BaseKey| key.get_keypair().secret_bytes();
-        Record {
-            transaction: serialize(&self.transaction),
-            anchor: self.anchor.map(|anchor| (anchor.vout, anchor.key.map(to_secret))),
-            deadline: self.deadline,
-        }
-    }
-
-    pub(super) fn from_record(record: Record) -> Result<Self, StoreError> {
-        let to_anchor = |(vout, secret): (_, Option<_>)| Anchor {
-            vout,
-            key: secret.as_ref().map(BaseKey::from_secret),
-        };
-        Ok(Self {
-            transaction: deserialize(&record.transaction)
-                .map_err(|_| StoreError::Corrupt("broadcast"))?,
-            anchor: record.anchor.map(to_anchor),
-            deadline: record.deadline,
-            class: crate::Class::Routine,
-            fee_cap: None,
-        })
     }
 }

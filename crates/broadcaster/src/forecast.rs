@@ -3,20 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-/// Its slots count toward `required_fee_reserve` until it is dropped.
+/// Its slots are reserved as Rejects are, and count toward `required_fee_reserve` until it is dropped.
 pub struct SlotForecast {
     total: Arc<AtomicU64>,
     slot_count: u64,
 }
 
 impl SlotForecast {
-    pub(super) fn new(total: Arc<AtomicU64>) -> Self {
+    pub(crate) fn new(total: Arc<AtomicU64>) -> Self {
         Self { total, slot_count: 0 }
     }
 
     /// Includes the share of a fee child for each of `transaction_count` transactions.
     pub fn add_transactions(&mut self, transaction_count: usize) {
-        let slot_count = super::package::count_slots(transaction_count) as u64;
+        let slot_count = crate::machine::count_slots(transaction_count);
         self.slot_count += slot_count;
         self.total.fetch_add(slot_count, Ordering::Relaxed);
     }

@@ -8,7 +8,7 @@ use anyhow::{Context as _, anyhow};
 use tokio::sync::Mutex;
 use tovana_api::Network;
 use tovana_broadcaster::Broadcaster;
-use tovana_chain::{BaseClient, Follower, Keys};
+use tovana_chain::{BaseClient, Follower, Keys, ToBitcoin};
 use tovana_ledger::Queries;
 use tovana_protocol::{Action, Address, Genesis, NetworkId, Receipt, SignedAction};
 use tovana_storage::{Database, Store, Table};
@@ -112,8 +112,13 @@ impl GuardBuilder {
         load_genesis_ledger: GenesisLoader,
     ) -> anyhow::Result<Guard> {
         let Self { base, peers, config, database, store, mirror } = self;
-        let broadcaster =
-            Broadcaster::start(base.clone(), config.keys.payout, &config.data_directory)?;
+        let min_reserve = config.network.genesis.parameters.challenge_reward.to_bitcoin();
+        let broadcaster = Broadcaster::start(
+            base.clone(),
+            config.keys.payout,
+            min_reserve,
+            &config.data_directory,
+        )?;
         let related = side_chain.get_head().ledger;
         let settlement = SettlementHandle::open(
             &config,

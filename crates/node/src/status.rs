@@ -36,7 +36,7 @@ pub struct NodeStatus {
     /// What the pending base transactions would cost if the fee rate rose fourfold.
     pub required_fee_reserve: Amount,
     pub pending_transaction_count: usize,
-    /// The fewest blocks that were left when one of the node's transactions confirmed.
+    /// The fewest blocks that an unconfirmed move or Reject has left.
     pub min_deadline_margin_blocks: Option<i64>,
     /// The node takes part in presigning.
     #[serde(default)]

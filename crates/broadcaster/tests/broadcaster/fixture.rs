@@ -14,6 +14,7 @@ use tovana_protocol::base::OutputKey;
 /// Only a hung test reaches it.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const WALLET_COIN_COUNT: u32 = 16;
+const MIN_RESERVE: Amount = Amount::from_sat(100_000_000);
 const ROOT_COUNT: usize = 4;
 
 pub fn get_wallet_key() -> BaseKey {
@@ -89,7 +90,13 @@ impl Fixture {
     }
 
     pub fn start_broadcaster(&self) -> Broadcaster {
-        Broadcaster::start(self.follower.clone(), get_wallet_key(), self.directory.path()).unwrap()
+        Broadcaster::start(
+            self.follower.clone(),
+            get_wallet_key(),
+            MIN_RESERVE,
+            self.directory.path(),
+        )
+        .unwrap()
     }
 
     pub fn get_root(&self, index: u32) -> OutPoint {

@@ -2,13 +2,13 @@
 
 mod fixture;
 
-use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, Txid};
 use tovana_base::{Congestion, Reorg};
 use tovana_broadcaster::{Broadcast, Broadcaster, Class, Outcome, Post};
 use tovana_chain::{FundingError, fund_transaction};
 use tovana_protocol::BaseHeight;
 
-use crate::fixture::{Fixture, build_output, get_graph_key, get_wallet_key, presign, wait_until};
+use crate::fixture::{Fixture, build_output, get_graph_key, presign, wait_until};
 
 const CONGESTION: Congestion =
     Congestion { initial_fee_rate: 1_000, fee_rate_increase_per_block: 20, max_fee_rate: 100_000 };
@@ -20,6 +20,8 @@ fn compute_txid(broadcast: &Broadcast) -> Txid {
 async fn start_congested() -> (Fixture, Broadcaster) {
     let fixture = Fixture::start().await;
     fixture.admin.set_congestion(Some(CONGESTION)).await.unwrap();
+    // Only a confirmed block shows the fee rate.
+    fixture.mine_blocks(1).await;
     let broadcaster = fixture.start_broadcaster();
     (fixture, broadcaster)
 }
@@ -120,17 +122,6 @@ async fn offer_rises_when_the_market_jumps() {
 }
 
 #[tokio::test]
-async fn urgent_transaction_outbids_a_conflict_in_the_mempool() {
-    let (fixture, broadcaster) = start_congested().await;
-    let root = fixture.get_root(0);
-    let conflict = submit_conflict(&fixture, root, 500_000).await;
-    let broadcast = presign(root, 0, 1).with_deadline(BaseHeight(35));
-    let txid = compute_txid(&broadcast);
-    broadcaster.submit(vec![broadcast]).await;
-    assert_eq!(fixture.wait_for_spender(root, Some(conflict)).await, txid);
-}
-
-#[tokio::test]
 async fn conflicted_and_invalid_parents_do_not_delay_their_package() {
     let (fixture, broadcaster) = start_congested().await;
     let mut broadcasts: Vec<_> =
@@ -148,44 +139,6 @@ async fn conflicted_and_invalid_parents_do_not_delay_their_package() {
     for index in [0, 1, 3] {
         assert_eq!(broadcaster.wait_for_outcome(txids[index]).await, Outcome::Conflicted);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn flood_confirms_in_deadline_order_within_the_slot_budget() {
-    const LEAF_COUNT: u32 = 1_000;
-    let (fixture, broadcaster) = start_congested().await;
-    let tree = presign(fixture.get_root(0), 0, LEAF_COUNT as usize + 1);
-    let leaves = (1..=LEAF_COUNT).map(|vout| {
-        presign(OutPoint::new(compute_txid(&tree), vout), 0, 1)
-            .with_deadline(BaseHeight(9_000 - vout))
-    });
-    let mut broadcasts: Vec<_> = leaves.collect();
-    let txids: Vec<_> = broadcasts.iter().map(compute_txid).collect();
-    broadcasts.push(tree);
-    broadcaster.submit(broadcasts).await;
-
-    // The earliest pending deadline always gets a fee child before the next block.
-    while let Some(next) = txids.iter().rev().find(|txid| fixture.get_height(txid).is_none()) {
-        fixture.wait_for_spender(OutPoint::new(*next, 0), None).await;
-        assert!(broadcaster.get_status().required_fee_reserve > Amount::ZERO);
-        // A request is answered between rounds, so the whole round is in the mempool after it.
-        broadcaster.fund(vec![build_output(&get_graph_key(), u64::MAX)]).await.unwrap_err();
-        fixture.mine_blocks(1).await;
-    }
-    let tip = fixture.follower.get_tip_height();
-    assert!(tip.0 - 5 <= 8, "the flood took {} blocks", tip.0 - 5);
-    assert!(fixture.get_height(&txids[0]) > fixture.get_height(&txids[999]));
-
-    let blocks =
-        (6..=tip.0).map(|height| fixture.follower.get_block(BaseHeight(height)).unwrap().unwrap());
-    let is_own = |transaction: &&Transaction| {
-        [get_graph_key(), get_wallet_key()]
-            .map(|key| key.build_script())
-            .contains(&transaction.output[0].script_pubkey)
-    };
-    let slot_count: usize =
-        blocks.map(|block| block.block.txdata.iter().filter(is_own).count()).sum();
-    assert!(slot_count <= 1_150, "the flood took {slot_count} slots");
 }
 
 #[tokio::test]

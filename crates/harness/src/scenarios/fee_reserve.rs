@@ -35,7 +35,9 @@ impl FeeReserve {
             self.peak = self.peak.max((status.required_fee_reserve, status.base_balance));
             let fee_rate = run.base.estimate_fee_rate().await?.max(1);
             if run.base.get_tip_height().await? < game_end {
-                let slot_count = status.required_fee_reserve.0 / fee_rate;
+                let min_reserve = run.get_parameters().challenge_reward;
+                let slot_count =
+                    status.required_fee_reserve.saturating_sub(min_reserve).0 / fee_rate;
                 self.forecast_slot_count = self.forecast_slot_count.max(slot_count);
             }
         }

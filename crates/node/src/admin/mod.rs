@@ -77,7 +77,7 @@ fn build_status_gauges(status: &NodeStatus) -> Registry {
         add_gauge("lease_remaining_blocks", "Blocks until the lease ends", block_count.into());
     }
     if let Some(block_count) = status.min_deadline_margin_blocks {
-        let help = "The fewest blocks left when a transaction confirmed";
+        let help = "The fewest blocks left for an unconfirmed move or Reject";
         add_gauge("min_deadline_margin_blocks", help, block_count as f64);
     }
     let failures = Family::<[(&str, String); 1], Gauge>::default();

@@ -1,0 +1,115 @@
+//! The fee policy: what one transaction offers for a slot in the next block.
+
+use tovana_protocol::BaseHeight;
+
+use super::market::Market;
+use super::queue::Terms;
+use crate::Class;
+
+/// From here, 23 doublings make one block cost an attacker 2.5 * 10^12. From 1, all 23 blocks would
+/// cost less than a vault.
+const MIN_MOVE_RATE: u64 = 1_024;
+/// An exit or routine bid that only loses to equal ones rises once in this many blocks.
+const TIE_INTERVAL_BLOCKS: u32 = 4;
+
+/// Rounds up to three significant bits. Nodes that read the same block thus make the same bid, and
+/// a block of such bids leads to the same bid again.
+pub(super) fn round_up(rate: u64) -> u64 {
+    let step = 1 << rate.max(1).ilog2().saturating_sub(2);
+    rate.checked_next_multiple_of(step).unwrap_or(u64::MAX)
+}
+
+/// Returns the lowest rounded rate above `rate`.
+pub(super) fn step_up(rate: u64) -> u64 {
+    round_up(rate.saturating_add(1))
+}
+
+/// Rounds down to three significant bits, so that jobs with similar caps can share a fee child.
+pub(super) fn round_down(rate: u64) -> u64 {
+    rate - rate % (1 << rate.max(1).ilog2().saturating_sub(2))
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Bid {
+    /// `None` until a payment could be signed at some rate.
+    pub rate: Option<u64>,
+    /// The tip for which `rate` was chosen.
+    pub height: Option<BaseHeight>,
+    /// Whether the base ledger is known to have received that bid.
+    pub is_delivered: bool,
+    pub missed_block_count: u32,
+    /// This transaction's part of the last payment's fee.
+    pub fee_share: u64,
+}
+
+impl Bid {
+    /// Chooses the rate for the block after `tip`. `ceiling` is what the class's coins allow.
+    pub fn renew(
+        &mut self,
+        terms: &Terms,
+        market: &Market,
+        tip: BaseHeight,
+        is_urgent: bool,
+        ceiling: u64,
+    ) {
+        self.missed_block_count += u32::from(self.height.replace(tip).is_some());
+        let rate = match self.rate {
+            Some(rate) => self.compute_next_rate(rate, terms.class, market),
+            None => compute_first_rate(terms.class, market, is_urgent, ceiling),
+        };
+        self.rate = Some(rate.max(terms.min_rate).min(terms.max_rate).min(ceiling));
+        self.is_delivered = false;
+    }
+
+    /// Lets the current block's bid be chosen again.
+    pub fn reopen(&mut self) {
+        (self.rate, self.height) = (None, None);
+    }
+
+    /// Except for a move, a bid rises only after a whole block has paid as much. A lost upload or a
+    /// conflict costs an attacker little, and so raises nothing.
+    fn compute_next_rate(&self, rate: u64, class: Class, market: &Market) -> u64 {
+        let is_outbid = market.clearing_rate >= Some(rate);
+        let (doubled, median_rate) =
+            (rate.saturating_mul(2).max(1), round_up(market.get_median_rate()));
+        let waits_in_tie = market.clearing_rate == Some(rate)
+            && !self.missed_block_count.is_multiple_of(TIE_INTERVAL_BLOCKS);
+        match class {
+            Class::Move if is_outbid || self.is_delivered => doubled.max(compute_move_rate(market)),
+            Class::Move => rate.max(compute_move_rate(market)),
+            _ if !is_outbid => rate,
+            Class::Reject => doubled.max(median_rate),
+            _ if waits_in_tie => rate.max(median_rate),
+            _ => step_up(rate).max(median_rate),
+        }
+    }
+}
+
+fn compute_first_rate(class: Class, market: &Market, is_urgent: bool, ceiling: u64) -> u64 {
+    match class {
+        Class::Move => compute_move_rate(market).max(MIN_MOVE_RATE.min(ceiling / MIN_MOVE_RATE)),
+        _ if is_urgent => round_up(market.get_median_rate()).max(1),
+        // With time to spare, it pays a sudden rise only once a second block has confirmed it.
+        _ => round_up(market.get_median_rate().min(market.get_sustained_rate().saturating_mul(2))),
+    }
+}
+
+/// It exceeds whatever a lower class bids after the same block.
+fn compute_move_rate(market: &Market) -> u64 {
+    let clearing_rate = market.clearing_rate.filter(|rate| *rate < u64::MAX).unwrap_or(0);
+    step_up(market.get_median_rate().max(clearing_rate).saturating_mul(2))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounding_is_idempotent_and_changes_a_rate_by_at_most_a_quarter() {
+        for rate in (0..5_000).chain([u64::MAX / 3, u64::MAX]) {
+            let (lower, upper) = (round_down(rate), round_up(rate));
+            assert!(rate - lower <= rate / 4 && upper - rate <= rate / 4, "{rate}");
+            assert_eq!((round_up(lower), round_up(upper)), (lower, upper));
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! How the wallet's value is divided among the classes.
+
+use std::collections::BTreeSet;
+
+use bitcoin::TxOut;
+use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_amounts, sum_coins};
+
+use super::FeeMachine;
+use super::offer::count_slots;
+use crate::Class;
+use crate::class::ByClass;
+
+/// The reserve covers what is pending at this multiple of the current fee rate.
+const RESERVE_FACTOR: u64 = 4;
+
+pub(super) fn sum_outputs<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
+    sum_amounts(outputs.into_iter().map(|output| output.value)).to_sat()
+}
+
+pub(super) struct Budget {
+    /// The wallet once its funded transactions have confirmed.
+    total: u64,
+    /// The coins that fit in one transaction.
+    spendable: u64,
+    /// What all unconfirmed posts pay out, and what the signed ones do.
+    pending_value: u64,
+    pub offered_value: u64,
+    pub offered_fees: ByClass<u64>,
+    min_reserve: u64,
+    /// The part of `min_reserve` that is enforced. A node that never had it must still pay fees.
+    fixed_reserve: u64,
+    pending_reserves: ByClass<u64>,
+}
+
+impl FeeMachine {
+    pub(super) fn compute_budget(&self) -> Budget {
+        let (mut coins, mut spenders, mut change) = (Vec::new(), BTreeSet::new(), 0u64);
+        for coin in self.wallet.list_coins() {
+            match (self.queue.find_spender(coin.outpoint), self.reserved.get(&coin.outpoint)) {
+                (Some(txid), _) => drop(spenders.insert(txid)),
+                (None, Some(reserved_change)) => change = change.saturating_add(*reserved_change),
+                (None, None) => coins.push(*coin),
+            }
+        }
+        let script = self.key.build_script();
+        let funded = spenders.into_iter().filter_map(|txid| self.queue.get_broadcast(txid));
+        let outputs = funded.flat_map(|broadcast| &broadcast.transaction.output);
+        change = change
+            .saturating_add(sum_outputs(outputs.filter(|output| output.script_pubkey == script)));
+
+        let posts = self.queue.list_post_ids().filter_map(|id| self.queue.get_post(id));
+        let values = posts.filter(|post| post.is_unconfirmed()).map(|post| post.value);
+        let (mut offered_value, mut offered_fees) = (0, ByClass::default());
+        for offer in &self.offers {
+            if let Some(payment) = &offer.payment {
+                offered_value += payment.value;
+                offered_fees[offer.class] += payment.fee;
+            }
+        }
+        let slot_reserve = self.market.get_median_rate().max(1).saturating_mul(RESERVE_FACTOR);
+        Budget {
+            total: sum_coins(&coins).to_sat().saturating_add(change),
+            spendable: sum_coins(&coins[..coins.len().min(MAX_SELECTED_COINS)]).to_sat(),
+            pending_value: values.fold(0, u64::saturating_add),
+            offered_value,
+            offered_fees,
+            min_reserve: self.min_reserve,
+            fixed_reserve: self.min_reserve.min(self.wallet.peak_total / 2),
+            pending_reserves: ByClass::from_fn(|class| {
+                self.count_pending_slots(class).saturating_mul(slot_reserve)
+            }),
+        }
+    }
+
+    pub(super) fn count_pending_slots(&self, class: Class) -> u64 {
+        let forecast = if class == Class::Reject { self.forecast_slot_count } else { 0 };
+        count_slots(self.queue.job_counts[class]).saturating_add(forecast)
+    }
+}
+
+impl Budget {
+    pub fn get_balance(&self) -> u64 {
+        let fees = self.offered_fees.sum_through(Class::Routine);
+        self.total.saturating_sub(self.offered_value).saturating_sub(fees)
+    }
+
+    /// Returns what `class` can still spend without touching the reserve of a higher one.
+    pub fn get_share(&self, class: Class) -> u64 {
+        let reserve = match class {
+            Class::Move => 0,
+            Class::Reject => {
+                self.pending_reserves[Class::Move].saturating_add(self.fixed_reserve / 2)
+            }
+            Class::Exit | Class::Routine => {
+                self.pending_reserves.sum_through(Class::Reject).saturating_add(self.fixed_reserve)
+            }
+        };
+        self.get_balance().saturating_sub(reserve)
+    }
+
+    /// Returns the highest rate for `slot_count` slots of `class`. Each class leaves most of its
+    /// share for later blocks.
+    pub fn compute_ceiling(&self, class: Class, slot_count: u64) -> u64 {
+        let divisor = match class {
+            Class::Move | Class::Reject | Class::Exit => 2,
+            Class::Routine => 64,
+        };
+        self.get_share(class).saturating_add(self.offered_fees[class]) / divisor / slot_count.max(1)
+    }
+
+    pub fn get_fundable_value(&self) -> u64 {
+        self.get_balance().saturating_sub(self.pending_reserves.sum_through(Class::Reject))
+    }
+
+    pub fn compute_required_reserve(&self) -> u64 {
+        self.min_reserve.saturating_add(self.pending_reserves.sum_through(Class::Routine))
+    }
+
+    /// It leaves a quarter of the minimum reserve on top, for the fees of the Claims that bring the
+    /// capital back.
+    pub fn compute_liquidity(&self) -> u64 {
+        let kept = self.compute_required_reserve().saturating_add(self.min_reserve / 4);
+        let fees = self.offered_fees.sum_through(Class::Routine);
+        [kept, fees, self.pending_value].into_iter().fold(self.spendable, u64::saturating_sub)
+    }
+}

@@ -1,0 +1,88 @@
+//! Fee estimates from confirmed blocks. To raise one, an attacker must buy half a block at that rate.
+
+use std::collections::VecDeque;
+use std::iter::repeat_n;
+
+use bitcoin::{Transaction, Txid};
+use tovana_base_client::BLOCK_SLOT_COUNT;
+
+use super::Tip;
+use super::offer::MAX_PARENTS_PER_CHILD;
+
+pub(super) const MEDIAN_SLOT_COUNT: usize = BLOCK_SLOT_COUNT / 2;
+/// A block with a transaction at this index has no room for the largest package.
+const CLEARING_INDEX: usize = BLOCK_SLOT_COUNT - (MAX_PARENTS_PER_CHILD + 1);
+const MAX_SAMPLE_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Market {
+    /// The median rate of each recent block, oldest first.
+    median_rates: VecDeque<u64>,
+    /// A package had to pay more than this to be sure of the last block; `None` if it had room.
+    pub clearing_rate: Option<u64>,
+}
+
+impl Market {
+    pub fn get_median_rate(&self) -> u64 {
+        self.median_rates.back().copied().unwrap_or(0)
+    }
+
+    /// Returns the lowest recent median, which only a lasting rise changes.
+    pub fn get_sustained_rate(&self) -> u64 {
+        self.median_rates.iter().copied().min().unwrap_or(0)
+    }
+
+    pub fn record_block(&mut self, tip: &Tip, is_own: impl Fn(&Txid, &Transaction) -> bool) {
+        let slot_count = tip.block.txids.len().saturating_sub(1);
+        let fees = tip.fees.as_deref().filter(|fees| fees.len() == slot_count);
+        let rates = fees.map(compute_slot_rates).unwrap_or_default();
+        // Without its fees, a full block counts as outbidding everything.
+        self.clearing_rate = (slot_count > CLEARING_INDEX)
+            .then(|| rates.get(CLEARING_INDEX).copied().unwrap_or(u64::MAX));
+
+        // The node's own bids are no evidence of demand, so a block that they dominate says nothing.
+        let transactions = tip.block.list_transactions().skip(1).zip(rates);
+        let mut others =
+            transactions.filter(|((txid, _, transaction), _)| !is_own(txid, transaction));
+        let median_rate = others.nth(MEDIAN_SLOT_COUNT - 1).map(|(_, rate)| rate);
+        self.median_rates.extend(if tip.needs_fees() { median_rate } else { Some(0) });
+        if self.median_rates.len() > MAX_SAMPLE_COUNT {
+            self.median_rates.pop_front();
+        }
+    }
+}
+
+/// Returns the rate of each slot. A transaction that pays more than those before it is averaged with
+/// them, as a child is with its parents. So the rates never rise, and each is at most the mean fee of
+/// a prefix that includes its slot.
+fn compute_slot_rates(fees: &[u64]) -> Vec<u64> {
+    let mut chunks: Vec<(u64, u64)> = Vec::new();
+    for fee in fees {
+        let (mut total, mut length) = (*fee, 1);
+        while let Some(previous) =
+            chunks.pop_if(|previous| previous.0 / previous.1 < total / length)
+        {
+            (total, length) = (total.saturating_add(previous.0), length + previous.1);
+        }
+        chunks.push((total, length));
+    }
+    chunks
+        .into_iter()
+        .flat_map(|(total, length)| repeat_n(total / length, length as usize))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn child_fee_is_spread_over_its_parents() {
+        assert_eq!(compute_slot_rates(&[50, 0, 0, 90, 20, 0]), [50, 30, 30, 30, 20, 0]);
+    }
+
+    #[test]
+    fn one_large_fee_late_in_a_block_counts_only_at_its_mean() {
+        assert_eq!(compute_slot_rates(&[10, 10, 10, 370]), [100; 4]);
+    }
+}

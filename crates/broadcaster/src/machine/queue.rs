@@ -1,0 +1,194 @@
+//! The transactions that are not final yet, in order of priority.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::hashes::Hash;
+use bitcoin::{Amount, OutPoint, Txid};
+use tovana_protocol::BaseHeight;
+
+use super::PostId;
+use super::bid::{Bid, round_down};
+use super::post_job::PostJob;
+use crate::class::ByClass;
+use crate::{Broadcast, Class, Post};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum JobId {
+    Broadcast(Txid),
+    /// The machine's own post, which merges small coins.
+    Consolidation,
+    Post(PostId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Terms {
+    pub class: Class,
+    pub deadline: Option<BaseHeight>,
+    pub min_rate: u64,
+    pub max_rate: u64,
+}
+
+pub(super) enum Subject {
+    Broadcast(Broadcast),
+    Post(Box<PostJob>),
+}
+
+pub(super) struct Job {
+    pub subject: Subject,
+    pub terms: Terms,
+    pub bid: Bid,
+    /// It is not looked at while the tip is lower.
+    pub wake_height: BaseHeight,
+    sequence: u64,
+}
+
+/// Class, then deadline, then order of submission.
+type Priority = (Class, BaseHeight, u64);
+
+impl Job {
+    fn get_priority(&self) -> Priority {
+        (self.terms.class, self.terms.deadline.unwrap_or(BaseHeight(u32::MAX)), self.sequence)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    jobs: BTreeMap<JobId, Job>,
+    order: BTreeMap<Priority, JobId>,
+    /// Each input of each broadcast.
+    spends: BTreeSet<(OutPoint, Txid)>,
+    pub job_counts: ByClass<usize>,
+    pub fees_paid: u64,
+    next_sequence: u64,
+}
+
+impl Queue {
+    pub fn count_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn get_job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    pub fn get_job_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(&id)
+    }
+
+    pub fn get_broadcast(&self, txid: Txid) -> Option<&Broadcast> {
+        match &self.get_job(JobId::Broadcast(txid))?.subject {
+            Subject::Broadcast(broadcast) => Some(broadcast),
+            Subject::Post(_) => None,
+        }
+    }
+
+    pub fn get_post(&self, id: JobId) -> Option<&PostJob> {
+        match &self.get_job(id)?.subject {
+            Subject::Post(post) => Some(post),
+            Subject::Broadcast(_) => None,
+        }
+    }
+
+    pub fn get_post_mut(&mut self, id: JobId) -> Option<&mut PostJob> {
+        match &mut self.get_job_mut(id)?.subject {
+            Subject::Post(post) => Some(post),
+            Subject::Broadcast(_) => None,
+        }
+    }
+
+    pub fn list_post_ids(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.range(JobId::Consolidation..).map(|(id, _)| *id)
+    }
+
+    /// Returns the jobs of `class`, earliest deadline first.
+    pub fn list_class(&self, class: Class) -> impl Iterator<Item = JobId> {
+        let range = (class, BaseHeight(0), 0)..=(class, BaseHeight(u32::MAX), u64::MAX);
+        self.order.range(range).map(|(_, id)| *id)
+    }
+
+    /// Returns a broadcast that spends `outpoint`.
+    pub fn find_spender(&self, outpoint: OutPoint) -> Option<Txid> {
+        let (spent, txid) = self.spends.range((outpoint, Txid::all_zeros())..).next()?;
+        (*spent == outpoint).then_some(*txid)
+    }
+
+    pub fn list_with_descendants(&self, txid: Txid) -> BTreeSet<Txid> {
+        let (mut txids, mut stack) = (BTreeSet::new(), vec![txid]);
+        while let Some(parent) = stack.pop() {
+            if txids.insert(parent) {
+                let spends = self.spends.range((OutPoint::new(parent, 0), Txid::all_zeros())..);
+                let spends = spends.take_while(|(spent, _)| spent.txid == parent);
+                stack.extend(spends.map(|(_, child)| *child));
+            }
+        }
+        txids
+    }
+
+    pub fn update_bids(&mut self, ids: &[JobId], update: impl Fn(&mut Bid)) {
+        for id in ids {
+            if let Some(job) = self.jobs.get_mut(id) {
+                update(&mut job.bid);
+            }
+        }
+    }
+
+    pub fn insert_broadcast(&mut self, broadcast: Broadcast) {
+        let txid = broadcast.transaction.compute_txid();
+        let Broadcast { class, deadline, fee_cap, .. } = broadcast;
+        // At worst it has a fee child to itself, and so pays for two slots.
+        let max_rate = fee_cap.map_or(u64::MAX, |cap| round_down(cap.to_sat() / 2));
+        if let Some(mut job) = self.detach_job(JobId::Broadcast(txid)) {
+            job.terms.class = job.terms.class.min(class);
+            job.terms.max_rate = job.terms.max_rate.max(max_rate);
+            return self.attach_job(JobId::Broadcast(txid), job);
+        }
+        self.spends
+            .extend(broadcast.transaction.input.iter().map(|input| (input.previous_output, txid)));
+        let terms = Terms { class, deadline, min_rate: 0, max_rate };
+        self.insert_job(JobId::Broadcast(txid), Subject::Broadcast(broadcast), terms);
+    }
+
+    pub fn insert_post(&mut self, id: JobId, post: Post) {
+        let Post { class, deadline, fee_cap, min_fee, .. } = post;
+        let max_rate = fee_cap.map_or(u64::MAX, Amount::to_sat);
+        let terms = Terms { class, deadline, min_rate: min_fee.to_sat(), max_rate };
+        self.insert_job(id, Subject::Post(Box::new(PostJob::new(post))), terms);
+    }
+
+    pub fn raise_max_rate(&mut self, id: JobId, max_rate: u64) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.terms.max_rate = job.terms.max_rate.max(max_rate);
+        }
+    }
+
+    pub fn remove_job(&mut self, id: JobId, is_confirmed: bool) {
+        let Some(job) = self.detach_job(id) else { return };
+        if is_confirmed {
+            self.fees_paid = self.fees_paid.saturating_add(job.bid.fee_share);
+        }
+        if let (JobId::Broadcast(txid), Subject::Broadcast(broadcast)) = (id, job.subject) {
+            for input in broadcast.transaction.input {
+                self.spends.remove(&(input.previous_output, txid));
+            }
+        }
+    }
+
+    fn insert_job(&mut self, id: JobId, subject: Subject, terms: Terms) {
+        self.next_sequence += 1;
+        let (bid, wake_height, sequence) = (Bid::default(), BaseHeight(0), self.next_sequence);
+        self.attach_job(id, Job { subject, terms, bid, wake_height, sequence });
+    }
+
+    fn attach_job(&mut self, id: JobId, job: Job) {
+        self.job_counts[job.terms.class] += 1;
+        self.order.insert(job.get_priority(), id);
+        self.jobs.insert(id, job);
+    }
+
+    fn detach_job(&mut self, id: JobId) -> Option<Job> {
+        let job = self.jobs.remove(&id)?;
+        self.job_counts[job.terms.class] -= 1;
+        self.order.remove(&job.get_priority());
+        Some(job)
+    }
+}

@@ -1,0 +1,293 @@
+//! One round: renew the bids, group the ready jobs into offers, fund those, and send them.
+
+use std::collections::BTreeSet;
+
+use tovana_base_client::MAX_REORG_DEPTH;
+use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_coins};
+
+use super::bid::step_up;
+use super::budget::Budget;
+use super::offer::{MAX_PARENTS_PER_CHILD, Offer, Upload};
+use super::queue::JobId;
+use super::scan::Ready;
+use super::selection::CoinPool;
+use super::{Action, ChainView, FeeMachine, Package, PackageId};
+use crate::class::ByClass;
+use crate::{Class, Post};
+
+/// A job is urgent this close to its deadline, and earlier behind a backlog.
+const URGENT_BLOCKS: u64 = 64;
+/// The slots that a backlog still gains in a block in which a conflict invalidates every fee child.
+const MIN_SLOTS_PER_BLOCK: u64 = 30;
+/// Change is split below this many coins plus two for each offer, since each offer needs its own.
+const MIN_COIN_COUNT: usize = 8;
+/// Above this many coins, the small ones are merged. All of the rest fit in one transaction.
+const MAX_UNMERGED_COIN_COUNT: usize = 400;
+const KEPT_COIN_COUNT: usize = 64;
+/// Coins are merged only if they are worth this many fees.
+const MIN_MERGED_FEE_MULTIPLE: u64 = 256;
+
+impl FeeMachine {
+    pub(super) fn run_round(&mut self, chain: &dyn ChainView) {
+        // The wallet was read first, so a post whose coin it saw spent is now seen confirmed.
+        self.update_posts(chain);
+        self.drop_lost_coins();
+        self.plan_consolidation();
+        self.scan_queue(chain);
+        self.renew_bids();
+        let ready = self.ready.iter().map(|ready| ready.id).collect();
+        self.renew_offers(&ready);
+        self.create_offers();
+        self.send_offers(&ready);
+    }
+
+    fn update_posts(&mut self, chain: &dyn ChainView) {
+        for id in self.queue.list_post_ids().collect::<Vec<_>>() {
+            let Some(job) = self.queue.get_post_mut(id) else { continue };
+            self.output.check_read(job.update_progress(chain));
+            if let JobId::Post(post_id) = id
+                && job.reported_state != job.state
+            {
+                job.reported_state = job.state.clone();
+                self.output.actions.push(Action::UpdatePost(post_id, job.state.clone()));
+            }
+            match job.state.progress {
+                Ok(Some(found)) if found.is_final || id == JobId::Consolidation => {
+                    self.queue.remove_job(id, true)
+                }
+                Ok(_) => {}
+                Err(_) => self.queue.remove_job(id, false),
+            }
+        }
+    }
+
+    fn drop_lost_coins(&mut self) {
+        for offer in &mut self.offers {
+            let is_unspent = |coin: &_| self.wallet.is_unspent(coin);
+            if offer.coins.iter().all(is_unspent) {
+                continue;
+            }
+            offer.payment = None;
+            if let Some(post) = self.queue.get_post(offer.members[0]) {
+                // After a reorg, a confirmed post must spend the same coins again.
+                if !post.is_unconfirmed() || self.output.read_failure.is_some() {
+                    continue;
+                }
+                // A reorg could bring back the first coin, and with it the earlier versions.
+                if post.can_pay_twice()
+                    && !is_unspent(&offer.coins[0])
+                    && let Some(job) = self.queue.get_job_mut(offer.members[0])
+                {
+                    job.wake_height = self.tip.add_blocks(MAX_REORG_DEPTH + 1);
+                }
+            }
+            offer.retain_coins(is_unspent);
+        }
+    }
+
+    fn plan_consolidation(&mut self) {
+        if self.wallet.list_coins().len() <= MAX_UNMERGED_COIN_COUNT
+            || self.offers.iter().any(|offer| offer.members[0] == JobId::Consolidation)
+        {
+            return;
+        }
+        let coins = self.build_coin_pool().list_free_coins().into_iter();
+        let coins: Vec<_> = coins.skip(KEPT_COIN_COUNT).take(MAX_SELECTED_COINS).collect();
+        // The first would remain a coin anyway, so only the others count as a gain.
+        let gain = sum_coins(coins.get(1..).unwrap_or_default());
+        if gain > self.wallet.get_dust_limit()
+            && gain.to_sat() / MIN_MERGED_FEE_MULTIPLE >= self.market.get_median_rate()
+        {
+            self.queue
+                .insert_post(JobId::Consolidation, Post::from_outputs(Class::Routine, Vec::new()));
+            self.offers.push(Offer {
+                coins,
+                ..Offer::new(Class::Routine, JobId::Consolidation, self.tip)
+            });
+        }
+    }
+
+    fn renew_bids(&mut self) {
+        let mut slot_counts = ByClass::<u64>::default();
+        for Ready { id, terms } in &self.ready {
+            slot_counts[terms.class] += if matches!(id, JobId::Broadcast(_)) { 2 } else { 1 };
+        }
+        let backlogs = ByClass::from_fn(|class| self.count_pending_slots(class));
+        // Every Reject is needed, so the first ones must leave enough for the last.
+        slot_counts[Class::Reject] = slot_counts[Class::Reject].max(backlogs[Class::Reject]);
+        let budget = self.compute_budget();
+        for Ready { id, terms } in &self.ready {
+            if let Some(job) = self.queue.get_job_mut(*id)
+                && job.bid.height != Some(self.tip)
+            {
+                let urgent_blocks = URGENT_BLOCKS + backlogs[terms.class] / MIN_SLOTS_PER_BLOCK;
+                let is_urgent = (terms.deadline).is_some_and(|deadline| {
+                    u64::from(deadline.count_blocks_since(self.tip)) <= urgent_blocks
+                });
+                let ceiling = budget.compute_ceiling(terms.class, slot_counts[terms.class]);
+                job.bid.renew(terms, &self.market, self.tip, is_urgent, ceiling);
+            }
+        }
+    }
+
+    /// An offer that was sent holds its coins until the next block, whatever becomes of its members.
+    fn renew_offers(&mut self, ready: &BTreeSet<JobId>) {
+        let (queue, tip) = (&self.queue, self.tip);
+        self.offers.retain_mut(|offer| {
+            if std::mem::replace(&mut offer.height, tip) != tip {
+                if offer.is_unfunded {
+                    return false;
+                }
+                offer.is_rebuilt = false;
+                // A second upload would only slow down the first, but a dispute cannot wait for it.
+                if offer.class.is_dispute() || !matches!(offer.upload, Upload::InFlight(_)) {
+                    offer.upload = Upload::Due;
+                }
+            }
+            if offer.upload != Upload::Due {
+                return true;
+            }
+            if offer.is_post() {
+                return queue.get_job(offer.members[0]).is_some();
+            }
+            if !offer.retain_members(|id| ready.contains(id)) {
+                return false;
+            }
+            let (class, rate) = (offer.class, offer.get_rate(queue));
+            offer.retain_members(|id| {
+                queue
+                    .get_job(*id)
+                    .is_some_and(|job| job.bid.rate == rate && job.terms.class >= class)
+            })
+        });
+    }
+
+    /// Broadcasts share a fee child if they have the same class and bid.
+    fn create_offers(&mut self) {
+        let offered: BTreeSet<_> = self.offers.iter().flat_map(|offer| &offer.members).collect();
+        let jobs = self.ready.iter().filter(|ready| !offered.contains(&ready.id));
+        let mut jobs: Vec<_> = jobs
+            .filter_map(|ready| {
+                Some(((ready.terms.class, self.queue.get_job(ready.id)?.bid.rate), ready.id))
+            })
+            .collect();
+        if jobs.is_empty() {
+            return;
+        }
+        for ((class, _), id) in jobs.extract_if(.., |(_, id)| !matches!(id, JobId::Broadcast(_))) {
+            self.offers.push(Offer::new(class, id, self.tip));
+        }
+        jobs.sort_by_key(|(bid, _)| *bid);
+        // While the coins last, each move has its own child, so that no opponent delays another game.
+        let move_count = jobs.iter().filter(|((class, _), _)| *class == Class::Move).count();
+        let (_, coin_count) = self.build_coin_pool().count_usable_coins(Class::Move);
+        let moves_per_child = move_count.div_ceil(coin_count.max(1)).min(MAX_PARENTS_PER_CHILD);
+        for equal_bids in jobs.chunk_by(|left, right| left.0 == right.0) {
+            let (class, _) = equal_bids[0].0;
+            let parent_count =
+                if class == Class::Move { moves_per_child } else { MAX_PARENTS_PER_CHILD };
+            for group in equal_bids.chunks(parent_count) {
+                let members = group.iter().map(|(_, id)| *id).collect();
+                self.offers.push(Offer { members, ..Offer::new(class, group[0].1, self.tip) });
+            }
+        }
+    }
+
+    fn send_offers(&mut self, ready: &BTreeSet<JobId>) {
+        let is_due =
+            |offer: &Offer| offer.upload == Upload::Due && ready.contains(&offer.members[0]);
+        if !self.offers.iter().any(is_due) {
+            return;
+        }
+        let (mut budget, mut pool) = (self.compute_budget(), self.build_coin_pool());
+        let mut offers = std::mem::take(&mut self.offers);
+        offers.sort_by_key(|offer| offer.class);
+        let active_count = offers.iter().filter(|offer| ready.contains(&offer.members[0])).count();
+        let target_count = (MIN_COIN_COUNT + 2 * active_count).min(MAX_UNMERGED_COIN_COUNT * 3 / 4);
+        let mut missing_coin_count =
+            target_count.saturating_sub(pool.count_usable_coins(Class::Move).0) as u64;
+
+        for offer in offers.iter_mut().filter(|offer| is_due(offer)) {
+            let class = offer.class;
+            // A post keeps its coins until another spend confirms, so that its versions conflict.
+            if offer.is_post() && offer.coins.iter().any(|coin| pool.is_preempted(coin, class)) {
+                continue;
+            }
+            if let Some(payment) = &offer.payment {
+                budget.offered_value -= payment.value;
+                budget.offered_fees[class] -= payment.fee;
+            }
+            offer.retain_coins(|coin| !pool.is_preempted(coin, class));
+            let split_count = missing_coin_count.min(if offer.is_post() { 1 } else { 3 });
+            let is_funded = self.fund_offer(offer, &budget, &pool, 1 + split_count);
+            pool.hold_coins(offer);
+            if let Some(payment) = &offer.payment {
+                missing_coin_count -= split_count;
+                budget.offered_value += payment.value;
+                budget.offered_fees[class] += payment.fee;
+            }
+            offer.is_unfunded = !is_funded && offer.coins.is_empty();
+            // A bid rises only from what was really offered.
+            let paid_rate = offer.payment.as_ref().map(|payment| payment.rate);
+            let fee = offer.payment.as_ref().map_or(0, |payment| payment.fee);
+            let (rate, fee_share) =
+                (paid_rate.or(is_funded.then_some(0)), fee / offer.members.len() as u64);
+            self.queue
+                .update_bids(&offer.members, |bid| (bid.rate, bid.fee_share) = (rate, fee_share));
+            if offer.is_post() && offer.payment.is_none() {
+                continue;
+            }
+            // Without a fee child, the parents still confirm in a block that has room.
+            self.package_count += 1;
+            let (id, transactions) =
+                (PackageId(self.package_count), offer.list_transactions(&self.queue, ready));
+            offer.upload = Upload::InFlight(id);
+            self.output.actions.push(Action::Send(Package { id, class, transactions }));
+        }
+        self.offers = offers;
+    }
+
+    /// Signs a payment at the members' bid, unless the last one suffices. Returns false if the
+    /// class's coins do not cover it.
+    fn fund_offer(
+        &mut self,
+        offer: &mut Offer,
+        budget: &Budget,
+        pool: &CoinPool,
+        change_count: u64,
+    ) -> bool {
+        let value = self.queue.get_post(offer.members[0]).map_or(0, |post| post.value);
+        // The reserve is for fees, so not even a demand's price comes out of it.
+        if value > budget.get_share(Class::Exit) {
+            return false;
+        }
+        let Some(bid_rate) = offer.get_rate(&self.queue) else { return false };
+        let caps =
+            offer.members.iter().filter_map(|id| Some(self.queue.get_job(*id)?.terms.max_rate));
+        let max_rate =
+            caps.fold((budget.get_share(offer.class) - value) / offer.count_slots(), u64::min);
+        let mut rate = bid_rate.min(max_rate);
+        if offer.payment.as_ref().is_some_and(|payment| payment.rate >= rate) {
+            return true;
+        }
+        if rate == 0 && !offer.is_post() {
+            return max_rate > 0;
+        }
+        offer.coins = loop {
+            let Some(deficit) = offer.compute_deficit(&self.queue, rate) else { return true };
+            match pool.select_coins(offer, deficit, change_count > 1) {
+                Some((_, Some(replaced_rate))) if replaced_rate >= rate && rate < max_rate => {
+                    rate = step_up(replaced_rate).min(max_rate);
+                }
+                Some((coins, _)) => break coins,
+                None => return false,
+            }
+        };
+        let payment = offer.sign_payment(&self.queue, &self.key, rate, change_count);
+        if let Some(post) = self.queue.get_post_mut(offer.members[0]) {
+            post.record_version(payment.txid, payment.transaction.input[0].previous_output);
+        }
+        offer.payment = Some(payment);
+        true
+    }
+}

@@ -1,0 +1,212 @@
+//! Which jobs the next block could hold, and how its slots are divided among the classes.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Transaction, TxIn, Txid, absolute, relative};
+use tovana_chain::StoreError;
+use tovana_protocol::BaseHeight;
+
+use super::offer::count_slots;
+use super::queue::{JobId, Queue, Subject, Terms};
+use super::{Action, ChainView, FeeMachine, Output};
+use crate::class::ByClass;
+use crate::{Class, Outcome};
+
+/// A transaction that waits for a timelock is checked for conflicts this often.
+const MAX_SLEEP_BLOCKS: u32 = 16;
+/// Longer chains confirm over several blocks. It keeps packages within the base ledger's limit.
+const MAX_CHAIN_DEPTH: usize = 8;
+/// One class takes at most 90% of a block.
+const MAX_CLASS_SLOT_COUNT: u64 = 270;
+
+/// Returns the slots of `class` together with those above it. The total stays below a block, so a
+/// node never outbids itself, and no flood of Rejects stops its exits or its checkpoints.
+fn get_cumulative_slot_limit(class: Class) -> u64 {
+    match class {
+        Class::Move | Class::Reject => MAX_CLASS_SLOT_COUNT,
+        Class::Exit => MAX_CLASS_SLOT_COUNT + 10,
+        Class::Routine => MAX_CLASS_SLOT_COUNT + 15,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Ready {
+    pub id: JobId,
+    /// With the class and the deadline of its first descendant in the queue's order.
+    pub terms: Terms,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Readiness {
+    /// It is valid in the next block, together with its unconfirmed ancestors.
+    Ready,
+    /// It cannot be sent before the tip reaches this height.
+    Waiting(BaseHeight),
+    Finished(Outcome),
+}
+
+impl FeeMachine {
+    /// Sets `ready`, and removes the finished broadcasts that it meets. It stops reading the chain
+    /// once a class has its slots, so that a round's lookups do not grow with the backlog.
+    pub(super) fn scan_queue(&mut self, chain: &dyn ChainView) {
+        let (queue, tip, output) = (&self.queue, self.tip, &mut self.output);
+        let (ready, visited, job_counts) = Default::default();
+        let mut scanner = Scanner { queue, chain, tip, output, ready, visited, job_counts };
+        // A job whose cap is below the market would only hold a slot, so it gets what is left.
+        for is_priced_out in [false, true] {
+            for class in Class::ALL {
+                for id in queue.list_class(class) {
+                    if !scanner.has_free_slot(class) {
+                        break;
+                    }
+                    if let Some(job) = queue.get_job(id)
+                        && is_priced_out == (self.market.clearing_rate >= Some(job.terms.max_rate))
+                    {
+                        scanner.visit_job(id, &job.terms, 0);
+                    }
+                }
+            }
+        }
+        let Scanner { ready, visited, .. } = scanner;
+        self.ready = ready;
+        for (id, readiness) in visited {
+            match (readiness, id, self.queue.get_job_mut(id)) {
+                (Readiness::Waiting(height), _, Some(job)) => {
+                    job.wake_height = tip.add_blocks(MAX_SLEEP_BLOCKS).min(height);
+                }
+                (Readiness::Finished(outcome), JobId::Broadcast(txid), _) => {
+                    self.finish_broadcast(txid, outcome);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The descendants of a conflicted transaction can never confirm, so they end with it.
+    pub(super) fn finish_broadcast(&mut self, txid: Txid, outcome: Outcome) {
+        let txids = match outcome {
+            Outcome::Conflicted => self.queue.list_with_descendants(txid),
+            Outcome::Finalized(_) => [txid].into(),
+        };
+        for txid in txids {
+            if self.queue.get_broadcast(txid).is_some() {
+                self.queue.remove_job(JobId::Broadcast(txid), outcome != Outcome::Conflicted);
+                self.output.actions.push(Action::Finish(txid, outcome));
+            }
+        }
+    }
+}
+
+struct Scanner<'a> {
+    queue: &'a Queue,
+    chain: &'a dyn ChainView,
+    tip: BaseHeight,
+    output: &'a mut Output,
+    ready: Vec<Ready>,
+    visited: BTreeMap<JobId, Readiness>,
+    /// The ready broadcasts and the ready posts.
+    job_counts: ByClass<(usize, u64)>,
+}
+
+impl Scanner<'_> {
+    fn has_free_slot(&self, class: Class) -> bool {
+        let slot_counts = ByClass::from_fn(|class| match (class, self.job_counts[class]) {
+            (Class::Move, (broadcast_count, post_count)) => 2 * broadcast_count as u64 + post_count,
+            (_, (broadcast_count, post_count)) => count_slots(broadcast_count) + post_count,
+        });
+        slot_counts[class] < MAX_CLASS_SLOT_COUNT
+            && slot_counts.sum_through(Class::Routine) < get_cumulative_slot_limit(class)
+    }
+
+    /// `descendant` holds the terms of the job at depth 0.
+    fn visit_job(&mut self, id: JobId, descendant: &Terms, depth: usize) -> Readiness {
+        let job = self.queue.get_job(id).filter(|_| depth < MAX_CHAIN_DEPTH);
+        // The parent may be submitted, or be visited in its own turn, before the next block.
+        let Some(job) = job else { return Readiness::Waiting(self.tip) };
+        if job.wake_height > self.tip {
+            return Readiness::Waiting(job.wake_height);
+        }
+        if let Some(readiness) = self.visited.get(&id) {
+            return *readiness;
+        }
+        let readiness = match &job.subject {
+            Subject::Broadcast(broadcast) => {
+                let result = self.assess_transaction(id, &broadcast.transaction, descendant, depth);
+                self.output.check_read(result).unwrap_or(Readiness::Waiting(self.tip))
+            }
+            Subject::Post(post) if post.is_unconfirmed() => Readiness::Ready,
+            Subject::Post(_) => Readiness::Waiting(self.tip),
+        };
+        if readiness == Readiness::Ready {
+            let Terms { class, deadline, .. } = *descendant;
+            match job.subject {
+                Subject::Broadcast(_) => self.job_counts[class].0 += 1,
+                Subject::Post(_) => self.job_counts[class].1 += 1,
+            }
+            self.ready.push(Ready { id, terms: Terms { class, deadline, ..job.terms } });
+        }
+        self.visited.insert(id, readiness);
+        readiness
+    }
+
+    fn assess_transaction(
+        &mut self,
+        id: JobId,
+        transaction: &Transaction,
+        descendant: &Terms,
+        depth: usize,
+    ) -> Result<Readiness, StoreError> {
+        // One lookup tells both whether it confirmed and whether a conflict did.
+        for input in &transaction.input {
+            match self.chain.get_spend(&input.previous_output)? {
+                Some(spend) if !spend.is_final => return Ok(Readiness::Waiting(self.tip.next())),
+                Some(spend) if JobId::Broadcast(spend.txid) == id => {
+                    return Ok(Readiness::Finished(Outcome::Finalized(spend)));
+                }
+                Some(_) => return Ok(Readiness::Finished(Outcome::Conflicted)),
+                None => {}
+            }
+        }
+        let mut wake_height = match transaction.lock_time {
+            absolute::LockTime::Blocks(height) if transaction.is_lock_time_enabled() => {
+                Some(BaseHeight(height.to_consensus_u32())).filter(|height| *height > self.tip)
+            }
+            _ => None,
+        };
+        for input in &transaction.input {
+            match self.assess_input(input, descendant, depth)? {
+                Readiness::Ready => {}
+                Readiness::Waiting(height) => wake_height = wake_height.max(Some(height)),
+                finished @ Readiness::Finished(_) => return Ok(finished),
+            }
+        }
+        Ok(wake_height.map_or(Readiness::Ready, Readiness::Waiting))
+    }
+
+    fn assess_input(
+        &mut self,
+        input: &TxIn,
+        descendant: &Terms,
+        depth: usize,
+    ) -> Result<Readiness, StoreError> {
+        let parent_txid = input.previous_output.txid;
+        let delay_blocks = match input.sequence.to_relative_lock_time() {
+            Some(relative::LockTime::Blocks(blocks)) => u32::from(blocks.value()),
+            _ => 0,
+        };
+        if let Some(parent) = self.chain.get_confirmation(&parent_txid)? {
+            let wake_height = parent.position.height.add_blocks(delay_blocks.saturating_sub(1));
+            return Ok(match delay_blocks {
+                0 => Readiness::Ready,
+                _ if wake_height <= self.tip => Readiness::Ready,
+                _ if parent.is_final => Readiness::Waiting(wake_height),
+                _ => Readiness::Waiting(self.tip.next()),
+            });
+        }
+        Ok(match self.visit_job(JobId::Broadcast(parent_txid), descendant, depth + 1) {
+            Readiness::Ready if delay_blocks > 0 => Readiness::Waiting(self.tip.next()),
+            Readiness::Finished(Outcome::Finalized(_)) => Readiness::Waiting(self.tip),
+            readiness => readiness,
+        })
+    }
+}

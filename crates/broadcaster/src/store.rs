@@ -1,0 +1,127 @@
+//! The broadcasts that are not final yet, and the blocks that hold the wallet's coins, on disk.
+
+use std::collections::BTreeMap;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use bitcoin::consensus::{deserialize, serialize};
+use bitcoin::{Amount, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_chain::{BaseKey, StoreError, ToProtocol};
+use tovana_protocol::{BaseHeight, FormatVersion, base};
+use tovana_storage::{Batch, Database, StorageError, Table};
+
+use crate::machine::CoinIndex;
+use crate::{Anchor, Broadcast, Class};
+
+const BROADCASTS: Table<base::Txid, Record> = Table::new("broadcasts");
+const PRIORITIES: Table<base::Txid, Priority> = Table::new("priorities");
+const COIN_INDEX: Table<u8, CoinIndex> = Table::new("coin-index");
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Record {
+    transaction: Vec<u8>,
+    /// The output index and the secret key.
+    anchor: Option<(u32, Option<[u8; 32]>)>,
+    deadline: Option<BaseHeight>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Priority {
+    version: FormatVersion,
+    class: Class,
+    fee_cap: Option<u64>,
+}
+
+/// No transaction waits for a successful write, so a failure is only recorded.
+pub(crate) struct Store {
+    database: Database,
+    failure: OnceLock<String>,
+}
+
+impl Store {
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        // The records hold the secret keys of anchors.
+        let directory = directory.join("broadcasts");
+        DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+        let database = Database::open_or_reset(&directory.join("broadcasts.redb"))?;
+        Ok(Self { database, failure: OnceLock::new() })
+    }
+
+    pub fn get_failure(&self) -> Option<&String> {
+        self.failure.get()
+    }
+
+    pub fn list_broadcasts(&self) -> Result<Vec<Broadcast>, StoreError> {
+        let priorities = BTreeMap::from_iter(self.database.list(PRIORITIES)?);
+        let rows = self.database.list(BROADCASTS)?.into_iter();
+        rows.map(|(txid, record)| decode_broadcast(record, priorities.get(&txid))).collect()
+    }
+
+    /// Without a readable index, the wallet searches the whole chain.
+    pub fn get_coin_index(&self) -> CoinIndex {
+        self.database.get(COIN_INDEX, &0).ok().flatten().unwrap_or_default()
+    }
+
+    pub fn put_coin_index(&self, index: &CoinIndex) {
+        self.write_batch(|batch| batch.put(COIN_INDEX, &0, index));
+    }
+
+    pub fn insert_broadcasts(&self, broadcasts: &[(Txid, Broadcast)]) {
+        self.write_batch(|batch| {
+            broadcasts.iter().try_for_each(|(txid, broadcast)| {
+                let (record, priority) = encode_broadcast(broadcast);
+                batch.put(BROADCASTS, &txid.to_protocol(), &record)?;
+                batch.put(PRIORITIES, &txid.to_protocol(), &priority)
+            })
+        });
+    }
+
+    pub fn remove_broadcasts(&self, txids: &[Txid]) {
+        self.write_batch(|batch| {
+            // After a crash, the first round finds each outcome again.
+            batch.skip_sync()?;
+            txids.iter().try_for_each(|txid| {
+                batch.remove(BROADCASTS, &txid.to_protocol())?;
+                batch.remove(PRIORITIES, &txid.to_protocol())
+            })
+        });
+    }
+
+    fn write_batch(&self, fill: impl FnOnce(&mut Batch) -> Result<(), StorageError>) {
+        if let Err(error) = self.database.write(fill) {
+            self.failure.get_or_init(|| StoreError::from(error).to_string());
+        }
+    }
+}
+
+fn encode_broadcast(broadcast: &Broadcast) -> (Record, Priority) {
+    let to_secret = |key: BaseKey| key.get_keypair().secret_bytes();
+    let record = Record {
+        transaction: serialize(&broadcast.transaction),
+        anchor: broadcast.anchor.map(|anchor| (anchor.vout, anchor.key.map(to_secret))),
+        deadline: broadcast.deadline,
+    };
+    let fee_cap = broadcast.fee_cap.map(Amount::to_sat);
+    (record, Priority { version: FormatVersion::V1, class: broadcast.class, fee_cap })
+}
+
+/// The first release stored no priority. Its records with a deadline are moves or Rejects, and a
+/// game raises the class of its pending move by submitting it again.
+fn decode_broadcast(record: Record, priority: Option<&Priority>) -> Result<Broadcast, StoreError> {
+    let default_class = if record.deadline.is_some() { Class::Reject } else { Class::Routine };
+    let to_anchor = |(vout, secret): (_, Option<_>)| Anchor {
+        vout,
+        key: secret.as_ref().map(BaseKey::from_secret),
+    };
+    Ok(Broadcast {
+        transaction: deserialize(&record.transaction)
+            .map_err(|_| StoreError::Corrupt("broadcast"))?,
+        anchor: record.anchor.map(to_anchor),
+        deadline: record.deadline,
+        class: priority.map_or(default_class, |priority| priority.class),
+        fee_cap: priority.and_then(|priority| priority.fee_cap).map(Amount::from_sat),
+    })
+}
