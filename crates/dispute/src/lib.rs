@@ -3,7 +3,8 @@
 //! A channel is presigned once between the two parties ([`setup`]) and used at most once. Its
 //! transactions ([`graph`]) play the bisection game of `tovana-circuit` on the base ledger. If
 //! the claimant cannot dismiss the challenge within `game_timeout`, Forfeit opens the reject
-//! tree, from which a [`Rejecter`] spends the connector of each false claim.
+//! tree, from which a [`Rejecter`] spends the connector of each false claim. [`guarding`] decides
+//! when a party does each of these.
 //!
 //! The crate does no I/O. [`Claimant`] and [`Challenger`] read a [`FinalizedChain`] and return
 //! [`Move`]s. A move depends only on the channel, the party's seed and finalized blocks. So a
@@ -15,8 +16,10 @@ mod challenger;
 mod claimant;
 mod error;
 pub mod graph;
+pub mod guarding;
 mod labels;
 mod moves;
+mod phase;
 mod rejecter;
 pub mod setup;
 #[cfg(feature = "testing")]
@@ -29,5 +32,6 @@ pub use claimant::Claimant;
 pub use error::GameError;
 pub use labels::AssertLabels;
 pub use moves::{Move, MoveKind};
-pub use rejecter::{FalseClaim, RejectPlan, Rejecter};
+pub use phase::ChannelPhase;
+pub use rejecter::{FalseClaim, RejectPlan, Rejecter, verify_reject_signature};
 pub use transcript::{Outcome, Round, Transcript};

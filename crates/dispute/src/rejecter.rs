@@ -27,6 +27,12 @@ pub struct FalseClaim {
     pub reject_signature: Option<Signature>,
 }
 
+impl FalseClaim {
+    pub fn get_connector(&self) -> OutPoint {
+        OutPoint { txid: self.txid, vout: CLAIM_CONNECTOR_VOUT }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct RejectPlan {
     /// Parents come first, and deadlines never decrease.
@@ -53,6 +59,14 @@ impl Rejecter {
         Self { claim_tree, reject_tree, key, claim_timeout }
     }
 
+    pub fn get_tree(&self) -> &FanOutTree {
+        &self.reject_tree
+    }
+
+    pub fn verify_signature(&self, index: VaultIndex, signature: &Signature) -> bool {
+        verify_reject_signature((self.claim_tree, self.reject_tree), index, signature)
+    }
+
     /// Plans the Rejects of those `claims` whose connectors are unspent, with the tree nodes that
     /// they need. One bad claim never holds up another.
     pub fn plan_rejects(
@@ -65,8 +79,7 @@ impl Rejecter {
         let mut planned_groups = HashSet::new();
         let mut planned_outpoints = HashSet::new();
         for claim in claims {
-            let connector = OutPoint { txid: claim.txid, vout: CLAIM_CONNECTOR_VOUT };
-            if chain.find_spender(connector)?.is_some() {
+            if chain.find_spender(claim.get_connector())?.is_some() {
                 continue;
             }
             let Some(reject) = self.sign_reject(&claim) else {
@@ -103,4 +116,13 @@ impl Rejecter {
         let anchor_vout = if is_node { FAN_OUT_ANCHOR_VOUT } else { REJECT_ANCHOR_VOUT };
         Move { kind, transaction, anchor_vout, anchor_key: self.key, deadline }
     }
+}
+
+/// Whether `signature` is the claimant's, for the Reject of `index` between these two trees.
+pub fn verify_reject_signature(
+    (claim_tree, reject_tree): (ClaimTree, FanOutTree),
+    index: VaultIndex,
+    signature: &Signature,
+) -> bool {
+    Reject::new(&claim_tree, &reject_tree, index).is_some_and(|it| it.verify_signature(signature))
 }

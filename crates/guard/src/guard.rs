@@ -135,7 +135,7 @@ impl GuardBuilder {
             network_id: network.genesis.compute_network_id(),
             network,
             keys,
-            channels: Channels::open(&database, &data_directory, &mirror)?,
+            channels: Channels::open(&database, &data_directory, &store)?,
             graphs: GraphStore::open(&data_directory, &store)?,
             data_directory,
             database,

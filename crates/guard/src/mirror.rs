@@ -4,7 +4,6 @@
 //! is synced to the mirror before the data directory, and so before anything that relies on it is
 //! signed. Each record is one file, so any file system and any backup tool will do.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::marker::PhantomData;
@@ -14,7 +13,7 @@ use anyhow::{Context as _, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::{Address, FormatVersion, NetworkId, decode, encode};
-use tovana_storage::{FileAccess, list_directory, write_file_atomically};
+use tovana_storage::{FileAccess, write_file_atomically};
 
 /// Tells records from the temporary files that a crash leaves.
 const FILE_PREFIX: &str = "record-";
@@ -114,92 +113,20 @@ impl Mirror {
         let (FormatVersion::V1, value) = decode(payload).with_context(describe)?;
         Ok(Some(value))
     }
-
-    /// Copies each record that only one side has to the other, in key order. So a new mirror, an
-    /// empty data directory and a stale one are all the same case.
-    pub fn synchronize<K, V>(
-        &self,
-        table: &MirrorTable<K, V>,
-        local_keys: impl IntoIterator<Item = K>,
-        read_local: impl Fn(&K) -> anyhow::Result<V>,
-        mut insert_local: impl FnMut(&K, V) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()>
-    where
-        K: BorshSerialize + BorshDeserialize + Ord,
-        V: BorshSerialize + BorshDeserialize,
-    {
-        let Some(root) = &self.directory else { return Ok(()) };
-        let (local_keys, directory) = (BTreeSet::from_iter(local_keys), root.join(table.name));
-        let mirror_keys = list_keys(&directory)
-            .with_context(|| format!("cannot list mirror records in {}", directory.display()))?;
-        for key in local_keys.difference(&mirror_keys) {
-            self.put(table, key, &read_local(key)?)?;
-        }
-        let mut record_count = 0;
-        for key in mirror_keys.difference(&local_keys) {
-            if let Some(value) = self.get(table, key)? {
-                insert_local(key, value)?;
-                record_count += 1;
-            }
-        }
-        if record_count > 0 {
-            tracing::warn!(
-                table = table.name,
-                record_count,
-                "restored lost records from the mirror"
-            );
-        }
-        Ok(())
-    }
 }
 
 fn build_path<K: BorshSerialize, V>(root: &Path, table: &MirrorTable<K, V>, key: &K) -> PathBuf {
     root.join(table.name).join(format!("{FILE_PREFIX}{}", hex::encode(encode(key))))
 }
 
-fn list_keys<K: BorshDeserialize + Ord>(directory: &Path) -> io::Result<BTreeSet<K>> {
-    let parse_key = |name: &str| decode(&hex::decode(name.strip_prefix(FILE_PREFIX)?).ok()?).ok();
-    let entries = list_directory(directory)?;
-    Ok(entries.iter().filter_map(|entry| parse_key(entry.file_name().to_str()?)).collect())
-}
-
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
 
     use tempfile::tempdir;
 
     use super::*;
 
-    const NUMBERS: MirrorTable<u32, u64> = MirrorTable::new("numbers");
     const NODE: (NetworkId, Address) = (NetworkId([1; 32]), Address([2; 32]));
-
-    fn synchronize_map(mirror: &Mirror, local: &BTreeMap<u32, u64>) -> BTreeMap<u32, u64> {
-        let mut result = local.clone();
-        let insert = |key: &u32, value| {
-            result.insert(*key, value);
-            Ok(())
-        };
-        mirror.synchronize(&NUMBERS, local.keys().copied(), |key| Ok(local[key]), insert).unwrap();
-        result
-    }
-
-    #[test]
-    fn each_side_gets_the_records_of_the_other_except_a_damaged_one() {
-        let [directory, data_directory] = [(); 2].map(|()| tempdir().unwrap());
-        let mirror = Mirror::open(Some(directory.path()), data_directory.path(), NODE).unwrap();
-        for key in [1, 2] {
-            mirror.put(&NUMBERS, &key, &u64::from(10 * key)).unwrap();
-        }
-        let damaged_path = build_path(directory.path(), &NUMBERS, &2);
-        let mut bytes = fs::read(&damaged_path).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
-        fs::write(damaged_path, bytes).unwrap();
-
-        let expected = BTreeMap::from([(1, 10), (3, 30)]);
-        assert_eq!(synchronize_map(&mirror, &[(3, 30)].into()), expected);
-        assert_eq!(synchronize_map(&mirror, &BTreeMap::new()), expected);
-    }
 
     #[test]
     fn a_missing_nested_or_foreign_directory_is_refused() {

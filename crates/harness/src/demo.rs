@@ -44,6 +44,7 @@ pub async fn run_demo(
     let options =
         Options { account_count: 2, ..Options::new(output_directory, executable).shrink() };
     let mut config = options.build_devnet_config();
+    config.has_challenging_operators = false;
     config.starting_balance = Amount::ZERO;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     config

@@ -32,6 +32,12 @@ impl Proposal {
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value(Domain::PresignProposal, self)
     }
+
+    /// Returns the vaults in the order of their indexes.
+    pub fn build_vaults(&self, config: &Config) -> Result<Vec<Vault>, Refusal> {
+        let signers = SignerSet::new(self.signers.clone()).map_err(Refusal::from_reason)?;
+        build_vaults(config, self, &signers)
+    }
 }
 
 /// Nothing here comes from a peer: every party rebuilds the graph itself.

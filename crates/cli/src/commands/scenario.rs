@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Shorten the protocol's waiting windows.
     #[arg(long)]
     short_windows: bool,
+    /// In a challenge flood, let every honest operator challenge as well as the watcher.
+    #[arg(long)]
+    operators_challenge: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -52,6 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         scale: arguments.scale.unwrap_or(defaults.scale),
         transfer_rate: arguments.transfer_rate,
         slowdown: arguments.slowdown,
+        has_challenging_operators: arguments.operators_challenge,
         parameters: if arguments.short_windows {
             build_short_parameters()
         } else {

@@ -24,6 +24,7 @@ use crate::support::Fixture;
 async fn start_devnet(fixture: &Fixture, misbehaviour: &str) -> anyhow::Result<Devnet> {
     Devnet::start(DevnetConfig {
         block_interval: BLOCK_INTERVAL,
+        has_challenging_operators: false,
         misbehaviours: [(CHEATER, misbehaviour.into())].into(),
         ..fixture.options.build_devnet_config()
     })
@@ -92,8 +93,10 @@ async fn an_operator_gets_no_third_channel_while_two_of_its_games_are_in_play() 
 {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture, "endless-challenges").await?;
-    wait_for_log(&devnet, CHEATER, "allows this node no more channels").await?;
+    let claimant = devnet.get_address(WATCHER);
+    wait_for_log(&devnet, CHEATER, &format!("{claimant} allows this node no more channels"))
+        .await?;
     let disputes = devnet.connect_node(WATCHER)?.call(&route::LIST_DISPUTES, &[], &()).await?;
-    assert_eq!(disputes.len(), 2);
+    assert_eq!(disputes.iter().filter(|game| game.claimant == Some(claimant)).count(), 2);
     Ok(())
 }

@@ -6,19 +6,59 @@ use anyhow::Context as _;
 use bitcoin::{OutPoint, Txid};
 use futures::future::try_join_all;
 use tovana_chain::ToBitcoin as _;
+use tovana_client::Client;
 use tovana_client::api::route;
-use tovana_harness::devnet::{Devnet, NodeId};
+use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::history::HistoryWriter;
+use tovana_harness::load::Users;
 use tovana_harness::scenarios::disputes::WATCHER;
-use tovana_harness::wait::wait_for;
-use tovana_protocol::Member;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::{Amount, Member, Vault};
+
+use crate::support::Fixture;
 
 pub const CHEATER: NodeId = NodeId::Operator(0);
+/// For each claimant.
+pub const SPARE_COUNT: usize = 3;
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 pub const BLOCK_INTERVAL: Option<Duration> = Some(Duration::from_millis(100));
 
-pub fn get_cheater(devnet: &Devnet) -> anyhow::Result<&Member> {
+/// Four operators, of which none challenges, and two accounts that can each bond a watcher.
+pub fn build_config(fixture: &Fixture) -> DevnetConfig {
+    DevnetConfig {
+        account_count: 2,
+        starting_balance: Amount(1_000_000_000),
+        block_interval: BLOCK_INTERVAL,
+        has_challenging_operators: false,
+        ..fixture.options.build_bridge_config()
+    }
+}
+
+pub fn get_member(devnet: &Devnet, node: NodeId) -> anyhow::Result<&Member> {
     let mut members = devnet.network.genesis.members.iter();
-    members.find(|member| member.address == devnet.get_address(CHEATER)).context("no cheater")
+    members.find(|member| member.address == devnet.get_address(node)).context("no such member")
+}
+
+pub fn get_cheater(devnet: &Devnet) -> anyhow::Result<&Member> {
+    get_member(devnet, CHEATER)
+}
+
+/// Returns a new vault that the cheater signed.
+pub async fn deposit_vault(devnet: &Devnet) -> anyhow::Result<Vault> {
+    deposit_until(devnet, true).await
+}
+
+/// Deposits until the cheater's presence among a vault's signers equals `has_cheater`.
+pub async fn deposit_until(devnet: &Devnet, has_cheater: bool) -> anyhow::Result<Vault> {
+    let client = Client::new(devnet.network.clone())?;
+    let users = Users::new(&client, &HistoryWriter::create(&devnet.config.directory)?)?;
+    wait_for("a deposit has the expected signers", TIMEOUT, async || {
+        let mut record = users.deposit(0, Amount(1_000_000)).await?;
+        anyhow::ensure!(record.error.is_none(), "{record:?}");
+        let is_signer = record.signers.contains(&devnet.get_address(CHEATER));
+        Ok(record.vaults.pop().filter(|_| is_signer == has_cheater))
+    })
+    .await
 }
 
 /// Waits until one of `outpoints` has a spender in the mempool, and makes that final.
@@ -41,6 +81,17 @@ pub async fn find_challenge(devnet: &Devnet) -> anyhow::Result<Option<Txid>> {
         }
     }
     Ok(None)
+}
+
+/// Waits until the watcher has all its spares against `claimant`, and they cover every vault.
+pub async fn wait_for_spares(devnet: &Devnet, claimant: NodeId) -> anyhow::Result<()> {
+    let (watcher, address) = (devnet.connect_node(WATCHER)?, devnet.get_address(claimant));
+    wait_until(&format!("the watcher has its spares against {claimant}"), TIMEOUT, async || {
+        let mut channels = watcher.call(&route::LIST_CHANNELS, &[], &()).await?;
+        channels.retain(|it| it.claimant == address && it.is_spare && it.is_unused);
+        Ok(channels.iter().filter(|it| it.covers_all_vaults).count() == SPARE_COUNT)
+    })
+    .await
 }
 
 pub fn restart_as(devnet: &mut Devnet, node: NodeId, misbehaviour: &str) -> anyhow::Result<()> {

@@ -23,7 +23,7 @@ use tovana_protocol::{Action, Amount, Endpoint, SignedAction};
 
 use crate::dispute_delays::wait_for_log;
 use crate::dispute_steps::{
-    BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, find_challenge, restart_as,
+    BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, find_challenge, restart_as, wait_for_spares,
 };
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
@@ -96,8 +96,11 @@ async fn play_with_crashes(run: &Run, challenge_txid: Txid) -> anyhow::Result<()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk() {
     let fixture = Fixture::acquire().await;
-    let mut config =
-        DevnetConfig { block_interval: BLOCK_INTERVAL, ..fixture.options.build_devnet_config() };
+    let mut config = DevnetConfig {
+        block_interval: BLOCK_INTERVAL,
+        has_challenging_operators: false,
+        ..fixture.options.build_devnet_config()
+    };
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     let report = Run::execute(&fixture.options, config, async |run| {
         let vaults = deposit_vaults(run, &[(0, Amount(1_000_000))]).await?;
@@ -146,6 +149,7 @@ async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyh
     let (directory, standing_watcher) = (&fixture.options.output_directory, NodeId::Watcher(1));
     let mut devnet = Devnet::start(DevnetConfig {
         spare_watcher_count: 1,
+        has_challenging_operators: false,
         account_count: 1,
         starting_balance: Amount(1_000_000_000),
         block_interval: BLOCK_INTERVAL,
@@ -166,6 +170,7 @@ async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyh
         .await
     };
 
+    wait_for_spares(&devnet, CHEATER).await?;
     restart_as(&mut devnet, CHEATER, "without:channel-acceptor")?;
     deposit_until(true).await?;
     bond_watcher(&devnet, &client, standing_watcher).await?;

@@ -53,6 +53,7 @@ async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> R
     let released = std::env::var("TOVANA_RELEASED_EXECUTABLE")?;
     let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
+    config.has_challenging_operators = false;
     config.executable = fixture.options.output_directory.join("tovana");
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     symlink(Path::new(&released).canonicalize()?, &config.executable)?;

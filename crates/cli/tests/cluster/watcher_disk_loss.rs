@@ -28,6 +28,7 @@ async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
     Devnet::start(DevnetConfig {
         account_count: 1,
         block_interval: BLOCK_INTERVAL,
+        has_challenging_operators: false,
         parameters: build_short_parameters(),
         misbehaviours: [(CHEATER, "false-claims".into())].into(),
         ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tovana_bridge::presign::{BatchGraph, Record, Reservation};
-use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, Signature, VaultIndex};
 use tovana_storage::{RecordTable, Store, StoreError};
 
@@ -60,17 +59,6 @@ impl GraphStore {
         index: VaultIndex,
     ) -> Result<Option<Signature>, StoreError> {
         Ok(self.get_graph(index)?.and_then(|graph| graph.get_repay_signature(claimant, index)))
-    }
-
-    /// The signature is verified if this node required that channel when it signed the vault.
-    pub fn get_reject_signature(
-        &self,
-        claimant: &Address,
-        reject_tree: &FanOutTree,
-        index: VaultIndex,
-    ) -> Result<Option<Signature>, StoreError> {
-        let graph = self.get_graph(index)?;
-        Ok(graph.and_then(|graph| graph.get_reject_signature(claimant, reject_tree, index)))
     }
 
     /// Returns an index above that of every stored vault.

@@ -1,39 +1,81 @@
 //! The claimant's side of channel setup.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use tokio::sync::Semaphore;
 use tovana_bridge::Reject;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, Offer, derive_labels};
+use tovana_dispute::{ChannelPhase, FinalizedChain as _};
 use tovana_protocol::{Address, Member, Signature, VaultIndex};
 
 use super::chain_view::ChainView;
+use super::fair_queue::FairQueue;
 use super::games::build_statement;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SignRejects};
-use super::prefetcher::get_next_vault_index;
-use super::records::{AcceptedChannel, ChannelReceipt, MAX_CHANNEL_AGE_BLOCKS};
-use super::roles::{find_role, get_member};
+use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, REPLACEMENT_AGE_BLOCKS};
+use super::roles::{ChallengerRole, find_role, get_member, get_next_vault_index};
 use crate::{Guard, Service, peer};
 use tovana_transport::run_blocking;
 
 /// A challenger's ledger may be ahead of the claimant's by this many pages of vaults.
 const MAX_PAGES_AHEAD: u32 = 8;
+/// A call waits this long for a follower that is briefly behind, since a refusal can exclude it.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Compiling a channel takes a core and tens of megabytes. Each challenger's setups are in one
+/// queue, which also makes the check of its channel count atomic.
+struct Queues {
+    /// Deposits wait for these, so they never wait for an operator's.
+    watcher_setups: FairQueue<Address>,
+    operator_setups: FairQueue<Address>,
+    pages: FairQueue<Address>,
+}
 
 pub fn build_service(guard: &Guard) -> Service {
-    // Compiling a channel takes a core and tens of megabytes. One at a time also makes the
-    // check of a challenger's channel count atomic.
-    let permits = Arc::new(Semaphore::new(1));
-    let open_permits = permits.clone();
-    let routes = peer::route(guard, move |guard, _, request| {
-        open_channel(guard, open_permits.clone(), request)
+    let queues = Arc::new(Queues {
+        watcher_setups: FairQueue::new(),
+        operator_setups: FairQueue::new(),
+        pages: FairQueue::new(),
+    });
+    let [open, confirm, sign] = [queues.clone(), queues.clone(), queues];
+    let routes = peer::route(guard, move |guard, sender, request| {
+        open_channel(guard, open.clone(), sender, request)
     })
-    .merge(peer::route(guard, move |guard, _, request| {
-        confirm_channel(guard, permits.clone(), request)
+    .merge(peer::route(guard, move |guard, sender, request| {
+        confirm_channel(guard, confirm.clone(), sender, request)
     }))
-    .merge(peer::route(guard, sign_rejects));
+    .merge(peer::route(guard, move |guard, sender, request| {
+        sign_rejects(guard, sign.clone(), sender, request)
+    }));
     Service::from_routes("channel-acceptor", routes)
+}
+
+impl Queues {
+    fn select_setup_queue(&self, guard: &Guard, offer: &Offer) -> &FairQueue<Address> {
+        match find_role(guard, &offer.terms.bond.challenger) {
+            Some(ChallengerRole::Operator) | None => &self.operator_setups,
+            Some(_) => &self.watcher_setups,
+        }
+    }
+}
+
+/// Runs `sign` in the sender's turn. It is the only way to this service's signatures, so that each
+/// is made from a current view of the base chain.
+async fn run_signing_job<T: Send + 'static>(
+    guard: &Guard,
+    queue: &FairQueue<Address>,
+    sender: Address,
+    sign: impl FnOnce(&Guard, &ChainView) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let permit = queue.acquire_permit(sender).await?;
+    let _ = tokio::time::timeout(SYNC_TIMEOUT, guard.base.wait_until_synced()).await;
+    run_blocking(guard, move |guard| {
+        let _permit = permit;
+        sign(guard, &ChainView::require_current(guard)?)
+    })
+    .await
 }
 
 /// Checks an offer as `claimant` must.
@@ -42,7 +84,7 @@ pub async fn verify_offer(guard: &Guard, claimant: &Member, offer: &Offer) -> an
     find_role(guard, &challenger)
         .with_context(|| format!("challenger {challenger} has neither a stake nor a bond"))?;
     let age_blocks = guard.base.get_finalized_height().count_blocks_since(offered.start_height);
-    ensure!(age_blocks < MAX_CHANNEL_AGE_BLOCKS, "start_height is {age_blocks} blocks old");
+    ensure!(age_blocks < REPLACEMENT_AGE_BLOCKS, "start_height is {age_blocks} blocks old");
     let expected =
         build_statement(guard, offered.start_height, offered.channel_root, claimant.claim_root)
             .await?;
@@ -50,15 +92,23 @@ pub async fn verify_offer(guard: &Guard, claimant: &Member, offer: &Offer) -> an
     Ok(())
 }
 
+/// A channel on a spent root counts toward no limit, and its game may be over.
+fn check_root(chain: &ChainView, offer: &Offer) -> anyhow::Result<()> {
+    let root = offer.terms.statement.channel_root;
+    ensure!(chain.find_spender(root)?.is_none(), "channel_root {root} is spent");
+    Ok(())
+}
+
 async fn open_channel(
     guard: Guard,
-    permits: Arc<Semaphore>,
+    queues: Arc<Queues>,
+    sender: Address,
     OpenChannel { offer }: OpenChannel,
 ) -> anyhow::Result<Acceptance> {
     verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &offer).await?;
-    let permit = permits.acquire_owned().await?;
-    run_blocking(&guard, move |guard| {
-        let _permit = permit;
+    let queue = queues.select_setup_queue(&guard, &offer);
+    run_signing_job(&guard, queue, sender, move |guard, chain| {
+        check_root(chain, &offer)?;
         Ok(Acceptance::sign(&offer, &guard.keys)?.0)
     })
     .await
@@ -66,15 +116,14 @@ async fn open_channel(
 
 async fn confirm_channel(
     guard: Guard,
-    permits: Arc<Semaphore>,
+    queues: Arc<Queues>,
+    sender: Address,
     request: ConfirmChannel,
 ) -> anyhow::Result<ChannelReceipt> {
-    let member = get_member(&guard, &guard.keys.get_address())?;
-    verify_offer(&guard, &member, &request.offer).await?;
-    let permit = permits.acquire_owned().await?;
-    run_blocking(&guard, move |guard| {
-        let _permit = permit;
-        Ok(store_channel(guard, &member, request)?.sign_receipt(&guard.network_id, &guard.keys))
+    verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &request.offer).await?;
+    let queue = queues.select_setup_queue(&guard, &request.offer);
+    run_signing_job(&guard, queue, sender, move |guard, chain| {
+        Ok(store_channel(guard, chain, request)?.sign_receipt(&guard.network_id, &guard.keys))
     })
     .await
 }
@@ -83,31 +132,35 @@ async fn confirm_channel(
 /// that is proof that the claimant has not refused.
 fn store_channel(
     guard: &Guard,
-    claimant: &Member,
+    chain: &ChainView,
     request: ConfirmChannel,
-) -> anyhow::Result<AcceptedChannel> {
+) -> anyhow::Result<Arc<AcceptedChannel>> {
     let (kind, offer) = (request.kind, &request.offer);
+    check_root(chain, offer)?;
     if let Some(accepted) = guard.channels.get_accepted(&offer.compute_id()) {
-        return Ok(accepted.as_ref().clone());
+        return Ok(accepted);
     }
-    let (chain, challenger) = (ChainView::new(guard), offer.terms.bond.challenger);
+    let challenger = offer.terms.bond.challenger;
     let mut siblings = Vec::new();
     for accepted in guard.channels.list_accepted() {
         let channel = &accepted.channel;
         if (channel.get_challenger(), channel.kind) == (challenger, kind)
-            && (chain.is_live(channel)? || chain.is_in_play(channel)?)
+            && (chain.is_live(channel)? || chain.read_phase(channel)? == ChannelPhase::InPlay)
         {
             siblings.push(accepted);
         }
     }
-    let role = find_role(guard, &challenger);
-    let limit = role.map_or(0, |role| role.get_channel_limit(claimant.role, kind));
-    ensure!(limit > 0, "challenger {challenger} may hold no {kind:?} channel against this node");
-    if let Some(accepted) = siblings.get(limit - 1) {
-        return Ok(accepted.as_ref().clone());
+    let limit = find_role(guard, &challenger).map_or(0, |role| role.get_channel_limit(kind));
+    if siblings.len() >= limit {
+        // Signers need the newest primary channel. The oldest spare shows a lender what it has lost.
+        siblings.sort_by_key(|accepted| accepted.channel.get_start_height());
+        let sibling = if kind == ChannelKind::Primary { siblings.last() } else { siblings.first() };
+        return sibling.cloned().with_context(|| {
+            format!("challenger {challenger} may hold no {kind:?} channel against this node")
+        });
     }
     let graph = Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes())?;
-    let accepted = request.verify(&guard.network_id, claimant.address, &graph)?;
+    let accepted = Arc::new(request.verify(&guard.network_id, guard.keys.get_address(), &graph)?);
     guard.channels.insert_accepted(accepted.clone())?;
     tracing::debug!(channel = %accepted.channel.id, %challenger, ?kind, "accepted a channel");
     Ok(accepted)
@@ -117,18 +170,19 @@ fn store_channel(
 /// tree's owner void a true claim without winning a game.
 async fn sign_rejects(
     guard: Guard,
-    _: Address,
+    queues: Arc<Queues>,
+    sender: Address,
     SignRejects { reject_root, page }: SignRejects,
 ) -> anyhow::Result<Vec<Signature>> {
     let mut channels = guard.channels.list_accepted().into_iter();
     let accepted = channels
         .find(|accepted| accepted.channel.reject_root == reject_root)
         .with_context(|| format!("no channel has reject root {reject_root}"))?;
-    ensure!(ChainView::new(&guard).is_live(&accepted.channel)?, "the channel is used or too old");
     let last_page = RejectPage::from_index(get_next_vault_index(&guard)).0 + MAX_PAGES_AHEAD;
     ensure!(page.0 <= last_page, "page {} is beyond page {last_page}", page.0);
-    run_blocking(&guard, move |guard| {
-        let claim_tree = accepted.channel.offer.terms.get_claim_tree();
+    run_signing_job(&guard, &queues.pages, sender, move |guard, chain| {
+        ensure!(chain.is_live(&accepted.channel)?, "the channel is used or too old");
+        let claim_tree = accepted.channel.get_claim_tree();
         let reject_tree = accepted.channel.get_reject_tree();
         let build_reject = |index| Reject::new(&claim_tree, &reject_tree, VaultIndex(index));
         let rejects = page.get_indexes().map_while(build_reject);

@@ -5,20 +5,20 @@
 //! second bond.
 
 use anyhow::{Context as _, bail, ensure};
-use tovana_bridge::Reject;
+use tovana_bridge::compute_claim_txid;
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript};
+use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript, verify_reject_signature};
 use tovana_protocol::base::{OutPoint, Txid};
-use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
-use tovana_protocol::{Address, Amount, BaseHeight, Member, Role};
-use tovana_storage::Table;
+use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
+use tovana_protocol::{Address, Amount, BaseHeight, Member, Role, VaultIndex};
+use tovana_storage::RecordTable;
 
 use super::chain_view::ChainView;
 use super::games::build_statement;
 use super::loan::{BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanTerms};
 use super::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
-use super::prefetcher::store_single_signature;
+use super::prefetcher::SINGLES;
 use super::records::{Channel, SeedSource};
 use super::roles::{get_member, list_signers};
 use super::seed_cipher::SeedCipher;
@@ -30,10 +30,10 @@ use tovana_transport::run_blocking;
 pub const BORROWER_SERVICES: &[&str] = &["store", "settlement", "download", "challenger"];
 
 /// By Claim txid.
-const BONDS: Table<Txid, Bond> = Table::new("dispute_bonds");
+pub const BONDS: RecordTable<Txid, Bond> = RecordTable::new("loan-bonds");
 
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-struct Bond {
+pub struct Bond {
     lender: Address,
     /// Signed, in Bitcoin's format.
     transaction: Vec<u8>,
@@ -80,12 +80,37 @@ pub async fn challenge_claim(
     drop(view);
 
     let mut channels = guard.channels.list_held().into_iter();
-    let channel = match channels.find(|held| held.channel.get_claim_root() == claim.tree.root) {
+    let channel = match channels.find(|held| held.channel.get_claim_tree() == claim.tree) {
         Some(held) => held.channel.clone(),
         None => borrow_channel(guard, claim_txid, &claim, lender, &mut report).await?,
     };
     report(BorrowerEvent::ChannelBorrowed);
-    follow_game(guard, &channel, claim_txid, &claim, report).await
+    follow_game(guard, &channel, claim_txid, &claim, report).await?;
+
+    // A lender that has lost its record of the loan returns the bond once it sees it again.
+    if let Some(bond) = guard.store.get(BONDS, &claim_txid)? {
+        let bond_txid = bond.decode_transaction()?.compute_txid().to_protocol();
+        let request = BorrowChannel { terms: build_terms(guard, claim_txid), bond_txid };
+        let _ = guard.peers.call(&bond.lender, &request, CALL_TIMEOUT).await;
+    }
+    Ok(())
+}
+
+/// Whether this node has borrowed a channel for the Claim on `index`.
+pub fn has_posted_bond(guard: &Guard, tree: &ClaimTree, index: VaultIndex) -> anyhow::Result<bool> {
+    let Some(claim_txid) = compute_claim_txid(tree, index) else { return Ok(false) };
+    Ok(guard.store.get(BONDS, &claim_txid)?.is_some())
+}
+
+impl Bond {
+    fn decode_transaction(&self) -> anyhow::Result<bitcoin::Transaction> {
+        Ok(bitcoin::consensus::deserialize(&self.transaction)?)
+    }
+}
+
+fn build_terms(guard: &Guard, claim_txid: Txid) -> LoanTerms {
+    let (borrower, refund_key) = (guard.keys.get_address(), guard.keys.payout.get_output_key());
+    LoanTerms { claim_txid, borrower, refund_key }
 }
 
 async fn borrow_channel(
@@ -95,16 +120,15 @@ async fn borrow_channel(
     lender: Option<Address>,
     report: &mut impl FnMut(BorrowerEvent),
 ) -> anyhow::Result<Channel> {
-    let (borrower, refund_key) = (guard.keys.get_address(), guard.keys.payout.get_output_key());
-    let terms = LoanTerms { claim_txid, borrower, refund_key };
-    let bond = match guard.database.get(BONDS, &claim_txid)? {
+    let terms = build_terms(guard, claim_txid);
+    let bond = match guard.store.get(BONDS, &claim_txid)? {
         Some(bond) => bond,
         None => {
             claim.check_open(guard, claim_txid)?;
             fund_bond(guard, &terms, &find_lender(guard, claim_txid, claim, lender).await?).await?
         }
     };
-    let transaction: bitcoin::Transaction = bitcoin::consensus::deserialize(&bond.transaction)?;
+    let transaction = bond.decode_transaction()?;
     let (lender, bond_txid) = (bond.lender, transaction.compute_txid().to_protocol());
     let deadline = claim.height.add_blocks(guard.genesis.parameters.challenge_window);
     let broadcast =
@@ -117,7 +141,7 @@ async fn borrow_channel(
     let request = BorrowChannel { terms, bond_txid };
     let call = || async { Ok(guard.peers.call(&lender, &request, SETUP_TIMEOUT).await?) };
     let Some(mut lent) = retry_with_backoff("borrowing the channel", call).await else {
-        guard.database.remove(BONDS, &claim_txid)?;
+        guard.store.remove(BONDS, &claim_txid)?;
         bail!("lender {lender} has no spare left, and returns bond {bond_txid}");
     };
     let lender_key = get_member(guard, &lender)?.claim_key;
@@ -156,7 +180,7 @@ async fn fund_bond(guard: &Guard, terms: &LoanTerms, lender: &Member) -> anyhow:
         .context("cannot pay the bond; fund the base address that `tovana key show` prints")?;
     let transaction = bitcoin::consensus::serialize(&funded.transaction);
     let bond = Bond { lender: lender.address, transaction, change_vout: funded.change_vout };
-    guard.database.put(BONDS, &terms.claim_txid, &bond)?;
+    guard.store.insert(BONDS, &terms.claim_txid, &bond)?;
     Ok(bond)
 }
 
@@ -176,14 +200,17 @@ async fn store_channel(
         let graph = acceptance.verify(&offer)?;
         held.channel = Channel::new(held.channel.kind, offer, &graph);
         let reject_tree = held.channel.get_reject_tree();
-        let reject = Reject::new(&claim.tree, &reject_tree, claim.vault_index);
         ensure!(
-            reject.is_some_and(|reject| reject.verify_signature(&reject_signature)),
+            verify_reject_signature(
+                (claim.tree, reject_tree),
+                claim.vault_index,
+                &reject_signature
+            ),
             "the channel's Reject signature is invalid"
         );
-        store_single_signature(guard, &reject_tree, claim.vault_index, &reject_signature)?;
+        guard.store.insert(SINGLES, &(reject_tree.root, claim.vault_index), &reject_signature)?;
         let channel = held.channel.clone();
-        guard.channels.insert_held(held, &acceptance).map(|()| channel)
+        guard.channels.restore_held(held, &acceptance).map(|()| channel)
     })
     .await
 }

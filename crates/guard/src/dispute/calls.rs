@@ -1,19 +1,38 @@
 //! The calling side of [`messages`](super::messages). Each call verifies the claimant's answer.
 
 use anyhow::ensure;
+use tokio::sync::Semaphore;
 use tokio::task::{self, JoinSet};
-use tovana_bridge::Reject;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, Offer};
+use tovana_dispute::verify_reject_signature;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
 use tovana_protocol::{Address, Signature, VaultIndex, decode};
 
+use super::fair_queue::KeyedLock;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SETUP_TIMEOUT, SignRejects};
 use super::records::ChannelReceipt;
 use super::relay::{RELAY_TIMEOUT, RelayCall, RelayedRequest};
-use super::roles::{is_standing_watcher, list_signers};
+use super::roles::{count_standing_watchers, is_standing_watcher, list_signers};
 use crate::Guard;
 use crate::peer::PeerRequest;
+
+/// Verifying an acceptance takes a core and tens of megabytes.
+const MAX_CONCURRENT_VERIFICATIONS: usize = 8;
+
+pub struct CallLimits {
+    /// A claimant serves its senders in turn. With one call open to each, a timeout is therefore
+    /// the claimant's fault, and never that of this node's other calls.
+    claimants: KeyedLock<Address>,
+    verifications: Semaphore,
+}
+
+impl CallLimits {
+    pub fn new() -> Self {
+        let verifications = Semaphore::new(MAX_CONCURRENT_VERIFICATIONS);
+        Self { claimants: KeyedLock::new(), verifications }
+    }
+}
 
 pub async fn open_channel(
     guard: &Guard,
@@ -48,7 +67,7 @@ pub async fn confirm_channel(
 pub async fn request_rejects(
     guard: &Guard,
     claimant: Address,
-    (claim_tree, reject_tree): (ClaimTree, FanOutTree),
+    trees @ (_, reject_tree): (ClaimTree, FanOutTree),
     page: RejectPage,
 ) -> anyhow::Result<Vec<Signature>> {
     let request = SignRejects { reject_root: reject_tree.root, page };
@@ -56,8 +75,7 @@ pub async fn request_rejects(
         let (actual, expected) = (signatures.len(), page.get_indexes().len());
         ensure!(actual == expected, "got {actual} Reject signatures; expected {expected}");
         for (index, signature) in page.get_indexes().zip(&signatures) {
-            let reject = Reject::new(&claim_tree, &reject_tree, VaultIndex(index));
-            let is_valid = reject.is_some_and(|reject| reject.verify_signature(signature));
+            let is_valid = verify_reject_signature(trees, VaultIndex(index), signature);
             ensure!(is_valid, "the Reject signature of vault {index} is invalid");
         }
         Ok(signatures)
@@ -73,22 +91,30 @@ async fn call_claimant<R: PeerRequest, T: Send + 'static>(
     to_relayed: fn(R) -> RelayedRequest,
     verify: impl FnOnce(R::Response) -> anyhow::Result<T> + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<T> {
+    let limits = &guard.channels.call_limits;
     let check_answer = |answer: anyhow::Result<R::Response>| {
         let verify = verify.clone();
-        async move { task::spawn_blocking(move || verify(answer?)).await? }
+        async move {
+            let (answer, _permit) = (answer?, limits.verifications.acquire().await?);
+            task::spawn_blocking(move || verify(answer)).await?
+        }
     };
+    let lock = limits.claimants.lock(claimant).await?;
     let answer = guard.peers.call(&claimant, &request, SETUP_TIMEOUT).await;
     let result = check_answer(answer.map_err(Into::into)).await;
+    drop(lock);
     if result.is_ok() || !is_standing_watcher(guard, &guard.keys.get_address()) {
         return result;
     }
 
     let call = RelayCall { claimant, request: to_relayed(request) };
+    // At a signer, the call can wait for one call of each other standing watcher.
+    let timeout = RELAY_TIMEOUT * count_standing_watchers(guard).max(1) as u32;
     let mut relays = JoinSet::new();
     for signer in list_signers(guard).into_iter().filter(|signer| signer.address != claimant) {
         let (guard, call) = (guard.clone(), call.clone());
         relays.spawn(async move {
-            Ok(decode(&guard.peers.call(&signer.address, &call, RELAY_TIMEOUT).await?)?)
+            Ok(decode(&guard.peers.call(&signer.address, &call, timeout).await?)?)
         });
     }
     while let Some(answer) = relays.join_next().await {

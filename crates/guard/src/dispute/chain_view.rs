@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use tovana_chain::Follower;
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_dispute::{ChainError, FinalizedChain, Inclusion, Outcome, Transcript};
+use tovana_dispute::{ChainError, ChannelPhase, FinalizedChain, Inclusion};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{OutPoint, Tag, Txid};
 
@@ -22,6 +22,13 @@ impl ChainView {
         Self { follower: guard.base.clone(), height: guard.base.get_finalized_height() }
     }
 
+    /// The view from which a claimant signs. In a stale one, a channel that its challenger has
+    /// already won by default looks unused, and a Reject for it voids a true Claim.
+    pub fn require_current(guard: &Guard) -> anyhow::Result<Self> {
+        anyhow::ensure!(guard.base.is_synced(), "this node is catching up with the base ledger");
+        Ok(Self::new(guard))
+    }
+
     /// Whether the claimant still signs Rejects for the channel.
     pub fn is_live(&self, channel: &Channel) -> Result<bool, ChainError> {
         let age_blocks = self.height.count_blocks_since(channel.get_start_height());
@@ -35,14 +42,8 @@ impl ChainView {
             .filter(|spend| spend.txid == channel.challenge_txid))
     }
 
-    /// Whether the channel's game has begun and has no outcome yet.
-    pub fn is_in_play(&self, channel: &Channel) -> Result<bool, ChainError> {
-        Ok(self.find_challenge(channel)?.is_some() && self.find_outcome(channel)?.is_none())
-    }
-
-    pub fn find_outcome(&self, channel: &Channel) -> Result<Option<Outcome>, ChainError> {
-        let Some(challenge) = self.find_challenge(channel)? else { return Ok(None) };
-        Transcript::read_outcome(self, challenge)
+    pub fn read_phase(&self, channel: &Channel) -> Result<ChannelPhase, ChainError> {
+        ChannelPhase::read(self, channel.get_root(), channel.challenge_txid)
     }
 
     /// Lists the tagged transactions of `heights` that have `output_count` outputs.

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use tokio::sync::Notify;
 use tovana_circuit::{Asserter, Statement};
-use tovana_dispute::Claimant;
+use tovana_dispute::{ChannelPhase, Claimant};
 
 use super::chain_view::ChainView;
-use super::games::play_moves;
+use super::games::{play_moves, prepare_game};
 use super::records::AcceptedChannel;
 use super::tasks::TaskSet;
 use crate::{Guard, Service};
-use tovana_transport::run_blocking;
 
 /// `build_asserter` supplies the wire values of each game.
 pub fn build_claimant_service<A: Asserter + Send + 'static>(
@@ -32,7 +31,10 @@ async fn watch_channels<A: Asserter + Send + 'static>(
         let chain = ChainView::new(&guard);
         for accepted in guard.channels.list_accepted() {
             let channel = &accepted.channel;
-            if !games.is_started(&channel.id) && chain.is_in_play(channel)? {
+            // A failed read is repeated after the next block, and must stop no other game.
+            if !games.is_started(&channel.id)
+                && matches!(chain.read_phase(channel), Ok(ChannelPhase::InPlay))
+            {
                 let asserter = build_asserter(&guard, channel.offer.terms.statement);
                 games.start(channel.id, defend_channel(guard.clone(), accepted, asserter));
             }
@@ -51,7 +53,7 @@ async fn defend_channel(
 ) -> anyhow::Result<()> {
     let AcceptedChannel { channel, confirmation, .. } = accepted.as_ref().clone();
     tracing::warn!(channel = %channel.id, challenger = %channel.get_challenger(), "challenged");
-    let mut claimant = run_blocking(&guard, move |guard| {
+    let mut claimant = prepare_game(&guard, channel.id, move |guard| {
         let offer = &accepted.channel.offer;
         let graph = confirmation.verify(offer, &guard.keys)?;
         Ok(Claimant::new(graph, offer, confirmation, &guard.keys, asserter))

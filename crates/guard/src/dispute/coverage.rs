@@ -3,11 +3,11 @@
 use tovana_chain::ToBitcoin;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, Member};
+use tovana_protocol::{Address, BaseHeight, Member, Role};
 
 use super::chain_view::ChainView;
 use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
-use super::roles::{ChallengerRole, find_role, has_claimed_falsely, is_standing_watcher};
+use super::roles::{has_claimed_falsely, is_standing_watcher, may_require_rejects};
 use crate::{Guard, NodeKind};
 
 /// Why this node signs no vault together with a claimant.
@@ -19,6 +19,8 @@ pub enum CoverageError {
     FalseClaim(Address),
     #[error("claimant {claimant} refuses standing watcher {watcher}")]
     Refusal { claimant: Address, watcher: Address },
+    #[error("claimant {0} withholds a spare channel or its Reject signatures")]
+    NoSpare(Address),
     #[error(transparent)]
     Unknown(#[from] anyhow::Error),
 }
@@ -26,13 +28,12 @@ pub enum CoverageError {
 /// Lists the channels for which this node, as claimant, signs Reject when it presigns a vault.
 /// It never signs for a tree that a peer names.
 pub fn list_accepted(guard: &Guard) -> anyhow::Result<Vec<FanOutTree>> {
-    let chain = ChainView::new(guard);
+    let chain = ChainView::require_current(guard)?;
     let mut trees = Vec::new();
     for accepted in guard.channels.list_accepted() {
         let channel = &accepted.channel;
-        let role = find_role(guard, &channel.get_challenger());
         if channel.kind == ChannelKind::Primary
-            && role.is_some_and(|role| role != ChallengerRole::Operator)
+            && may_require_rejects(guard, &channel.get_challenger())
             && chain.is_live(channel)?
         {
             trees.push(channel.get_reject_tree());
@@ -51,9 +52,12 @@ pub fn list_required(guard: &Guard, member: &Member) -> Result<Vec<FanOutTree>, 
         return Err(CoverageError::FalseClaim(*claimant));
     }
     for (&(refuser, watcher), refusal) in guard.channels.refusals.read().iter() {
-        if refuser == *claimant && refusal.is_overdue(guard, member) {
+        if refuser == *claimant && is_refusal_overdue(guard, member, refusal.first_height) {
             return Err(CoverageError::Refusal { claimant: refuser, watcher });
         }
+    }
+    if guard.channels.spare_refusals.is_overdue(guard, member) {
+        return Err(CoverageError::NoSpare(*claimant));
     }
     let mut trees = list_standing_channels(guard, claimant)?;
     if guard.kind == NodeKind::Watcher {
@@ -61,6 +65,17 @@ pub fn list_required(guard: &Guard, member: &Member) -> Result<Vec<FanOutTree>, 
         trees.push(own_tree.ok_or(CoverageError::NoChannel(*claimant))?);
     }
     Ok(trees)
+}
+
+/// A cosigning watcher may lag by `availability_window`, and cannot check an offer meanwhile.
+/// Leaving it out would stop all deposits, so its refusal counts only after that.
+pub(super) fn is_refusal_overdue(
+    guard: &Guard,
+    claimant: &Member,
+    first_height: BaseHeight,
+) -> bool {
+    let age_blocks = guard.base.get_finalized_height().count_blocks_since(first_height);
+    claimant.role == Role::Operator || age_blocks > guard.genesis.parameters.availability_window
 }
 
 /// Returns once a cosigning watcher has a channel against each of `claimants` that needs one.
@@ -94,7 +109,7 @@ pub(super) fn list_standing_channels(
 fn find_own_channel(guard: &Guard, claimant: &Member) -> anyhow::Result<Option<FanOutTree>> {
     let mut channels = guard.channels.list_held();
     channels.retain(|held| {
-        held.channel.offer.terms.get_claim_tree() == claimant.get_claim_tree()
+        held.channel.get_claim_tree() == claimant.get_claim_tree()
             && held.channel.kind == ChannelKind::Primary
     });
     channels.sort_by_key(|held| held.channel.get_start_height());
@@ -106,6 +121,6 @@ fn find_own_channel(guard: &Guard, claimant: &Member) -> anyhow::Result<Option<F
     Ok(None)
 }
 
-fn is_unspent(guard: &Guard, outpoint: OutPoint) -> anyhow::Result<bool> {
+pub(super) fn is_unspent(guard: &Guard, outpoint: OutPoint) -> anyhow::Result<bool> {
     Ok(guard.base.get_spend(&outpoint.to_bitcoin())?.is_none())
 }

@@ -4,10 +4,13 @@ use tokio::sync::Notify;
 use tokio::task;
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_circuit::{Statement, StrategyError};
-use tovana_dispute::{GameError, Move, Outcome};
-use tovana_protocol::BaseHeight;
+use tovana_dispute::setup::ChannelId;
+use tovana_dispute::{ChannelPhase, GameError, Move, Outcome};
+use tovana_ledger::Queries;
 use tovana_protocol::base::OutPoint;
+use tovana_protocol::{Amount, BaseHeight};
 use tovana_prover::find_network_program;
+use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
 use super::messages::CALL_TIMEOUT;
@@ -30,6 +33,17 @@ pub async fn build_statement(
     Ok(Statement { program_root, start_height, start_state, channel_root, claim_root })
 }
 
+/// Runs the blocking `build_party`, and reports its failure as the game's.
+pub async fn prepare_game<T: Send + 'static>(
+    guard: &Guard,
+    id: ChannelId,
+    build_party: impl FnOnce(&Guard) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let result = run_blocking(guard, build_party).await;
+    guard.channels.game_failures.report_result(&guard.health, id, result.as_ref().map(drop));
+    result
+}
+
 /// Submits a party's moves as they fall due, and returns the outcome of the game. It asks for a
 /// move after each block, and when `wakeup` is notified.
 pub async fn play_moves(
@@ -40,47 +54,64 @@ pub async fn play_moves(
 ) -> anyhow::Result<Outcome> {
     let mut heights = guard.base.subscribe();
     let mut settled_views = guard.settlement.watch_view();
+    let report_result = |result: Result<(), GameError>| {
+        guard.channels.game_failures.report_result(&guard.health, channel.id, result);
+    };
     loop {
         let chain = ChainView::new(guard);
-        if let Some(outcome) = chain.find_outcome(channel)? {
+        if let Ok(ChannelPhase::Ended(outcome)) = chain.read_phase(channel) {
+            report_result(Ok(()));
             return Ok(outcome);
         }
         let result;
         (result, take_move) = task::spawn_blocking(move || (take_move(&chain), take_move)).await?;
+        let needs_retry = result.is_err();
         match result {
             Ok(Some(next_move)) => {
                 let Move { kind, deadline, .. } = next_move;
                 tracing::info!(channel = %channel.id, ?kind, %deadline, "dispute move");
-                submit_moves(guard, vec![next_move]).await?;
+                let broadcast = to_broadcast(Class::Move, next_move, Some(get_game_value(guard)));
+                guard.broadcaster.submit(vec![broadcast]).await;
                 continue;
             }
-            Err(GameError::Strategy(StrategyError::VerdictPending)) => {
-                settled_views.changed().await?;
-                continue;
+            Ok(None) | Err(GameError::Strategy(StrategyError::VerdictPending)) => {
+                report_result(Ok(()));
             }
             // Labels that a peer has yet to return, or a later read, may resolve it.
-            Err(error) => tracing::warn!(channel = %channel.id, %error, "no dispute move"),
-            Ok(None) => {}
+            Err(error) => report_result(Err(error)),
         }
         tokio::select! {
             result = heights.changed() => result?,
+            result = settled_views.changed(), if needs_retry => result?,
             () = wakeup.notified() => {}
         }
     }
 }
 
-pub async fn submit_moves(guard: &Guard, moves: Vec<Move>) -> anyhow::Result<()> {
-    let to_broadcast = |Move { kind, transaction, anchor_vout, anchor_key, deadline }| {
-        let class = match kind {
-            tovana_dispute::MoveKind::Reject(_) | tovana_dispute::MoveKind::RejectTreeNode => {
-                Class::Reject
-            }
-            _ => Class::Move,
-        };
-        Broadcast::new(class, transaction)
-            .with_anchor(anchor_vout, anchor_key)
-            .with_deadline(deadline)
-    };
-    guard.broadcaster.submit(moves.into_iter().map(to_broadcast).collect()).await;
-    Ok(())
+/// Each Reject comes with the amount of its vault.
+pub async fn submit_rejects(guard: &Guard, moves: Vec<(Move, Option<Amount>)>) {
+    let reject_reward = guard.genesis.parameters.reject_reward;
+    let broadcasts = moves.into_iter().map(|(next_move, vault_amount)| {
+        to_broadcast(Class::Reject, next_move, vault_amount.map(|it| it.max(reject_reward)))
+    });
+    guard.broadcaster.submit(broadcasts.collect()).await;
+}
+
+/// A game decides every vault that its claimant signed, which may be all of them. The second term
+/// is for vaults that have yet to settle.
+fn get_game_value(guard: &Guard) -> Amount {
+    let parameters = &guard.genesis.parameters;
+    let settled_amount = guard.settlement.get_view().ledger.get_totals().vaults;
+    settled_amount.saturating_add(parameters.max_vault_amount).max(parameters.challenge_reward)
+}
+
+fn to_broadcast(class: Class, next_move: Move, fee_cap: Option<Amount>) -> Broadcast {
+    let Move { transaction, anchor_vout, anchor_key, deadline, .. } = next_move;
+    let broadcast = Broadcast::new(class, transaction)
+        .with_anchor(anchor_vout, anchor_key)
+        .with_deadline(deadline);
+    match fee_cap {
+        Some(fee_cap) => broadcast.with_fee_cap(bitcoin::Amount::from_sat(fee_cap.0)),
+        None => broadcast,
+    }
 }

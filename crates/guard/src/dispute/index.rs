@@ -8,16 +8,15 @@ use tovana_api::{ApiError, ChannelStatus, Dispute, DisputeMove, DisputeRound, Er
 use tovana_chain::ToProtocol;
 use tovana_dispute::graph::challenge;
 use tovana_dispute::{Inclusion, Outcome, Transcript};
-use tovana_ledger::Queries;
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{Tag, Txid};
 use tovana_storage::Table;
 
 use super::chain_view::ChainView;
-use super::lender::is_lent;
 use super::loan::read_final_transaction;
 use super::prefetcher::is_prefetched;
 use super::records::ChannelKind;
+use super::roles::find_claimant;
 use crate::{Guard, Service};
 use tovana_transport::run_blocking;
 
@@ -88,8 +87,8 @@ async fn list_channels(State(guard): State<Guard>) -> ApiResult<Vec<ChannelStatu
                 challenge_txid: channel.challenge_txid,
                 start_height: channel.get_start_height(),
                 is_spare: channel.kind == ChannelKind::Spare,
-                is_unused: chain.is_live(channel)? && !is_lent(guard, &channel.id)?,
-                covers_all_vaults: is_prefetched(guard, &held)?,
+                is_unused: chain.is_live(channel)? && !guard.channels.is_lent(&channel.id),
+                covers_all_vaults: is_prefetched(guard, &held),
             });
         }
         Ok(statuses)
@@ -121,7 +120,7 @@ fn read_dispute(guard: &Guard, txid: Txid) -> anyhow::Result<Dispute> {
     };
     Ok(Dispute {
         challenger: bond.challenger,
-        claimant: guard.side_chain.get_head().ledger.find_claimant(&claim_root),
+        claimant: find_claimant(guard, &claim_root),
         claim_root,
         challenge: to_move(transcript.challenge),
         rounds: rounds.collect(),

@@ -1,47 +1,35 @@
-//! Lends spare channels, and settles each borrower's bond. The lender executes nothing: it reads
-//! the outcome from the base chain. See [`loan`](super::loan).
+//! Lends spare channels, and settles each borrower's bond. See [`loan`](super::loan).
 
 use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_broadcaster::{Broadcast, Class};
-use tovana_chain::{BaseKey, ToBitcoin};
-use tovana_dispute::setup::ChannelId;
-use tovana_dispute::{FinalizedChain, Outcome};
-use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Transaction, TxIn, TxOut, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight, Signature};
-use tovana_storage::Table;
+use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
+use tovana_keys::{BaseKey, ToBitcoin};
+use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Transaction, TxIn, TxOut};
+use tovana_protocol::game::Verdict;
+use tovana_protocol::{Address, Amount, Signature};
+use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
 use super::loan::{
-    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, read_final_transaction,
+    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, Loan, LoanAction,
+    read_final_transaction,
 };
 use super::prefetcher::get_prefetched_signature;
-use super::records::{ChannelKind, HeldChannel};
+use super::records::{Channel, ChannelKind, HeldChannel};
 use super::seed_cipher::SeedCipher;
 use crate::{Guard, NodeKind, Service, peer};
-use tovana_transport::run_blocking;
-
-/// By bond txid. A loan is removed once the spend of its bond is final.
-const LOANS: Table<Txid, Loan> = Table::new("dispute_loans");
-const LENT_CHANNELS: Table<ChannelId, ()> = Table::new("dispute_lent_channels");
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Loan {
-    /// `None` if no spare was left.
-    channel_id: Option<ChannelId>,
-    refund_key: OutputKey,
-    /// After this, the lender takes back a channel that has not been used.
-    expiry_height: BaseHeight,
-}
 
 pub fn build_service(guard: &Guard) -> Service {
     let find = async |guard: Guard, _, FindSpare { claim_txid }| {
-        let claim = FinalClaim::read(&guard, claim_txid)?;
-        claim.check_open(&guard, claim_txid)?;
-        ensure!(find_spare(&guard, &claim)?.is_some(), "no spare covers Claim {claim_txid}");
-        Ok(())
+        run_blocking(&guard, move |guard| {
+            let claim = FinalClaim::read(guard, claim_txid)?;
+            claim.check_open(guard, claim_txid)?;
+            ensure!(find_spare(guard, &claim)?.is_some(), "no spare covers Claim {claim_txid}");
+            Ok(())
+        })
+        .await
     };
     let borrow = async |guard: Guard, sender, request: BorrowChannel| {
         run_blocking(&guard, move |guard| lend_channel(guard, sender, &request)).await
@@ -50,17 +38,13 @@ pub fn build_service(guard: &Guard) -> Service {
         .with_routes(peer::route(guard, find).merge(peer::route(guard, borrow)))
 }
 
-pub fn is_lent(guard: &Guard, id: &ChannelId) -> anyhow::Result<bool> {
-    Ok(guard.database.get(LENT_CHANNELS, id)?.is_some())
-}
-
 fn find_spare(guard: &Guard, claim: &FinalClaim) -> anyhow::Result<Option<Arc<HeldChannel>>> {
-    let chain = ChainView::new(guard);
+    let chain = ChainView::require_current(guard)?;
     for held in guard.channels.list_held() {
         if held.channel.kind == ChannelKind::Spare
             && !held.is_borrowed()
-            && held.channel.get_claim_root() == claim.tree.root
-            && !is_lent(guard, &held.channel.id)?
+            && held.channel.get_claim_tree() == claim.tree
+            && !guard.channels.is_lent(&held.channel.id)
             && chain.is_live(&held.channel)?
             && find_reject_signature(guard, &held, claim)?.is_some()
         {
@@ -97,24 +81,17 @@ fn lend_channel(
     ensure!(bond_spend.is_none(), "bond {bond_txid} is already settled");
 
     let claim = FinalClaim::read(guard, terms.claim_txid)?;
-    let is_open = claim.check_open(guard, terms.claim_txid).is_ok();
-    let spare = find_spare(guard, &claim)?.filter(|_| is_open);
-    let mut loan = Loan {
-        channel_id: spare.map(|held| held.channel.id),
-        refund_key: terms.refund_key,
-        expiry_height: claim.height.add_blocks(guard.genesis.parameters.claim_timeout),
-    };
-    let loan = guard.database.write(|batch| {
-        if let Some(existing) = batch.get(LOANS, &bond_txid)? {
-            return Ok(existing);
-        }
-        match loan.channel_id {
-            Some(id) if batch.get(LENT_CHANNELS, &id)?.is_none() => {
-                batch.put(LENT_CHANNELS, &id, &())?
-            }
-            _ => loan.channel_id = None,
-        }
-        batch.put(LOANS, &bond_txid, &loan).map(|()| loan)
+    let loan = guard.channels.get_or_insert_loan(bond_txid, || {
+        let is_open = claim.check_open(guard, terms.claim_txid).is_ok();
+        let spare = find_spare(guard, &claim)?.filter(|_| is_open);
+        let challenge_window = guard.genesis.parameters.challenge_window;
+        Ok(Loan {
+            bond_txid,
+            claim_txid: Some(terms.claim_txid),
+            channel_id: spare.map(|held| held.channel.id),
+            refund_key: terms.refund_key,
+            expiry_height: guard.base.get_tip_height().add_blocks(challenge_window),
+        })
     })?;
     let Some(held) = loan.channel_id.and_then(|id| guard.channels.get_held(&id)) else {
         return Ok(None);
@@ -135,13 +112,11 @@ async fn settle_bonds(guard: Guard) -> anyhow::Result<()> {
         return Ok(());
     }
     loop {
-        let chain = ChainView::new(&guard);
-        for (bond_txid, loan) in guard.database.list(LOANS)? {
-            let bond = OutPoint { txid: bond_txid, vout: BOND_VOUT };
-            if chain.find_spender(bond)?.is_some() {
-                guard.database.remove(LOANS, &bond_txid)?;
-            } else if let Some(broadcast) = plan_settlement(&guard, &chain, bond, &loan)? {
-                guard.broadcaster.submit(vec![broadcast]).await;
+        for loan in guard.channels.list_loans() {
+            match run_blocking(&guard, move |guard| settle_loan(guard, &loan)).await {
+                Ok(None) => {}
+                Ok(Some(broadcast)) => guard.broadcaster.submit(vec![broadcast]).await,
+                Err(error) => tracing::warn!("cannot settle a loan: {error:#}"),
             }
         }
         heights.changed().await?;
@@ -149,31 +124,50 @@ async fn settle_bonds(guard: Guard) -> anyhow::Result<()> {
 }
 
 /// Each result spends a fixed output, so a bond is paid out once however often this runs.
-fn plan_settlement(
-    guard: &Guard,
-    chain: &ChainView,
-    bond: OutPoint,
-    loan: &Loan,
-) -> anyhow::Result<Option<Broadcast>> {
+fn settle_loan(guard: &Guard, loan: &Loan) -> anyhow::Result<Option<Broadcast>> {
+    let (chain, bond) = (ChainView::new(guard), OutPoint { txid: loan.bond_txid, vout: BOND_VOUT });
+    if chain.find_spender(bond)?.is_some() {
+        return guard.channels.remove_loan(&loan.bond_txid).map(|()| None);
+    }
+    let get_held = |id| guard.channels.get_held(&id).with_context(|| format!("no channel {id}"));
+    let held = loan.channel_id.map(get_held).transpose()?;
+    let is_expired = chain.height >= loan.expiry_height;
+    let action = match (loan.claim_txid, &held) {
+        (Some(txid), _) => {
+            let phase = held.as_ref().map(|held| chain.read_phase(&held.channel)).transpose()?;
+            let claim = FinalClaim::read(guard, txid)?.read_status(guard, txid)?;
+            LoanAction::decide(phase, claim, is_expired)
+        }
+        (None, Some(held)) => decide_earlier_loan(guard, &held.channel, is_expired)?,
+        (None, None) => Some(LoanAction::ReturnBond),
+    };
     let amount = guard.genesis.parameters.channel_bond;
     let pay_bond = |recipient| Some(build_sweep(bond, amount, &guard.keys.claim, recipient));
-    let Some(held) = loan.channel_id.and_then(|id| guard.channels.get_held(&id)) else {
-        return Ok(pay_bond(loan.refund_key));
-    };
-    let root = held.channel.get_root();
-    Ok(match chain.find_spender(root)? {
-        // The borrower keeps the seed, so the channel is closed before its bond goes back.
-        None if chain.height >= loan.expiry_height => {
+    Ok(action.and_then(|action| match action {
+        LoanAction::ReturnBond => pay_bond(loan.refund_key),
+        LoanAction::KeepBond => pay_bond(guard.keys.payout.get_output_key()),
+        LoanAction::CloseChannel => held.map(|held| {
             let key = held.derive_seed(&guard.keys).derive_key();
-            Some(build_sweep(root, Amount::ZERO, &key, key.get_output_key()))
-        }
-        None => None,
-        Some(spender) if spender.txid != held.channel.challenge_txid => pay_bond(loan.refund_key),
-        Some(_) => match chain.find_outcome(&held.channel)? {
-            Some(Outcome::Dismissed(_)) => pay_bond(guard.keys.payout.get_output_key()),
-            Some(Outcome::Forfeited(_)) => pay_bond(loan.refund_key),
-            None => None,
-        },
+            build_sweep(held.channel.get_root(), Amount::ZERO, &key, key.get_output_key())
+        }),
+    }))
+}
+
+/// Earlier versions promised the bond back unless the game was lost or the lender was charged.
+fn decide_earlier_loan(
+    guard: &Guard,
+    channel: &Channel,
+    is_expired: bool,
+) -> anyhow::Result<Option<LoanAction>> {
+    let (mut chain, settled) = (ChainView::new(guard), guard.settlement.get_view());
+    chain.height = chain.height.min(settled.height);
+    let challenge = settled.get_challenge(&channel.get_root(), &channel.get_claim_tree().root);
+    let is_charged = challenge.is_some_and(|record| record.verdict == Verdict::Innocent);
+    Ok(match chain.read_phase(channel)? {
+        ChannelPhase::Unused => is_expired.then_some(LoanAction::CloseChannel),
+        ChannelPhase::InPlay => None,
+        ChannelPhase::Ended(Outcome::Dismissed(_)) => Some(LoanAction::KeepBond),
+        _ => Some(if is_charged { LoanAction::KeepBond } else { LoanAction::ReturnBond }),
     })
 }
 

@@ -4,16 +4,16 @@
 //! |---|---|
 //! | the borrower's coins | `channel_bond` to the lender's claim key; change; `OP_RETURN` with the digest of the [`LoanTerms`] |
 //!
-//! The spare carries the lender's own bond on the side ledger, which a Challenge against an
-//! innocent claimant forfeits. So the lender keeps the borrower's bond after a Dismiss, and returns
-//! it in every other case. The borrower trusts the lender for that, and not to use the seed itself.
+//! A spare is scarce, and carries the lender's own bond on the side ledger. So the borrower's bond
+//! returns only once it has won its game and the false Claim is rejected. The borrower trusts the
+//! lender for that, and not to use the seed itself.
 
 use anyhow::{Context as _, bail, ensure};
 use bitcoin::ScriptBuf;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_dispute::FinalizedChain;
-use tovana_dispute::setup::Acceptance;
+use tovana_dispute::setup::{Acceptance, ChannelId};
+use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
 use tovana_protocol::{Address, BaseHeight, Digest, Domain, Signature, VaultIndex};
@@ -84,6 +84,60 @@ impl LoanTerms {
     }
 }
 
+/// The lender's record of one bond.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Loan {
+    pub bond_txid: Txid,
+    /// `None` in a loan of an earlier version, whose terms did not depend on the Claim.
+    pub claim_txid: Option<Txid>,
+    /// `None` if no spare was lent.
+    pub channel_id: Option<ChannelId>,
+    pub refund_key: OutputKey,
+    /// After this, the lender closes a channel that has not been used.
+    pub expiry_height: BaseHeight,
+}
+
+/// What became of the Claim that a bond names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimStatus {
+    Unjudged,
+    True,
+    FalseAndOpen,
+    FalseAndRejected,
+    /// Its connector was still unspent when Repay became valid.
+    FalseAndMatured,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoanAction {
+    /// The borrower keeps the seed, so only a spend of the root ends its use.
+    CloseChannel,
+    ReturnBond,
+    KeepBond,
+}
+
+impl LoanAction {
+    /// `phase` is `None` if no spare was lent. The result is `None` while the lender must wait.
+    pub fn decide(
+        phase: Option<ChannelPhase>,
+        claim: ClaimStatus,
+        is_expired: bool,
+    ) -> Option<Self> {
+        let has_won = matches!(phase, Some(ChannelPhase::Ended(Outcome::Forfeited(_))));
+        match (phase, claim) {
+            (Some(ChannelPhase::Unused), ClaimStatus::True) => Some(Self::CloseChannel),
+            (Some(ChannelPhase::Unused), _) => is_expired.then_some(Self::CloseChannel),
+            (Some(ChannelPhase::InPlay), _) | (_, ClaimStatus::Unjudged) => None,
+            // Also with no spare on record: this node may have lent one, and lost that record.
+            (_, ClaimStatus::True) => Some(Self::KeepBond),
+            (None, _) => Some(Self::ReturnBond),
+            (_, ClaimStatus::FalseAndOpen) if has_won => None,
+            (_, ClaimStatus::FalseAndRejected) if has_won => Some(Self::ReturnBond),
+            _ => Some(Self::KeepBond),
+        }
+    }
+}
+
 /// A finalized Claim.
 #[derive(Clone, Copy)]
 pub struct FinalClaim {
@@ -100,8 +154,23 @@ impl FinalClaim {
         Ok(Self { tree, vault_index, height })
     }
 
-    /// Refuses a Claim that is resolved, or that a game started now could not stop in time.
+    pub fn read_status(&self, guard: &Guard, txid: Txid) -> anyhow::Result<ClaimStatus> {
+        let connector = OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT };
+        let repay_height = self.height.add_blocks(guard.genesis.parameters.claim_timeout);
+        let verdict =
+            guard.settlement.get_view().get_claim_verdict(&self.tree.root, self.vault_index);
+        Ok(match (verdict, ChainView::new(guard).find_spender(connector)?) {
+            (None, _) => ClaimStatus::Unjudged,
+            (Some(true), _) => ClaimStatus::True,
+            (_, None) => ClaimStatus::FalseAndOpen,
+            (_, Some(spender)) if spender.height < repay_height => ClaimStatus::FalseAndRejected,
+            _ => ClaimStatus::FalseAndMatured,
+        })
+    }
+
+    /// Refuses a Claim that is true or resolved, or that a game started now could not stop in time.
     pub fn check_open(&self, guard: &Guard, txid: Txid) -> anyhow::Result<()> {
+        ensure!(self.read_status(guard, txid)? != ClaimStatus::True, "Claim {txid} is true");
         let chain = ChainView::new(guard);
         if let Some(spender) = chain.find_spender(OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT })? {
             bail!("Claim {txid} was already resolved by transaction {}", spender.txid);
@@ -125,4 +194,42 @@ pub fn read_final_transaction(
         guard.base.get_confirmation(&txid.to_bitcoin())?.filter(|found| found.is_final);
     let confirmation = confirmation.with_context(|| format!("transaction {txid} is not final"))?;
     Ok((confirmation.position.height, ChainView::new(guard).get_transaction(txid)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_dispute::Inclusion;
+
+    use super::ClaimStatus::*;
+    use super::*;
+
+    const SPEND: Inclusion = Inclusion { txid: Txid([0; 32]), height: BaseHeight(0) };
+    const WON: ChannelPhase = ChannelPhase::Ended(Outcome::Forfeited(SPEND));
+    const LOST: ChannelPhase = ChannelPhase::Ended(Outcome::Dismissed(SPEND));
+
+    #[test]
+    fn a_borrower_gets_its_bond_only_for_a_won_game_and_a_rejected_claim() {
+        let phases =
+            [ChannelPhase::Unused, ChannelPhase::InPlay, ChannelPhase::Closed(SPEND), LOST, WON];
+        for phase in phases {
+            for claim in [Unjudged, True, FalseAndOpen, FalseAndRejected, FalseAndMatured] {
+                let action = LoanAction::decide(Some(phase), claim, true);
+                let is_earned = (phase, claim) == (WON, FalseAndRejected);
+                assert_eq!(
+                    action == Some(LoanAction::ReturnBond),
+                    is_earned,
+                    "{phase:?} {claim:?}"
+                );
+                // Otherwise the loan's record would go while its seed could be lent again.
+                assert!(!phase.is_open() || action != Some(LoanAction::KeepBond));
+            }
+        }
+    }
+
+    #[test]
+    fn a_bond_with_no_spare_on_record_is_returned_only_for_a_false_claim() {
+        assert_eq!(LoanAction::decide(None, Unjudged, true), None);
+        assert_eq!(LoanAction::decide(None, True, false), Some(LoanAction::KeepBond));
+        assert_eq!(LoanAction::decide(None, FalseAndOpen, false), Some(LoanAction::ReturnBond));
+    }
 }

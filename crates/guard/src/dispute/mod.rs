@@ -11,9 +11,11 @@
 //! | `channel-acceptor` | claimant | answers channel setup, and signs Rejects |
 //! | `defender` | claimant | defends itself against a Challenge |
 //! | `channel-backup` | both | stores channel data on peers, and recovers it |
+//! | `channel-pruner` | both | deletes finished channels |
 //! | `label-holder` | operator | stores the labels of Asserts that a challenger answers before finality |
 //! | `dispute-index` | anyone | shows each game on the chain |
 //!
+//! The decisions are state machines: [`setup::ChannelSetup`], and those of [`tovana_dispute`].
 //! Only channels and those labels are stored. The rest of a game is read from the finalized chain,
 //! so a service that restarts at any point makes the same moves again.
 
@@ -26,8 +28,12 @@ mod chain_view;
 mod challenger;
 mod claimant;
 mod coverage;
+mod exposure;
+mod failures;
+mod fair_queue;
 mod fee_reserve;
 mod games;
+mod guarding;
 mod index;
 pub(crate) mod labels;
 mod lender;
@@ -35,11 +41,14 @@ pub(crate) mod loan;
 pub(crate) mod messages;
 mod opener;
 mod prefetcher;
+mod pruner;
 mod records;
 pub(crate) mod rejects;
 pub(crate) mod relay;
 mod roles;
 mod seed_cipher;
+pub mod setup;
+mod spare_refusals;
 mod store;
 mod tasks;
 
@@ -47,7 +56,7 @@ pub use borrower::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
 pub use challenger::play_challenger;
 pub use claimant::build_claimant_service;
 pub use coverage::{CoverageError, list_accepted, list_required, wait_until_covered};
-pub use records::{ChannelKind, HeldChannel};
+pub use records::{AcceptedChannel, Channel, ChannelKind, ChannelReceipt, HeldChannel};
 pub use store::Channels;
 use tovana_circuit::Player;
 
@@ -67,6 +76,7 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
             Player::new(statement, guard.settlement.get_prover())
         }),
         backup::build_service(guard),
+        Service::from_task("channel-pruner", pruner::prune_channels),
         labels::build_service(guard),
         index::build_service(guard),
         Service::from_task("fee-reserve", fee_reserve::watch_fee_reserve),

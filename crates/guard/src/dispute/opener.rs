@@ -1,46 +1,61 @@
-//! Keeps a channel against each claimant, and replaces it when it is lent, used or old.
-//!
-//! A channel starts as a plan: a final root output, and the nonce of its seed. The plan is stored
-//! first, so a restart makes the same offer again and uses up none of the claimant's limit.
+//! Keeps channels against each claimant, and replaces one when it is lent, used or old.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
-use borsh::{BorshDeserialize, BorshSerialize};
+use anyhow::{Context as _, ensure};
 use prometheus_client::metrics::gauge::Gauge;
+use rand::seq::SliceRandom as _;
 use tokio::sync::Semaphore;
 use tovana_broadcaster::{Broadcast, Class, Outcome};
-use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_dispute::setup::{ChannelSeed, Confirmation, Offer};
-use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{Address, Amount, BaseHeight, Digest, Member};
-use tovana_storage::Table;
+use tovana_dispute::FinalizedChain as _;
+use tovana_dispute::setup::{ChannelSeed, Offer};
+use tovana_keys::{ToBitcoin, ToProtocol};
+use tovana_protocol::base::{OutPoint, TxOut, Txid};
+use tovana_protocol::graph::ClaimTree;
+use tovana_protocol::{Amount, Digest, Member, Role};
+use tovana_transport::run_blocking;
 
 use super::calls;
 use super::chain_view::ChainView;
 use super::games::build_statement;
-use super::lender::is_lent;
-use super::messages::ConfirmChannel;
-use super::records::{Channel, ChannelKind, HeldChannel, REPLACEMENT_AGE_BLOCKS, SeedSource};
-use super::roles::{ChallengerRole, find_role, list_targets};
+use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
+use super::roles::{ChallengerRole, find_role, is_ledger_open, list_targets};
+use super::setup::{ChannelSetup, LimitReached, OfferedChannel, SetupAction, SetupEvent};
 use super::tasks::{TaskSet, retry_with_backoff};
+use crate::health::Duty;
 use crate::{Guard, Service};
-use tovana_transport::run_blocking;
 
-/// By nonce.
-const PLANS: Table<Digest, Plan> = Table::new("dispute_channel_plans");
+/// By kind. Bounds the memory of acceptances in flight. Spares have their own permits, so that they
+/// never hold up the channels that deposits wait for.
+const MAX_CONCURRENT_CALLS: [usize; 2] = [16, 2];
+/// A setup takes about a second of CPU, and 40 members need 1,640. At this interval for each
+/// claimant, all members together start at most 4 a second, which one machine can carry.
+const BACKGROUND_INTERVAL_PER_CLAIMANT: Duration = Duration::from_millis(250);
+const MIN_BACKGROUND_INTERVAL: Duration = Duration::from_secs(3);
 
-/// Bounds the memory of acceptances in flight. Spares have their own permits, so that they never
-/// hold up the channels that deposits wait for.
-const MAX_CONCURRENT_SETUPS: [usize; 2] = [16, 2];
+/// One channel that this node has, or is opening.
+#[derive(Clone, Copy)]
+struct Slot {
+    claim_tree: ClaimTree,
+    kind: ChannelKind,
+}
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Plan {
+struct MissingChannel {
     claimant: Member,
     kind: ChannelKind,
-    root: OutPoint,
-    start_height: BaseHeight,
+    /// No deposit waits for it, and the claimant has other challengers meanwhile.
+    is_background: bool,
+}
+
+struct Opener {
+    guard: Guard,
+    permits: Arc<[Semaphore; 2]>,
+    /// Both by channel root.
+    setups: HashMap<OutPoint, Slot>,
+    tasks: TaskSet<OutPoint>,
+    uncovered_count: Gauge,
 }
 
 pub fn build_service(guard: &Guard) -> Service {
@@ -51,68 +66,157 @@ pub fn build_service(guard: &Guard) -> Service {
 
 async fn maintain_channels(guard: Guard, uncovered_count: Gauge) -> anyhow::Result<()> {
     guard.channels.wait_until_recovered().await;
-    let permits = Arc::new(MAX_CONCURRENT_SETUPS.map(Semaphore::new));
-    let mut setups = TaskSet::new();
     let mut heights = guard.base.subscribe();
+    let mut opener = Opener {
+        guard: guard.clone(),
+        permits: Arc::new(MAX_CONCURRENT_CALLS.map(Semaphore::new)),
+        setups: HashMap::new(),
+        tasks: TaskSet::new(),
+        uncovered_count,
+    };
     loop {
-        setups.reap_tasks("channel setup");
-        // A plan is removed after its channel is stored, so reading plans first misses neither.
-        let plans = guard.database.list(PLANS)?;
-        let mut missing = list_missing_channels(&guard)?;
-        let primaries = missing.iter().filter(|(_, kind)| *kind == ChannelKind::Primary);
-        uncovered_count.set(primaries.count() as i64);
-        for (nonce, plan) in plans {
-            missing.retain(|(member, kind)| (member, *kind) != (&plan.claimant, plan.kind));
-            let (guard, permits) = (guard.clone(), permits.clone());
-            setups.start(nonce, async move {
-                let permits = &permits[plan.kind as usize];
-                let attempt = || open_channel(&guard, permits, nonce, &plan);
-                retry_with_backoff("channel setup", attempt).await;
-                Ok(())
-            });
-        }
-        if missing.is_empty() {
-            heights.changed().await?;
-        } else {
-            plan_channels(&guard, missing).await?;
-        }
+        guard.base.wait_until_synced().await;
+        guard.health.report(Duty::Channels, opener.start_setups().await);
+        heights.changed().await?;
     }
 }
 
-fn list_missing_channels(guard: &Guard) -> anyhow::Result<Vec<(Member, ChannelKind)>> {
-    let Some(role) = find_role(guard, &guard.keys.get_address()) else {
-        return Ok(Vec::new());
-    };
-    // A channel counts as used only once settlement has judged the claims before its Challenge.
-    // Otherwise a node that is catching up would open another against the same cheater.
-    let mut chain = ChainView::new(guard);
-    chain.height = chain.height.min(guard.settlement.get_view().height);
-    let mut usable = HashSet::<(Address, ChannelKind)>::new();
-    for held in guard.channels.list_held() {
-        let channel = &held.channel;
-        if chain.height.count_blocks_since(channel.get_start_height()) < REPLACEMENT_AGE_BLOCKS
-            && chain.is_live(channel)?
-            && !(channel.kind == ChannelKind::Spare && is_lent(guard, &channel.id)?)
-        {
-            usable.insert((held.claimant, channel.kind));
+impl Opener {
+    async fn start_setups(&mut self) -> anyhow::Result<()> {
+        let guard = self.guard.clone();
+        let Some(role) = find_role(&guard, &guard.keys.get_address()) else {
+            self.resume_setups(&[]);
+            self.uncovered_count.set(0);
+            return Ok(());
+        };
+        let targets = list_targets(&guard);
+        self.resume_setups(&targets);
+        let mut missing = self.list_missing_channels(role, &targets)?;
+        // A channel starts at settlement's height, and must not be old from the start.
+        let settled_height = guard.settlement.get_view().height;
+        let lag_blocks = guard.base.get_finalized_height().count_blocks_since(settled_height);
+        if missing.is_empty() || lag_blocks > REPLACEMENT_AGE_BLOCKS / 2 {
+            return Ok(());
+        }
+        // Otherwise all members would call the same claimant at the same time.
+        missing.shuffle(&mut rand::rng());
+        let nonces: Vec<_> = missing.iter().map(|_| Digest(rand::random())).collect();
+        let txid = create_roots(&guard, &nonces).await;
+        let txid = txid.context("cannot create channel roots; check the node's base coins")?;
+
+        let interval = BACKGROUND_INTERVAL_PER_CLAIMANT * targets.len() as u32;
+        let mut background_delay = Duration::ZERO;
+        for ((vout, nonce), channel) in (0..).zip(nonces).zip(missing) {
+            let MissingChannel { claimant, kind, is_background } = channel;
+            let root = OutPoint { txid, vout };
+            let offer = build_offer(&guard, &claimant, root, &nonce).await?;
+            let offered = OfferedChannel { claimant: claimant.address, kind, nonce, offer };
+            let delay = is_background.then(|| {
+                background_delay += interval.max(MIN_BACKGROUND_INTERVAL);
+                background_delay
+            });
+            let slot = Slot { claim_tree: claimant.get_claim_tree(), kind };
+            self.start_setup(root, slot, ChannelSetup::Offering(offered.into()), delay);
+        }
+        Ok(())
+    }
+
+    /// Runs each stored setup against one of `targets`, and stops every setup against anyone else.
+    fn resume_setups(&mut self, targets: &[Member]) {
+        let is_target =
+            |slot: &Slot| targets.iter().any(|it| it.get_claim_tree() == slot.claim_tree);
+        self.tasks.reap_tasks("channel setup");
+        let is_obsolete = |root: &_, slot: &mut _| !is_target(slot) || !self.tasks.is_running(root);
+        for (root, _) in self.setups.extract_if(is_obsolete) {
+            self.guard.channels.spare_refusals.remove_channel(root);
+        }
+        self.tasks.retain(|root| self.setups.contains_key(root));
+        for pending in self.guard.channels.list_pending() {
+            let channel = &pending.channel;
+            let slot = Slot { claim_tree: channel.get_claim_tree(), kind: channel.kind };
+            if is_target(&slot) {
+                self.start_setup(channel.get_root(), slot, ChannelSetup::Confirming(pending), None);
+            }
         }
     }
-    let kinds: &[_] = match role {
-        ChallengerRole::CosigningWatcher => &[ChannelKind::Primary, ChannelKind::Spare],
-        ChallengerRole::Operator | ChallengerRole::StandingWatcher => &[ChannelKind::Primary],
-    };
-    let targets = list_targets(guard, role);
-    Ok(kinds
-        .iter()
-        .flat_map(|kind| targets.iter().map(|member| (member.clone(), *kind)))
-        .filter(|(member, kind)| !usable.contains(&(member.address, *kind)))
-        .collect())
+
+    fn list_missing_channels(
+        &self,
+        role: ChallengerRole,
+        targets: &[Member],
+    ) -> anyhow::Result<Vec<MissingChannel>> {
+        let guard = &self.guard;
+        // A channel counts as used only once settlement has judged the claims before its Challenge.
+        // Otherwise a node that is catching up would open another against the same cheater.
+        let mut chain = ChainView::new(guard);
+        chain.height = chain.height.min(guard.settlement.get_view().height);
+        let mut slots = HashMap::new();
+        for held in guard.channels.list_held() {
+            let channel = &held.channel;
+            if chain.height.count_blocks_since(channel.get_start_height()) < REPLACEMENT_AGE_BLOCKS
+                && chain.is_live(channel)?
+                && !guard.channels.is_lent(&channel.id)
+            {
+                let slot = Slot { claim_tree: channel.get_claim_tree(), kind: channel.kind };
+                slots.insert(channel.get_root(), slot);
+            }
+        }
+        let count_slots = |slots: &HashMap<OutPoint, Slot>, claimant: &Member, kind| {
+            let claim_tree = claimant.get_claim_tree();
+            slots.values().filter(|slot| (slot.claim_tree, slot.kind) == (claim_tree, kind)).count()
+        };
+        let is_uncovered = |it: &&Member| count_slots(&slots, it, ChannelKind::Primary) == 0;
+        self.uncovered_count.set(targets.iter().filter(is_uncovered).count() as i64);
+
+        slots.extend(&self.setups);
+        let mut missing = Vec::new();
+        for claimant in targets {
+            let is_between_operators =
+                (role, claimant.role) == (ChallengerRole::Operator, Role::Operator);
+            for kind in [ChannelKind::Primary, ChannelKind::Spare] {
+                for index in count_slots(&slots, claimant, kind)..role.get_channel_count(kind) {
+                    let is_background = is_between_operators || index > 0;
+                    missing.push(MissingChannel {
+                        claimant: claimant.clone(),
+                        kind,
+                        is_background,
+                    });
+                }
+            }
+        }
+        Ok(missing)
+    }
+
+    /// `delay` counts from the end of the genesis deposits.
+    fn start_setup(
+        &mut self,
+        root: OutPoint,
+        slot: Slot,
+        mut setup: ChannelSetup,
+        delay: Option<Duration>,
+    ) {
+        let (guard, permits) = (self.guard.clone(), self.permits.clone());
+        self.setups.insert(root, slot);
+        self.tasks.start(root, async move {
+            if let Some(delay) = delay {
+                while !is_ledger_open(&guard) {
+                    tokio::time::sleep(MIN_BACKGROUND_INTERVAL).await;
+                }
+                tokio::time::sleep(delay).await;
+            }
+            while setup.get_action().is_some() {
+                let permits = &permits[slot.kind as usize];
+                let attempt = || advance_setup(&guard, permits, root, slot, setup.clone());
+                setup = retry_with_backoff("channel setup", attempt).await;
+            }
+            Ok(())
+        });
+    }
 }
 
 /// Creates all the roots in one base transaction. A root must be final before any Reject relies
 /// on it, because a channel whose root never confirms cannot be used.
-async fn plan_channels(guard: &Guard, channels: Vec<(Member, ChannelKind)>) -> anyhow::Result<()> {
-    let nonces: Vec<_> = channels.iter().map(|_| Digest(rand::random())).collect();
+async fn create_roots(guard: &Guard, nonces: &[Digest]) -> anyhow::Result<Txid> {
     let build_root = |nonce| {
         let key = ChannelSeed::derive(&guard.keys, nonce).derive_key();
         TxOut::to_key(key.get_output_key(), Amount::ZERO).to_bitcoin()
@@ -124,51 +228,84 @@ async fn plan_channels(guard: &Guard, channels: Vec<(Member, ChannelKind)>) -> a
     guard.broadcaster.submit(vec![broadcast]).await;
     let outcome = guard.broadcaster.wait_for_outcome(txid).await;
     ensure!(matches!(outcome, Outcome::Finalized(_)), "root transaction {txid} was conflicted");
-
-    let start_height = guard.settlement.get_view().height;
-    run_blocking(guard, move |guard| {
-        Ok(guard.database.write(|batch| {
-            (0..).zip(nonces).zip(channels).try_for_each(|((vout, nonce), (claimant, kind))| {
-                let root = OutPoint { txid: txid.to_protocol(), vout };
-                batch.put(PLANS, &nonce, &Plan { claimant, kind, root, start_height })
-            })
-        })?)
-    })
-    .await
+    Ok(txid.to_protocol())
 }
 
-async fn open_channel(
+async fn build_offer(
     guard: &Guard,
-    permits: &Semaphore,
-    nonce: Digest,
-    plan: &Plan,
-) -> anyhow::Result<()> {
-    let _permit = permits.acquire().await?;
-    let Plan { ref claimant, kind, root, start_height } = *plan;
-    let seed = ChannelSeed::derive(&guard.keys, &nonce);
-    let offer = Offer::new(
+    claimant: &Member,
+    root: OutPoint,
+    nonce: &Digest,
+) -> anyhow::Result<Offer> {
+    let start_height = guard.settlement.get_view().height;
+    Ok(Offer::new(
         &guard.network_id,
         &guard.genesis.parameters,
         build_statement(guard, start_height, root, claimant.claim_root).await?,
         claimant.claim_key,
         &guard.keys.identity,
-        &seed,
-    )?;
-    let claimant = claimant.address;
-    let (acceptance, graph) = calls::open_channel(guard, claimant, &offer).await?;
-    let channel = Channel::new(kind, offer.clone(), &graph);
-    let confirmation = run_blocking(guard, move |_| Ok(Confirmation::sign(&graph, &seed))).await?;
-    let terms = channel.build_receipt_terms(claimant);
-    let signature = terms.sign(&guard.network_id, &guard.keys);
-    let request = ConfirmChannel { kind, offer, confirmation, signature };
-    let receipt = calls::confirm_channel(guard, claimant, request).await?;
-    ensure!(receipt.terms == terms, "claimant {claimant} allows this node no more channels");
+        &ChannelSeed::derive(&guard.keys, nonce),
+    )?)
+}
+
+/// Performs the action of `setup` once, and returns the next state.
+async fn advance_setup(
+    guard: &Guard,
+    permits: &Semaphore,
+    root: OutPoint,
+    slot: Slot,
+    setup: ChannelSetup,
+) -> anyhow::Result<ChannelSetup> {
+    let action = setup.get_action().context("the setup has finished")?;
+    let is_call = matches!(action, SetupAction::SendOffer(_) | SetupAction::SendConfirmation(_));
+    let event = if !is_call {
+        perform_action(guard, action).await
+    } else if ChainView::new(guard).find_spender(root)?.is_some() {
+        Ok(SetupEvent::RootSpent)
+    } else {
+        let _permit = permits.acquire().await?;
+        perform_action(guard, action).await
+    };
     run_blocking(guard, move |guard| {
-        tracing::debug!(channel = %channel.id, %claimant, ?kind, "opened a channel");
-        let seed_source = SeedSource::Derived { nonce };
-        let held = HeldChannel { channel, claimant, receipt, seed_source };
-        guard.channels.insert_held(held, &acceptance)?;
-        Ok(guard.database.remove(PLANS, &nonce)?)
+        let result = event
+            .and_then(|event| Ok(setup.process_event(&guard.network_id, &guard.keys, event)?));
+        if is_call && slot.kind == ChannelKind::Spare {
+            let is_refused = result.as_ref().is_err_and(|error| !names_lost_channel(guard, error));
+            guard.channels.spare_refusals.record_call(guard, slot.claim_tree, root, is_refused);
+        }
+        result
     })
     .await
+}
+
+async fn perform_action(guard: &Guard, action: SetupAction) -> anyhow::Result<SetupEvent> {
+    match action {
+        SetupAction::SendOffer(offered) => {
+            let answer = calls::open_channel(guard, offered.claimant, &offered.offer).await?;
+            return Ok(SetupEvent::OfferAccepted(answer.into()));
+        }
+        SetupAction::SendConfirmation(pending) => {
+            let answer = calls::confirm_channel(guard, pending.claimant, pending.request.clone());
+            return Ok(SetupEvent::ReceiptReceived(answer.await?.into()));
+        }
+        SetupAction::StorePending(pending, acceptance) => {
+            run_blocking(guard, move |it| it.channels.insert_pending(pending, &acceptance)).await?;
+        }
+        SetupAction::StoreHeld(held) => {
+            run_blocking(guard, move |guard| guard.channels.complete_pending(held)).await?;
+        }
+        SetupAction::RemovePending(id) => {
+            run_blocking(guard, move |guard| guard.channels.remove_pending(&id)).await?;
+        }
+    }
+    Ok(SetupEvent::StoreUpdated)
+}
+
+/// Whether the claimant's limit is taken up by a channel that this node itself has lost.
+fn names_lost_channel(guard: &Guard, error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|LimitReached(receipt)| {
+        let root = receipt.terms.channel_root;
+        guard.channels.list_held().iter().all(|held| held.channel.get_root() != root)
+            && !matches!(ChainView::new(guard).find_spender(root), Ok(Some(_)))
+    })
 }

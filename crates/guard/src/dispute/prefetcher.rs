@@ -4,41 +4,37 @@
 //! time. That covers the vaults that are older than the channel, and the channels that take no
 //! part in presigning. Pages are stored in order, so the first missing one is the next to fetch.
 
-use anyhow::Context as _;
-use tovana_ledger::Queries;
+use std::time::Duration;
+
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Signature, VaultIndex};
-use tovana_storage::Table;
+use tovana_storage::{RecordTable, StoreError};
+use tovana_transport::run_blocking;
 
 use super::calls::request_rejects;
 use super::chain_view::ChainView;
 use super::messages::RejectPage;
-use super::records::HeldChannel;
+use super::records::{ChannelKind, HeldChannel};
+use super::roles::get_next_vault_index;
 use super::tasks::{TaskSet, retry_with_backoff};
-use crate::mirror::MirrorTable;
-use crate::{Guard, Service};
-use tovana_transport::run_blocking;
+use crate::{Guard, NodeKind, Service};
 
 /// By reject root.
-const PAGES: Table<(OutPoint, RejectPage), Vec<Signature>> = Table::new("dispute_reject_pages");
-/// By reject root: the number of stored pages.
-const PAGE_COUNTS: Table<OutPoint, u32> = Table::new("dispute_reject_page_counts");
+pub const PAGES: RecordTable<(OutPoint, RejectPage), Vec<Signature>> =
+    RecordTable::new("reject-pages");
 /// By reject root: the signature that came with a borrowed channel.
-const SINGLES: Table<(OutPoint, VaultIndex), Signature> = Table::new("dispute_reject_singles");
-const MIRRORED_PAGES: MirrorTable<(OutPoint, RejectPage), Vec<Signature>> =
-    MirrorTable::new("reject-pages");
+pub const SINGLES: RecordTable<(OutPoint, VaultIndex), Signature> =
+    RecordTable::new("reject-singles");
 
 /// Signatures reach this far past the newest vault.
 const LOOKAHEAD_INDEXES: u32 = 128;
+/// An operator fetches one page in this time over all its channels, so that the signatures between
+/// operators never compete with a burst of deposits.
+const OPERATOR_PAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn build_service() -> Service {
     Service::from_task("reject-prefetcher", watch_channels)
-}
-
-pub fn get_next_vault_index(guard: &Guard) -> VaultIndex {
-    let registered = guard.side_chain.get_head().ledger.get_next_vault_index();
-    registered.max(guard.graphs.get_next_vault_index())
 }
 
 pub fn get_last_page(guard: &Guard) -> RejectPage {
@@ -51,36 +47,39 @@ pub fn get_prefetched_signature(
     reject_tree: &FanOutTree,
     index: VaultIndex,
 ) -> anyhow::Result<Option<Signature>> {
-    match guard.database.get(PAGES, &(reject_tree.root, RejectPage::from_index(index)))? {
+    match guard.store.get(PAGES, &(reject_tree.root, RejectPage::from_index(index)))? {
         Some(page) => Ok(page.get((index.0 % RejectPage::LENGTH) as usize).copied()),
-        None => Ok(guard.database.get(SINGLES, &(reject_tree.root, index))?),
+        None => Ok(guard.store.get(SINGLES, &(reject_tree.root, index))?),
     }
 }
 
-pub fn store_single_signature(
-    guard: &Guard,
-    reject_tree: &FanOutTree,
-    index: VaultIndex,
-    signature: &Signature,
-) -> anyhow::Result<()> {
-    Ok(guard.database.put(SINGLES, &(reject_tree.root, index), signature)?)
+/// Whether the channel's prefetched signatures cover every registered vault.
+pub fn is_prefetched(guard: &Guard, held: &HeldChannel) -> bool {
+    find_missing_page(guard, held.channel.reject_root).get_indexes().start
+        >= get_next_vault_index(guard).0
 }
 
-/// Whether the channel's prefetched signatures cover every vault that this node knows.
-pub fn is_prefetched(guard: &Guard, held: &HeldChannel) -> anyhow::Result<bool> {
-    let index_count = u64::from(count_pages(guard, held)?) * u64::from(RejectPage::LENGTH);
-    Ok(index_count >= u64::from(get_next_vault_index(guard).0))
+pub fn remove_pages(guard: &Guard, reject_root: OutPoint) -> anyhow::Result<()> {
+    for key in guard.store.list_keys(PAGES)?.iter().filter(|key| key.0 == reject_root) {
+        guard.store.remove(PAGES, key)?;
+    }
+    guard.channels.page_counts.write().remove(&reject_root);
+    Ok(())
 }
 
 async fn watch_channels(guard: Guard) -> anyhow::Result<()> {
-    run_blocking(&guard, synchronize_mirror).await?;
+    let mut keys = run_blocking(&guard, |guard| Ok(guard.store.list_keys(PAGES)?)).await?;
+    keys.sort_unstable();
+    keys.into_iter().for_each(|(reject_root, page)| count_page(&guard, reject_root, page));
     let mut tasks = TaskSet::new();
     let mut changes = guard.channels.subscribe();
     loop {
+        tasks.reap_tasks("prefetching");
         for held in guard.channels.list_held().into_iter().filter(|held| !held.is_borrowed()) {
             let guard = guard.clone();
             tasks.start(held.channel.id, async move {
                 retry_with_backoff("prefetching", || prefetch_pages(&guard, &held)).await;
+                guard.channels.spare_refusals.remove_channel(held.channel.get_root());
                 Ok(())
             });
         }
@@ -90,50 +89,46 @@ async fn watch_channels(guard: Guard) -> anyhow::Result<()> {
 
 /// Runs until the channel is used.
 async fn prefetch_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<()> {
-    let trees = (held.channel.offer.terms.get_claim_tree(), held.channel.get_reject_tree());
-    let reject_root = held.channel.reject_root;
+    let channel = &held.channel;
+    let trees @ (claim_tree, _) = (channel.get_claim_tree(), channel.get_reject_tree());
+    let reject_root = channel.reject_root;
     let mut heights = guard.base.subscribe();
-    for page in (count_pages(guard, held)?..).map(RejectPage) {
-        while page > get_last_page(guard) {
+    while ChainView::new(guard).is_live(channel)? {
+        let page = find_missing_page(guard, reject_root);
+        if page > get_last_page(guard) {
             heights.changed().await?;
+            continue;
         }
-        if !ChainView::new(guard).is_live(&held.channel)? {
-            break;
+        let answer = request_rejects(guard, held.claimant, trees, page).await;
+        if channel.kind == ChannelKind::Spare {
+            let refusals = &guard.channels.spare_refusals;
+            refusals.record_call(guard, claim_tree, channel.get_root(), answer.is_err());
         }
-        let signatures = request_rejects(guard, held.claimant, trees, page).await?;
         run_blocking(guard, move |guard| {
-            guard.mirror.put(&MIRRORED_PAGES, &(reject_root, page), &signatures)?;
-            store_page(guard, &(reject_root, page), signatures)
+            let result = guard.store.insert_best_effort(PAGES, &(reject_root, page), &answer?);
+            Ok(result.or_else(StoreError::ignore_conflict)?)
         })
         .await?;
+        count_page(guard, reject_root, page);
+        if guard.kind == NodeKind::Operator {
+            let channel_count = guard.channels.list_held().len() as u32;
+            tokio::time::sleep(OPERATOR_PAGE_INTERVAL * channel_count).await;
+        }
     }
     Ok(())
 }
 
-fn synchronize_mirror(guard: &Guard) -> anyhow::Result<()> {
-    let page_counts = guard.database.list(PAGE_COUNTS)?.into_iter();
-    guard.mirror.synchronize(
-        &MIRRORED_PAGES,
-        page_counts.flat_map(|(root, count)| (0..count).map(move |page| (root, RejectPage(page)))),
-        |key| guard.database.get(PAGES, key)?.context("a counted page is not stored"),
-        |key, signatures| store_page(guard, key, signatures),
-    )
+/// Returns the first page that was never stored, or that has no readable copy.
+fn find_missing_page(guard: &Guard, reject_root: OutPoint) -> RejectPage {
+    let page_count = guard.channels.page_counts.read().get(&reject_root).copied().unwrap_or(0);
+    let lost_keys = guard.store.list_lost_keys(PAGES).into_iter();
+    let lost_pages = lost_keys.filter(|key| key.0 == reject_root).map(|key| key.1);
+    lost_pages.fold(RejectPage(page_count), Ord::min)
 }
 
-/// A page after a gap is stored but not counted, so that the gap is fetched again.
-fn store_page(
-    guard: &Guard,
-    key @ (reject_root, page): &(OutPoint, RejectPage),
-    signatures: Vec<Signature>,
-) -> anyhow::Result<()> {
-    Ok(guard.database.write(|batch| {
-        if batch.get(PAGE_COUNTS, reject_root)?.unwrap_or(0) == page.0 {
-            batch.put(PAGE_COUNTS, reject_root, &(page.0 + 1))?;
-        }
-        batch.put(PAGES, key, &signatures)
-    })?)
-}
-
-fn count_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<u32> {
-    Ok(guard.database.get(PAGE_COUNTS, &held.channel.reject_root)?.unwrap_or(0))
+/// A page after a gap is not counted, so that the gap is fetched again.
+fn count_page(guard: &Guard, reject_root: OutPoint, page: RejectPage) {
+    let mut page_counts = guard.channels.page_counts.write();
+    let page_count = page_counts.entry(reject_root).or_default();
+    *page_count += u32::from(*page_count == page.0);
 }

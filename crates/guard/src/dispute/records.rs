@@ -5,7 +5,7 @@ use tovana_chain::Keys;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{ChannelId, ChannelSeed, Confirmation, Offer};
 use tovana_protocol::base::{OutPoint, Txid};
-use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::graph::{ClaimTree, FanOutTree};
 use tovana_protocol::{Address, BaseHeight, Digest, Domain, NetworkId, Signature};
 
 /// A game covers 2^21 heights from the channel's start. A claimant signs no more Rejects after
@@ -41,7 +41,7 @@ pub struct AcceptedChannel {
     pub challenger_signature: Signature,
 }
 
-/// A channel in which this node is the challenger. Its acceptance is in a file of its own.
+/// A channel in which this node is the challenger. Its acceptance is a record of its own.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct HeldChannel {
     pub channel: Channel,
@@ -93,8 +93,9 @@ impl Channel {
         self.offer.terms.statement.channel_root
     }
 
-    pub fn get_claim_root(&self) -> OutPoint {
-        self.offer.terms.statement.claim_root
+    /// The claimant's identity. Its address only says where to send calls.
+    pub fn get_claim_tree(&self) -> ClaimTree {
+        self.offer.terms.get_claim_tree()
     }
 
     pub fn get_start_height(&self) -> BaseHeight {
@@ -129,7 +130,11 @@ impl HeldChannel {
         }
     }
 
-    /// A lost spare must stay lost: without the record of its loan, it could be lent twice.
+    pub fn is_playable(&self) -> bool {
+        self.channel.kind == ChannelKind::Primary || self.is_borrowed()
+    }
+
+    /// Peers keep no spare: restored without the record of its loan, it could be lent twice.
     pub fn is_irreplaceable(&self) -> bool {
         self.channel.kind == ChannelKind::Primary
     }

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Context as _, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::sync::Semaphore;
 use tovana_dispute::setup::Offer;
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, BaseHeight, Member, Role, encode};
+use tovana_protocol::{Address, BaseHeight, Member, encode};
 
 use super::acceptor::verify_offer;
 use super::calls;
-use super::coverage::list_standing_channels;
+use super::coverage::{is_unspent, list_standing_channels};
+use super::fair_queue::KeyedLock;
 use super::messages::{ConfirmChannel, MAX_CHANNEL_BYTES, OpenChannel, SETUP_TIMEOUT, SignRejects};
 use super::prefetcher::get_last_page;
 use super::records::ChannelKind;
@@ -29,7 +29,6 @@ use tovana_transport::run_blocking;
 /// Relaying a confirmation takes two setup calls.
 pub const RELAY_TIMEOUT: Duration = SETUP_TIMEOUT.saturating_mul(2);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_RELAYS: usize = 8;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct RelayCall {
@@ -55,16 +54,7 @@ impl PeerRequest for RelayCall {
 #[derive(Clone)]
 pub struct Refusal {
     call: Arc<RelayCall>,
-    first_height: BaseHeight,
-}
-
-impl Refusal {
-    /// A cosigning watcher may lag by `availability_window`, and cannot check an offer meanwhile.
-    /// Leaving it out would stop all deposits, so its refusal counts only after that.
-    pub fn is_overdue(&self, guard: &Guard, claimant: &Member) -> bool {
-        let age_blocks = guard.base.get_finalized_height().count_blocks_since(self.first_height);
-        claimant.role == Role::Operator || age_blocks > guard.genesis.parameters.availability_window
-    }
+    pub first_height: BaseHeight,
 }
 
 /// Whose fault a failed call is. Only the claimant's counts as a refusal.
@@ -74,11 +64,12 @@ enum Fault {
 }
 
 pub fn build_service(guard: &Guard) -> Service {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_RELAYS));
+    // One call at a time for each pair, so that a watcher's backlog delays only that watcher.
+    let locks = Arc::new(KeyedLock::new());
     let routes = peer::route(guard, move |guard: Guard, watcher, call: RelayCall| {
-        let permits = permits.clone();
+        let locks = locks.clone();
         async move {
-            let _permit = permits.acquire().await?;
+            let _lock = locks.lock((watcher, call.claimant)).await?;
             relay_call(&guard, watcher, Arc::new(call)).await
         }
     });
@@ -161,6 +152,9 @@ async fn check_offer(
 ) -> anyhow::Result<()> {
     let challenger = offer.terms.bond.challenger;
     ensure!(challenger == watcher, "the offer is from {challenger}; expected {watcher}");
+    // The claimant refuses a spent root only at finality, so this node refuses it first.
+    let root = offer.terms.statement.channel_root;
+    ensure!(is_unspent(guard, root)?, "channel_root {root} is spent");
     verify_offer(guard, claimant, offer).await
 }
 

@@ -1,17 +1,26 @@
-//! Who holds channels against whom.
+//! Who holds channels against whom, and everything else that disputes read from the side ledger.
 //!
 //! | Challenger | Claimants | Reject signatures |
 //! |---|---|---|
 //! | cosigning watcher | every other member, with spares | required by itself, before it signs a vault |
 //! | standing watcher | every member | required by every signer |
-//! | operator | cosigning watchers, so that a sole watcher is watched too | prefetched only |
+//! | operator | every other member | prefetched only |
+//!
+//! Each answer is the union of the settled ledger's and the head's. A quorum can forge the head, so
+//! it can add a member or a vault to guard, and can never hide one.
+
+use std::collections::HashSet;
 
 use anyhow::Context as _;
-use tovana_ledger::{MemberStatus, Queries};
-use tovana_protocol::{Address, Member, Role};
+use tovana_dispute::guarding::RejectTurn;
+use tovana_ledger::{MemberRecord, MemberStatus, Queries};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::graph::ClaimTree;
+use tovana_protocol::{Address, Member, Role, Vault, VaultIndex};
+use tovana_state::Tree;
 
 use super::records::ChannelKind;
-use crate::Guard;
+use crate::{Guard, NodeKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChallengerRole {
@@ -21,76 +30,136 @@ pub enum ChallengerRole {
 }
 
 impl ChallengerRole {
-    /// Returns how many channels a claimant grants, counting those in play. Each can cost it a
-    /// game at the same time, and a watcher's primary channel also costs it a signature a vault.
-    /// A correct challenger has two primary channels only around a replacement.
-    pub fn get_channel_limit(self, claimant: Role, kind: ChannelKind) -> usize {
-        match (self, claimant, kind) {
-            (Self::CosigningWatcher, _, ChannelKind::Primary) => 4,
-            (Self::CosigningWatcher, _, ChannelKind::Spare) => 8,
-            (_, _, ChannelKind::Spare) | (Self::Operator, Role::Operator, _) => 0,
-            (Self::Operator | Self::StandingWatcher, _, ChannelKind::Primary) => 2,
+    /// Returns how many unused channels a correct challenger keeps against each claimant.
+    pub fn get_channel_count(self, kind: ChannelKind) -> usize {
+        match (self, kind) {
+            (_, ChannelKind::Primary) => 1,
+            (Self::CosigningWatcher, ChannelKind::Spare) => 3,
+            (_, ChannelKind::Spare) => 0,
         }
     }
+
+    /// Returns how many channels a claimant grants, counting those in play. Each can cost it a
+    /// game at the same time, and a watcher's primary channel also costs it a signature a vault.
+    /// The excess is for replacements, loans and lost disks.
+    pub fn get_channel_limit(self, kind: ChannelKind) -> usize {
+        self.get_channel_count(kind) * if self == Self::CosigningWatcher { 4 } else { 2 }
+    }
+}
+
+/// The only read of the head. It is lazy, so an answer from the settled ledger needs no replica.
+fn iterate_ledgers(guard: &Guard) -> impl Iterator<Item = Tree> {
+    std::iter::once(guard.settlement.get_view().ledger.clone())
+        .chain(std::iter::once_with(|| guard.side_chain.get_head().ledger))
 }
 
 /// Returns `None` for an address with no stake or bond behind its Challenges.
 pub fn find_role(guard: &Guard, address: &Address) -> Option<ChallengerRole> {
-    let state = &guard.side_chain.get_head().ledger;
-    match state.get_member(address) {
+    iterate_ledgers(guard).find_map(|ledger| match ledger.get_member(address) {
         Some(record) if record.status == MemberStatus::Slashed => None,
+        Some(record) if has_claimed_falsely(guard, &record.member) => None,
         Some(record) if record.member.role == Role::Operator => {
             let stake = record.stake.saturating_add(record.unfunded_stake);
             (stake >= guard.genesis.parameters.channel_bond).then_some(ChallengerRole::Operator)
         }
         Some(_) => Some(ChallengerRole::CosigningWatcher),
-        None => state
-            .list_standing_watchers()
-            .iter()
-            .any(|watcher| watcher.address == *address && watcher.left_height.is_none())
-            .then_some(ChallengerRole::StandingWatcher),
-    }
+        None => (ledger.get_standing_watcher(address))
+            .filter(|watcher| watcher.left_height.is_none())
+            .map(|_| ChallengerRole::StandingWatcher),
+    })
 }
 
 pub fn is_standing_watcher(guard: &Guard, address: &Address) -> bool {
     find_role(guard, address) == Some(ChallengerRole::StandingWatcher)
 }
 
+/// Whether a signer may require Rejects for this challenger. A signer that lags still does so for
+/// a standing watcher that has given notice.
+pub fn may_require_rejects(guard: &Guard, address: &Address) -> bool {
+    find_role(guard, address) == Some(ChallengerRole::CosigningWatcher)
+        || iterate_ledgers(guard).any(|ledger| ledger.get_standing_watcher(address).is_some())
+}
+
+pub fn count_standing_watchers(guard: &Guard) -> usize {
+    iterate_ledgers(guard).map(|ledger| ledger.list_standing_watchers().len()).max().unwrap_or(0)
+}
+
 pub fn get_member(guard: &Guard, address: &Address) -> anyhow::Result<Member> {
-    let record = guard.side_chain.get_head().ledger.get_member(address);
+    let record = iterate_ledgers(guard).find_map(|ledger| ledger.get_member(address));
     Ok(record.with_context(|| format!("{address} is not a member"))?.member)
+}
+
+/// For display only. A claimant's identity is its claim tree, which a fork can give two addresses.
+pub fn find_claimant(guard: &Guard, claim_root: &OutPoint) -> Option<Address> {
+    iterate_ledgers(guard).find_map(|ledger| ledger.find_claimant(claim_root))
 }
 
 /// Lists the other members that sign vaults or soon will.
 pub fn list_signers(guard: &Guard) -> Vec<Member> {
-    let head = guard.side_chain.get_head();
-    let records = head.ledger.list_members();
-    records
-        .filter(|record| {
-            !matches!(record.status, MemberStatus::Slashed | MemberStatus::Left { .. })
-        })
-        .map(|record| record.member)
-        .filter(|member| member.address != guard.keys.get_address())
-        .collect()
+    list_other_members(guard, |record| {
+        !matches!(record.status, MemberStatus::Slashed | MemberStatus::Left { .. })
+    })
 }
 
 /// Lists the claimants against which this node keeps a channel. A member that has left stays on
 /// the list while a live vault names it, which is as long as a part of its stake is locked.
-pub fn list_targets(guard: &Guard, role: ChallengerRole) -> Vec<Member> {
-    let head = guard.side_chain.get_head();
-    let records = head.ledger.list_members();
-    records
-        .filter(|record| !matches!(record.status, MemberStatus::Left { .. }) || record.stake.0 > 0)
+pub fn list_targets(guard: &Guard) -> Vec<Member> {
+    list_other_members(guard, |record| {
+        (!matches!(record.status, MemberStatus::Left { .. }) || record.stake.0 > 0)
+            && !has_claimed_falsely(guard, &record.member)
+    })
+}
+
+/// Lists each claim tree once.
+pub fn list_other_members(guard: &Guard, filter: impl Fn(&MemberRecord) -> bool) -> Vec<Member> {
+    let mut claim_trees = HashSet::new();
+    iterate_ledgers(guard)
+        .flat_map(|ledger| ledger.list_members().filter(&filter).collect::<Vec<_>>())
         .map(|record| record.member)
-        .filter(|member| role != ChallengerRole::Operator || member.role != Role::Operator)
         .filter(|member| member.address != guard.keys.get_address())
-        .filter(|member| !has_claimed_falsely(guard, member))
+        .filter(|member| claim_trees.insert(member.get_claim_tree()))
         .collect()
 }
 
 /// Reads this node's own settlement, which no quorum can influence.
 pub fn has_claimed_falsely(guard: &Guard, member: &Member) -> bool {
     guard.settlement.get_view().get_first_false_claim(&member.claim_root).is_some()
+}
+
+/// Operators without a settled seat share the last turn.
+pub fn get_reject_turn(guard: &Guard) -> Option<RejectTurn> {
+    (guard.kind == NodeKind::Operator).then(|| {
+        let committee = guard.settlement.get_view().ledger.get_committee();
+        let operators = committee.get_operators();
+        let index = operators.iter().position(|operator| *operator == guard.keys.get_address());
+        let index = index.unwrap_or(operators.len());
+        RejectTurn { index: index as u32, count: operators.len() as u32 + 1 }
+    })
+}
+
+/// Whether the genesis deposits are complete.
+pub fn is_ledger_open(guard: &Guard) -> bool {
+    iterate_ledgers(guard).any(|ledger| ledger.is_open())
+}
+
+/// Returns the index after the highest registered one. Indexes that this node has merely signed
+/// do not count, because no other node need know them.
+pub fn get_next_vault_index(guard: &Guard) -> VaultIndex {
+    let indexes = iterate_ledgers(guard).map(|ledger| ledger.get_next_vault_index());
+    indexes.max().unwrap_or(VaultIndex(0))
+}
+
+/// Lists the registered vaults with this index that the owner of `claim_tree` signed.
+pub fn iterate_registered_vaults(
+    guard: &Guard,
+    claim_tree: ClaimTree,
+    index: VaultIndex,
+) -> impl Iterator<Item = Vault> {
+    iterate_ledgers(guard).filter_map(move |ledger| {
+        let record = ledger.get_vault(index)?;
+        let claimant = ledger.find_claimant(&claim_tree.root)?;
+        ledger.get_signers(&record.signer_set).contains(&claimant).then_some(record.vault)
+    })
 }
 
 #[cfg(test)]
@@ -104,13 +173,9 @@ mod tests {
     /// Otherwise bonded watchers could make every claimant's presigning response too large.
     #[test]
     fn presigning_has_room_for_every_primary_channel_of_every_watcher() {
-        for claimant in [Role::Operator, Role::CosigningWatcher] {
-            let get_limit =
-                |role: ChallengerRole| role.get_channel_limit(claimant, ChannelKind::Primary);
-            let channel_count = MAX_COSIGNING_WATCHERS
-                * get_limit(ChallengerRole::CosigningWatcher)
-                + MAX_STANDING_WATCHERS * get_limit(ChallengerRole::StandingWatcher);
-            assert!(channel_count <= MAX_CLAIMANT_CHANNELS);
-        }
+        let get_limit = |role: ChallengerRole| role.get_channel_limit(ChannelKind::Primary);
+        let channel_count = MAX_COSIGNING_WATCHERS * get_limit(ChallengerRole::CosigningWatcher)
+            + MAX_STANDING_WATCHERS * get_limit(ChallengerRole::StandingWatcher);
+        assert!(channel_count <= MAX_CLAIMANT_CHANNELS);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::time::Duration;
 
-use tokio::task::{self, JoinSet};
+use tokio::task::{self, AbortHandle, JoinSet};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -13,12 +13,12 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// affects another. Dropping the set stops them all.
 pub struct TaskSet<K> {
     tasks: JoinSet<anyhow::Result<()>>,
-    running: HashMap<task::Id, K>,
+    running: HashMap<task::Id, (K, AbortHandle)>,
     /// The keys of running tasks, and of those that succeeded.
     started: HashSet<K>,
 }
 
-impl<K: Copy + Eq + Hash + std::fmt::Display> TaskSet<K> {
+impl<K: Copy + Eq + Hash + std::fmt::Debug> TaskSet<K> {
     pub fn new() -> Self {
         Self { tasks: JoinSet::new(), running: HashMap::new(), started: HashSet::new() }
     }
@@ -27,13 +27,26 @@ impl<K: Copy + Eq + Hash + std::fmt::Display> TaskSet<K> {
         self.started.contains(key)
     }
 
+    /// A task that has ended counts as running until it is reaped.
+    pub fn is_running(&self, key: &K) -> bool {
+        self.running.values().any(|(running_key, _)| running_key == key)
+    }
+
+    /// Stops and forgets the tasks of all other keys.
+    pub fn retain(&mut self, is_needed: impl Fn(&K) -> bool) {
+        self.started.retain(&is_needed);
+        let obsolete = self.running.extract_if(|_, (key, _)| !is_needed(key));
+        obsolete.for_each(|(_, (_, task))| task.abort());
+    }
+
     pub fn start(
         &mut self,
         key: K,
         task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     ) {
         if self.started.insert(key) {
-            self.running.insert(self.tasks.spawn(task).id(), key);
+            let task = self.tasks.spawn(task);
+            self.running.insert(task.id(), (key, task));
         }
     }
 
@@ -41,8 +54,8 @@ impl<K: Copy + Eq + Hash + std::fmt::Display> TaskSet<K> {
     pub fn reap_tasks(&mut self, name: &str) -> usize {
         while let Some(joined) = self.tasks.try_join_next_with_id() {
             let (id, result) = joined.unwrap_or_else(|error| (error.id(), Err(error.into())));
-            if let (Some(key), Err(error)) = (self.running.remove(&id), result) {
-                tracing::warn!(%key, "{name} failed, and will start again: {error:#}");
+            if let (Some((key, _)), Err(error)) = (self.running.remove(&id), result) {
+                tracing::warn!(?key, "{name} failed, and will start again: {error:#}");
                 self.started.remove(&key);
             }
         }

@@ -5,6 +5,7 @@ use std::process::Command;
 use tovana_node::genesis::BASE_GENESIS_FILE_NAME;
 
 use super::{DevnetConfig, NodeAddresses, NodeId};
+use crate::misbehaviour::CHALLENGER_SERVICES;
 
 const MAX_NODE_THREADS: usize = 8;
 /// The operators of a small devnet keep their priority, or other programs could starve them.
@@ -31,10 +32,23 @@ impl DevnetConfig {
             return command;
         }
         command.arg("--config").arg(directory.join("node.toml"));
-        if let Some(specification) = self.misbehaviours.get(&node) {
-            command.args(["--misbehave", specification]);
+        if let Some(specification) = self.get_misbehaviour(node) {
+            command.args(["--misbehave", &specification]);
         }
         command
+    }
+
+    fn get_misbehaviour(&self, node: NodeId) -> Option<String> {
+        match self.misbehaviours.get(&node) {
+            given if self.has_challenging_operators || !matches!(node, NodeId::Operator(_)) => {
+                given.cloned()
+            }
+            None => Some(format!("without:{CHALLENGER_SERVICES}")),
+            Some(given) if given.starts_with("without:") => {
+                Some(format!("{given},{CHALLENGER_SERVICES}"))
+            }
+            given => given.cloned(),
+        }
     }
 
     /// Returns the executable, set up for the node's share of a machine that runs every node.

@@ -44,6 +44,8 @@ pub struct DevnetConfig {
     pub capital: BTreeMap<NodeId, Amount>,
     /// Specifications for [`misbehaviour::open_node`](crate::misbehaviour::open_node).
     pub misbehaviours: BTreeMap<NodeId, String>,
+    /// Without them only watchers challenge, and operators open no channels.
+    pub has_challenging_operators: bool,
     /// Spreads the nodes over several machines. By default, all are on loopback.
     pub hosts: Option<super::Hosts>,
 }
@@ -67,6 +69,7 @@ impl DevnetConfig {
             parameters: Parameters::default(),
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),
+            has_challenging_operators: true,
             hosts: None,
         }
     }

@@ -3,6 +3,7 @@
 //! Outside traffic fills the blocks at rising fees from the first claim to the last Reject, and
 //! users go on transferring, depositing and withdrawing. The only honest watcher is down for the
 //! first 3 hours. In the scattered variant, the cheaters also evict the watcher's Rejects.
+//! The honest operators challenge too only if the options say so.
 
 use std::cell::Cell;
 
@@ -13,12 +14,13 @@ use tovana_bridge::MAX_DEPOSIT_VAULTS;
 use tovana_protocol::{Amount, MAX_STAGE_COUNT, Vault};
 
 use super::disputes::{
-    WATCHER, file_false_claims, is_resolved, make_deposits, require_defeat, wait_for_claims,
+    WATCHER, file_false_claims, is_resolved, make_deposits, require_defeat, wait_for_channel,
+    wait_for_claims,
 };
 use super::eviction::Evictor;
 use super::fee_reserve::FeeReserve;
 use super::{Options, Run};
-use crate::check::Report;
+use crate::check::{Report, list_games};
 use crate::devnet::NodeId;
 use crate::load::{BridgeWorkload, Load, LoadOptions, Request, Workload};
 
@@ -61,7 +63,10 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     };
     let mut report = flood.run(options).await?;
     // The game's own transactions do not shrink with the scale.
-    let limit = (claim_count * 13 / 10 + 160).min(1_200 * claim_count.div_ceil(800));
+    let limit = match flood.list_challengers(options).len() {
+        1 => (claim_count * 13 / 10 + 160).min(1_200 * claim_count.div_ceil(800)),
+        challenger_count => claim_count * 1_100 / 800 + 100 * challenger_count,
+    };
     let count = report.dispute_transaction_count;
     report.require(
         count <= Some(limit),
@@ -83,22 +88,34 @@ impl Flood {
         // The slowest pace at which a cheater still reaches the last stage before `game_timeout`.
         let period_blocks = options.parameters.game_timeout / (MAX_STAGE_COUNT + 2);
         let mut config = options.build_bridge_config();
+        config.has_challenging_operators = options.has_challenging_operators;
         for cheater in &self.cheaters {
             config.misbehaviours.insert(*cheater, format!("false-claims:{period_blocks}"));
         }
+        let challengers = self.list_challengers(options);
         let mut measurements = Measurements::default();
         let mut report = Run::execute(options, config, async |run| {
             run.set_block_interval(FULL_BLOCK_INTERVAL_MS).await?;
             let signed_vaults = self.deposit_vaults(run).await?;
-            self.run_flood(run, &signed_vaults, &mut measurements).await
+            for challenger in &challengers {
+                for cheater in &self.cheaters {
+                    wait_for_channel(run, *challenger, *cheater, false).await?;
+                }
+            }
+            self.run_flood(run, &signed_vaults, &mut measurements).await?;
+            // One won game rejects every claim, and others may still be in play.
+            run.wait_for_chain("every game has ended", options.parameters.game_timeout, |chain| {
+                list_games(chain).iter().all(|game| game.transcript.outcome.is_some())
+            })
+            .await
         })
         .await?;
+        require_defeat(&mut report, self.count_claims(), self.cheaters.len() * challengers.len());
         self.check_goals(&measurements, &mut report);
         Ok(report)
     }
 
     fn check_goals(&self, measurements: &Measurements, report: &mut Report) {
-        require_defeat(report, self.count_claims(), self.cheaters.len());
         measurements.fee_reserve.check_goals(self.count_claims(), report);
         report.add_measurement("watcher_lag_blocks", measurements.watcher_lag_blocks);
         report.require(report.timeout_count == Some(0), "transfers timed out");
@@ -128,6 +145,14 @@ impl Flood {
             report.add_measurement("eviction_count", eviction_count);
             report.require(eviction_count > 0, "the cheaters evicted no Reject");
         }
+    }
+
+    fn list_challengers(&self, options: &Options) -> Vec<NodeId> {
+        (0..options.operator_count)
+            .map(NodeId::Operator)
+            .filter(|node| options.has_challenging_operators && !self.cheaters.contains(node))
+            .chain([WATCHER])
+            .collect()
     }
 
     fn count_claims(&self) -> usize {

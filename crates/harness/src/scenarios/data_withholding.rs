@@ -38,6 +38,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(180);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let mut config = options.build_devnet_config();
+    config.has_challenging_operators = false;
     config.watcher_count = 2;
     config.misbehaviours.insert(CHEATER, "colluding".into());
     config.misbehaviours.insert(MALICIOUS_WATCHER, "spurious-demands".into());

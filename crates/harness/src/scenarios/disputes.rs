@@ -28,6 +28,8 @@ pub const WATCHER: NodeId = NodeId::Watcher(0);
 /// The magic bytes, the format version and the variant.
 const CHALLENGE_TAG_PREFIX: &[u8] = b"TVNA\x00\x03";
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Each of 40 operators opens a channel every 10 s.
+const CHANNEL_TIMEOUT: Duration = Duration::from_secs(900);
 /// All signers share this machine's cores. With many more vaults at once, signing rounds would
 /// reach their timeout.
 const MAX_OPEN_VAULTS_PER_CORE: u64 = 16;
@@ -166,7 +168,7 @@ pub async fn wait_for_channel(
     let (node, address) = (run.devnet.connect_node(challenger)?, run.devnet.get_address(claimant));
     wait_until(
         &format!("{challenger} has a channel against {claimant}"),
-        CALL_TIMEOUT,
+        CHANNEL_TIMEOUT,
         async || {
             let channels = node.call(&route::LIST_CHANNELS, &[], &()).await?;
             Ok(channels.iter().any(|channel| {

@@ -94,6 +94,7 @@ pub async fn run_with_stranger(options: &Options) -> anyhow::Result<Report> {
 
 fn build_config(options: &Options) -> DevnetConfig {
     let mut config = options.build_bridge_config();
+    config.has_challenging_operators = false;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     config
 }
@@ -111,7 +112,7 @@ async fn file_claim(run: &Run, vault: &Vault) -> anyhow::Result<Claim> {
 }
 
 /// Funds a key that the network has never seen, and runs `tovana challenge` with it to the end.
-async fn run_stranger(run: &Run, claim: &Claim) -> anyhow::Result<Keys> {
+pub async fn run_stranger(run: &Run, claim: &Claim) -> anyhow::Result<Keys> {
     let directory = run.devnet.config.directory.join("stranger");
     std::fs::create_dir_all(&directory)?;
     let (key_file, log_file) = (directory.join("stranger.key"), directory.join("stranger.log"));

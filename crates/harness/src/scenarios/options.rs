@@ -28,6 +28,8 @@ pub struct Options {
     /// Above 1, it also makes side blocks rarer.
     pub slowdown: f64,
     pub parameters: Parameters,
+    /// In a challenge flood, every honest operator challenges as well as the watcher.
+    pub has_challenging_operators: bool,
 }
 
 impl Options {
@@ -42,6 +44,7 @@ impl Options {
             scale: 1.0,
             transfer_rate: None,
             slowdown: 1.0,
+            has_challenging_operators: false,
             parameters: Parameters::default(),
         }
     }

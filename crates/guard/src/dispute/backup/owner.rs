@@ -93,7 +93,7 @@ async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
 async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<ChannelId>> {
     let ids = guard.peers.call(&peer, &ListBackups, CALL_TIMEOUT).await?;
     for &id in &ids {
-        if guard.channels.get_accepted(&id).is_none() && guard.channels.get_held(&id).is_none() {
+        if !guard.channels.is_intact(&id) && !guard.channels.is_retired(&id) {
             let backup = guard.peers.call(&peer, &FetchBackup(id), SETUP_TIMEOUT).await?;
             ensure!(backup.id == id, "peer {peer} sent backup {}; expected {id}", backup.id);
             run_blocking(guard, move |guard| restore_backup(guard, &backup)).await?;
@@ -148,10 +148,10 @@ fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
     tracing::info!(channel = %id, "recovered a channel from a peer");
     match decode(record)? {
         (FormatVersion::V1, Record::Accepted(accepted)) => {
-            guard.channels.insert_accepted(*accepted)
+            guard.channels.restore_accepted(*accepted)
         }
         (FormatVersion::V1, Record::Held(held, acceptance)) => {
-            guard.channels.insert_held(*held, &acceptance)
+            guard.channels.restore_held(*held, &acceptance)
         }
     }
 }

@@ -61,6 +61,7 @@ pub async fn run_short_scenario(options: &Options) -> anyhow::Result<Report> {
 
 async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
     let mut config = options.build_devnet_config();
+    config.has_challenging_operators = false;
     config.block_interval = Some(options.scale_interval(BLOCK_INTERVAL_MS));
     config.snapshot_interval_operations = Some(SNAPSHOT_INTERVAL_OPERATIONS);
     let operators: Vec<_> = (0..options.operator_count).map(NodeId::Operator).collect();

@@ -50,6 +50,7 @@ struct Measurements {
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     ensure!(options.operator_count >= 4, "rotation needs at least 4 operators");
     let mut config = options.build_devnet_config();
+    config.has_challenging_operators = false;
     config.spare_operator_count = options.operator_count;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     // The first newcomers must be seated while the watcher is behind.

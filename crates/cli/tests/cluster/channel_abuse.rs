@@ -1,0 +1,140 @@
+//! One faulty party sends valid channel calls to honest nodes, or answers theirs.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::future::join_all;
+use tovana_chain::Keys;
+use tovana_client::Client;
+use tovana_dispute::setup::ChannelSeed;
+use tovana_guard::peer_requests::{AnnounceChannels, OpenChannel, RelayCall, SignRejects};
+use tovana_harness::devnet::{Devnet, NodeId};
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::base::TxOut;
+use tovana_protocol::{Action, Amount, Digest, Endpoint, SignedAction, decode, encode};
+
+use crate::dispute_adversary::{
+    certify_hidden_vault, create_output, finalize_package, offer_channel, sign_spend,
+};
+use crate::dispute_steps::{CHEATER, TIMEOUT, build_config, deposit_vault};
+use crate::support::Fixture;
+
+const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
+
+/// Bonds account 1, which runs no node, and waits until every member has seen that.
+async fn bond_standing_watcher(devnet: &Devnet) -> Result<Keys> {
+    let keys = devnet.config.get_accounts().derive_account_keys(1);
+    let endpoint = Endpoint { url: devnet.get_api_url(CHEATER), consensus_address: None };
+    let network_id = devnet.network.genesis.compute_network_id();
+    let bond = SignedAction::sign(&network_id, &keys.identity, 0, Action::BondWatcher { endpoint });
+    Client::new(devnet.network.clone())?.submit(&bond.into()).await?;
+    let peers = devnet.connect_peers(keys.identity.clone())?;
+    let no_channels: AnnounceChannels = decode(&encode(&0_u32))?;
+    for member in &devnet.network.genesis.members {
+        let announce = async || Ok(Some(peers.call(&member.address, &no_channels, TIMEOUT).await?));
+        wait_for("a member knows the standing watcher", TIMEOUT, announce).await?;
+    }
+    Ok(keys)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture)).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    let (keys, claimant) =
+        (devnet.config.derive_keys(WATCHER), devnet.get_address(HONEST_OPERATOR));
+    let peers = devnet.connect_peers(keys.identity.clone())?;
+    let mut channels = Vec::new();
+    for byte in [1, 2] {
+        let seed = ChannelSeed::derive(&keys, &Digest([byte; 32]));
+        let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+        let (graph, request) = offer_channel(&devnet, &keys, HONEST_OPERATOR, &seed, root).await?;
+        channels.push((graph, request, seed.derive_key(), root));
+    }
+    let [(confirmed, confirmation, confirmed_key, root), (withheld, withheld_request, key, _)] =
+        &channels[..]
+    else {
+        unreachable!()
+    };
+    peers.call(&claimant, confirmation, TIMEOUT).await?;
+    let page: SignRejects = decode(&encode(&(confirmed.build_reject_tree().root, 0_u32)))?;
+    peers.call(&claimant, &page, TIMEOUT).await?;
+
+    // Both roots are spent while the claimant is down, and it restarts with no base ledger.
+    devnet.kill_nodes(&[HONEST_OPERATOR]);
+    let output = TxOut::to_key(key.get_output_key(), Amount::ZERO);
+    let close = sign_spend((*root, Amount::ZERO), confirmed_key, vec![output]);
+    finalize_package(&devnet, &[close, withheld.sign_challenge(key)]).await?;
+    devnet.kill_nodes(&[NodeId::Base]);
+    devnet.start_node(HONEST_OPERATOR)?;
+    let wait_for_refusals = async |expected: [&str; 2]| {
+        let poll = async || {
+            let confirm = peers.call(&claimant, withheld_request, TIMEOUT).await.map(drop);
+            let sign = peers.call(&claimant, &page, TIMEOUT).await.map(drop);
+            let errors = [confirm, sign].map(|it| it.expect_err("the claimant signed").to_string());
+            Ok(errors.iter().zip(expected).all(|(error, expected)| error.contains(expected)))
+        };
+        wait_until(&format!("the claimant answers {expected:?}"), TIMEOUT, poll).await
+    };
+    wait_for_refusals(["catching up with the base ledger"; 2]).await?;
+    devnet.start_node(NodeId::Base)?;
+    wait_for_refusals(["is spent", "no channel has reject root"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relayed_call_is_served_during_a_flood_of_offers() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let (keys, claimant) =
+        (bond_standing_watcher(&devnet).await?, devnet.get_address(HONEST_OPERATOR));
+    devnet.base_admin.set_block_interval(None).await?;
+    let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
+    let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+    let offer = offer_channel(&devnet, &keys, HONEST_OPERATOR, &seed, root).await?.1.offer;
+    let (peers, request) = (devnet.connect_peers(keys.identity)?, OpenChannel { offer });
+
+    let first_answer = tokio::sync::Notify::new();
+    let repeat_offer = async |_| {
+        loop {
+            match peers.call(&claimant, &request, 4 * TIMEOUT).await {
+                Ok(_) => first_answer.notify_one(),
+                Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+            }
+        }
+    };
+    let relay_offer = async {
+        first_answer.notified().await;
+        let relayed: RelayCall = decode(&encode(&(claimant, 0_u8, &request)))?;
+        peers.call(&devnet.get_address(WATCHER), &relayed, TIMEOUT).await?;
+        Ok(())
+    };
+    tokio::select! {
+        result = relay_offer => result,
+        _ = join_all((0..400).map(repeat_offer)) => unreachable!(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let vault = deposit_vault(&devnet).await?;
+    let (keys, claimant) = (bond_standing_watcher(&devnet).await?, devnet.get_address(CHEATER));
+    devnet.base_admin.set_block_interval(None).await?;
+    // The claimant's own node takes no part in this vault, and so does not know its index.
+    let page = certify_hidden_vault(&devnet, vault.index, 3_072).await?.0 / 256;
+
+    let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
+    let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+    let request = offer_channel(&devnet, &keys, CHEATER, &seed, root).await?.1;
+    let (peers, signer) = (devnet.connect_peers(keys.identity)?, devnet.get_address(WATCHER));
+    let receipt = peers.call(&claimant, &request, TIMEOUT).await?;
+    peers.call(&signer, &decode::<AnnounceChannels>(&encode(&vec![receipt]))?, TIMEOUT).await?;
+    let relayed = encode(&(claimant, 2_u8, receipt.terms.reject_tree.root, page));
+    let result = peers.call(&signer, &decode::<RelayCall>(&relayed)?, TIMEOUT).await;
+    let error = result.err().context("the page was signed")?;
+    ensure!(error.to_string().contains("has no vaults"), "the claimant is blamed: {error}");
+    Ok(())
+}

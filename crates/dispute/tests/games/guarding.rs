@@ -1,0 +1,184 @@
+//! A guilty claimant floods its guard with Claims, withholds signatures, and voids its own Claims.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tovana_dispute::guarding::{Action, ClaimantGuard, Event, GuardedChannel, RejectTurn, View};
+use tovana_dispute::{FalseClaim, FinalizedChain, MoveKind};
+use tovana_keys::ToBitcoin;
+use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
+use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::{Amount, BaseHeight, Signature, VaultIndex};
+
+use crate::support::{Fixture, PARAMETERS, Party, Simulation, get_claimant_keys};
+
+const VAULT_AMOUNT: Amount = Amount(7);
+
+struct TestView {
+    simulation: Simulation,
+    claims: Vec<FalseClaim>,
+    vault_indexes: BTreeSet<VaultIndex>,
+    signatures: BTreeMap<VaultIndex, Signature>,
+    lag_blocks: Option<u32>,
+    turn: Option<RejectTurn>,
+}
+
+impl View for TestView {
+    fn get_chain(&self) -> &impl FinalizedChain {
+        &self.simulation
+    }
+
+    fn get_finalized_height(&self) -> BaseHeight {
+        BaseHeight(self.simulation.get_next_height() - PARAMETERS.confirmations)
+    }
+
+    fn get_settlement_lag_blocks(&self) -> Option<u32> {
+        self.lag_blocks
+    }
+
+    fn find_exposed_amount(&self, index: VaultIndex) -> Option<Amount> {
+        self.vault_indexes.contains(&index).then_some(VAULT_AMOUNT)
+    }
+
+    fn find_reject_signature(&self, _: &FanOutTree, index: VaultIndex) -> Option<Signature> {
+        self.signatures.get(&index).copied()
+    }
+
+    fn get_reject_turn(&self) -> Option<RejectTurn> {
+        self.turn
+    }
+}
+
+impl TestView {
+    /// Each index has a false Claim, a vault and a stored signature.
+    fn new(indexes: &[u32]) -> Self {
+        let mut simulation = Simulation::new();
+        let mut claims = simulation.file_claims(Fixture::get_guilty(), indexes);
+        let take_signature =
+            |claim: &mut FalseClaim| (claim.vault_index, claim.reject_signature.take().unwrap());
+        let signatures: BTreeMap<_, _> = claims.iter_mut().map(take_signature).collect();
+        let vault_indexes = signatures.keys().copied().collect();
+        Self { simulation, claims, vault_indexes, signatures, lag_blocks: Some(0), turn: None }
+    }
+
+    fn win_game(&mut self) {
+        let mut challenger = Party::build_honest_challenger(Fixture::get_guilty());
+        self.simulation.run_game(Fixture::get_guilty(), |simulation| challenger.play(simulation));
+    }
+
+    fn start_guard(&self) -> (ClaimantGuard, Vec<Action>) {
+        let fixture = Fixture::get_guilty();
+        let channel = GuardedChannel {
+            root: fixture.get_statement().channel_root,
+            challenge_txid: fixture.graph.get_challenge_txid(),
+            rejecter: fixture.build_rejecter(),
+        };
+        let mut guard = ClaimantGuard::new(PARAMETERS.clone(), self.claims[0].height);
+        let held = Event::ChannelHeld(fixture.offer.compute_id(), channel.into());
+        guard.process_event(self, held).unwrap();
+        let actions = guard.process_event(self, Event::ClaimsJudgedFalse(self.claims.clone()));
+        (guard, actions.unwrap())
+    }
+}
+
+fn list_rejected_indexes(actions: &[Action]) -> Vec<u32> {
+    let mut indexes = Vec::new();
+    for action in actions {
+        let Action::SendRejects(moves) = action else { continue };
+        for (next_move, amount) in moves {
+            if let MoveKind::Reject(index) = next_move.kind {
+                assert_eq!(*amount, Some(VAULT_AMOUNT));
+                indexes.push(index.0);
+            }
+        }
+    }
+    indexes
+}
+
+#[test]
+fn a_challenge_waits_for_a_current_view_and_a_game_in_play_does_not() {
+    let mut view = TestView::new(&[1]);
+    let is_playing =
+        |view: &TestView| matches!(view.start_guard().1[..], [Action::PlayGame { .. }]);
+    for (lag_blocks, expected) in [(Some(15), true), (Some(16), false), (None, false)] {
+        view.lag_blocks = lag_blocks;
+        assert_eq!(is_playing(&view), expected, "{lag_blocks:?}");
+        assert_eq!(view.start_guard().0.is_challenge_delayed(), !expected);
+    }
+    Party::build_honest_challenger(Fixture::get_guilty()).play(&mut view.simulation);
+    view.simulation.finalize_mempool();
+    assert!(is_playing(&view));
+}
+
+#[test]
+fn a_claim_costs_no_reject_and_no_call_until_it_has_a_vault() {
+    let mut view = TestView::new(&[1, 2, 3]);
+    view.vault_indexes = [VaultIndex(1)].into();
+    view.signatures.remove(&VaultIndex(3));
+    view.win_game();
+    let (mut guard, actions) = view.start_guard();
+    assert_eq!((actions.len(), list_rejected_indexes(&actions)), (1, vec![1]));
+    assert_eq!((guard.count_open_claims(), guard.count_unprotected_claims()), (0, 0));
+
+    view.vault_indexes.insert(VaultIndex(2));
+    view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
+    assert_eq!(
+        list_rejected_indexes(&guard.process_event(&view, Event::ViewChanged).unwrap()),
+        [2]
+    );
+}
+
+#[test]
+fn a_withheld_signature_delays_only_its_own_reject() {
+    let mut view = TestView::new(&[1, 2]);
+    let (index, wrong_signature) = (VaultIndex(1), view.signatures[&VaultIndex(2)]);
+    let signature = view.signatures.insert(index, wrong_signature).unwrap();
+    view.win_game();
+    let (mut guard, actions) = view.start_guard();
+    assert_eq!(list_rejected_indexes(&actions), [2]);
+    assert!(matches!(&actions[1], Action::FetchSignatures(_, indexes) if *indexes == [index]));
+
+    let id = Fixture::get_guilty().offer.compute_id();
+    for (answer, expected) in [(wrong_signature, vec![]), (signature, vec![1])] {
+        assert_eq!(guard.count_unprotected_claims(), 1);
+        let event = Event::SignaturesFetched(id, vec![(index, answer)]);
+        assert_eq!(list_rejected_indexes(&guard.process_event(&view, event).unwrap()), expected);
+    }
+    assert_eq!(guard.count_unprotected_claims(), 0);
+}
+
+#[test]
+fn the_claimants_own_spend_voids_a_claim_once_it_is_final() {
+    let mut view = TestView::new(&[1, 2]);
+    view.win_game();
+    let key = get_claimant_keys().claim;
+    let output = TxOut::to_key(key.get_output_key(), Amount::ZERO);
+    let input = TxIn::new(view.claims[0].get_connector(), SEQUENCE_FINAL);
+    let mut spend = Transaction::new(vec![input], vec![output.clone()]).to_bitcoin();
+    key.sign_input(&mut spend, 0, &[output.to_bitcoin()]);
+    view.simulation.ledger.submit_transaction(spend).unwrap();
+    view.simulation.ledger.mine_block();
+    assert_eq!(list_rejected_indexes(&view.start_guard().1), [1, 2]);
+    view.simulation.finalize_mempool();
+    assert_eq!(list_rejected_indexes(&view.start_guard().1), [2]);
+}
+
+#[test]
+fn each_of_40_operators_has_its_own_turn_and_the_last_is_in_time() {
+    let mut view = TestView::new(&[1]);
+    let mut guards: Vec<_> = (0..40).map(|_| view.start_guard().0).collect();
+    view.win_game();
+    let mut heights = vec![view.get_finalized_height().0];
+    for _ in 0..PARAMETERS.claim_timeout - PARAMETERS.game_timeout {
+        for (index, guard) in (0..).zip(&mut guards) {
+            view.turn = Some(RejectTurn { index, count: 40 });
+            let actions = guard.process_event(&view, Event::ViewChanged).unwrap();
+            heights.extend((!actions.is_empty()).then_some(view.get_finalized_height().0));
+        }
+        view.simulation.ledger.mine_block();
+    }
+    assert_eq!(heights.len(), 41);
+    // A Reject that confirms at once is final before the next turn.
+    assert!(heights.is_sorted_by(|left, right| left + 2 * PARAMETERS.confirmations < *right));
+    let deadline = view.claims[0].height.0 + PARAMETERS.claim_timeout;
+    assert!(heights[40] + PARAMETERS.reject_window / 2 < deadline, "{heights:?}");
+}

@@ -1,0 +1,87 @@
+//! What a false Claim could take. Claims are free on any of 2^30 indexes, so only those that could
+//! release a vault get block slots and fees.
+
+use std::collections::HashMap;
+
+use tovana_bridge::presign::{Config, Proposal};
+use tovana_dispute::{ChainError, FinalizedChain};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::graph::ClaimTree;
+use tovana_protocol::{Amount, Vault, VaultIndex};
+
+use super::roles::iterate_registered_vaults;
+use crate::Guard;
+
+/// The vaults that one claimant can claim.
+pub struct Exposure {
+    claim_tree: ClaimTree,
+    /// A cache of whole batches, since deriving any vault of one aggregates all the signers' keys.
+    signed_vaults: HashMap<VaultIndex, SignedVault>,
+}
+
+/// A vault that this node signed. It can be funded and repaid in one block, with no registration.
+struct SignedVault {
+    vault: Vault,
+    deposit_inputs: Vec<OutPoint>,
+}
+
+impl Exposure {
+    pub fn new(claim_tree: ClaimTree) -> Self {
+        Self { claim_tree, signed_vaults: HashMap::new() }
+    }
+
+    pub fn find_amount(
+        &mut self,
+        guard: &Guard,
+        chain: &impl FinalizedChain,
+        index: VaultIndex,
+    ) -> anyhow::Result<Option<Amount>> {
+        if !self.signed_vaults.contains_key(&index)
+            && let Some(graph) = guard.graphs.get_graph(index)?
+        {
+            let config = crate::cosign::build_config(guard);
+            let vaults = list_signed_vaults(&config, &graph.proposal, &self.claim_tree)?;
+            self.signed_vaults.extend(vaults.into_iter().map(|it| (it.vault.index, it)));
+        }
+        if let Some(signed) = self.signed_vaults.get(&index)
+            && signed.is_exposed(chain)?
+        {
+            return Ok(Some(signed.vault.amount));
+        }
+        for vault in iterate_registered_vaults(guard, self.claim_tree, index) {
+            if chain.find_spender(vault.outpoint)?.is_none() {
+                return Ok(Some(vault.amount));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl SignedVault {
+    fn is_exposed(&self, chain: &impl FinalizedChain) -> Result<bool, ChainError> {
+        for input in &self.deposit_inputs {
+            if chain.find_spender(*input)?.is_some_and(|it| it.txid != self.vault.outpoint.txid) {
+                return Ok(false);
+            }
+        }
+        Ok(chain.find_spender(self.vault.outpoint)?.is_none())
+    }
+}
+
+/// Returns no vault unless the owner of `claim_tree` is a signer.
+fn list_signed_vaults(
+    config: &Config,
+    proposal: &Proposal,
+    claim_tree: &ClaimTree,
+) -> anyhow::Result<Vec<SignedVault>> {
+    if !proposal.signers.iter().any(|signer| signer.get_claim_tree() == *claim_tree) {
+        return Ok(Vec::new());
+    }
+    let vaults = proposal.build_vaults(config)?;
+    let deposits = vaults.chunk_by(|left, right| left.outpoint.txid == right.outpoint.txid);
+    let signed_vaults = deposits.zip(&proposal.deposits).flat_map(|(vaults, terms)| {
+        let vaults = vaults.iter().cloned();
+        vaults.map(|vault| SignedVault { vault, deposit_inputs: terms.inputs.clone() })
+    });
+    Ok(signed_vaults.collect())
+}

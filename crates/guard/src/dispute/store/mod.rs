@@ -1,0 +1,259 @@
+//! The node's channels and loans: written once to the store, and indexed in memory.
+
+mod indexed;
+mod migration;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+use tovana_dispute::setup::{Acceptance, ChannelId};
+use tovana_protocol::Address;
+use tovana_protocol::base::{OutPoint, Txid};
+use tovana_storage::{Database, RecordTable, Store, Table};
+
+use self::indexed::IndexedTable;
+use super::calls::CallLimits;
+use super::failures::Failures;
+use super::loan::Loan;
+use super::records::{AcceptedChannel, ChannelReceipt, HeldChannel};
+use super::relay::Refusal;
+use super::setup::PendingChannel;
+use super::spare_refusals::SpareRefusals;
+use crate::health::Duty;
+
+const ACCEPTED: RecordTable<ChannelId, AcceptedChannel> = RecordTable::new("accepted-channels");
+const PENDING: RecordTable<ChannelId, PendingChannel> = RecordTable::new("pending-channels");
+const HELD: RecordTable<ChannelId, HeldChannel> = RecordTable::new("held-channel-records");
+/// Of pending and held channels. Each takes megabytes, and is read only when it is needed.
+const ACCEPTANCES: RecordTable<ChannelId, Acceptance> = RecordTable::new("channel-acceptances");
+/// By bond txid. A loan is removed once the spend of its bond is final.
+const LOANS: RecordTable<Txid, Loan> = RecordTable::new("channel-loans");
+/// The newest channel of each standing watcher, by claimant and watcher. They announce it again.
+const ANNOUNCED: Table<(Address, Address), ChannelReceipt> = Table::new("dispute_announcements");
+
+/// Every change is on disk before it is visible. Changes block, and reads do not.
+pub struct Channels {
+    database: Database,
+    store: Store,
+    directory: PathBuf,
+    accepted: IndexedTable<ChannelId, AcceptedChannel>,
+    pending: IndexedTable<ChannelId, PendingChannel>,
+    held: IndexedTable<ChannelId, HeldChannel>,
+    loans: IndexedTable<Txid, Loan>,
+    /// Held from choosing a spare until its loan is stored, so that a seed is lent once.
+    lending_lock: Mutex<()>,
+    retired_ids: RwLock<HashSet<ChannelId>>,
+    announced: RwLock<BTreeMap<(Address, Address), ChannelReceipt>>,
+    /// The relayed calls that have not been answered, by claimant and standing watcher.
+    pub(super) refusals: RwLock<BTreeMap<(Address, Address), Refusal>>,
+    pub(super) spare_refusals: SpareRefusals,
+    /// By reject root: the number of Reject pages that are stored with no gap.
+    pub(super) page_counts: RwLock<BTreeMap<OutPoint, u32>>,
+    pub(super) call_limits: CallLimits,
+    pub(super) game_failures: Failures<ChannelId>,
+    /// By claim root.
+    pub(super) reject_failures: Failures<OutPoint>,
+    changes: watch::Sender<()>,
+    is_recovered: watch::Sender<bool>,
+}
+
+impl Channels {
+    pub fn open(database: &Database, data_directory: &Path, store: &Store) -> anyhow::Result<Self> {
+        let directory = data_directory.join("channels");
+        migration::import_database(database, &directory, store)?;
+        let channels = Self {
+            database: database.clone(),
+            store: store.clone(),
+            directory,
+            accepted: IndexedTable::new(store, ACCEPTED),
+            pending: IndexedTable::new(store, PENDING),
+            held: IndexedTable::new(store, HELD),
+            loans: IndexedTable::new(store, LOANS),
+            lending_lock: Mutex::default(),
+            retired_ids: RwLock::default(),
+            announced: RwLock::new(database.list(ANNOUNCED)?.into_iter().collect()),
+            refusals: RwLock::default(),
+            spare_refusals: SpareRefusals::default(),
+            page_counts: RwLock::default(),
+            call_limits: CallLimits::new(),
+            game_failures: Failures::new(Duty::Game),
+            reject_failures: Failures::new(Duty::Rejects),
+            changes: watch::Sender::default(),
+            is_recovered: watch::Sender::default(),
+        };
+        channels.load_records()?;
+        Ok(channels)
+    }
+
+    /// Indexes the records that are new in the store, as after a mirror was mounted late.
+    pub(super) fn load_records(&self) -> anyhow::Result<()> {
+        migration::convert_mirrored_channels(&self.store);
+        // Loans come first, so that a lent spare never looks free.
+        self.loans.load_records()?;
+        self.held.load_records()?;
+        self.pending.load_records()?;
+        self.accepted.load_records()?;
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    /// Fires when a channel is added or retired.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    pub fn list_accepted(&self) -> Vec<Arc<AcceptedChannel>> {
+        self.accepted.list_values()
+    }
+
+    pub(super) fn get_accepted(&self, id: &ChannelId) -> Option<Arc<AcceptedChannel>> {
+        self.accepted.get(id)
+    }
+
+    pub(super) fn insert_accepted(&self, accepted: Arc<AcceptedChannel>) -> anyhow::Result<()> {
+        self.accepted.insert(accepted.channel.id, accepted)?;
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    /// Stores a verified copy of a record that this node once had.
+    pub(super) fn restore_accepted(&self, accepted: AcceptedChannel) -> anyhow::Result<()> {
+        self.accepted.insert_best_effort(accepted.channel.id, accepted.into())?;
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    pub fn list_pending(&self) -> Vec<Arc<PendingChannel>> {
+        self.pending.list_values()
+    }
+
+    pub fn insert_pending(
+        &self,
+        pending: Arc<PendingChannel>,
+        acceptance: &Acceptance,
+    ) -> anyhow::Result<()> {
+        self.store.insert(ACCEPTANCES, &pending.channel.id, acceptance)?;
+        Ok(self.pending.insert(pending.channel.id, pending)?)
+    }
+
+    /// Makes a pending channel a held one, on which vault signatures may then rely.
+    pub fn complete_pending(&self, held: Arc<HeldChannel>) -> anyhow::Result<()> {
+        let id = held.channel.id;
+        if self.held.get(&id).is_none() {
+            self.read_acceptance(&id)?;
+            self.held.insert(id, held)?;
+            self.changes.send_replace(());
+        }
+        self.remove_pending(&id)
+    }
+
+    pub fn remove_pending(&self, id: &ChannelId) -> anyhow::Result<()> {
+        Ok(self.pending.remove(id)?)
+    }
+
+    pub fn list_held(&self) -> Vec<Arc<HeldChannel>> {
+        self.held.list_values()
+    }
+
+    pub(super) fn get_held(&self, id: &ChannelId) -> Option<Arc<HeldChannel>> {
+        self.held.get(id)
+    }
+
+    /// Stores a verified channel from a backup or a lender. Fails if this node holds the same offer
+    /// with another Challenge.
+    pub fn restore_held(&self, held: HeldChannel, acceptance: &Acceptance) -> anyhow::Result<()> {
+        self.store.insert_best_effort(ACCEPTANCES, &held.channel.id, acceptance)?;
+        self.held.insert_best_effort(held.channel.id, held.into())?;
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    pub fn read_acceptance(&self, id: &ChannelId) -> anyhow::Result<Acceptance> {
+        self.store.get(ACCEPTANCES, id)?.with_context(|| format!("channel {id} has no acceptance"))
+    }
+
+    /// Whether the channel is known, and none of its records was found to be lost.
+    pub(super) fn is_intact(&self, id: &ChannelId) -> bool {
+        self.accepted.is_intact(id)
+            || (self.held.is_intact(id) && !self.store.is_lost(ACCEPTANCES, id))
+    }
+
+    /// Deletes a channel in which this node will never move again.
+    pub(super) fn retire_channel(&self, id: &ChannelId) -> anyhow::Result<()> {
+        self.retired_ids.write().insert(*id);
+        self.store.remove(ACCEPTANCES, id)?;
+        self.held.remove(id)?;
+        self.accepted.remove(id)?;
+        self.changes.send_replace(());
+        Ok(())
+    }
+
+    /// Whether this process has deleted the channel, so that its backups are obsolete.
+    pub(super) fn is_retired(&self, id: &ChannelId) -> bool {
+        self.retired_ids.read().contains(id)
+    }
+
+    pub(super) fn list_loans(&self) -> Vec<Arc<Loan>> {
+        self.loans.list_values()
+    }
+
+    /// A loan outlasts its channel's root, so an unused spare with no loan was never lent.
+    pub(super) fn is_lent(&self, id: &ChannelId) -> bool {
+        self.list_loans().iter().any(|loan| loan.channel_id == Some(*id))
+    }
+
+    /// Returns the loan of `bond_txid`, which `create_loan` supplies the first time.
+    pub(super) fn get_or_insert_loan(
+        &self,
+        bond_txid: Txid,
+        create_loan: impl FnOnce() -> anyhow::Result<Loan>,
+    ) -> anyhow::Result<Arc<Loan>> {
+        let _lock = self.lending_lock.lock();
+        // An insertion that failed may have reached one copy. Repeating it completes the other.
+        self.loans.load_records()?;
+        let loan = self.loans.get(&bond_txid).map_or_else(|| create_loan().map(Arc::new), Ok)?;
+        self.loans.insert(bond_txid, loan.clone())?;
+        Ok(loan)
+    }
+
+    pub(super) fn remove_loan(&self, bond_txid: &Txid) -> anyhow::Result<()> {
+        Ok(self.loans.remove(bond_txid)?)
+    }
+
+    pub(super) fn list_announced(&self, claimant: &Address) -> Vec<ChannelReceipt> {
+        let watchers = (*claimant, Address([0; 32]))..=(*claimant, Address([u8::MAX; 32]));
+        self.announced.read().range(watchers).map(|(_, receipt)| *receipt).collect()
+    }
+
+    pub(super) fn insert_announced(&self, receipts: &[ChannelReceipt]) -> anyhow::Result<()> {
+        let rows = || {
+            receipts
+                .iter()
+                .map(|receipt| ((receipt.terms.claimant, receipt.terms.challenger), *receipt))
+        };
+        self.database.write(|batch| {
+            rows().try_for_each(|(key, receipt)| batch.put(ANNOUNCED, &key, &receipt))
+        })?;
+        self.announced.write().extend(rows());
+        Ok(())
+    }
+
+    pub(super) fn mark_recovered(&self) {
+        self.is_recovered.send_replace(true);
+    }
+
+    /// Returns once every reachable peer has been asked for the channels that this disk lacks.
+    pub(super) async fn wait_until_recovered(&self) {
+        let _ = self.is_recovered.subscribe().wait_for(|is_recovered| *is_recovered).await;
+    }
+
+    pub(super) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+}

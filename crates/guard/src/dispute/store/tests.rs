@@ -1,0 +1,88 @@
+use tempfile::TempDir;
+use tovana_dispute::setup::{ChannelSeed, Offer};
+use tovana_keys::Keys;
+use tovana_protocol::game::Statement;
+use tovana_protocol::{BaseHeight, Digest, FormatVersion, NetworkId, Parameters, encode};
+use tovana_storage::MemoryDisk;
+
+use super::*;
+use crate::dispute::records::{Channel, ChannelKind, SeedSource};
+
+/// Every result has the same offer. The claimant's labels, and so the Challenge, follow `label_seed`.
+fn build_channel(label_seed: u8) -> (HeldChannel, Acceptance) {
+    let (network_id, root) = (NetworkId([0; 32]), OutPoint { txid: Txid([0; 32]), vout: 0 });
+    let [challenger, mut claimant] = [0, label_seed].map(|byte| Keys::from_seed([byte; 32]));
+    claimant.claim = challenger.claim;
+    let statement = Statement {
+        program_root: Digest::ZERO,
+        start_height: BaseHeight(0),
+        start_state: Digest::ZERO,
+        channel_root: root,
+        claim_root: root,
+    };
+    let (key, seed) =
+        (claimant.claim.get_output_key(), ChannelSeed::derive(&challenger, &Digest::ZERO));
+    let offer = Offer::new(
+        &network_id,
+        &Parameters::default(),
+        statement,
+        key,
+        &challenger.identity,
+        &seed,
+    )
+    .unwrap();
+    let (acceptance, graph) = Acceptance::sign(&offer, &claimant).unwrap();
+    let channel = Channel::new(ChannelKind::Primary, offer, &graph);
+    let terms = channel.build_receipt_terms(challenger.get_address());
+    let signature = terms.sign(&network_id, &challenger);
+    let receipt =
+        ChannelReceipt { terms, challenger_signature: signature, claimant_signature: signature };
+    let seed_source = SeedSource::Derived { nonce: Digest::ZERO };
+    (HeldChannel { channel, claimant: terms.claimant, receipt, seed_source }, acceptance)
+}
+
+fn create_disks() -> (TempDir, Database, Store) {
+    let directory = TempDir::new().unwrap();
+    let database = Database::open(&directory.path().join("node.redb")).unwrap();
+    (directory, database, Store::open(Arc::new(MemoryDisk::new(0)), None))
+}
+
+#[test]
+fn a_held_channel_is_never_replaced_by_another_challenge() {
+    let (directory, database, store) = create_disks();
+    let [(held, acceptance), (other, other_acceptance)] = [1, 2].map(build_channel);
+    assert_eq!(held.channel.id, other.channel.id);
+    let channels = Channels::open(&database, directory.path(), &store).unwrap();
+    channels.restore_held(held.clone(), &acceptance).unwrap();
+    assert!(channels.restore_held(other, &other_acceptance).is_err());
+
+    for channels in [channels, Channels::open(&database, directory.path(), &store).unwrap()] {
+        assert_eq!(channels.list_held()[0].channel.challenge_txid, held.channel.challenge_txid);
+        assert!(
+            encode(&channels.read_acceptance(&held.channel.id).unwrap()) == encode(&acceptance)
+        );
+    }
+}
+
+#[test]
+fn earlier_channels_and_loans_are_imported_and_a_damaged_file_yields_to_the_mirror() {
+    let (held, acceptance) = build_channel(1);
+    let id = held.channel.id;
+    for is_damaged in [false, true] {
+        let (directory, database, store) = create_disks();
+        let mut bytes = encode(&(FormatVersion::V1, &acceptance));
+        if is_damaged {
+            bytes[1_000] ^= 1;
+            store.insert(RecordTable::new("held-channels"), &id, &(&held, &acceptance)).unwrap();
+        }
+        std::fs::create_dir(directory.path().join("channels")).unwrap();
+        std::fs::write(directory.path().join(format!("channels/{id}.acceptance")), bytes).unwrap();
+        database.put(Table::new("dispute_held_channels"), &id, &held).unwrap();
+        let loan = (Some(id), held.channel.offer.terms.claim_key, BaseHeight(9));
+        database.put(Table::new("dispute_loans"), &Txid([1; 32]), &loan).unwrap();
+
+        let channels = Channels::open(&database, directory.path(), &store).unwrap();
+        assert!(channels.is_intact(&id) && channels.is_lent(&id));
+        assert!(encode(&channels.read_acceptance(&id).unwrap()) == encode(&acceptance));
+    }
+}
