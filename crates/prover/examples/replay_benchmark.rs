@@ -78,7 +78,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let genesis_state = State::from_genesis(&archive.bind_genesis(&network.genesis), ledger);
     let (directory, load_genesis) =
         (tempfile::tempdir()?, Box::new(move || Ok(genesis_state.clone())));
-    let history = History::open(directory.path(), archive, load_genesis, &Tree::default())?;
+    let disk = Arc::new(tovana_storage::FileSystem::new(directory.path()));
+    let history = History::open(disk, archive, load_genesis, &Tree::default())?;
 
     let tip = network.get_height();
     let label = format!("settling {} transfers", checkpoint_count * CHECKPOINT_TRANSFERS);

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use rayon::prelude::*;
 use tovana_ledger::list_transfer_keys;
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition, Txid};
-use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, Segment, merkle};
+use tovana_protocol::{
+    BaseHeight, Digest, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, Segment, merkle,
+};
 use tovana_settlement::{BlockRecord, LogId, SegmentOutline, Source};
 use tovana_state::Key;
 
@@ -18,6 +20,12 @@ pub trait Archive: Send + Sync {
     fn get_transaction(&self, position: TransactionPosition) -> Result<Transaction, HistoryError>;
     fn get_segment(&self, log: &LogId, index: u64) -> Result<ArchivedSegment, HistoryError>;
     fn prove_segment(&self, log: &LogId, index: u64) -> Result<merkle::Proof, HistoryError>;
+
+    /// Is called after [`HistoryError::MissingSegment`], and may block while the archive fetches
+    /// the data. Returns whether it has arrived.
+    fn wait_for_segments(&self, _log_root: &Digest) -> bool {
+        false
+    }
 }
 
 /// What a block hash commits to, down to the txids.
@@ -29,8 +37,8 @@ pub struct BlockOutline {
 
 pub struct ArchivedSegment {
     pub segment: Segment,
-    /// Whether this node has already verified the signature of every action in the segment.
-    pub has_valid_signatures: bool,
+    /// For each action, whether its signature is valid, if this node has already verified them.
+    pub signature_verdicts: Option<Vec<bool>>,
 }
 
 /// The segments that are read together, in parallel.
@@ -85,17 +93,16 @@ impl<'a> ArchiveSource<'a> {
         log: &LogId,
         index: u64,
     ) -> Result<(LoadedSegment, Vec<Key>), HistoryError> {
-        let ArchivedSegment { segment, has_valid_signatures } =
+        let ArchivedSegment { segment, signature_verdicts } =
             self.archive.get_segment(log, index)?;
         let encoded = segment.get_operations().iter();
         let operations: Vec<_> = encoded.map(|bytes| Operation::decode(bytes).ok()).collect();
-        let is_signed = match has_valid_signatures {
-            true => vec![true; operations.len()],
-            false => operations
+        let is_signed = signature_verdicts.unwrap_or_else(|| {
+            operations
                 .par_iter()
                 .map(|it| is_signed_action(&self.network_id, it.as_ref()))
-                .collect(),
-        };
+                .collect()
+        });
         let keys = list_transfer_keys(operations.iter().flatten());
         Ok((LoadedSegment { position: (*log, index), segment, is_signed }, keys))
     }

@@ -1,10 +1,10 @@
 //! Why settlement cannot run or replay on this node.
 
 use std::error::Error;
-use std::io;
 
 use tovana_protocol::{BaseHeight, Digest};
 use tovana_settlement::BlockError;
+use tovana_storage::disk::FileError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
@@ -16,8 +16,10 @@ pub enum HistoryError {
     MissingSegment { log_root: Digest, index: u64 },
     #[error(transparent)]
     Block(#[from] BlockError),
-    #[error("cannot access the settlement directory: {0}")]
-    Io(#[from] io::Error),
+    #[error("{0}; check that the volume is writable and not full")]
+    File(#[from] FileError),
+    #[error("cannot load the genesis state: {0}")]
+    Genesis(#[from] std::io::Error),
     #[error("cannot read the archive: {0}")]
     Archive(Box<dyn Error + Send + Sync>),
 }

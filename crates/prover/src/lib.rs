@@ -3,14 +3,17 @@
 //! [`History`] executes each finalized base block once. It keeps the state digest of every height,
 //! and a snapshot whenever enough work has passed. Any other state is replayed from the nearest
 //! snapshot, with the blocks and segments of an [`Archive`].
+//!
+//! Every file is a verified cache. Losing one, or failing to write it, costs only time.
 
+mod answers;
 mod archive;
 mod error;
-mod height_file;
 mod history;
 mod preimages;
 mod program;
 mod prover;
+mod results;
 mod snapshots;
 mod state;
 mod state_cache;

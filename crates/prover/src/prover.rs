@@ -4,16 +4,21 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_circuit::{Trace, TraceError};
 use tovana_ledger::Queries;
 use tovana_protocol::base::FinalizedBlock;
-use tovana_protocol::game::Verdict;
+use tovana_protocol::game::{Preimage, Verdict};
 use tovana_protocol::{BaseHeight, Digest};
 use tovana_settlement::Records;
 use tovana_vm::{PreimageOracle, Program};
 
+use crate::answers::Query;
 use crate::program::find_program;
 use crate::{History, HistoryError, Position, State, collect_step_preimages};
+
+/// A chaining value and a block.
+type EncodedPreimage = ([u8; 32], [u8; 64]);
 
 /// Its calls block, and may replay settlement for seconds.
 pub struct Prover {
@@ -50,6 +55,56 @@ impl Prover {
         self.background_replay.take().map(JoinHandle::join);
         self.history.replay_to(target)
     }
+
+    fn get_or_compute<T: BorshSerialize + BorshDeserialize>(
+        &mut self,
+        query: &Query,
+        compute: impl FnOnce(&mut Self) -> Result<T, HistoryError>,
+    ) -> Result<T, HistoryError> {
+        if let Some(answer) = self.history.answers.get(query) {
+            return Ok(answer);
+        }
+        let answer = compute(self)?;
+        self.history.answers.insert(query, &answer, self.history.get_head().get_height());
+        Ok(answer)
+    }
+
+    fn compute_step_digests(
+        &mut self,
+        height: BaseHeight,
+        step_counts: &[u64],
+    ) -> Result<Vec<Digest>, HistoryError> {
+        self.prepare_height(height);
+        let last_step_count = self.history.get_step_count(height)?;
+        if let Some(&step_count) = step_counts.first().filter(|first| **first < last_step_count) {
+            self.history.retain_nearest_state(Position { height, step_count });
+        }
+        let compute_digest = |&step_count: &u64| match step_count < last_step_count {
+            true => {
+                self.replay_to(Position { height, step_count }).map(|state| state.compute_digest())
+            }
+            false => self.history.get_digest(height),
+        };
+        step_counts.iter().map(compute_digest).collect()
+    }
+
+    fn compute_preimages(
+        &mut self,
+        height: BaseHeight,
+        step_index: u64,
+        verdict_key: &Digest,
+    ) -> Result<Vec<EncodedPreimage>, HistoryError> {
+        self.prepare_height(height);
+        let position = match step_index {
+            0 => get_start(height),
+            _ if step_index >= self.history.get_step_count(height)? => Position::at_end(height),
+            step_count => Position { height, step_count },
+        };
+        let state = self.replay_to(position)?;
+        let archive = self.history.get_archive();
+        let preimages = collect_step_preimages(archive, &state, step_index == 0, verdict_key)?;
+        Ok(preimages.into_iter().map(|(_, it)| (it.chaining_value, it.block)).collect())
+    }
 }
 
 fn get_start(height: BaseHeight) -> Position {
@@ -64,6 +119,7 @@ impl Trace for Prover {
 
     fn find_verdict(&mut self, key: &Digest) -> Result<Option<(BaseHeight, Verdict)>, TraceError> {
         let record = self.history.get_head().settlement.records.get_challenge(key);
+        let record = record.inspect(|record| self.history.retain_verdict(record.height));
         Ok(record.map(|record| (record.height, record.verdict)))
     }
 
@@ -80,15 +136,8 @@ impl Trace for Prover {
         height: BaseHeight,
         step_counts: &[u64],
     ) -> Result<Vec<Digest>, TraceError> {
-        self.prepare_height(height);
-        let last_step_count = self.history.get_step_count(height)?;
-        let compute_digest = |&step_count: &u64| match step_count < last_step_count {
-            true => {
-                self.replay_to(Position { height, step_count }).map(|state| state.compute_digest())
-            }
-            false => self.history.get_digest(height),
-        };
-        Ok(step_counts.iter().map(compute_digest).collect::<Result<_, _>>()?)
+        let compute = |prover: &mut Self| prover.compute_step_digests(height, step_counts);
+        Ok(self.get_or_compute(&Query::StepDigests { height, step_counts }, compute)?)
     }
 
     fn get_preimages(
@@ -97,19 +146,10 @@ impl Trace for Prover {
         step_index: u64,
         verdict_key: &Digest,
     ) -> Result<Box<dyn PreimageOracle + Send>, TraceError> {
-        self.prepare_height(height);
-        let position = match step_index {
-            0 => get_start(height),
-            _ if step_index >= self.history.get_step_count(height)? => Position::at_end(height),
-            step_count => Position { height, step_count },
-        };
-        let state = self.replay_to(position)?;
-        let preimages = collect_step_preimages(
-            self.history.get_archive(),
-            &state,
-            step_index == 0,
-            verdict_key,
-        )?;
-        Ok(Box::new(HashMap::<_, _>::from_iter(preimages)))
+        let query = Query::Preimages { height, step_index, verdict_key };
+        let compute = |prover: &mut Self| prover.compute_preimages(height, step_index, verdict_key);
+        let preimages = (self.get_or_compute(&query, compute)?.into_iter())
+            .map(|(chaining_value, block)| Preimage { chaining_value, block });
+        Ok(Box::new(HashMap::<_, _>::from_iter(preimages.map(|it| (it.compress(), it)))))
     }
 }

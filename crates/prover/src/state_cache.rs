@@ -12,7 +12,7 @@ use crate::{Position, State};
 
 const MAX_ENTRY_COUNT: usize = 1_024;
 /// More than `game_timeout`. A game replays its disputed height many rounds before it reads it.
-const MAX_IDLE_HEIGHTS: u32 = 2_048;
+pub(crate) const MAX_IDLE_HEIGHTS: u32 = 2_048;
 
 pub(crate) struct StateCache {
     entries: BTreeMap<Position, Entry>,

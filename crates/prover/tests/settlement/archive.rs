@@ -69,7 +69,9 @@ impl Archive for TestArchive {
     fn get_segment(&self, log: &LogId, index: u64) -> Result<ArchivedSegment, HistoryError> {
         let missing = HistoryError::MissingSegment { log_root: log.root, index };
         let segment = self.segments.get(index as usize).ok_or(missing)?.clone();
-        Ok(ArchivedSegment { segment, has_valid_signatures: self.has_valid_signatures })
+        let signature_verdicts =
+            self.has_valid_signatures.then(|| vec![true; segment.get_operations().len()]);
+        Ok(ArchivedSegment { segment, signature_verdicts })
     }
 
     fn prove_segment(&self, log: &LogId, index: u64) -> Result<merkle::Proof, HistoryError> {

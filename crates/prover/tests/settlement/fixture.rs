@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tempfile::TempDir;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::write_genesis_state;
 use tovana_protocol::base::FinalizedBlock;
@@ -12,6 +11,7 @@ use tovana_protocol::game::{abi, wrap_block, wrap_state};
 use tovana_protocol::{BaseHeight, Digest, Era};
 use tovana_prover::{Archive, History, Position, State, collect_step_preimages, get_era_program};
 use tovana_state::Tree;
+use tovana_storage::MemoryDisk;
 use tovana_vm::Machine;
 
 use crate::archive::TestArchive;
@@ -23,7 +23,7 @@ pub struct Fixture {
     pub archive: Arc<TestArchive>,
     pub genesis_state: State,
     pub tip: BaseHeight,
-    pub directory: TempDir,
+    pub disk: MemoryDisk,
     era: Era,
 }
 
@@ -35,17 +35,20 @@ impl Fixture {
             genesis_state: State::from_genesis(&archive.bind_genesis(&network.genesis), ledger),
             archive: Arc::new(archive),
             tip: BaseHeight(network.chain.blocks.len() as u32 - 1),
-            directory: TempDir::new().unwrap(),
+            disk: MemoryDisk::new(0),
             era: network.config.rules.get_era(),
         }
     }
 
     pub fn open_history(&self) -> History {
+        self.open_history_with(self.archive.clone())
+    }
+
+    pub fn open_history_with(&self, archive: Arc<dyn Archive>) -> History {
         let state = self.genesis_state.clone();
         let load_genesis = Box::new(move || Ok(state.clone()));
         let related_ledger = &self.genesis_state.settlement.ledger;
-        History::open(self.directory.path(), self.archive.clone(), load_genesis, related_ledger)
-            .unwrap()
+        History::open(Arc::new(self.disk.clone()), archive, load_genesis, related_ledger).unwrap()
     }
 
     pub fn settle_to(&self, height: BaseHeight) -> State {

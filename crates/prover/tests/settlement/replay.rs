@@ -1,17 +1,17 @@
 //! Snapshots, restarts and replay give the states of an uninterrupted run.
 
-use std::fs;
 use std::sync::Arc;
 
 use tovana_circuit::execute_step;
 use tovana_protocol::game::Statement;
 use tovana_protocol::{BaseHeight, ERA_1_PROGRAM_ROOT};
 use tovana_prover::{History, HistoryError, Position, Prover};
+use tovana_storage::Disk;
 
 use crate::fixture::Fixture;
 use crate::stories::*;
 
-fn settle_chain(fixture: &Fixture, snapshot_interval: u64) -> History {
+pub fn settle_chain(fixture: &Fixture, snapshot_interval: u64) -> History {
     let history = fixture.open_history().with_snapshot_interval(snapshot_interval);
     while history.get_head().get_height() < fixture.tip {
         history.settle_next_height().unwrap();
@@ -26,7 +26,7 @@ fn replay_reaches_every_step_after_old_snapshots_are_thinned() {
     run_forced_story(&mut network);
     let fixture = Fixture::new(&network);
     let history = settle_chain(&fixture, 20);
-    let snapshot_count = fs::read_dir(fixture.directory.path().join("snapshots")).unwrap().count();
+    let snapshot_count = fixture.disk.list_directory("snapshots".as_ref()).unwrap().len();
     assert!((32..64).contains(&snapshot_count), "{snapshot_count} snapshots");
 
     for [_, expected] in fixture.list_steps(BaseHeight(0)).into_iter().rev() {
@@ -65,29 +65,4 @@ fn prover_supplies_the_guest_up_to_the_verdict() {
             execute_step(&mut prover, &statement, BaseHeight(height), step_index).unwrap();
         }
     }
-}
-
-#[test]
-fn restart_survives_corrupted_snapshots_and_lost_digests() {
-    let fixture = Fixture::new(&start_funded_network());
-    let list_digests = |history: History| {
-        Vec::from_iter(
-            (0..=fixture.tip.0).map(|height| history.get_digest(BaseHeight(height)).unwrap()),
-        )
-    };
-    let expected = list_digests(settle_chain(&fixture, 200));
-    assert!(fixture.open_history().get_head().get_height() > BaseHeight(0));
-
-    for (index, entry) in
-        fs::read_dir(fixture.directory.path().join("snapshots")).unwrap().enumerate()
-    {
-        let path = entry.unwrap().path();
-        let mut bytes = fs::read(&path).unwrap();
-        bytes[30 + 50 * index] ^= 1;
-        fs::write(path, bytes).unwrap();
-        assert_eq!(list_digests(settle_chain(&fixture, u64::MAX / 2)), expected);
-    }
-    settle_chain(&fixture, 200);
-    fs::remove_file(fixture.directory.path().join("heights")).unwrap();
-    assert_eq!(list_digests(settle_chain(&fixture, 200)), expected);
 }

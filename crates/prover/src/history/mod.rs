@@ -1,15 +1,19 @@
 //! The trace that this node has executed, and access to any state in it.
 
-use std::path::Path;
+mod maintenance;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use tovana_protocol::{BaseHeight, Digest};
 use tovana_state::Tree;
+use tovana_storage::disk::{Disk, FileError};
 
-use crate::height_file::{HeightFile, HeightResult};
-use crate::snapshots::Snapshots;
+use self::maintenance::Maintenance;
+use crate::answers::Answers;
+use crate::results::{HeightResult, Results};
+use crate::snapshots::{Kind, Snapshots};
 use crate::state_cache::StateCache;
 use crate::{Archive, HistoryError, Position, State};
 
@@ -30,7 +34,11 @@ pub struct History {
     load_genesis: GenesisLoader,
     snapshots: Snapshots,
     snapshot_interval: Option<u64>,
-    results: HeightFile,
+    results: Results,
+    pub(crate) answers: Answers,
+    maintenance: Maintenance,
+    /// Settlement goes on without a snapshot that it cannot write, and the next scrub reports it.
+    last_save_result: Mutex<Result<(), FileError>>,
     /// The state after the last finished height.
     head: Mutex<State>,
     /// The work since the last snapshot of a finished height. Its lock admits one writer.
@@ -46,28 +54,26 @@ impl History {
     /// Resumes from the newest snapshot of a finished height, or else from genesis. The snapshot
     /// shares the memory of every subtree that `related_ledger` has too.
     pub fn open(
-        directory: &Path,
+        disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
         load_genesis: GenesisLoader,
         related_ledger: &Tree,
     ) -> Result<Self, HistoryError> {
-        let snapshots = Snapshots::open(directory.join("snapshots"))?;
-        let results = HeightFile::open(&directory.join("heights"))?;
-        let has_result = |state: &State| {
-            results
-                .read_result(state.get_height())
-                .is_ok_and(|result| result == HeightResult::from_state(state))
+        let snapshots = Snapshots::open(disk.clone())?;
+        let results = Results::open(disk.clone());
+        let head = match snapshots.load_newest(related_ledger, |position| position.is_end()) {
+            Some(state) => state,
+            None => load_genesis().inspect(|state| _ = results.insert(state))?,
         };
-        let head =
-            snapshots.load_newest(related_ledger, |position| position.is_end())?.filter(has_result);
-        let head = head.map_or_else(&load_genesis, Ok)?;
-        results.write_result(&head)?;
         Ok(Self {
             archive,
             load_genesis,
             snapshots,
             snapshot_interval: None,
             results,
+            answers: Answers::open(disk),
+            maintenance: Maintenance::default(),
+            last_save_result: Mutex::new(Ok(())),
             head: Mutex::new(head),
             unsaved_step_count: Mutex::new(0),
             replayed_states: Mutex::new(StateCache::new(MAX_CACHED_BYTES)),
@@ -95,23 +101,20 @@ impl History {
     pub fn settle_next_height(&self) -> Result<State, HistoryError> {
         let mut unsaved_step_count = self.unsaved_step_count.lock();
         let mut state = self.get_head();
-        // A snapshot costs in proportion to the state, so its cost for each step stays constant.
-        let scaled_interval = MIN_SNAPSHOT_INTERVAL.max(state.settlement.ledger.len() / 2);
-        let snapshot_interval = self.snapshot_interval.unwrap_or(scaled_interval);
+        let snapshot_interval = self.get_snapshot_interval(&state);
         let mut target = Position { height: state.get_height().next(), step_count: 0 };
         loop {
             target.step_count += snapshot_interval;
-            state = state.advance_to(&*self.archive, target)?;
+            state = self.advance_state(state, target)?;
             if state.get_position().is_end() {
                 break;
             }
-            self.snapshots.save(&state)?;
+            *self.last_save_result.lock() = self.snapshots.save(&state, Kind::Recent);
         }
-        self.results.write_result(&state)?;
+        self.results.insert(&state);
         *unsaved_step_count += STEPS_PER_HEIGHT + state.get_step_count();
         if *unsaved_step_count >= snapshot_interval {
-            self.results.sync()?;
-            self.snapshots.save(&state)?;
+            *self.last_save_result.lock() = self.save_head(&state, Kind::Recent);
             *unsaved_step_count = 0;
         }
         self.replayed_states.lock().count_height();
@@ -122,14 +125,12 @@ impl History {
 
     /// Returns the state digest after `height`.
     pub fn get_digest(&self, height: BaseHeight) -> Result<Digest, HistoryError> {
-        self.check_settled(height)?;
-        Ok(self.results.read_result(height)?.digest)
+        Ok(self.get_result(height)?.digest)
     }
 
     /// Returns the number of steps that `height` took.
     pub fn get_step_count(&self, height: BaseHeight) -> Result<u64, HistoryError> {
-        self.check_settled(height)?;
-        Ok(self.results.read_result(height)?.step_count)
+        Ok(self.get_result(height)?.step_count)
     }
 
     /// Replays to `target` from the nearest earlier state: the head, a cached one or a snapshot.
@@ -141,8 +142,57 @@ impl History {
             return Ok(state);
         }
         let _permit = self.acquire_replay_permit();
-        let state = self.load_nearest(target)?.advance_to(&*self.archive, target)?;
+        let state = self.advance_state(self.load_nearest(target)?, target)?;
         self.replayed_states.lock().insert(state.clone());
+        Ok(state)
+    }
+
+    /// A snapshot costs in proportion to the state, so its cost for each step stays constant.
+    fn get_snapshot_interval(&self, state: &State) -> u64 {
+        self.snapshot_interval
+            .unwrap_or(MIN_SNAPSHOT_INTERVAL.max(state.settlement.ledger.len() / 2))
+    }
+
+    fn save_head(&self, head: &State, kind: Kind) -> Result<(), FileError> {
+        self.results.save_pages()?;
+        self.snapshots.save(head, kind)
+    }
+
+    fn get_result(&self, height: BaseHeight) -> Result<HeightResult, HistoryError> {
+        self.check_settled(height)?;
+        match self.results.get(height) {
+            Some(result) => Ok(result),
+            None => Ok(self.results.insert(&self.execute_height(height, None)?)),
+        }
+    }
+
+    /// Runs every step of `height`, from the `previous` height's state if the caller has it.
+    fn execute_height(
+        &self,
+        height: BaseHeight,
+        previous: Option<State>,
+    ) -> Result<State, HistoryError> {
+        let Some(previous_height) = height.0.checked_sub(1) else { return (self.load_genesis)() };
+        let replay = || self.replay_to(Position::at_end(BaseHeight(previous_height)));
+        self.advance_state(previous.map_or_else(replay, Ok)?, Position::at_end(height))
+    }
+
+    /// As [`State::advance_to`], but waits for segments that the archive can fetch. After the first
+    /// wait it runs one height at a time, so that each further wait repeats only that height.
+    fn advance_state(&self, mut state: State, target: Position) -> Result<State, HistoryError> {
+        let mut has_waited = false;
+        while state.get_position() < target {
+            let next_end = Position::at_end(state.get_height().next());
+            let next_target = if has_waited { target.min(next_end) } else { target };
+            match state.clone().advance_to(&*self.archive, next_target) {
+                Err(HistoryError::MissingSegment { log_root, .. })
+                    if self.archive.wait_for_segments(&log_root) =>
+                {
+                    has_waited = true
+                }
+                result => state = result?,
+            }
+        }
         Ok(state)
     }
 
@@ -165,7 +215,7 @@ impl History {
         let nearest_position = nearest.as_ref().map(State::get_position);
         let is_nearer = |position| position <= target && Some(position) > nearest_position;
         let loaded = match (
-            self.snapshots.load_newest(&self.get_head().settlement.ledger, is_nearer)?,
+            self.snapshots.load_newest(&self.get_head().settlement.ledger, is_nearer),
             nearest,
         ) {
             (Some(snapshot), _) => snapshot,
