@@ -120,13 +120,8 @@ impl GuardBuilder {
             &config.data_directory,
         )?;
         let related = side_chain.get_head().ledger;
-        let settlement = SettlementHandle::open(
-            &config,
-            load_genesis_ledger,
-            &base,
-            segments.clone(),
-            &related,
-        )?;
+        let settlement =
+            SettlementHandle::open(&config, load_genesis_ledger, &base, &store, &related)?;
         let peer_store = open_peer_store(&config)?;
         let Config { kind, network, keys, data_directory, .. } = config;
         Ok(Guard(Arc::new(Shared {

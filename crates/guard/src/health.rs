@@ -14,6 +14,7 @@ pub enum Duty {
     Broadcast,
     FeeReserve,
     Settlement,
+    SettlementFiles,
     CheckpointData,
     Store,
     Mirror,

@@ -1,10 +1,11 @@
 //! All that the guard takes from the node's replica, which follows whatever a quorum certifies.
 
-use std::ops::Range;
-
 use futures::future::BoxFuture;
-use tovana_protocol::{Committee, Digest, Header, Operation, Receipt, Segment, SideHeight, merkle};
+use tovana_protocol::{Committee, Header, Operation, Receipt, SideHeight};
+pub use tovana_settlement::LogId;
 use tovana_state::Tree;
+
+use crate::settlement::ProvedSegment;
 
 /// The newest block of the quorum's log. It may be on a fork that never settles.
 ///
@@ -39,43 +40,8 @@ pub trait SideChain: Send + Sync {
     fn execute(&self, operation: Operation) -> BoxFuture<'_, Result<Receipt, ExecuteError>>;
 }
 
-/// The data of checkpoints. A log is named by its root, because it may be a fork of the head's.
+/// The first source of the data of checkpoints.
 pub trait SegmentSource: Send + Sync {
-    /// Whether the log `log_root` is a prefix of the head's.
-    fn follows_log(&self, log_root: Digest, segment_count: u64) -> anyhow::Result<bool>;
-
-    /// Returns a segment of the head's log.
-    fn get_segment(&self, index: u64) -> anyhow::Result<Option<Segment>>;
-
-    fn has_valid_signatures(&self, index: u64) -> anyhow::Result<bool>;
-
-    fn get_checkpoint_segment(
-        &self,
-        log_root: Digest,
-        segment_count: u64,
-        index: u64,
-    ) -> anyhow::Result<Option<(Segment, merkle::Proof)>>;
-
-    fn get_segment_digests(
-        &self,
-        log_root: Digest,
-        segment_count: u64,
-        range: Range<u64>,
-    ) -> anyhow::Result<Option<Vec<Digest>>>;
-
-    /// Durably stores segments that the caller has verified against `log_root`.
-    fn insert_checkpoint_segments(
-        &self,
-        log_root: Digest,
-        segments: &[(Segment, merkle::Proof)],
-    ) -> anyhow::Result<()>;
-
-    /// Downloads and durably stores the segments in `start..segment_count`.
-    fn fetch_segments(
-        &self,
-        log_root: Digest,
-        segment_count: u64,
-        start: u64,
-        max_byte_count: u64,
-    ) -> BoxFuture<'_, anyhow::Result<()>>;
+    /// Returns a few megabytes of `log` from segment `start` on, or nothing.
+    fn read_segments(&self, log: LogId, start: u64) -> BoxFuture<'_, Vec<ProvedSegment>>;
 }

@@ -2,10 +2,10 @@
 
 use anyhow::Context as _;
 use tovana_broadcaster::{Class, Post};
-use tovana_guard::settlement::{Duty, SettledView, get_round_blocks, load_log};
+use tovana_guard::settlement::{Duty, SettledView, get_round_blocks};
 use tovana_ledger::schedule::{self, LogPosition};
-use tovana_protocol::Parameters;
 use tovana_protocol::base::{Checkpoint, Tag};
+use tovana_protocol::{Parameters, merkle};
 
 use crate::{Context, Service};
 use tovana_transport::run_blocking;
@@ -80,12 +80,15 @@ fn build_checkpoint(context: &Context, start: &LogPosition) -> anyhow::Result<Op
         first.with_context(|| format!("no header covers segment {start_count}"))?.header.epoch;
     let certified_header = replica.get_epoch_end(epoch).map_or(newest, |end| end.certified_header);
     let header = &certified_header.header;
+    let range = start_count..header.segment_count;
+    let digests = replica.get_segment_digests(header.log_root, range.end, range)?;
+    let mut log = merkle::Tree::from_accumulator(&start.log);
+    digests.context("the log has a gap")?.into_iter().for_each(|digest| log.append(digest));
     Ok(Some(Checkpoint {
         committee: replica
             .get_committee(epoch)
             .with_context(|| format!("epoch {epoch} has no committee"))?,
-        extension: load_log(context, &start.log, header.log_root, header.segment_count)?
-            .prove_extension(),
+        extension: log.prove_extension(),
         poster_key: context.keys.payout.get_output_key(),
         certified_header,
     }))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tovana_ledger::LedgerError;
-use tovana_protocol::{BaseHeight, DecodeError, Digest};
+use tovana_protocol::{BaseHeight, DecodeError};
 
 /// Why a submitted operation has no receipt.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -52,18 +52,6 @@ pub enum StoreError {
     IndexBehind { segment_count: u64 },
     #[error("base chain store: {0}")]
     Base(String),
-}
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum FetchError {
-    #[error("no peer serves segment {index} of the log with root {log_root}")]
-    Unavailable { log_root: Digest, index: u64 },
-    #[error(
-        "the segments of the log with root {log_root} exceed the stated {max_byte_count} bytes"
-    )]
-    TooLarge { log_root: Digest, max_byte_count: u64 },
-    #[error(transparent)]
-    Store(#[from] StoreError),
 }
 
 /// Why a replica stopped. The node should exit, and recover from disk when it starts again.

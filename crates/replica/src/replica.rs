@@ -25,7 +25,6 @@ const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Replica {
     pub(crate) chain: Arc<Chain>,
-    pub(crate) peers: Peers,
     pub(crate) participation: Arc<Participation>,
     failure: FailureSignal,
     tasks: TaskTracker,
@@ -42,7 +41,6 @@ impl Replica {
         let cancellation = CancellationToken::new();
         let replica = Self {
             chain: Arc::clone(&chain),
-            peers: peers.clone(),
             participation: Arc::default(),
             failure: FailureSignal::default(),
             tasks: TaskTracker::new(),

@@ -27,7 +27,8 @@ use crate::Guard;
 use tovana_transport::run_blocking;
 
 /// The only services that a borrower's node needs.
-pub const BORROWER_SERVICES: &[&str] = &["store", "settlement", "download", "challenger"];
+pub const BORROWER_SERVICES: &[&str] =
+    &["store", "settlement", "settlement-files", "download", "challenger"];
 
 /// By Claim txid.
 pub const BONDS: RecordTable<Txid, Bond> = RecordTable::new("loan-bonds");

@@ -1,53 +1,32 @@
-//! Serves settlement from the base follower's blocks and the replica's segments.
+//! Serves settlement from the base follower's blocks and the stored data of checkpoints.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use tovana_chain::{FinalBlock, Follower, ToProtocol};
 use tovana_protocol::base::{FinalizedBlock, Transaction, TransactionPosition};
-use tovana_protocol::{BaseHeight, merkle};
+use tovana_protocol::{BaseHeight, Digest, merkle};
 use tovana_prover::{Archive, ArchivedSegment, BlockOutline, HistoryError};
 use tovana_settlement::LogId;
 
-use crate::side_chain::SegmentSource;
+use super::CheckpointData;
+
+/// After this, a replay that lacks segments fails, while their download goes on.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct NodeArchive {
     base: Follower,
-    segments: Arc<dyn SegmentSource>,
-    /// The last log that was found to be a prefix of the replica's, which it then stays.
-    followed_log: Mutex<Option<LogId>>,
+    data: Arc<CheckpointData>,
 }
 
 impl NodeArchive {
-    pub fn new(base: Follower, segments: Arc<dyn SegmentSource>) -> Self {
-        Self { base, segments, followed_log: Mutex::default() }
+    pub fn new(base: Follower, data: Arc<CheckpointData>) -> Self {
+        Self { base, data }
     }
 
     fn read_block(&self, height: BaseHeight) -> Result<FinalBlock, HistoryError> {
         let block = self.base.get_finalized_block(height).map_err(HistoryError::from_archive)?;
         block.ok_or(HistoryError::MissingBlock(height))
-    }
-
-    fn read_segment(&self, log: &LogId, index: u64) -> anyhow::Result<Option<ArchivedSegment>> {
-        if index < log.segment_count && self.follows_log(log)? {
-            let has_valid_signatures = self.segments.has_valid_signatures(index)?;
-            let stored = self.segments.get_segment(index)?;
-            return Ok(stored.map(|segment| ArchivedSegment { segment, has_valid_signatures }));
-        }
-        let stored = self.segments.get_checkpoint_segment(log.root, log.segment_count, index)?;
-        Ok(stored.map(|(segment, _)| ArchivedSegment { segment, has_valid_signatures: false }))
-    }
-
-    /// The replica's answer takes a Merkle proof, which costs more than reading a segment.
-    fn follows_log(&self, log: &LogId) -> anyhow::Result<bool> {
-        if *self.followed_log.lock() == Some(*log) {
-            return Ok(true);
-        }
-        let is_followed = self.segments.follows_log(log.root, log.segment_count)?;
-        if is_followed {
-            *self.followed_log.lock() = Some(*log);
-        }
-        Ok(is_followed)
     }
 }
 
@@ -72,13 +51,16 @@ impl Archive for NodeArchive {
     }
 
     fn get_segment(&self, log: &LogId, index: u64) -> Result<ArchivedSegment, HistoryError> {
-        let segment = self.read_segment(log, index).map_err(HistoryError::from_archive)?;
+        let segment = self.data.get_segment(log, index);
         segment.ok_or(HistoryError::MissingSegment { log_root: log.root, index })
     }
 
     fn prove_segment(&self, log: &LogId, index: u64) -> Result<merkle::Proof, HistoryError> {
-        let stored = self.segments.get_checkpoint_segment(log.root, log.segment_count, index);
-        let proof = stored.map_err(HistoryError::from_archive)?.map(|(_, proof)| proof);
+        let proof = self.data.prove_segment(log, index);
         proof.ok_or(HistoryError::MissingSegment { log_root: log.root, index })
+    }
+
+    fn wait_for_segments(&self, log_root: &Digest) -> bool {
+        self.data.wait_for_request(log_root, DOWNLOAD_TIMEOUT)
     }
 }

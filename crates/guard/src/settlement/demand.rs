@@ -13,7 +13,6 @@ use tovana_protocol::base::{DemandGrant, Tag, TxOut, WatcherDemand};
 use tovana_protocol::{BaseHeight, Parameters};
 
 use super::SettledView;
-use super::download::is_stored;
 use crate::Guard;
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
@@ -93,7 +92,7 @@ fn build_demands(
     for checkpoint in view.list_pending_checkpoints() {
         if checkpoint.availability != Availability::NotDemanded
             || tip.next() >= checkpoint.get_window_end(parameters)
-            || is_stored(guard, &checkpoint)?
+            || guard.settlement.data.is_stored(&checkpoint)
         {
             continue;
         }

@@ -7,9 +7,9 @@ use tovana_protocol::base::{PostedSegments, Tag};
 use tovana_prover::HistoryError;
 use tovana_state::Tree;
 
-use super::download::{fetch_checkpoint, is_stored};
-use super::mirror::save_checkpoint;
+use super::VerifiedSegments;
 use crate::Guard;
+use crate::health::Duty;
 use tovana_transport::run_blocking;
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
@@ -17,14 +17,13 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
         let height = guard.settlement.history.get_head().get_height().next();
         guard.base.wait_for_finalized_block(height).await?;
         match run_blocking(&guard, settle_next_height).await {
-            // The download service has not stored the checkpoint that settles now.
+            // The miss has started a download, which reports its own failure.
             Err(error)
-                if matches!(error.downcast_ref(), Some(HistoryError::MissingSegment { .. })) =>
-            {
-                let checkpoint = guard.settlement.get_view().list_pending_checkpoints().next();
-                fetch_checkpoint(&guard, &checkpoint.context(error)?).await?;
+                if matches!(error.downcast_ref(), Some(HistoryError::MissingSegment { .. })) => {}
+            result => {
+                guard.health.report(Duty::Settlement, result.as_ref().copied());
+                result?;
             }
-            result => result?,
         }
     }
 }
@@ -32,22 +31,7 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
 fn settle_next_height(guard: &Guard) -> anyhow::Result<()> {
     // The last block's posts are stored now, so that a restart from its snapshot stores them too.
     store_posted_segments(guard)?;
-    // A mirror that fails must not keep the node from judging Claims.
-    if let Err(error) = mirror_next_checkpoint(guard) {
-        tracing::error!("cannot mirror the data of a checkpoint: {error:#}");
-    }
     guard.settlement.publish_state(guard.settlement.history.settle_next_height()?);
-    Ok(())
-}
-
-/// While settlement catches up, a checkpoint can settle before the download service sees it.
-fn mirror_next_checkpoint(guard: &Guard) -> anyhow::Result<()> {
-    if guard.mirror.is_enabled()
-        && let Some(checkpoint) = guard.settlement.get_view().list_pending_checkpoints().next()
-        && is_stored(guard, &checkpoint)?
-    {
-        save_checkpoint(guard, &checkpoint)?;
-    }
     Ok(())
 }
 
@@ -69,15 +53,17 @@ fn store_post(guard: &Guard, records: &Tree, post: PostedSegments) -> anyhow::Re
     let Some(checkpoint) = schedule::get_checkpoint(records, post.checkpoint_index) else {
         return Ok(());
     };
-    if guard.segments.follows_log(checkpoint.log_root, checkpoint.segment_count)?
-        || checkpoint.check_post(&post).is_err()
-    {
+    if guard.settlement.data.is_stored(&checkpoint) || checkpoint.check_post(&post).is_err() {
         return Ok(());
     }
-    let leaves: Vec<_> = post.segments.iter().map(Segment::compute_digest).collect();
-    let (log_root, proofs) =
-        (post.proof.split(post.first_segment_index, &leaves, checkpoint.segment_count))
-            .context("a checked post has a malformed proof")?;
-    let segments: Vec<_> = post.segments.into_iter().zip(proofs).collect();
-    guard.segments.insert_checkpoint_segments(log_root, &segments)
+    let PostedSegments { first_segment_index: start, segments, proof, .. } = post;
+    let leaves: Vec<_> = segments.iter().map(Segment::compute_digest).collect();
+    let verified = proof.split(start, &leaves, checkpoint.segment_count).and_then(|(_, proofs)| {
+        let proved = segments.into_iter().zip(proofs).collect();
+        VerifiedSegments::verify((&checkpoint).into(), start, proved)
+    });
+    Ok(guard
+        .settlement
+        .data
+        .insert_segments(verified.context("a checked post has a wrong proof")?)?)
 }

@@ -1,10 +1,8 @@
 //! What other services see of settlement.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -16,9 +14,11 @@ use tovana_protocol::{BaseHeight, Digest, VaultIndex};
 use tovana_prover::{History, HistoryError, Position, Prover, State};
 use tovana_settlement::{ChallengeRecord, Records, Settlement};
 use tovana_state::Tree;
+use tovana_storage::Store;
 
+use super::CheckpointData;
 use super::archive::NodeArchive;
-use crate::side_chain::SegmentSource;
+use crate::store::create_disk;
 use crate::{Config, Metrics};
 
 pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;
@@ -72,8 +72,7 @@ impl SettledView {
 pub struct SettlementHandle {
     pub(super) history: Arc<History>,
     view: watch::Sender<Arc<SettledView>>,
-    /// The indexes of the pending checkpoints whose data is on this node's disk.
-    pub(super) stored_checkpoints: Arc<Mutex<BTreeSet<u64>>>,
+    pub data: Arc<CheckpointData>,
     height_gauge: Gauge,
     forced_gauge: Gauge,
 }
@@ -84,19 +83,21 @@ impl SettlementHandle {
         config: &Config,
         load_genesis_ledger: GenesisLoader,
         base: &Follower,
-        segments: Arc<dyn SegmentSource>,
+        store: &Store,
         related: &Tree,
-    ) -> Result<Self, HistoryError> {
+    ) -> anyhow::Result<Self> {
         let genesis = config.network.genesis.clone();
         let load_genesis =
             Box::new(move || Ok(State::from_genesis(&genesis, load_genesis_ledger()?)));
-        let archive = Arc::new(NodeArchive::new(base.clone(), segments));
-        let directory = config.data_directory.join("settlement");
-        let history = Arc::new(History::open(&directory, archive, load_genesis, related)?);
+        let network_id = config.network.genesis.compute_network_id();
+        let data = Arc::new(CheckpointData::open(store, network_id)?);
+        let archive = Arc::new(NodeArchive::new(base.clone(), data.clone()));
+        let disk = create_disk(&config.data_directory.join("settlement"))?;
+        let history = Arc::new(History::open(disk, archive, load_genesis, related)?);
         Ok(Self {
             view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
             history,
-            stored_checkpoints: Arc::default(),
+            data,
             height_gauge: Gauge::default(),
             forced_gauge: Gauge::default(),
         })
@@ -159,13 +160,13 @@ impl SettlementHandle {
 
     /// Returns a reader of the settled ledger at any height, from which a replica resumes.
     pub fn build_ledger_reader(&self) -> impl Fn(BaseHeight) -> BoxFuture<'static, Tree> + use<> {
-        // The history holds the replica, so a strong reference would keep both alive forever.
-        let (history, views) = (Arc::downgrade(&self.history), self.watch_view());
+        let (history, views) = (self.history.clone(), self.watch_view());
         move |height| {
             let (history, mut views) = (history.clone(), views.clone());
             Box::pin(async move {
                 views.wait_for(|view| view.height >= height).await.ok();
-                while let Some(history) = history.upgrade() {
+                loop {
+                    let history = history.clone();
                     let replay = move || anyhow::Ok(history.replay_to(Position::at_end(height))?);
                     match spawn_blocking(replay).await.unwrap_or_else(|error| Err(error.into())) {
                         Ok(state) => return state.settlement.ledger,
@@ -175,7 +176,6 @@ impl SettlementHandle {
                     }
                     tokio::time::sleep(REPLAY_RETRY_DELAY).await;
                 }
-                std::future::pending().await
             })
         }
     }

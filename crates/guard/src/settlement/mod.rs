@@ -3,22 +3,23 @@
 //! | Service | Duty |
 //! |---|---|
 //! | `settlement` | Executes each finalized base block |
+//! | `settlement-files` | Scrubs the files of the prover, and saves what a move needs |
 //! | `download` | Stores the data of each pending checkpoint |
 //! | `demand` | Demands data that it could not download |
 //! | `demand-grant` | Lets each new cosigning watcher demand at no price |
 //! | `data-posting` | Posts demanded data |
 
 mod archive;
+mod data;
 mod demand;
-mod download;
 mod duty;
 mod execution;
 mod handle;
-mod mirror;
+mod maintenance;
 mod posting;
 mod routes;
 
-pub use download::load_log;
+pub use data::{CheckpointData, ProvedSegment, VerifiedSegments};
 pub use duty::{Duty, get_round_blocks};
 pub use handle::{GenesisLoader, SettledView, SettlementHandle};
 
@@ -28,7 +29,8 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
     guard.settlement.register_metrics(&guard.metrics);
     vec![
         Service::from_task("settlement", execution::run).with_routes(routes::build_routes(guard)),
-        Service::from_task("download", download::run),
+        Service::from_task("settlement-files", maintenance::run),
+        data::build_service(guard),
         Service::from_task("demand", demand::run),
         Service::from_task("demand-grant", demand::grant_free_demands),
         Service::from_task("data-posting", posting::run),

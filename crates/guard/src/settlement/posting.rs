@@ -13,7 +13,6 @@ use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYT
 use tovana_protocol::base::Tag;
 
 use super::SettledView;
-use super::download::{is_stored, load_log};
 use super::duty::{Duty, get_round_blocks};
 use crate::Guard;
 use tovana_transport::run_blocking;
@@ -64,17 +63,16 @@ fn build_posts(
     round: u32,
     sender: &mpsc::Sender<Post>,
 ) -> anyhow::Result<()> {
-    if !is_stored(guard, checkpoint)? {
+    if !guard.settlement.data.is_stored(checkpoint) {
         return Ok(());
     }
-    let CheckpointRecord { index: checkpoint_index, log_root, segment_count, .. } = *checkpoint;
+    let checkpoint_index = checkpoint.index;
     let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
     let stripe_length = (range.end - range.start).div_ceil(weight.div_ceil(STRIPE_BYTES));
     let duty = Duty::new(&guard.side_chain.get_head().committee, &guard.keys.get_address());
     let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
-    let log = load_log(guard, &checkpoint.start.log, log_root, segment_count)?;
+    let log = guard.settlement.data.load_log(checkpoint)?;
 
-    let mut failure = Ok(());
     let mut segments = (range.clone())
         .filter(|index| {
             duty.is_on_duty(checkpoint_index + (index - range.start) / stripe_length, round)
@@ -87,8 +85,7 @@ fn build_posts(
             )
         })
         .map_while(|index| {
-            let stored = guard.segments.get_checkpoint_segment(log_root, segment_count, index);
-            Some((index, stored.map_err(|error| failure = Err(error)).ok()??.0))
+            Some((index, guard.settlement.data.get_segment(&checkpoint.into(), index)?.segment))
         })
         .peekable();
     while guard.base.get_tip_height() < deadline
@@ -98,7 +95,7 @@ fn build_posts(
             Post::from_tag(Class::Routine, &Tag::PostedSegments(post)).with_deadline(deadline),
         )?;
     }
-    failure
+    Ok(())
 }
 
 /// A post that a reorg drops is missing in the next round, and is posted again.

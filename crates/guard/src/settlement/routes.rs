@@ -16,7 +16,6 @@ pub(super) fn build_routes(guard: &Guard) -> Router {
 
 async fn get_status(State(guard): State<Guard>) -> Json<SettlementStatus> {
     let view = guard.settlement.get_view();
-    let stored = guard.settlement.stored_checkpoints.lock().clone();
     let checkpoints = view.list_pending_checkpoints().map(|checkpoint| PendingCheckpoint {
         index: checkpoint.index,
         height: checkpoint.height,
@@ -28,7 +27,7 @@ async fn get_status(State(guard): State<Guard>) -> Json<SettlementStatus> {
             Availability::Demanded { missing_count } => Some(missing_count),
             Availability::Posted => Some(0),
         },
-        is_stored: stored.contains(&checkpoint.index),
+        is_stored: guard.settlement.data.is_stored(&checkpoint),
     });
     Json(SettlementStatus {
         height: view.height,

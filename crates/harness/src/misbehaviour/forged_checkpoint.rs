@@ -8,6 +8,8 @@ use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
+use tovana_guard::settlement::VerifiedSegments;
+use tovana_guard::side_chain::LogId;
 use tovana_ledger::schedule::{self, Quorum};
 use tovana_ledger::{Queries, VaultRecord};
 use tovana_node::{Context, Node, Service};
@@ -163,9 +165,12 @@ fn build_fork(
             Some((segment.clone(), log.prove(index, log.get_leaf_count())?))
         };
         let segments = (0..).zip(&quorum.segments).skip(start as usize).filter_map(prove_segment);
+        let id = LogId { root: quorum.header.log_root, segment_count: log.get_leaf_count() };
+        let segments = VerifiedSegments::verify(id, start, segments.collect());
         context
-            .replica
-            .insert_checkpoint_segments(quorum.header.log_root, &Vec::from_iter(segments))?;
+            .settlement
+            .data
+            .insert_segments(segments.context("a segment exceeds the limits")?)?;
     }
     Ok(quorum)
 }

@@ -21,8 +21,7 @@ pub(super) struct Maintenance {
 }
 
 impl History {
-    /// Saves what the running games would have to replay after a restart. Call it every second, from
-    /// one thread.
+    /// Saves what the running games would have to replay after a restart. Calls must not overlap.
     pub fn save_move_cache(&self) -> Result<(), HistoryError> {
         let head = self.get_head();
         self.answers.save_entries(head.get_height())?;

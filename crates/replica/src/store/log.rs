@@ -1,7 +1,4 @@
 //! The finalized log: segments, their Merkle tree, and the certified headers that cover them.
-//!
-//! The database also holds the segments of forks that settlement asked for. A fork is named by its
-//! root, and shares nothing with the followed log.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -254,22 +251,7 @@ impl Log {
             .ok_or(StoreError::Missing { kind: "Merkle node", index })
     }
 
-    pub fn insert_fork_segments(
-        &self,
-        log_root: &Digest,
-        segments: &[(Segment, merkle::Proof)],
-    ) -> Result<(), StoreError> {
-        let mut batch = self.database.batch();
-        for entry in segments {
-            batch.insert(
-                &self.forks,
-                build_fork_key(log_root, entry.1.leaf_count, entry.1.leaf_index),
-                encode(entry),
-            );
-        }
-        Ok(batch.commit()?)
-    }
-
+    /// Only version 0.1.0 stored forks here. The guard copies them from here into its own store.
     pub fn get_fork_segment(
         &self,
         log_root: &Digest,

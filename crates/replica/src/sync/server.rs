@@ -124,7 +124,7 @@ async fn list_segments(
     read_page(&READ_PERMITS, move || collect_segments(query.start, read)).await
 }
 
-fn collect_segments(
+pub(super) fn collect_segments(
     start: u64,
     read: impl Fn(u64) -> Result<Option<ProvedSegment>, StoreError>,
 ) -> Result<Vec<ProvedSegment>, StoreError> {

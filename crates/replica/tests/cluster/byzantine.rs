@@ -8,7 +8,7 @@ use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::{
     BaseHeight, Digest, Header, Operation, Parameters, Segment, SignedAction, encode, merkle,
 };
-use tovana_replica::{Block, FetchError, Interceptor, Peer, Tuning, build_segment_router};
+use tovana_replica::{Block, Interceptor, Tuning};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 
@@ -167,37 +167,4 @@ async fn a_watcher_treats_certified_forgeries_as_no_ops() {
     let view = wait_for(watcher.wait_for_view(|view| view.header.segment_count > 0)).await;
     assert_eq!(view.state.compute_root(), cluster.ledger.state.compute_root());
     assert!(!watcher.has_valid_signatures(0).unwrap());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_watcher_fetches_the_segments_of_a_forked_checkpoint() {
-    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
-    cluster.start_all().await;
-    let header = cluster.execute_transfers(1, 3).await.remove(2).certified_header.header;
-    let watcher = cluster.get_replica(1);
-    watcher.fetch_segments(header.log_root, header.segment_count, 0, u64::MAX).await.unwrap();
-    assert!(watcher.follows_log(header.log_root, header.segment_count).unwrap());
-
-    let fork: Vec<_> =
-        (0..100).map(|index| Segment::Operations(vec![vec![index; 16_000]; 7])).collect();
-    let digests: Vec<_> = fork.iter().map(Segment::compute_digest).collect();
-    let root = merkle::compute_root(&digests);
-    let result = watcher.fetch_segments(root, 100, 10, u64::MAX).await;
-    assert!(matches!(result, Err(FetchError::Unavailable { index: 10, .. })));
-
-    let mut altered = fork.clone();
-    altered[10] = fork[11].clone();
-    for (seed, segments) in [(7, altered), (8, fork.clone())] {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, build_segment_router(segments)).into_future());
-        let peer = Peer { address: Actor::User(seed).get_address(), p2p_address: None, url };
-        cluster.peers.send_modify(|peers| peers.push(peer));
-        let understated = watcher.fetch_segments(root, 100, 10, 1_000_000).await;
-        assert_eq!(matches!(understated, Err(FetchError::TooLarge { .. })), seed == 8);
-        assert_eq!(watcher.fetch_segments(root, 100, 10, u64::MAX).await.is_ok(), seed == 8);
-    }
-    assert_eq!(watcher.get_segment_digests(root, 100, 10..100).unwrap().unwrap(), digests[10..]);
-    assert_eq!(watcher.get_checkpoint_segment(root, 100, 99).unwrap().unwrap().0, fork[99]);
-    assert_eq!(watcher.get_checkpoint_segment(root, 100, 9).unwrap(), None);
 }

@@ -1,0 +1,179 @@
+//! The data of checkpoints, in the guard's own store.
+//!
+//! Operators must serve that data only while it can be demanded. A node that loses it afterwards
+//! cannot execute settlement without their consent, and so can neither judge nor dispute a Claim.
+//! Settlement executes whatever a quorum checkpointed, so a log is named by its root.
+
+mod download;
+mod index;
+mod migration;
+mod page;
+mod server;
+mod service;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use parking_lot::{Condvar, Mutex, RwLock};
+use tokio::sync::Notify;
+use tovana_ledger::schedule::CheckpointRecord;
+use tovana_protocol::{Digest, NetworkId, merkle};
+use tovana_prover::ArchivedSegment;
+use tovana_settlement::LogId;
+use tovana_storage::{RecordTable, Store, StoreError};
+
+use self::index::PageIndex;
+use self::page::{Page, PageKey};
+pub use self::page::{ProvedSegment, VerifiedSegments};
+pub(super) use self::service::build_service;
+
+const PAGES: RecordTable<PageKey, Page> = RecordTable::new("settlement-data");
+/// One for settlement and each concurrent replay, and one for reading ahead.
+const MAX_CACHED_PAGES: usize = 6;
+
+/// Its lock lets concurrent readers share one read of the file.
+type CachedPage = Arc<Mutex<Option<Arc<Page>>>>;
+
+/// Calls that return or store segments block.
+pub struct CheckpointData {
+    store: Store,
+    network_id: NetworkId,
+    index: RwLock<PageIndex>,
+    /// The most recently used is last.
+    cache: Mutex<VecDeque<(PageKey, CachedPage)>>,
+    /// By root: each log in which a reader missed a segment, and the lowest such index.
+    requests: Mutex<BTreeMap<Digest, (LogId, u64)>>,
+    new_request: Notify,
+    completed_request: Condvar,
+}
+
+impl CheckpointData {
+    pub(super) fn open(store: &Store, network_id: NetworkId) -> Result<Self, StoreError> {
+        let (index, cache, requests, new_request, completed_request) = Default::default();
+        let store = store.clone();
+        let data =
+            Self { store, network_id, index, cache, requests, new_request, completed_request };
+        data.load_index()?;
+        Ok(data)
+    }
+
+    pub fn is_stored(&self, checkpoint: &CheckpointRecord) -> bool {
+        self.find_missing(checkpoint.into(), checkpoint.get_segment_range()).is_none()
+    }
+
+    /// Returns once one copy is durable. A mirror that fails must not stop settlement.
+    pub fn insert_segments(&self, segments: VerifiedSegments) -> Result<(), StoreError> {
+        let key = segments.get_key();
+        if self.find_missing(key.log, key.get_range()).is_some() {
+            self.store.insert_best_effort(PAGES, &key, &segments.into_page(&self.network_id))?;
+            self.index.write().insert(key);
+        }
+        Ok(())
+    }
+
+    /// A miss starts the download of the log from `index` on.
+    pub fn get_segment(&self, log: &LogId, index: u64) -> Option<ArchivedSegment> {
+        let (key, page) = self.get_or_request_page(*log, index)?;
+        let offset = (index - key.start) as usize;
+        let signature_verdicts = Some(page.signature_verdicts[offset].clone());
+        Some(ArchivedSegment { segment: page.segments[offset].clone(), signature_verdicts })
+    }
+
+    pub fn prove_segment(&self, log: &LogId, index: u64) -> Option<merkle::Proof> {
+        let (key, page) = self.get_or_request_page(*log, index)?;
+        Some(page.prove_segments(&key).swap_remove((index - key.start) as usize))
+    }
+
+    /// Returns a tree that proves the checkpoint's segments.
+    pub fn load_log(&self, checkpoint: &CheckpointRecord) -> anyhow::Result<merkle::Tree> {
+        let mut tree = merkle::Tree::from_accumulator(&checkpoint.start.log);
+        while let index = tree.get_leaf_count()
+            && index < checkpoint.segment_count
+        {
+            let (key, page) = (self.get_or_request_page(checkpoint.into(), index))
+                .with_context(|| format!("segment {index} is not stored"))?;
+            let digests = &page.digests[(index - key.start) as usize..];
+            digests.iter().for_each(|digest| tree.append(*digest));
+        }
+        Ok(tree)
+    }
+
+    /// Blocks until the download that a miss started has finished, and returns whether it has.
+    pub(super) fn wait_for_request(&self, log_root: &Digest, timeout: Duration) -> bool {
+        let is_pending = |requests: &mut BTreeMap<_, _>| requests.contains_key(log_root);
+        let mut requests = self.requests.lock();
+        !self.completed_request.wait_while_for(&mut requests, is_pending, timeout).timed_out()
+    }
+
+    /// Wakes the readers whose segments have arrived, and returns what the others lack.
+    fn complete_requests(&self) -> Vec<(LogId, Range<u64>)> {
+        let mut requests = self.requests.lock();
+        requests
+            .retain(|_, (log, start)| self.find_missing(*log, *start..log.segment_count).is_some());
+        self.completed_request.notify_all();
+        requests.values().map(|&(log, start)| (log, start..log.segment_count)).collect()
+    }
+
+    /// Removes each lost page whose segments are stored again, and returns the others' segments.
+    fn replace_lost_pages(&self) -> Result<Vec<(LogId, Range<u64>)>, StoreError> {
+        let lost_keys = self.store.list_lost_keys(PAGES);
+        lost_keys.iter().for_each(|key| self.index.write().remove(*key));
+        let (missing, replaced): (Vec<_>, Vec<_>) = (lost_keys.into_iter())
+            .partition(|key| self.find_missing(key.log, key.get_range()).is_some());
+        replaced.iter().try_for_each(|key| self.store.remove(PAGES, key))?;
+        Ok(missing.iter().map(|key| (key.log, key.get_range())).collect())
+    }
+
+    fn load_index(&self) -> Result<(), StoreError> {
+        let keys = self.store.list_keys(PAGES)?.into_iter();
+        (keys.filter(|key| !self.store.is_lost(PAGES, key)))
+            .for_each(|key| self.index.write().insert(key));
+        Ok(())
+    }
+
+    fn find_missing(&self, log: LogId, range: Range<u64>) -> Option<u64> {
+        self.index.read().find_missing(log, range)
+    }
+
+    fn find_page(&self, log: LogId, index: u64) -> Option<PageKey> {
+        self.index.read().find_page(log, index)
+    }
+
+    fn get_or_request_page(&self, log: LogId, index: u64) -> Option<(PageKey, Arc<Page>)> {
+        while let Some(key) = self.find_page(log, index) {
+            match self.read_cached_page(key) {
+                Some(page) => return Some((key, page)),
+                None => self.index.write().remove(key),
+            }
+        }
+        let mut requests = self.requests.lock();
+        let (_, start) = requests.entry(log.root).or_insert((log, index));
+        *start = index.min(*start);
+        self.new_request.notify_one();
+        None
+    }
+
+    /// The store reports a page that it cannot read.
+    fn read_cached_page(&self, key: PageKey) -> Option<Arc<Page>> {
+        let entry = {
+            let mut cache = self.cache.lock();
+            let index = cache.iter().position(|(cached_key, _)| *cached_key == key);
+            let entry = index.and_then(|index| Some(cache.remove(index)?.1)).unwrap_or_default();
+            if cache.len() == MAX_CACHED_PAGES {
+                cache.pop_front();
+            }
+            cache.push_back((key, entry.clone()));
+            entry
+        };
+        let mut page = entry.lock();
+        if page.is_none() {
+            *page = self.store.get(PAGES, &key).ok()?.map(Arc::new);
+        }
+        page.clone()
+    }
+}

@@ -1,0 +1,91 @@
+//! Decides what to download: pending checkpoints, segments that a reader missed, and lost pages.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::{sleep, timeout};
+use tovana_transport::run_blocking;
+
+use super::download::Downloader;
+use super::{migration, server};
+use crate::health::Duty;
+use crate::{Guard, Service};
+
+const CONCURRENT_DOWNLOADS: usize = 8;
+/// Keeps a withheld checkpoint from causing a request to every peer for every base block.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub fn build_service(guard: &Guard) -> Service {
+    Service::from_task("download", run)
+        .with_routes(server::build_routes(guard.settlement.data.clone()))
+}
+
+async fn run(guard: Guard) -> anyhow::Result<()> {
+    let downloader = Downloader::new(
+        guard.settlement.data.clone(),
+        guard.segments.clone(),
+        guard.peers.watch_directory(),
+        guard.keys.get_address(),
+    )?;
+    tokio::select! {
+        result = store_pending_checkpoints(&guard, &downloader) => result,
+        result = store_missing_segments(&guard, &downloader) => result,
+        result = index_restored_pages(&guard) => result,
+    }
+}
+
+/// Runs long before settlement executes them, while their data can still be demanded.
+async fn store_pending_checkpoints(guard: &Guard, downloader: &Downloader) -> anyhow::Result<()> {
+    let (data, mut views) = (&guard.settlement.data, guard.settlement.watch_view());
+    loop {
+        let mut pending: Vec<_> = views.borrow_and_update().list_pending_checkpoints().collect();
+        pending.retain(|checkpoint| !data.is_stored(checkpoint));
+        let downloads = futures::stream::iter(pending).map(|checkpoint| async move {
+            let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
+            let result = downloader.store_range((&checkpoint).into(), range, weight).await;
+            data.complete_requests();
+            result.err()
+        });
+        let errors: Vec<_> = downloads.buffer_unordered(CONCURRENT_DOWNLOADS).collect().await;
+        match errors.into_iter().flatten().next() {
+            Some(error) => {
+                tracing::debug!("checkpoint data is unavailable: {error}");
+                sleep(RETRY_DELAY).await;
+            }
+            None => views.changed().await?,
+        }
+    }
+}
+
+/// These have no size limit, because settlement must execute them whatever their header stated.
+async fn store_missing_segments(guard: &Guard, downloader: &Downloader) -> anyhow::Result<()> {
+    let data = &guard.settlement.data;
+    loop {
+        let lost =
+            run_blocking(guard, |guard| Ok(guard.settlement.data.replace_lost_pages()?)).await?;
+        let ranges = futures::stream::iter([data.complete_requests(), lost].concat());
+        let downloads = ranges.map(|(log, range)| async move {
+            let result = downloader.store_range(log, range, u64::MAX).await;
+            data.complete_requests();
+            result
+        });
+        let results: Vec<_> = downloads.buffer_unordered(CONCURRENT_DOWNLOADS).collect().await;
+        guard.health.report(Duty::CheckpointData, results.into_iter().collect());
+        timeout(RETRY_DELAY, data.new_request.notified()).await.ok();
+    }
+}
+
+async fn index_restored_pages(guard: &Guard) -> anyhow::Result<()> {
+    let mut restores = guard.store.subscribe_to_restores();
+    loop {
+        let import = |guard: &Guard| {
+            guard.settlement.data.load_index()?;
+            Ok(migration::import_mirror(&guard.settlement.data)?)
+        };
+        if let Err(error) = run_blocking(guard, import).await {
+            tracing::warn!("cannot read the mirror's checkpoint data: {error:#}");
+        }
+        restores.changed().await?;
+        sleep(RETRY_DELAY).await;
+    }
+}
