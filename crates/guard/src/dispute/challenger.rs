@@ -68,7 +68,7 @@ pub async fn play_challenger(
     let keeper_wakeup = wakeup.clone();
     let (mut challenger, mut keeper) = prepare_game(guard, held.channel.id, move |guard| {
         let (offer, seed) = (&record.channel.offer, record.derive_seed(&guard.keys));
-        let keeper = LabelKeeper::start(guard, record.channel.id, keeper_wakeup)?;
+        let keeper = LabelKeeper::start(guard, record.channel.id, keeper_wakeup);
         let acceptance = guard.channels.read_acceptance(&record.channel.id)?;
         let graph = acceptance.verify(offer)?;
         Ok((Challenger::new(graph, acceptance, &seed, selector, challenge_deadline), keeper))

@@ -1,4 +1,4 @@
-//! Holds the labels of any challenger, this node included, for as long as a game lasts.
+//! Holds the labels of any challenger for as long as a game lasts.
 
 use anyhow::ensure;
 use tovana_dispute::AssertLabels;
@@ -31,7 +31,7 @@ pub fn build_service(guard: &Guard) -> Service {
 }
 
 /// Also removes the labels of the owner's games that must have ended.
-pub fn store_labels(guard: &Guard, owner: Address, request: &StoreLabels) -> anyhow::Result<()> {
+fn store_labels(guard: &Guard, owner: Address, request: &StoreLabels) -> anyhow::Result<()> {
     let (key, tip) = ((owner, request.channel), guard.base.get_tip_height());
     let rows = guard.database.list_from(EXPIRY_HEIGHTS, &owner, MAX_CHANNELS_PER_OWNER)?;
     let others = rows.into_iter().filter(|(other, _)| other.0 == owner && *other != key);

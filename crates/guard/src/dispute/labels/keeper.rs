@@ -1,6 +1,7 @@
 //! The challenger's side: stores the labels of one game, and finds those of an earlier process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::BlockHash;
 use futures::StreamExt;
@@ -13,28 +14,28 @@ use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{AssertLabels, Challenger, Inclusion, Selector};
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, BaseHeight, Digest};
+use tovana_transport::run_blocking;
 
-use super::holder::{list_labels, store_labels};
+use super::holder::list_labels;
+use super::store::{insert_labels, read_labels};
 use super::{FetchLabels, MAX_ASSERTS_PER_CHANNEL, StoreLabels};
-use crate::Guard;
 use crate::dispute::messages::CALL_TIMEOUT;
 use crate::dispute::tasks::retry_with_backoff;
-use crate::mirror::MirrorTable;
+use crate::{Guard, NodeKind};
 
-const MIRRORED_LABELS: MirrorTable<ChannelId, Vec<AssertLabels>> =
-    MirrorTable::new("assert-labels");
+const RELOAD_DELAY: Duration = Duration::from_secs(1);
 
 enum Event {
     Stored(StageId),
     Restored(Vec<AssertLabels>),
 }
 
-/// Calls block. Dropping it stops its calls to peers.
+/// Reads and writes labels in the background, so that no disk or peer can delay a move. Dropping it
+/// stops that work.
 pub struct LabelKeeper {
     guard: Guard,
     channel: ChannelId,
     tasks: JoinSet<()>,
-    /// Holds at most one event for each stage and one for each peer.
     events: Arc<Events>,
     observed_hashes: Vec<BlockHash>,
     /// The digest of each stored Assert, and its block, until that height is final.
@@ -57,26 +58,18 @@ impl Events {
 
 impl LabelKeeper {
     /// Notifies `wakeup` whenever [`Self::update_challenger`] has more to pass on.
-    pub fn start(guard: &Guard, channel: ChannelId, wakeup: Arc<Notify>) -> anyhow::Result<Self> {
+    pub fn start(guard: &Guard, channel: ChannelId, wakeup: Arc<Notify>) -> Self {
         let events = Arc::new(Events { queue: parking_lot::Mutex::default(), wakeup });
-        events.push(Event::Restored(list_labels(guard, guard.keys.get_address(), channel)?));
-        let mirrored = guard.mirror.get(&MIRRORED_LABELS, &channel)?;
-        events.push(Event::Restored(mirrored.unwrap_or_default()));
-        // A stale disk looks like a current one, so every start asks every peer.
         let mut tasks = JoinSet::new();
-        for peer in guard.peers.list_addresses() {
-            tasks.spawn(fetch_labels(guard.clone(), peer, channel, events.clone()));
+        if answers_before_finality(guard) {
+            tasks.spawn(load_labels(guard.clone(), channel, events.clone()));
+            // A stale disk looks like a current one, so every start asks every peer.
+            for peer in guard.peers.list_addresses() {
+                tasks.spawn(fetch_labels(guard.clone(), peer, channel, events.clone()));
+            }
         }
-        let (observed_hashes, stored, final_digests) = Default::default();
-        Ok(Self {
-            guard: guard.clone(),
-            channel,
-            tasks,
-            events,
-            observed_hashes,
-            stored,
-            final_digests,
-        })
+        let (guard, (observed_hashes, stored, final_digests)) = (guard.clone(), Default::default());
+        Self { guard, channel, tasks, events, observed_hashes, stored, final_digests }
     }
 
     /// Shows `challenger` the new blocks that are not final, and what has been stored or restored.
@@ -89,6 +82,7 @@ impl LabelKeeper {
             for (txid, _, transaction) in block.list_transactions() {
                 let inclusion = Inclusion { txid: txid.to_protocol(), height: block.height };
                 if let Some(labels) = challenger.observe_transaction(inclusion, transaction)
+                    && answers_before_finality(&self.guard)
                     && let Err(error) = self.store_labels(labels, block)
                 {
                     tracing::warn!(channel = %self.channel, "cannot store labels: {error:#}");
@@ -119,17 +113,52 @@ impl LabelKeeper {
         self.stored.push((labels.compute_digest(), block.height, block.hash));
         let final_digests = self.final_digests.clone();
         let request = StoreLabels { channel, labels, final_digests };
-        let mirrored = request.apply(guard.mirror.get(&MIRRORED_LABELS, &channel)?)?;
-        guard.mirror.put(&MIRRORED_LABELS, &channel, &mirrored)?;
-        store_labels(guard, guard.keys.get_address(), &request)?;
         self.tasks.spawn(replicate_labels(guard.clone(), request, self.events.clone()));
         Ok(())
     }
 }
 
+/// Every operator may play at once, and each would send every Assert's labels to all the others.
+fn answers_before_finality(guard: &Guard) -> bool {
+    guard.kind == NodeKind::Watcher
+}
+
+fn get_expiry_height(guard: &Guard) -> BaseHeight {
+    guard.base.get_tip_height().add_blocks(guard.genesis.parameters.claim_timeout)
+}
+
+/// Reads again whenever records come back from the mirror.
+async fn load_labels(guard: Guard, channel: ChannelId, events: Arc<Events>) {
+    let mut restores = guard.store.subscribe_to_restores();
+    restores.mark_changed();
+    let read = move |guard: &Guard| {
+        // Version 0.1.0 kept its own labels with those that it holds for others.
+        let held = list_labels(guard, guard.keys.get_address(), channel).unwrap_or_default();
+        Ok([held, read_labels(&guard.store, channel, get_expiry_height(guard))].concat())
+    };
+    while restores.changed().await.is_ok() {
+        events.push(Event::Restored(run_blocking(&guard, read).await.unwrap_or_default()));
+        tokio::time::sleep(RELOAD_DELAY).await;
+    }
+}
+
 /// A quorum has more correct operators than there are faulty ones.
 async fn replicate_labels(guard: Guard, request: StoreLabels, events: Arc<Events>) {
-    let committee = guard.side_chain.get_head().ledger.get_committee();
+    let insert = move |guard: &Guard| {
+        insert_labels(
+            &guard.store,
+            &request,
+            guard.base.get_tip_height(),
+            get_expiry_height(guard),
+        )?;
+        Ok(request)
+    };
+    let request = match run_blocking(&guard, insert).await {
+        Ok(request) => request,
+        Err(error) => return tracing::warn!("a Select waits for finality: {error:#}"),
+    };
+    // The head's committee may be that of a fork, with one member.
+    let committee = guard.settlement.get_view().ledger.get_committee();
     let call = |operator| guard.peers.call(operator, &request, CALL_TIMEOUT);
     let mut responses: FuturesUnordered<_> = committee.get_operators().iter().map(call).collect();
     let mut copy_count = 0;

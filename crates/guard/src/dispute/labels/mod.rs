@@ -2,11 +2,12 @@
 //! first confirmation.
 //!
 //! After such an answer, the labels are the only defence against a reorg that replaces the Assert.
-//! So they go to the challenger's disk, its mirror and a quorum of operators first. Without a
-//! quorum, the answer waits for finality. See `journal/early-select.md`.
+//! So they go to the challenger's disk, its mirror and a quorum of operators first. If any of
+//! them fails, the answer waits for finality. See `journal/early-select.md`.
 
 mod holder;
 mod keeper;
+mod store;
 
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -67,7 +68,7 @@ mod tests {
 
     use super::*;
 
-    fn build_request(byte: u8, final_digests: Vec<Digest>) -> StoreLabels {
+    pub fn build_request(byte: u8, final_digests: Vec<Digest>) -> StoreLabels {
         let labels = decode(&encode(&(0_u8, vec![[byte; 32]]))).unwrap();
         StoreLabels { channel: ChannelId(Digest::ZERO), labels, final_digests }
     }
