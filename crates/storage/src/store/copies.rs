@@ -136,6 +136,7 @@ impl Copies {
         let known = self.faults.lock().get(path).cloned().unwrap_or_default();
         let stored = self.read_copies(mirror, path);
         let [has_primary, has_mirror] = stored.each_ref().map(|copy| matches!(copy, Ok(Some(_))));
+        let read_error = stored.iter().find_map(|copy| copy.as_ref().err()).cloned();
         let payload = match stored {
             [Ok(Some(payload)), _] | [_, Ok(Some(payload))] => payload,
             [primary, mirrored] => {
@@ -158,8 +159,8 @@ impl Copies {
             fault.mirror = known.mirror;
         }
         let is_restored = !has_primary && fault.primary.is_none();
-        if is_restored {
-            tracing::warn!(path = %path.display(), "restored a record from the mirror");
+        if let Some(error) = read_error.filter(|_| fault.to_error().is_none()) {
+            tracing::warn!("repaired a record from its other copy: {error}");
         }
         let result = self.set_fault(path, fault);
         if known.is_lost || is_restored {
