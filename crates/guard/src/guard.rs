@@ -17,8 +17,8 @@ use tovana_transport::peer::Peers;
 
 use crate::cosign::{Cosigner, GraphStore};
 use crate::dispute::Channels;
+use crate::dispute::backup::import_backups;
 use crate::health::Health;
-use crate::mirror::Mirror;
 use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{ExecuteError, SegmentSource, SideChain};
 use crate::store::{open_peer_store, open_store};
@@ -57,7 +57,6 @@ pub struct Shared {
     pub(crate) store: Store,
     /// The copies that this node holds for others.
     pub(crate) peer_store: Store,
-    pub(crate) mirror: Mirror,
     pub base: Follower,
     /// Spends the coins of `keys.payout`. Nothing else may.
     pub broadcaster: Broadcaster,
@@ -81,7 +80,6 @@ pub struct GuardBuilder {
     config: Config,
     database: Database,
     store: Store,
-    mirror: Mirror,
 }
 
 impl GuardBuilder {
@@ -93,7 +91,6 @@ impl GuardBuilder {
         let database = open_database(&config, network_id)?;
         let owner = (network_id, keys.get_address());
         let store = open_store(&config, owner)?;
-        let mirror = Mirror::open(config.mirror_directory.as_deref(), data_directory, owner)?;
 
         let peers = Peers::new(network_id, keys.identity.clone())?;
         for node in &network.nodes {
@@ -101,7 +98,7 @@ impl GuardBuilder {
         }
         let client = BaseClient::new(&network.base_url);
         let base = Follower::start(client, &network.genesis, data_directory).await?;
-        Ok(Self { base, peers, config, database, store, mirror })
+        Ok(Self { base, peers, config, database, store })
     }
 
     /// Loads the newest settlement snapshot, which blocks.
@@ -111,7 +108,7 @@ impl GuardBuilder {
         segments: Arc<dyn SegmentSource>,
         load_genesis_ledger: GenesisLoader,
     ) -> anyhow::Result<Guard> {
-        let Self { base, peers, config, database, store, mirror } = self;
+        let Self { base, peers, config, database, store } = self;
         let min_reserve = config.network.genesis.parameters.challenge_reward.to_bitcoin();
         let broadcaster = Broadcaster::start(
             base.clone(),
@@ -123,11 +120,13 @@ impl GuardBuilder {
         let settlement =
             SettlementHandle::open(&config, load_genesis_ledger, &base, &store, &related)?;
         let peer_store = open_peer_store(&config)?;
+        let network_id = config.network.genesis.compute_network_id();
+        import_backups(&peer_store, &config.data_directory, &network_id)?;
         let Config { kind, network, keys, data_directory, .. } = config;
         Ok(Guard(Arc::new(Shared {
             kind,
             genesis: Arc::new(network.genesis.clone()),
-            network_id: network.genesis.compute_network_id(),
+            network_id,
             network,
             keys,
             channels: Channels::open(&database, &data_directory, &store)?,
@@ -136,7 +135,6 @@ impl GuardBuilder {
             database,
             store,
             peer_store,
-            mirror,
             cosigner: Cosigner::new()?,
             base,
             broadcaster,

@@ -10,7 +10,6 @@ mod guard;
 pub mod health;
 pub mod lease;
 mod ledgers;
-mod mirror;
 pub mod payout;
 pub mod peer_requests;
 pub mod repayment;

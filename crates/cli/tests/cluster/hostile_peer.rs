@@ -96,6 +96,7 @@ async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
         peer.fuzz_call::<requests::Backup>().await?;
         peer.fuzz_call::<requests::BorrowChannel>().await?;
         peer.fuzz_call::<requests::ConfirmChannel>().await?;
+        peer.fuzz_call::<requests::DeleteBackup>().await?;
         peer.fuzz_call::<requests::FetchBackup>().await?;
         peer.fuzz_call::<requests::FetchLabels>().await?;
         peer.fuzz_call::<requests::FetchRejects>().await?;

@@ -1,6 +1,7 @@
 //! The only watcher loses its disk, and no operator helps it to recover.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::ensure;
 use bitcoin::{OutPoint, Txid};
@@ -24,7 +25,7 @@ use tovana_protocol::{Amount, Vault};
 use crate::dispute_steps::{BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, get_cheater};
 use crate::support::{EXECUTABLE, Fixture};
 
-async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
+pub async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
     Devnet::start(DevnetConfig {
         account_count: 1,
         block_interval: BLOCK_INTERVAL,
@@ -37,7 +38,7 @@ async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
 }
 
 /// Returns a new vault that the cheater signed.
-async fn deposit_vault(devnet: &Devnet) -> anyhow::Result<Vault> {
+pub async fn deposit_vault(devnet: &Devnet) -> anyhow::Result<Vault> {
     let client = Client::new(devnet.network.clone())?;
     let users = Users::new(&client, &HistoryWriter::create(&devnet.config.directory)?)?;
     wait_for("the cheater signs a deposit", TIMEOUT, async || {
@@ -48,7 +49,7 @@ async fn deposit_vault(devnet: &Devnet) -> anyhow::Result<Vault> {
     .await
 }
 
-async fn wait_for_watcher_status(
+pub async fn wait_for_watcher_status(
     devnet: &Devnet,
     description: &str,
     condition: impl Fn(&NodeStatus) -> bool,
@@ -63,51 +64,61 @@ async fn wait_for_broadcast(devnet: &Devnet, txid: Txid) -> anyhow::Result<()> {
     wait_until(&format!("{txid} is broadcast"), TIMEOUT, is_known).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
-    let devnet = start_devnet(&fixture).await?;
+/// Restarts the watcher with a new `mirror_dir`, and returns that.
+pub async fn configure_mirror(devnet: &Devnet) -> anyhow::Result<PathBuf> {
     let directory = devnet.config.get_node_directory(WATCHER);
     fs::create_dir(directory.join("mirror"))?;
     let config = fs::read_to_string(directory.join("node.toml"))?;
     fs::write(directory.join("node.toml"), format!("mirror_dir = \"mirror\"\n{config}"))?;
-    devnet.kill_nodes(&[WATCHER]);
-    fs::remove_dir_all(devnet.config.get_data_directory(WATCHER).join("settlement"))?;
-    devnet.start_node(WATCHER)?;
-    wait_for_watcher_status(&devnet, "the watcher signs", |status| {
-        status.is_signing && status.is_mirrored
-    })
-    .await?;
+    devnet.restart_nodes(&[WATCHER])?;
+    let is_signing = |status: &NodeStatus| status.is_signing && status.is_mirrored;
+    wait_for_watcher_status(devnet, "the watcher signs", is_signing).await?;
+    Ok(directory.join("mirror"))
+}
 
-    let vault = deposit_vault(&devnet).await?;
+pub async fn settle_checkpoint(devnet: &Devnet) -> anyhow::Result<()> {
     let watcher = devnet.connect_node(WATCHER)?;
     wait_until("a checkpoint has settled", TIMEOUT, async || {
         Ok(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count > 0)
     })
-    .await?;
-    devnet.base_admin.set_block_interval(None).await?;
-    devnet.kill_nodes(&[WATCHER]);
-    devnet.erase_data(WATCHER)?;
+    .await
+}
 
+/// Has `vault` claimed falsely, kills the operators, and then starts the watcher.
+pub async fn defeat_false_claim_alone(devnet: &Devnet, vault: Vault) -> anyhow::Result<()> {
     let cheater = devnet.get_address(CHEATER);
     let claim_tree = get_cheater(&devnet)?.get_claim_tree();
     let claim_txid = compute_claim_txid(&claim_tree, vault.index).unwrap().to_bitcoin();
     devnet.call_node(CHEATER, &FileFalseClaims(vec![vault]), TIMEOUT).await?;
-    wait_for_broadcast(&devnet, claim_txid).await?;
+    wait_for_broadcast(devnet, claim_txid).await?;
     devnet.kill_nodes(&devnet.list_operators());
     devnet.base_admin.mine_blocks(10).await?;
 
     devnet.start_node(WATCHER)?;
+    let watcher = devnet.connect_node(WATCHER)?;
     let channel = wait_for("the watcher has its channel", TIMEOUT, async || {
         let mut channels = watcher.call(&route::LIST_CHANNELS, &[], &()).await?.into_iter();
         Ok(channels.find(|channel| channel.claimant == cheater && !channel.is_spare))
     })
     .await?;
     let challenge_txid = channel.challenge_txid.to_bitcoin();
-    wait_for_broadcast(&devnet, challenge_txid).await?;
+    wait_for_broadcast(devnet, challenge_txid).await?;
     devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.game_timeout + 1).await?;
-    finalize_spend(&devnet, &[OutPoint::new(challenge_txid, VERDICT_VOUT)]).await?;
-    finalize_spend(&devnet, &[OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT)]).await.map(drop)
+    finalize_spend(devnet, &[OutPoint::new(challenge_txid, VERDICT_VOUT)]).await?;
+    finalize_spend(devnet, &[OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT)]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await?;
+    let vault = deposit_vault(&devnet).await?;
+    settle_checkpoint(&devnet).await?;
+    configure_mirror(&devnet).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    devnet.kill_nodes(&[WATCHER]);
+    devnet.erase_data(WATCHER)?;
+    defeat_false_claim_alone(&devnet, vault).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,56 +1,137 @@
-//! Stores other nodes' backups: one directory for each owner, one file for each channel.
+//! Stores other nodes' backups.
 
 use std::fs::{self, DirEntry};
-use std::path::PathBuf;
+use std::path::Path;
+use std::str::FromStr;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use axum::Router;
 use tovana_dispute::setup::ChannelId;
-use tovana_protocol::{Address, FormatVersion, decode, encode};
-use tovana_storage::{FileAccess, list_directory, write_file_atomically};
-
-use super::{Backup, FetchBackup, ListBackups};
-use crate::{Guard, peer};
+use tovana_protocol::{Address, FormatVersion, NetworkId, decode};
+use tovana_storage::{RecordTable, Store, StoreError, list_directory};
 use tovana_transport::run_blocking;
+
+use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
+use crate::{Guard, peer};
+
+/// The owner, the channel, and the size, so that checking the limit reads no backup.
+type BackupKey = (Address, ChannelId, u64);
+
+const BACKUPS: RecordTable<BackupKey, Backup> = RecordTable::new("channel-backups");
 
 const MAX_BYTES_PER_OWNER: u64 = 1 << 30;
 const MAX_BACKUPS_PER_OWNER: usize = 8_192;
 
 pub fn build_routes(guard: &Guard) -> Router {
     let store = async |guard: Guard, owner, backup: Backup| {
-        run_blocking(&guard, move |guard| store_backup(guard, &owner, &backup)).await
+        run_blocking(&guard, move |guard| store_backup(&guard.peer_store, owner, &backup)).await
     };
     let list = async |guard: Guard, owner, ListBackups| {
-        run_blocking(&guard, move |guard| list_backups(guard, &owner)).await
+        run_blocking(&guard, move |guard| list_backups(&guard.peer_store, owner)).await
     };
     let fetch = async |guard: Guard, owner, FetchBackup(id)| {
-        let bytes = tokio::fs::read(get_directory(&guard, &owner).join(id.to_string())).await?;
-        let (FormatVersion::V1, backup) = decode(&bytes)?;
-        Ok(backup)
+        run_blocking(&guard, move |guard| read_backup(&guard.peer_store, owner, id)).await
     };
-    peer::route(guard, store).merge(peer::route(guard, list)).merge(peer::route(guard, fetch))
+    let delete = async |guard: Guard, owner, DeleteBackup(id)| {
+        run_blocking(&guard, move |guard| delete_backup(&guard.peer_store, owner, id)).await
+    };
+    (peer::route(guard, store).merge(peer::route(guard, list)))
+        .merge(peer::route(guard, fetch).merge(peer::route(guard, delete)))
 }
 
-fn store_backup(guard: &Guard, owner: &Address, backup: &Backup) -> anyhow::Result<()> {
-    let files = list_directory(&get_directory(guard, owner))?;
-    let sizes = files.iter().filter_map(|file| Some(file.metadata().ok()?.len()));
-    let (file_count, byte_count) = (files.len(), sizes.sum::<u64>());
+/// Moves the files `channels/OWNER/ID` of version 0.1.0 into `store`, except corrupt ones.
+pub fn import_backups(
+    store: &Store,
+    data_directory: &Path,
+    network_id: &NetworkId,
+) -> anyhow::Result<()> {
+    for directory in list_directory(&data_directory.join("channels"))? {
+        let Some(owner) = parse_name(&directory) else { continue };
+        for file in list_directory(&directory.path())? {
+            if let Ok((FormatVersion::V1, backup)) = decode::<(_, Backup)>(&fs::read(file.path())?)
+                && backup.verify_signature(network_id, &owner)
+            {
+                insert_backup(store, owner, &backup)?;
+            }
+        }
+        fs::remove_dir_all(directory.path())?;
+    }
+    Ok(())
+}
+
+fn parse_name<T: FromStr>(entry: &DirEntry) -> Option<T> {
+    entry.file_name().to_str()?.parse().ok()
+}
+
+fn store_backup(store: &Store, owner: Address, backup: &Backup) -> anyhow::Result<()> {
+    let keys = list_keys(store, owner)?;
+    let (backup_count, byte_count) = (keys.len(), keys.iter().map(|key| key.2).sum::<u64>());
     ensure!(
-        file_count < MAX_BACKUPS_PER_OWNER && byte_count < MAX_BYTES_PER_OWNER,
-        "{owner} has reached its limit, with {file_count} backups of {byte_count} bytes"
+        backup_count < MAX_BACKUPS_PER_OWNER && byte_count < MAX_BYTES_PER_OWNER,
+        "{owner} has reached its limit, with {backup_count} backups of {byte_count} bytes"
     );
-    let directory = get_directory(guard, owner);
-    fs::create_dir_all(&directory)?;
-    let bytes = encode(&(FormatVersion::V1, backup));
-    let path = directory.join(backup.id.to_string());
-    Ok(write_file_atomically(&path, FileAccess::Public, |file| file.write_all(&bytes))?)
+    Ok(insert_backup(store, owner, backup)?)
 }
 
-fn list_backups(guard: &Guard, owner: &Address) -> anyhow::Result<Vec<ChannelId>> {
-    let parse_id = |file: &DirEntry| file.file_name().to_str()?.parse().ok().map(ChannelId);
-    Ok(list_directory(&get_directory(guard, owner))?.iter().filter_map(parse_id).collect())
+fn insert_backup(store: &Store, owner: Address, backup: &Backup) -> Result<(), StoreError> {
+    let key = (owner, backup.id, backup.record.len() as u64);
+    store.insert_best_effort(BACKUPS, &key, backup).or_else(StoreError::ignore_conflict)
 }
 
-fn get_directory(guard: &Guard, owner: &Address) -> PathBuf {
-    guard.channels.get_directory().join(owner.to_string())
+/// Leaves out corrupt backups, so that their owner sends them again.
+fn list_backups(store: &Store, owner: Address) -> anyhow::Result<Vec<ChannelId>> {
+    let keys = list_keys(store, owner)?.into_iter();
+    Ok(keys.filter(|key| !store.is_lost(BACKUPS, key)).map(|(_, id, _)| id).collect())
+}
+
+fn read_backup(store: &Store, owner: Address, id: ChannelId) -> anyhow::Result<Backup> {
+    (list_keys(store, owner)?.iter().filter(|key| key.1 == id))
+        .find_map(|key| store.get(BACKUPS, key).ok()?)
+        .with_context(|| format!("no backup of channel {id} is stored"))
+}
+
+fn delete_backup(store: &Store, owner: Address, id: ChannelId) -> anyhow::Result<()> {
+    let keys = list_keys(store, owner)?;
+    Ok(keys.iter().filter(|key| key.1 == id).try_for_each(|key| store.remove(BACKUPS, key))?)
+}
+
+fn list_keys(store: &Store, owner: Address) -> Result<Vec<BackupKey>, StoreError> {
+    Ok(store.list_keys(BACKUPS)?.into_iter().filter(|key| key.0 == owner).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tovana_protocol::{Digest, SecretKey, encode};
+    use tovana_storage::{MemoryDisk, Scrubber};
+
+    use super::*;
+
+    #[test]
+    fn only_intact_backups_are_imported_and_listed() {
+        let (key, network_id) = (SecretKey::from_seed([1; 32]), NetworkId([2; 32]));
+        let (owner, data_directory) = (key.get_address(), tempfile::tempdir().unwrap());
+        let directory = data_directory.path().join("channels").join(owner.to_string());
+        fs::create_dir_all(&directory).unwrap();
+        let ids = [0, 1, 2].map(|byte| ChannelId(Digest([byte; 32])));
+        for id in ids {
+            let mut backup = Backup::sign(&network_id, &key, id, vec![7]);
+            backup.record[0] ^= u8::from(id == ids[2]);
+            fs::write(directory.join(id.to_string()), encode(&(FormatVersion::V1, backup)))
+                .unwrap();
+        }
+        let disk = MemoryDisk::new(0);
+        let store = Store::open(Arc::new(disk.clone()), None);
+        import_backups(&store, data_directory.path(), &network_id).unwrap();
+        assert_eq!(list_backups(&store, owner).unwrap(), ids[..2]);
+
+        disk.corrupt_file(&disk.list_files()[0]).unwrap();
+        Scrubber::new(store.clone(), 0).run_tick().unwrap();
+        assert_eq!(list_backups(&store, owner).unwrap(), [ids[1]]);
+        delete_backup(&store, Address([3; 32]), ids[1]).unwrap();
+        assert_eq!(read_backup(&store, owner, ids[1]).unwrap().record, [7]);
+        delete_backup(&store, owner, ids[1]).unwrap();
+        assert_eq!(list_backups(&store, owner).unwrap(), []);
+    }
 }

@@ -9,8 +9,9 @@ mod owner;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_dispute::setup::ChannelId;
-use tovana_protocol::Signature;
+use tovana_protocol::{Address, Digest, Domain, NetworkId, SecretKey, Signature};
 
+pub(crate) use self::holder::import_backups;
 use super::messages::MAX_CHANNEL_BYTES;
 use crate::peer::PeerRequest;
 use crate::{Guard, Service};
@@ -29,6 +30,24 @@ pub struct ListBackups;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FetchBackup(ChannelId);
 
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct DeleteBackup(ChannelId);
+
+impl Backup {
+    fn sign(network_id: &NetworkId, key: &SecretKey, id: ChannelId, record: Vec<u8>) -> Self {
+        Self { signature: key.sign_digest(&compute_digest(network_id, id, &record)), id, record }
+    }
+
+    fn verify_signature(&self, network_id: &NetworkId, owner: &Address) -> bool {
+        owner
+            .verify_signature(&compute_digest(network_id, self.id, &self.record).0, &self.signature)
+    }
+}
+
+fn compute_digest(network_id: &NetworkId, id: ChannelId, record: &[u8]) -> Digest {
+    Digest::hash_parts(Domain::ChannelBackup, &[&network_id.0, &id.0.0, record])
+}
+
 impl PeerRequest for Backup {
     const NAME: &str = "store-channel-backup";
     const MAX_BYTES: usize = MAX_CHANNEL_BYTES;
@@ -44,6 +63,11 @@ impl PeerRequest for FetchBackup {
     const NAME: &str = "fetch-channel-backup";
     const MAX_BYTES: usize = MAX_CHANNEL_BYTES;
     type Response = Backup;
+}
+
+impl PeerRequest for DeleteBackup {
+    const NAME: &str = "delete-channel-backup";
+    type Response = ();
 }
 
 pub fn build_service(guard: &Guard) -> Service {

@@ -10,8 +10,9 @@ use futures::future::join_all;
 use tokio::task::{AbortHandle, JoinSet};
 use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, decode, encode};
+use tovana_storage::StoreError;
 
-use super::{Backup, FetchBackup, ListBackups};
+use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
 use crate::dispute::roles::{find_role, list_signers};
@@ -22,6 +23,7 @@ use tovana_transport::run_blocking;
 const HELD_COPY_COUNT: usize = 3;
 /// Restores the copies of a peer that has lost its disk.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(300);
+const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// Collects a burst of new channels into one exchange.
 const BATCH_DELAY: Duration = Duration::from_secs(1);
 
@@ -75,8 +77,20 @@ async fn follow_changes(guard: Guard, peer: Address) {
     loop {
         changes.mark_unchanged();
         retry_with_backoff("channel backup", || exchange_backups(&guard, peer)).await;
-        let _ = tokio::time::timeout(REPAIR_INTERVAL, changes.changed()).await;
+        tokio::select! {
+            _ = tokio::time::timeout(REPAIR_INTERVAL, changes.changed()) => {}
+            () = wait_for_lost_record(&guard) => {}
+        }
         tokio::time::sleep(BATCH_DELAY).await;
+    }
+}
+
+async fn wait_for_lost_record(guard: &Guard) {
+    loop {
+        tokio::time::sleep(LOSS_POLL_INTERVAL).await;
+        if let Err(StoreError::Lost(_)) = guard.store.check_primary() {
+            return;
+        }
     }
 }
 
@@ -93,7 +107,10 @@ async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
 async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<ChannelId>> {
     let ids = guard.peers.call(&peer, &ListBackups, CALL_TIMEOUT).await?;
     for &id in &ids {
-        if !guard.channels.is_intact(&id) && !guard.channels.is_retired(&id) {
+        if guard.channels.is_retired(&id) {
+            // A peer of version 0.1.0 does not know this request.
+            guard.peers.call(&peer, &DeleteBackup(id), CALL_TIMEOUT).await.ok();
+        } else if !guard.channels.is_intact(&id) {
             let backup = guard.peers.call(&peer, &FetchBackup(id), SETUP_TIMEOUT).await?;
             ensure!(backup.id == id, "peer {peer} sent backup {}; expected {id}", backup.id);
             run_blocking(guard, move |guard| restore_backup(guard, &backup)).await?;
@@ -136,14 +153,12 @@ fn build_backup(guard: &Guard, id: ChannelId) -> anyhow::Result<Backup> {
         }
     };
     let record = encode(&(FormatVersion::V1, record));
-    let signature = guard.keys.identity.sign_digest(&compute_digest(guard, id, &record));
-    Ok(Backup { id, record, signature })
+    Ok(Backup::sign(&guard.network_id, &guard.keys.identity, id, record))
 }
 
 fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
-    let Backup { id, record, signature } = backup;
-    let digest = compute_digest(guard, *id, record);
-    let is_authentic = guard.keys.get_address().verify_signature(&digest.0, signature);
+    let Backup { id, record, .. } = backup;
+    let is_authentic = backup.verify_signature(&guard.network_id, &guard.keys.get_address());
     ensure!(is_authentic, "backup {id} is not signed by this node");
     tracing::info!(channel = %id, "recovered a channel from a peer");
     match decode(record)? {
@@ -154,10 +169,6 @@ fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
             guard.channels.restore_held(*held, &acceptance)
         }
     }
-}
-
-fn compute_digest(guard: &Guard, id: ChannelId, record: &[u8]) -> Digest {
-    Digest::hash_parts(Domain::ChannelBackup, &[&guard.network_id.0, &id.0.0, record])
 }
 
 #[cfg(test)]

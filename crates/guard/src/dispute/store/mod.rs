@@ -6,7 +6,7 @@ mod migration;
 mod tests;
 
 use std::collections::{BTreeMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context as _;
@@ -41,7 +41,6 @@ const ANNOUNCED: Table<(Address, Address), ChannelReceipt> = Table::new("dispute
 pub struct Channels {
     database: Database,
     store: Store,
-    directory: PathBuf,
     accepted: IndexedTable<ChannelId, AcceptedChannel>,
     pending: IndexedTable<ChannelId, PendingChannel>,
     held: IndexedTable<ChannelId, HeldChannel>,
@@ -70,7 +69,6 @@ impl Channels {
         let channels = Self {
             database: database.clone(),
             store: store.clone(),
-            directory,
             accepted: IndexedTable::new(store, ACCEPTED),
             pending: IndexedTable::new(store, PENDING),
             held: IndexedTable::new(store, HELD),
@@ -251,9 +249,5 @@ impl Channels {
     /// Returns once every reachable peer has been asked for the channels that this disk lacks.
     pub(super) async fn wait_until_recovered(&self) {
         let _ = self.is_recovered.subscribe().wait_for(|is_recovered| *is_recovered).await;
-    }
-
-    pub(super) fn get_directory(&self) -> &Path {
-        &self.directory
     }
 }
