@@ -20,6 +20,7 @@ use tovana_protocol::{
 };
 use tovana_prover::{History, Prover, State};
 use tovana_state::{Store, Tree};
+use tovana_storage::FileSystem;
 
 use crate::archive::TestArchive;
 
@@ -76,19 +77,31 @@ fn main() -> Result<(), Box<dyn Error>> {
     addresses.iter().for_each(|address| ledger.set(get_account_key(address), &account));
     let archive = Arc::new(TestArchive::new(&network, true));
     let genesis_state = State::from_genesis(&archive.bind_genesis(&network.genesis), ledger);
-    let (directory, load_genesis) =
-        (tempfile::tempdir()?, Box::new(move || Ok(genesis_state.clone())));
-    let disk = Arc::new(tovana_storage::FileSystem::new(directory.path()));
-    let history = History::open(disk, archive, load_genesis, &Tree::default())?;
+    let directory = tempfile::tempdir()?;
+    let open_history = || {
+        let (disk, state) = (Arc::new(FileSystem::new(directory.path())), genesis_state.clone());
+        let load_genesis = Box::new(move || Ok(state.clone()));
+        History::open(disk, archive.clone(), load_genesis, &Tree::default()).map(Arc::new)
+    };
+    let history = open_history()?;
 
     let tip = network.get_height();
     let label = format!("settling {} transfers", checkpoint_count * CHECKPOINT_TRANSFERS);
     measure_time(&label, || (0..tip.0).try_for_each(|_| history.settle_next_height().map(drop)))?;
     assert!(history.get_head().settlement.ledger.get_account(&addresses[0]).nonce > 0);
-    measure_moves(&Arc::new(history), BaseHeight(tip.0 - 1))
+    let height = BaseHeight(tip.0 - 1);
+    measure_moves(&history, height)?;
+    measure_time("saving the cache of moves", || history.save_move_cache())?;
+    drop(history);
+    let history = measure_time("opening after a restart", open_history)?;
+    measure_time("catching up", || {
+        let heights = history.get_head().get_height().0..tip.0;
+        heights.into_iter().try_for_each(|_| history.settle_next_height().map(drop))
+    })?;
+    measure_moves(&history, height)
 }
 
-/// Each move starts with a new prover, as after a restart. `height` executes a whole checkpoint.
+/// Each move starts with a new prover. `height` executes a whole checkpoint.
 fn measure_moves(history: &Arc<History>, height: BaseHeight) -> Result<(), Box<dyn Error>> {
     let step_count = history.get_step_count(height)?;
     for stride in [1 << 20, 1 << 16, 1 << 12] {

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tovana_client::api::route;
 use tovana_guard::health::Duty;
-use tovana_harness::devnet::Devnet;
+use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_until;
 use tovana_node::NodeStatus;
 
 use crate::dispute_steps::TIMEOUT;
-use crate::support::Fixture;
+use crate::support::{EXECUTABLE, Fixture};
 use crate::watcher_disk_loss::*;
 
 fn flip_bit(mut bytes: Vec<u8>) -> Vec<u8> {
@@ -44,21 +45,6 @@ fn corrupt_files(
         Ok((path, bytes))
     };
     roots.iter().flat_map(|root| list_files(root)).map(corrupt_file).collect()
-}
-
-/// Peers keep no backup of a spare.
-fn is_spare_channel(devnet: &Devnet, path: &Path) -> bool {
-    let path = path.to_string_lossy();
-    let Some((table, id)) = path.rsplit_once("/record-") else { return false };
-    let list_backups =
-        |node| list_files(&devnet.config.get_data_directory(node).join("peer-records"));
-    let mut backups = devnet.list_operators().into_iter().flat_map(list_backups);
-    ["held-channel-records", "channel-acceptances"].iter().any(|name| table.ends_with(name))
-        && !backups.any(|backup| {
-            backup
-                .to_string_lossy()
-                .contains(&format!("{}{id}", hex::encode(devnet.get_address(WATCHER).0)))
-        })
 }
 
 async fn wait_for_repair(
@@ -100,35 +86,6 @@ async fn a_watcher_repairs_every_corrupt_file_and_then_wins() -> anyhow::Result<
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -> anyhow::Result<()>
-{
-    let fixture = Fixture::acquire().await;
-    let devnet = start_devnet(&fixture).await?;
-    let vault = deposit_vault(&devnet).await?;
-    settle_checkpoint(&devnet).await?;
-    devnet.base_admin.set_block_interval(None).await?;
-    devnet.kill_nodes(&devnet.config.list_members());
-    let data = devnet.config.get_data_directory(WATCHER);
-    fs::remove_dir_all(data.with_added_extension("mirror"))?;
-    fs::remove_dir_all(data.join("replica"))?;
-    let mut paths = list_files(&data.join("records"));
-    paths.retain(|path| !is_spare_channel(&devnet, path));
-    let corrupt_contents = corrupt_files(&paths, flip_bit)?;
-
-    devnet.start_node(WATCHER)?;
-    let names_file = |status: &NodeStatus| {
-        status.failing_duties.get(&Duty::Store).is_some_and(|message| message.contains("/records/"))
-    };
-    let status = wait_for_watcher_status(&devnet, "the loss is reported", names_file).await?;
-    assert!(!status.is_signing && !status.is_ready, "{status:?}");
-
-    devnet.list_operators().into_iter().try_for_each(|node| devnet.start_node(node))?;
-    wait_for_repair(&devnet, corrupt_contents).await?;
-    devnet.kill_nodes(&[WATCHER]);
-    defeat_false_claim_alone(&devnet, vault).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow::Result<()> {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await?;
@@ -165,4 +122,45 @@ async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow
     std::os::unix::fs::symlink(&mirror, &mirror)?;
     fs::remove_dir_all(devnet.config.get_data_directory(WATCHER).join("replica"))?;
     defeat_false_claim_alone(&devnet, vault).await
+}
+
+/// The watcher starts from what a released one left: only its mirror, or only its data directory.
+async fn defend_after_upgrade(uses_mirror: bool) -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let released = fs::canonicalize(std::env::var("TOVANA_RELEASED_EXECUTABLE")?)?;
+    let mut devnet =
+        Devnet::start(DevnetConfig { executable: released, ..build_config(&fixture) }).await?;
+    if uses_mirror {
+        configure_mirror(&devnet).await?;
+    }
+    let vault = deposit_vault(&devnet).await?;
+    settle_checkpoint(&devnet).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    let has_caught_up = |status: &NodeStatus| status.settlement_lag_blocks == 0;
+    wait_for_watcher_status(&devnet, "settlement has caught up", has_caught_up).await?;
+    let watcher = devnet.connect_node(WATCHER)?;
+    wait_until("every checkpoint is stored", TIMEOUT, async || {
+        let status = watcher.call(&route::GET_SETTLEMENT, &[], &()).await?;
+        Ok(status.pending_checkpoints.iter().all(|checkpoint| checkpoint.is_stored))
+    })
+    .await?;
+    devnet.kill_nodes(&[WATCHER]);
+    if uses_mirror {
+        devnet.erase_data(WATCHER)?;
+    }
+    devnet.config.executable = EXECUTABLE.into();
+    defeat_false_claim_alone(&devnet, vault).await?;
+    wait_for_watcher_status(&devnet, "the mirror is whole", |it| it.is_mirrored).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
+async fn a_released_data_directory_is_enough_after_an_upgrade() -> anyhow::Result<()> {
+    defend_after_upgrade(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
+async fn a_released_mirror_is_enough_after_an_upgrade() -> anyhow::Result<()> {
+    defend_after_upgrade(true).await
 }

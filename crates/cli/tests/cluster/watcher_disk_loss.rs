@@ -26,15 +26,18 @@ use crate::dispute_steps::{BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, get
 use crate::support::{EXECUTABLE, Fixture};
 
 pub async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
-    Devnet::start(DevnetConfig {
+    Devnet::start(build_config(fixture)).await
+}
+
+pub fn build_config(fixture: &Fixture) -> DevnetConfig {
+    DevnetConfig {
         account_count: 1,
         block_interval: BLOCK_INTERVAL,
         has_challenging_operators: false,
         parameters: build_short_parameters(),
         misbehaviours: [(CHEATER, "false-claims".into())].into(),
         ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)
-    })
-    .await
+    }
 }
 
 /// Returns a new vault that the cheater signed.
@@ -87,7 +90,7 @@ pub async fn settle_checkpoint(devnet: &Devnet) -> anyhow::Result<()> {
 /// Has `vault` claimed falsely, kills the operators, and then starts the watcher.
 pub async fn defeat_false_claim_alone(devnet: &Devnet, vault: Vault) -> anyhow::Result<()> {
     let cheater = devnet.get_address(CHEATER);
-    let claim_tree = get_cheater(&devnet)?.get_claim_tree();
+    let claim_tree = get_cheater(devnet)?.get_claim_tree();
     let claim_txid = compute_claim_txid(&claim_tree, vault.index).unwrap().to_bitcoin();
     devnet.call_node(CHEATER, &FileFalseClaims(vec![vault]), TIMEOUT).await?;
     wait_for_broadcast(devnet, claim_txid).await?;
