@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::{
-    Action, Amount, Application, DepositPurpose, FormatVersion, InclusionProof, Operation, Receipt,
-    Segment, VaultIndex, Withdrawal, encode, merkle,
+    Action, Amount, Application, DepositConflict, DepositPurpose, Digest, Era, FormatVersion,
+    InclusionProof, Operation, Parameters, Payment, PaymentKind, Proposal, Receipt, Segment,
+    VaultIndex, Vote, Withdrawal, encode, merkle,
 };
 
 pub struct Fixture {
@@ -18,15 +19,17 @@ pub struct Fixture {
     pub receipt: Receipt,
 }
 
-pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(build_fixture);
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| build_fixture(Era::One));
+pub static ERA_2_FIXTURE: LazyLock<Fixture> = LazyLock::new(build_era_2_fixture);
 
 const USER: Actor = Actor::User(0);
 const OPERATOR: Actor = Actor::Operator(0);
 const WATCHER: Actor = Actor::Watcher(0);
 const AMOUNT: Amount = Amount(70_000);
 
-fn build_fixture() -> Fixture {
-    let mut network = TestNetwork::start();
+fn build_fixture(era: Era) -> Fixture {
+    let mut network = TestNetwork::from_era(era, Parameters::default(), 4, 1);
+    network.fund_genesis();
     let vault = network.deposit(OPERATOR, AMOUNT);
     let (withdrawal, connector) = network.build_withdrawal(USER, AMOUNT);
     let position = network.mine_block(vec![connector]);
@@ -53,6 +56,33 @@ fn build_fixture() -> Fixture {
     ];
     transactions.extend(tags.iter().map(|tag| network.build_tagged(Vec::new(), tag)));
     Fixture { network, actions, operations, transactions, receipt }
+}
+
+fn build_era_2_fixture() -> Fixture {
+    let mut fixture = build_fixture(Era::Two);
+    let Fixture { network, actions, operations, transactions, .. } = &mut fixture;
+    let (deposit, claim_root) = (&transactions[0], OPERATOR.build_member().claim_root);
+    let input = deposit.inputs[0].previous_output;
+    let kind = PaymentKind::Transfer { recipient: WATCHER.get_address(), amount: AMOUNT };
+    let payment = Payment { idempotency_key: Digest::ZERO, reference: "7".into(), kind };
+    actions.extend([
+        (USER, Action::Pay(payment.into())),
+        (USER, Action::LockBond { channel_root: input, claim_root }),
+        (USER, network.build_join(USER, &network.list_seated_actors())),
+    ]);
+
+    let Operation::RegisterVault(certificate) = &operations[0] else { unreachable!() };
+    let spend = network.build_spend(&[input], Vec::new());
+    let (vault_index, position) = (certificate.vault.index, network.mine_block(vec![spend]));
+    let conflict = DepositConflict { vault_index, deposit: deposit.encode(), input, position };
+    let votes =
+        [Vote::Nullify, Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO })];
+    operations.extend([
+        Operation::CancelRegistration(conflict.into()),
+        Operation::ReleaseBond { channel_root: input, claim_root, position },
+        Operation::ReportEquivocation(network.build_equivocation(Actor::Operator(2), votes).into()),
+    ]);
+    fixture
 }
 
 fn list_actions(withdrawal: &Withdrawal, vault_index: VaultIndex) -> Vec<(Actor, Action)> {

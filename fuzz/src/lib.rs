@@ -25,6 +25,7 @@ pub const TARGETS: &[Target] = &[
     base_ledger::TAPSCRIPT,
     base_ledger::MEMPOOL,
     side_ledger::LEDGER,
+    side_ledger::ERA_2_LEDGER,
     proposal::BLOCK,
     proposal::MANIFEST,
     proposal::SHARDS,

@@ -8,7 +8,7 @@ use tovana_protocol::base::Transaction;
 use tovana_protocol::{Action, Segment, decode, encode};
 
 use crate::Target;
-use crate::fixture::FIXTURE;
+use crate::fixture::{ERA_2_FIXTURE, FIXTURE, Fixture};
 
 /// Long enough for every window to pass, and short enough to keep a run fast.
 const MAX_EMPTY_BLOCKS: u32 = 4_000;
@@ -17,15 +17,14 @@ const MAX_EMPTY_BLOCKS: u32 = 4_000;
 /// changed nothing.
 pub const LEDGER: Target = Target {
     name: "ledger",
-    check_input: |input| decode(input).map(run_steps).is_ok(),
-    list_seeds: || {
-        let actions = FIXTURE.actions.iter().map(|(actor, it)| Step::Sign(*actor, it.clone()));
-        let operations = FIXTURE.operations.iter().map(|it| Step::Execute(encode(it)));
-        let transactions = FIXTURE.transactions.iter().map(|it| Step::Mine(it.encode()));
-        let steps: Vec<_> = actions.chain(operations).chain(transactions).collect();
-        let pairs = steps.iter().map(|step| encode(&vec![step, &Step::Wait(10)]));
-        pairs.chain([encode(&steps)]).collect()
-    },
+    check_input: |input| decode(input).map(|steps| run_steps(&FIXTURE, steps)).is_ok(),
+    list_seeds: || list_seeds(&FIXTURE),
+};
+
+pub const ERA_2_LEDGER: Target = Target {
+    name: "ledger-era-2",
+    check_input: |input| decode(input).map(|steps| run_steps(&ERA_2_FIXTURE, steps)).is_ok(),
+    list_seeds: || list_seeds(&ERA_2_FIXTURE),
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -36,8 +35,17 @@ enum Step {
     Wait(u16),
 }
 
-fn run_steps(steps: Vec<Step>) {
-    let mut network = FIXTURE.network.clone();
+fn list_seeds(fixture: &Fixture) -> Vec<Vec<u8>> {
+    let actions = fixture.actions.iter().map(|(actor, it)| Step::Sign(*actor, it.clone()));
+    let operations = fixture.operations.iter().map(|it| Step::Execute(encode(it)));
+    let transactions = fixture.transactions.iter().map(|it| Step::Mine(it.encode()));
+    let steps: Vec<_> = actions.chain(operations).chain(transactions).collect();
+    let pairs = steps.iter().map(|step| encode(&vec![step, &Step::Wait(10)]));
+    pairs.chain([encode(&steps)]).collect()
+}
+
+fn run_steps(fixture: &Fixture, steps: Vec<Step>) {
+    let mut network = fixture.network.clone();
     let last_height = network.get_height().add_blocks(MAX_EMPTY_BLOCKS);
     let mut spent = HashSet::new();
     for step in steps {

@@ -8,10 +8,10 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::Heights;
-use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, list_pending_checkpoints};
+use tovana_ledger::{Queries, Rules};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, SideHeight, encode};
+use tovana_protocol::{BaseHeight, Operation, SideHeight, encode};
 use tovana_state::Tree;
 
 use crate::Guard;
@@ -76,7 +76,8 @@ impl Guard {
                 &Tag::Operations(chunk.iter().map(encode).collect()),
             ))
         };
-        let handles: Vec<_> = operations.chunks(MAX_SEGMENT_OPERATIONS).map(post).collect();
+        let handles: Vec<_> =
+            Rules::from_genesis(&self.genesis).split_into_posts(operations).map(post).collect();
         let mut height = BaseHeight(0);
         for mut handle in handles {
             height = height.max(handle.wait_for_finality().await?.position.height);

@@ -4,10 +4,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::merkle::{self, Extension};
 use tovana_protocol::{
-    DecodeError, Digest, ERA_1_PROGRAM_ROOT, Era, EraParameters, Genesis, Operation,
-    trailing_option,
+    Amount, DecodeError, Digest, ERA_1_PROGRAM_ROOT, Era, EraParameters, Fees, Genesis,
+    MAX_SEGMENT_OPERATIONS, Operation, Parameters, trailing_option,
 };
+
+use crate::cost;
 
 /// The rules of one era. Era 1 encodes as no bytes, so this must be the last field of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +21,20 @@ pub struct Rules {
     )]
     era_2: Option<EraParameters>,
 }
+
+/// The parts of a full stake that each kind of charge leaves.
+pub(crate) struct StakeLevels {
+    /// No reward is paid from this after a slashing.
+    pub burned: Amount,
+    pub rollover_floor: Amount,
+    /// For premiums and channel bonds.
+    pub charge_floor: Amount,
+    /// A leaver cannot release this while a live vault lists it.
+    pub retained: Amount,
+}
+
+/// In era 2, a premium or rollover fee is at most the amount that it is for, divided by this.
+const VALUE_PER_REWARD: u64 = 10_000;
 
 impl Rules {
     pub fn from_genesis(genesis: &Genesis) -> Self {
@@ -49,5 +66,128 @@ impl Rules {
             return Err(DecodeError::new("Operation", "its variant belongs to a later era"));
         }
         Ok(())
+    }
+}
+
+/// Settlement.
+impl Rules {
+    /// Whether the work of each height, base transaction and step has a [`cost`] limit.
+    pub fn meters_settlement(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Returns how many of the first `operations` execute from one base transaction. It assumes
+    /// that no proof names a transaction of more than 16 KiB.
+    pub fn count_postable<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) -> usize {
+        let mut total = 0;
+        let is_within_limit = |operation: &&Operation| {
+            total += cost::estimate_posted_cost(operation);
+            !self.meters_settlement() || total <= cost::MAX_POSTED_COST
+        };
+        operations.into_iter().take(MAX_SEGMENT_OPERATIONS).take_while(is_within_limit).count()
+    }
+
+    /// Splits `operations` into the longest runs that each execute from one base transaction.
+    pub fn split_into_posts(
+        self,
+        mut operations: &[Operation],
+    ) -> impl Iterator<Item = &[Operation]> {
+        core::iter::from_fn(move || operations.split_off(..self.count_postable(operations).max(1)))
+    }
+
+    /// Whether a longer checkpoint is admissible whichever shorter ones confirm before it.
+    pub(crate) fn admits_racing_checkpoints(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Returns the `extension` of a checkpoint. `log` continues the admitted log.
+    pub fn prove_extension(&self, log: &merkle::Tree) -> Extension {
+        if self.admits_racing_checkpoints() { log.prove_peaks() } else { log.prove_extension() }
+    }
+
+    /// Whether the ledger's committee decides who may checkpoint during forced progress.
+    pub(crate) fn lets_ledger_committee_resume(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether a paid demand has a capped price, none of which goes to the checkpoint's poster.
+    pub(crate) fn caps_demand_price(&self) -> bool {
+        self.era_2.is_some()
+    }
+}
+
+/// Payments and vaults.
+impl Rules {
+    pub fn get_fees(&self) -> Fees {
+        self.era_2.map(|era| era.fees).unwrap_or_default()
+    }
+
+    /// Whether a withdrawal executes once for each sender and connector. A posted one then needs
+    /// no particular nonce.
+    pub(crate) fn identifies_withdrawals_by_connector(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Every payer is expected to hold `max_vault_amount` in base coins.
+    pub fn get_max_withdrawal_amount(&self, parameters: &Parameters) -> Amount {
+        self.era_2.map_or(Amount(u64::MAX), |_| parameters.max_vault_amount)
+    }
+
+    /// Whether a Redeem assigns its other vaults if some are not free.
+    pub(crate) fn skips_unavailable_vaults(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether a vault that no seated cosigning watcher signed needs a rollover.
+    pub(crate) fn rolls_over_unwatched_vaults(&self) -> bool {
+        self.era_2.is_some()
+    }
+}
+
+/// Stakes and seats.
+impl Rules {
+    pub(crate) fn get_stake_levels(&self, stake: Amount) -> StakeLevels {
+        let eighths = match self.get_era() {
+            Era::One => [0, 0, 4, 4],
+            Era::Two => [4, 5, 5, 6],
+        };
+        let [burned, rollover_floor, charge_floor, retained] =
+            eighths.map(|count| Amount((u128::from(stake.0) * count / 8) as u64));
+        StakeLevels { burned, rollover_floor, charge_floor, retained }
+    }
+
+    /// Limits a premium or a rollover fee by the `value` that was moved, so that dust earns nothing.
+    pub(crate) fn limit_reward(&self, reward: Amount, value: Amount) -> Amount {
+        self.era_2.map_or(reward, |_| reward.min(Amount(value.0 / VALUE_PER_REWARD)))
+    }
+
+    /// Whether a challenger is rewarded only after its Forfeit, and only for false Claims.
+    pub(crate) fn rewards_only_won_games(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether a vault locks its signers' stakes from its registration, and not from its deposit.
+    pub(crate) fn locks_stakes_at_registration(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Returns how long an assigned vault locks stakes, or `None` if it does until it is spent.
+    pub fn get_assignment_lock_blocks(&self, parameters: &Parameters) -> Option<u32> {
+        self.era_2.map(|_| parameters.inclusion_timeout + 2 * parameters.claim_timeout)
+    }
+
+    /// Whether every applicant needs approvals, and a proof that it holds its MuSig2 key.
+    pub fn verifies_applicants(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether a rotation must leave the quorum with the incumbents, after an outage too.
+    pub(crate) fn protects_incumbents(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether watchers that are silent, or past their notice, lose their slots.
+    pub(crate) fn frees_watcher_slots(&self) -> bool {
+        self.era_2.is_some()
     }
 }

@@ -3,7 +3,8 @@
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, BaseHeight, DecodeError, MAX_ENDPOINT_BYTES, MAX_REDEEM_VAULTS, VaultIndex,
+    Address, Amount, BaseHeight, DecodeError, MAX_ENDPOINT_BYTES, MAX_REDEEM_VAULTS,
+    MAX_REFERENCE_BYTES, VaultIndex,
 };
 
 use crate::MemberStatus;
@@ -62,8 +63,9 @@ declare_errors! {
     "no_watcher": NoWatcher => ("no cosigning watcher signed"),
     "signer_set_mismatch": SignerSetMismatch =>
         ("signer_set is not the digest of the signers' registered keys"),
-    "vault_amount_out_of_range": VaultAmountOutOfRange { amount: Amount, limit: Amount } =>
-        ("vault amount is {amount}; expected 1 to {limit}"),
+    "vault_amount_out_of_range":
+        VaultAmountOutOfRange { amount: Amount, minimum: Amount, limit: Amount } =>
+        ("vault amount is {amount}; expected {minimum} to {limit}"),
     "vault_index_out_of_range": VaultIndexOutOfRange(VaultIndex) =>
         ("vault index {0} is not below {VAULT_INDEX_COUNT}"),
     "vault_registered": VaultRegistered(VaultIndex) => ("vault {0} is already registered"),
@@ -75,7 +77,7 @@ declare_errors! {
     "deadline_passed": DeadlinePassed { deadline: BaseHeight, imported: BaseHeight } =>
         ("connector_deadline is {deadline}; expected a height above {imported}"),
     "duplicate_withdrawal": DuplicateWithdrawal { nonce: u64 } =>
-        ("the withdrawal with nonce {nonce} has the same connector, destination, amount and fee"),
+        ("the withdrawal with nonce {nonce} already names this connector"),
     "connector_spent": ConnectorSpent(OutPoint) =>
         ("connector {0} was already spent into another payment"),
     "withdrawal_not_pending": WithdrawalNotPending { sender: Address, nonce: u64 } =>
@@ -115,4 +117,24 @@ declare_errors! {
         ("{0} vaults assigned to the sender are not yet repaid"),
     "nothing_to_release": NothingToRelease { retained: Amount } =>
         ("no stake is releasable; {retained} stays locked while a live vault lists the sender"),
+
+    // Era 2 only.
+    "withdrawal_too_large": WithdrawalTooLarge { amount: Amount, limit: Amount } =>
+        ("withdrawal amount is {amount}; the limit is {limit}"),
+    "withdrawal_pending": WithdrawalPending { nonce: u64 } =>
+        ("another withdrawal with nonce {nonce} is pending"),
+    "reference_too_long": ReferenceTooLong(usize) =>
+        ("reference has {0} bytes; the limit is {MAX_REFERENCE_BYTES}"),
+    "duplicate_payment": DuplicatePayment { nonce: u64 } =>
+        ("the payment with this idempotency_key executed with nonce {nonce}"),
+    "idempotency_key_reused": IdempotencyKeyReused { nonce: u64 } =>
+        ("the payment with nonce {nonce} has the same idempotency_key and other terms"),
+    "vault_not_registered": VaultNotRegistered(VaultIndex) =>
+        ("vault {0} is not registered, or is already funded"),
+    "no_deposit_conflict": NoDepositConflict { vault_index: VaultIndex, input: OutPoint } =>
+        ("{input} is not an input of both the deposit of vault {vault_index} and another transaction"),
+    "bond_locked": BondLocked(OutPoint) => ("channel {0} already has a bond"),
+    "bond_not_releasable": BondNotReleasable(OutPoint) =>
+        ("channel {0} has no bond, or the transaction did not spend its root before the last import"),
+    "no_equivocation": NoEquivocation => ("the two votes do not conflict"),
 }

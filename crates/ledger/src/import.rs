@@ -14,10 +14,11 @@ use tovana_protocol::base::{Tag, Transaction, TransactionPosition, Txid};
 use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS};
 use tovana_state::Store;
 
+use crate::cost::{MAX_DUE_TASKS, MAX_POSTED_COST, compute_posted_cost};
 use crate::ledger::Route;
 use crate::schedule::{self, BlockContext};
 use crate::storage::{IMPORTED_HEIGHT, ROSTERS_BY_HEIGHT};
-use crate::{Config, Event, Host, Ledger, LedgerError, Origin};
+use crate::{Config, Event, Host, Ledger, LedgerError, Origin, Queries};
 
 /// The most inputs that one step looks up, or Payout payments that it records.
 const SLICE_LENGTH: usize = 32;
@@ -37,8 +38,21 @@ pub struct ImportCursor {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Phase {
-    Inputs { input_index: u32 },
-    Tag { item_index: u32 },
+    Inputs {
+        input_index: u32,
+    },
+    Tag {
+        item_index: u32,
+    },
+    /// A posted operation after the first of a metered import, with the cost of the earlier ones.
+    Posted {
+        item_index: u32,
+        cost: u64,
+    },
+    /// The end of a metered import, after `task_count` due tasks.
+    Due {
+        task_count: u32,
+    },
 }
 
 /// An imported transaction with its tag parsed.
@@ -94,28 +108,47 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     pub fn step_import(&mut self, mut cursor: ImportCursor) -> Option<ImportCursor> {
         let position = cursor.position;
         if position.index >= cursor.transaction_count {
-            if self.expire_next_withdrawal(position.height) {
-                return Some(cursor);
-            }
-            self.update_seats(position.height);
-            return None;
+            return self.step_block_end(cursor);
         }
         let cached = self.current_transaction.take().filter(|cached| cached.position == position);
         let tagged = cached.or_else(|| self.read_tagged_transaction(position));
         let next_phase = tagged.as_ref().and_then(|tagged| match cursor.phase {
             Phase::Inputs { input_index } => self.scan_inputs(tagged, input_index as usize),
-            Phase::Tag { item_index } => self
-                .apply_tag(cursor.origin, tagged, item_index as usize)
-                .map(|item_index| Phase::Tag { item_index: item_index as u32 }),
+            Phase::Tag { item_index } => self.apply_tag(cursor.origin, tagged, item_index as usize),
+            Phase::Posted { item_index, cost } => {
+                self.step_posted(cursor.origin, tagged, item_index as usize, cost)
+            }
+            Phase::Due { .. } => None,
         });
         if let Some(phase) = next_phase {
             cursor.phase = phase;
             self.current_transaction = tagged;
         } else {
+            if let Some(TaggedTransaction { transaction, tag, .. }) = &tagged {
+                schedule::meter_transaction(self.store, position.height, transaction, tag.as_ref());
+            }
             cursor.phase = Phase::Inputs { input_index: 0 };
             cursor.position.index += 1;
         }
         Some(cursor)
+    }
+
+    /// Runs one due task, or else ends the import.
+    fn step_block_end(&mut self, cursor: ImportCursor) -> Option<ImportCursor> {
+        let height = cursor.position.height;
+        if self.config.rules.meters_settlement() {
+            let task_count = match cursor.phase {
+                Phase::Due { task_count } => task_count + 1,
+                _ => 1,
+            };
+            if task_count <= MAX_DUE_TASKS && self.run_due_task(height) {
+                return Some(ImportCursor { phase: Phase::Due { task_count }, ..cursor });
+            }
+        } else if self.expire_next_withdrawal(height) {
+            return Some(cursor);
+        }
+        self.update_seats(height);
+        None
     }
 
     pub(crate) fn read_tagged_transaction(
@@ -136,6 +169,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             let outpoint = tagged.transaction.inputs[input_index].previous_output;
             if self.handle_vault_spend(outpoint, &tagged.transaction)
                 || self.handle_claim_connector_spend(outpoint)
+                || self.handle_verdict_spend(tagged, input_index)
                 || self.handle_connector_spend(outpoint, tagged, input_index)
             {
                 return Some(Phase::Inputs { input_index: input_index as u32 });
@@ -148,13 +182,13 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
     }
 
-    /// Applies the tag's item at `index`, and returns the index of the next one.
+    /// Applies the tag's item at `index`, and returns the phase of the next one.
     fn apply_tag(
         &mut self,
         origin: Origin,
         tagged: &TaggedTransaction,
         index: usize,
-    ) -> Option<usize> {
+    ) -> Option<Phase> {
         if index == 0 {
             self.update_schedule(tagged);
         }
@@ -172,22 +206,42 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 slice.clone().for_each(|index| self.record_payout(payer, tagged, index));
                 (slice.end, payment_count)
             }
-            Tag::Operations(operations) => {
-                self.execute_posted(origin, tagged.position, operations.get(index)?);
-                (index + 1, operations.len().min(MAX_SEGMENT_OPERATIONS))
-            }
+            Tag::Operations(_) => return self.step_posted(origin, tagged, index, 0),
             _ => {
                 self.apply_single_step_tag(tagged);
                 return None;
             }
         };
-        (next_index < item_count).then_some(next_index)
+        (next_index < item_count).then_some(Phase::Tag { item_index: next_index as u32 })
+    }
+
+    /// Executes the posted operation at `index`. The earlier ones have cost `cost`.
+    fn step_posted(
+        &mut self,
+        origin: Origin,
+        tagged: &TaggedTransaction,
+        index: usize,
+        mut cost: u64,
+    ) -> Option<Phase> {
+        let Some(Tag::Operations(operations)) = &tagged.tag else { return None };
+        let (bytes, is_metered) = (operations.get(index)?, self.config.rules.meters_settlement());
+        cost += compute_posted_cost(bytes);
+        if is_metered && cost > MAX_POSTED_COST {
+            return None;
+        }
+        cost += self.execute_posted(origin, tagged.position, bytes);
+        let item_index = index as u32 + 1;
+        let phase =
+            if is_metered { Phase::Posted { item_index, cost } } else { Phase::Tag { item_index } };
+        (index + 1 < operations.len().min(MAX_SEGMENT_OPERATIONS)).then_some(phase)
     }
 
     fn update_schedule(&mut self, tagged: &TaggedTransaction) {
         let Some(tag) = &tagged.tag else { return };
         let Config { network_id, parameters, .. } = self.config;
-        let block = BlockContext { network_id, parameters, height: tagged.position.height };
+        let committee = matches!(tag, Tag::Checkpoint(_)).then(|| self.store.get_committee());
+        let (height, ledger_committee) = (tagged.position.height, committee.as_ref());
+        let block = BlockContext { network_id, parameters, height, ledger_committee };
         let verify = |signer: &_, message: &_, signature: &_| {
             self.host.verify_signature(signer, message, signature)
         };
@@ -199,19 +253,26 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         match &tagged.tag {
             Some(Tag::Claim { .. }) => self.record_claim(tagged),
             Some(Tag::Challenge { claim_root, bond }) => {
-                self.record_challenge(&tagged.transaction, *claim_root, bond);
+                self.record_challenge(tagged, *claim_root, bond);
             }
             Some(Tag::LeaseRenewal(renewal)) => self.renew_lease(renewal, tagged.position.height),
             _ => {}
         }
     }
 
-    fn execute_posted(&mut self, origin: Origin, position: TransactionPosition, bytes: &[u8]) {
-        let Ok(operation) = self.config.rules.decode_operation(bytes) else { return };
+    /// Returns the cost of the transaction that the operation read.
+    fn execute_posted(
+        &mut self,
+        origin: Origin,
+        position: TransactionPosition,
+        bytes: &[u8],
+    ) -> u64 {
+        let Ok(operation) = self.config.rules.decode_operation(bytes) else { return 0 };
         let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
         let error_code = result.err().map(|error| error.get_code().into());
         let operation = Box::new(operation);
         self.host.emit_event(Event::PostedOperation { position, operation, error_code });
+        self.proof_cost
     }
 }
 

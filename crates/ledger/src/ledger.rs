@@ -29,9 +29,9 @@ pub fn list_transfer_keys<'a>(operations: impl IntoIterator<Item = &'a Operation
     let mut keys = Vec::with_capacity(2 * PREFETCH_BATCH_LENGTH);
     for operation in operations {
         if let Operation::Signed(signed) = operation
-            && let Action::Transfer { recipient, .. } = &signed.action
+            && let Some((recipient, _)) = signed.action.get_transfer()
         {
-            keys.extend([&signed.sender, recipient].map(get_account_key));
+            keys.extend([&signed.sender, &recipient].map(get_account_key));
         }
     }
     keys
@@ -51,12 +51,14 @@ pub struct Ledger<'a, S, H> {
     pub(crate) host: &'a mut H,
     /// The transaction of the previous import step, so that its next slice needs no parsing.
     pub(crate) current_transaction: Option<TaggedTransaction>,
+    /// The cost of the base transaction that the last operation read.
+    pub(crate) proof_cost: u64,
     is_known_open: bool,
 }
 
 impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     pub fn new(config: &'a Config, store: &'a mut S, host: &'a mut H) -> Self {
-        Self { config, store, host, current_transaction: None, is_known_open: false }
+        Self { config, store, host, current_transaction: None, proof_cost: 0, is_known_open: false }
     }
 
     /// Executes every step of a segment, and returns the failures with their operation indexes.
@@ -106,7 +108,9 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         origin: Origin,
         operation: &Operation,
     ) -> Result<(), LedgerError> {
-        self.dispatch_operation(origin, Route::Segment, operation)
+        self.dispatch_operation(origin, Route::Segment, operation)?;
+        self.charge_proof(Route::Segment, operation);
+        Ok(())
     }
 
     /// A failed proof may have read a transaction too, so it counts toward the limit.
@@ -116,11 +120,9 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         route: Route,
         operation: &Operation,
     ) -> Result<(), LedgerError> {
-        self.dispatch_operation(origin, route, operation).inspect_err(|_| {
-            if matches!(operation, Operation::ProveConnector { .. }) {
-                self.count_proof();
-            }
-        })
+        let result = self.dispatch_operation(origin, route, operation);
+        self.charge_proof(route, operation);
+        result
     }
 
     /// Each rule makes all of its checks before its first write.
@@ -130,14 +132,20 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         route: Route,
         operation: &Operation,
     ) -> Result<(), LedgerError> {
+        self.proof_cost = 0;
         self.config.rules.check_variant(operation).map_err(LedgerError::MalformedOperation)?;
         match operation {
             Operation::Signed(signed) => self.execute_action(origin, route, signed),
             Operation::RegisterVault(certificate) => self.register_vault(certificate),
-            &Operation::ProveConnector { sender, nonce, position } => self
-                .prove_connector(WithdrawalId { sender, nonce }, position)
-                .map(|()| self.count_proof()),
+            &Operation::ProveConnector { sender, nonce, position } => {
+                self.prove_connector(WithdrawalId { sender, nonce }, position, route)
+            }
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(heartbeat),
+            Operation::ReportEquivocation(evidence) => self.slash_equivocator(evidence),
+            Operation::CancelRegistration(conflict) => self.cancel_registration(conflict, route),
+            &Operation::ReleaseBond { channel_root, claim_root, position } => {
+                self.release_bond(channel_root, claim_root, position, route)
+            }
         }
     }
 
@@ -149,18 +157,12 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     ) -> Result<(), LedgerError> {
         let SignedAction { sender, nonce, ref action, .. } = *signed;
         let key = get_account_key(&sender);
-        let mut account = Account::read(self.store, &key);
+        let account = Account::read(self.store, &key);
         self.authorize_action(route, signed, &account)?;
         match action {
             Action::Transfer { recipient, amount } => {
-                if *amount == Amount::ZERO {
-                    return Err(LedgerError::ZeroAmount);
-                }
-                account.balance = subtract_balance(account.balance, *amount)?;
-                account.nonce = nonce.saturating_add(1);
-                self.store.set(key, &account.to_bytes());
-                Account::add_balance(self.store, recipient, *amount);
-                return Ok(());
+                let account = Account { nonce: nonce.saturating_add(1), ..account };
+                return self.transfer_funds(key, account, recipient, *amount, Amount::ZERO);
             }
             Action::Withdraw(withdrawal) => {
                 self.create_withdrawal(WithdrawalId { sender, nonce }, withdrawal, route)?;
@@ -168,14 +170,24 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             Action::Redeem { vault_indexes } => {
                 self.redeem_vaults(sender, vault_indexes, origin)?
             }
-            Action::Join(application) => self.queue_member(sender, application)?,
+            Action::Join(application) => self.queue_member(sender, application, None)?,
+            Action::JoinWithProof { application, key_proof } => {
+                self.queue_member(sender, application, Some(key_proof))?;
+            }
             Action::Leave => self.give_notice(sender)?,
             Action::ReleaseStake => self.release_stake(sender)?,
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, endpoint)?,
             Action::Announce { endpoint } => self.announce_endpoint(sender, endpoint)?,
+            &Action::LockBond { channel_root, claim_root } => {
+                self.lock_bond(sender, channel_root, claim_root)?;
+            }
+            Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route)?,
         }
-        let account = Account { nonce: nonce.saturating_add(1), ..Account::read(self.store, &key) };
-        self.store.set(key, &account.to_bytes());
+        if nonce == account.nonce {
+            let account =
+                Account { nonce: nonce.saturating_add(1), ..Account::read(self.store, &key) };
+            self.store.set(key, &account.to_bytes());
+        }
         Ok(())
     }
 
@@ -200,7 +212,12 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         if !is_signed {
             return Err(LedgerError::InvalidSignature(signed.sender));
         }
+        // A user cannot know which of its receipts will have settled before its exit.
+        let accepts_any_nonce = route == Route::BaseTransaction
+            && matches!(signed.action, Action::Withdraw(_))
+            && self.config.rules.identifies_withdrawals_by_connector();
         match (signed.nonce, account.nonce) {
+            _ if accepts_any_nonce => self.check_open(),
             (nonce, expected) if nonce < expected => {
                 Err(LedgerError::NonceUsed { nonce, expected })
             }
@@ -252,6 +269,6 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     }
 }
 
-fn subtract_balance(balance: Amount, required: Amount) -> Result<Amount, LedgerError> {
+pub(crate) fn subtract_balance(balance: Amount, required: Amount) -> Result<Amount, LedgerError> {
     balance.checked_sub(required).ok_or(LedgerError::InsufficientBalance { balance, required })
 }

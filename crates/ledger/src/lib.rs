@@ -11,6 +11,7 @@
 
 extern crate alloc;
 
+pub mod cost;
 mod era;
 mod error;
 mod event;
@@ -35,5 +36,8 @@ pub use import::ImportCursor;
 pub use ledger::{Ledger, PREFETCH_BATCH_LENGTH, list_transfer_keys, prefetch_accounts};
 pub use queries::Queries;
 pub use records::*;
-pub use rules::{MAX_PROOFS_PER_HEIGHT, MAX_QUEUE_LENGTH, MAX_STANDING_WATCHERS, judge_claim};
+pub use rules::{
+    FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS, MAX_PROOFS_PER_HEIGHT, MAX_QUEUE_LENGTH,
+    MAX_STANDING_WATCHERS, judge_claim,
+};
 pub use schedule::Origin;

@@ -7,10 +7,10 @@ use tovana_protocol::{Address, BaseHeight, Committee, Digest, VaultIndex};
 use tovana_state::ReadStore;
 
 use crate::storage::{
-    CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS,
-    NEXT_VAULT_INDEX, OPEN_CLAIM_LIST, OPEN_CLAIMS, PENDING_WITHDRAWALS, ROSTERS,
-    ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS,
-    WITHDRAWALS,
+    CHANNEL_BONDS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, FALSE_CLAIMANTS, IMPORTED_HEIGHT,
+    MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS,
+    PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS,
+    VAULT_LISTS, VAULTS, WITHDRAWALS,
 };
 use crate::{
     Account, ClaimRecord, Config, MemberRecord, PendingWithdrawal, Roster, StandingWatcher, Totals,
@@ -89,11 +89,14 @@ pub trait Queries: ReadStore + Sized {
 
     /// Whether at most `2f` of these signers are seated operators, where consensus tolerates `f`
     /// faults. One epoch boundary replaces at most `f`, so an honest one is there to act on it.
+    /// In era 2, also whether none is a seated cosigning watcher.
     fn needs_rollover(&self, signer_set: &Digest) -> bool {
         let (seats, signers) = (SEATS.get(self), self.get_signers(signer_set));
-        let is_signer = |operator: &&Address| signers.binary_search(operator).is_ok();
+        let is_signer = |member: &Address| signers.binary_search(member).is_ok();
         let fault_count = seats.committee.len().saturating_sub(1) / 3;
-        seats.operators.iter().filter(is_signer).count() <= 2 * fault_count
+        seats.operators.iter().filter(|it| is_signer(it)).count() <= 2 * fault_count
+            || (!seats.cosigning_watchers.iter().any(is_signer)
+                && self.get_config().rules.rolls_over_unwatched_vaults())
     }
 
     /// Vaults whose deposit is not yet imported.
@@ -141,6 +144,16 @@ pub trait Queries: ReadStore + Sized {
     /// Members' Claims whose connector is unspent, oldest first.
     fn list_open_claims(&self) -> impl Iterator<Item = ClaimRecord> {
         OPEN_CLAIM_LIST.iterate(self, ()).filter_map(|txid| OPEN_CLAIMS.get(self, &txid))
+    }
+
+    /// Returns who locked the bond that an innocent claimant receives if this channel is used.
+    fn find_bond_owner(&self, channel_root: OutPoint, claim_root: OutPoint) -> Option<Address> {
+        CHANNEL_BONDS.get(self, &(channel_root, claim_root))
+    }
+
+    /// Returns the nonce of the payment that used this key.
+    fn find_payment(&self, sender: Address, idempotency_key: Digest) -> Option<u64> {
+        PAYMENT_KEYS.get(self, &(sender, idempotency_key)).map(|record| record.nonce)
     }
 
     fn get_withdrawal(&self, id: &WithdrawalId) -> Option<WithdrawalState> {

@@ -3,6 +3,7 @@
 use anyhow::Context as _;
 use tovana_broadcaster::{Class, Post};
 use tovana_guard::settlement::{Duty, SettledView, get_round_blocks};
+use tovana_ledger::Rules;
 use tovana_ledger::schedule::{self, LogPosition};
 use tovana_protocol::base::{Checkpoint, Tag};
 use tovana_protocol::{Parameters, merkle};
@@ -88,7 +89,7 @@ fn build_checkpoint(context: &Context, start: &LogPosition) -> anyhow::Result<Op
         committee: replica
             .get_committee(epoch)
             .with_context(|| format!("epoch {epoch} has no committee"))?,
-        extension: log.prove_extension(),
+        extension: Rules::from_genesis(&context.genesis).prove_extension(&log),
         poster_key: context.keys.payout.get_output_key(),
         certified_header,
     }))

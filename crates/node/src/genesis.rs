@@ -14,8 +14,8 @@ use tovana_chain::{Keys, ToBitcoin, ToProtocol};
 use tovana_ledger::{get_account_key, write_checked_genesis_state};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::{
-    Address, Allocation, Amount, Digest, Domain, FormatVersion, Genesis, Member, MusigKey,
-    Parameters, Role, decode,
+    Address, Allocation, Amount, Digest, Domain, Era, EraParameters, FormatVersion, Genesis,
+    Member, MusigKey, Parameters, Role, decode,
 };
 use tovana_replica::GenesisLoader;
 use tovana_state::{Overlay, Tree};
@@ -54,6 +54,8 @@ pub struct GenesisPlan {
     pub base_url: String,
     pub base_finality_key: OutputKey,
     pub parameters: Parameters,
+    /// If set, `parameters` are raised to the minimums of era 2.
+    pub era_2: Option<EraParameters>,
     pub participants: Vec<Participant>,
     pub balances: Vec<(Address, Amount)>,
     /// The last outputs of base block 0.
@@ -97,12 +99,15 @@ impl GenesisPlan {
             version: FormatVersion::V1,
             base_genesis_hash: base_block.block_hash().to_protocol(),
             base_finality_key: self.base_finality_key,
-            parameters: self.parameters,
+            parameters: match self.era_2 {
+                Some(_) => self.parameters.extend_for_era_2(),
+                None => self.parameters,
+            },
             allocation: Allocation::from_balances(&self.balances)?,
             members: seated()
                 .map(|(party, vout)| party.candidate.build_member(OutPoint { txid, vout }))
                 .collect(),
-            era_2: None,
+            era_2: self.era_2,
         };
         genesis.validate()?;
         let network = Network {
@@ -156,6 +161,11 @@ impl GenesisFiles {
         write_data_files().with_context(|| format!("cannot write to {}", directory.display()))?;
         Ok(self.network.save(&directory.join(NETWORK_FILE_NAME))?)
     }
+}
+
+/// Returns the defaults of era 2, with this binary's guest program.
+pub fn build_era_2_parameters() -> EraParameters {
+    EraParameters::new(tovana_prover::get_era_program(Era::Two).get_root())
 }
 
 /// Reads the balances that `allocation` commits to. A network with none needs no file.

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Digest, Domain, Header, NetworkId, Signature};
+use crate::{Address, Digest, Domain, Header, NetworkId, Proposal, Signature, Vote};
 
 pub const MAX_OPERATORS: usize = 64;
 
@@ -81,17 +81,10 @@ impl FromIterator<Address> for Committee {
 }
 
 impl FinalityCertificate {
-    /// Returns the bytes that each finalize vote signs, as the consensus library lays them out.
+    /// Returns the bytes that each finalize vote signs.
     pub fn build_vote_message(&self, network_id: &NetworkId, header_digest: &Digest) -> Vec<u8> {
-        let namespace = [get_consensus_namespace(network_id).as_slice(), b"_FINALIZE"].concat();
-        let mut message = Vec::with_capacity(128);
-        write_varint(&mut message, namespace.len() as u64);
-        message.extend(namespace);
-        for value in [self.epoch, self.view, self.parent_view] {
-            write_varint(&mut message, value);
-        }
-        message.extend(header_digest.0);
-        message
+        let proposal = Proposal { parent_view: self.parent_view, header_digest: *header_digest };
+        Vote::Finalize(proposal).build_message(network_id, self.epoch, self.view)
     }
 }
 
@@ -133,13 +126,4 @@ impl CertifiedHeader {
         }
         Ok(())
     }
-}
-
-/// Writes unsigned LEB128.
-fn write_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
 }

@@ -40,6 +40,8 @@ pub enum Domain {
     StateLeaf = 16,
     ChannelBond = 17,
     WatcherApproval = 18,
+    KeyPossession = 19,
+    PaymentTerms = 20,
     BlockBody = 32,
     DepositRequest = 40,
     DepositTerms = 41,

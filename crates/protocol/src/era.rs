@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
+use crate::{Amount, Digest};
 
 /// The root of era 1's guest image. Its genesis has no field that names it.
 pub const ERA_1_PROGRAM_ROOT: Digest = Digest([
@@ -27,6 +27,22 @@ pub enum Era {
 pub struct EraParameters {
     /// The root of the guest image that dispute games execute.
     pub program_root: Digest,
+    pub fees: Fees,
+}
+
+/// The prices of log space and lasting state. All are zero in era 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Fees {
+    pub transfer_fee: Amount,
+    /// For each account or idempotency key that a payment adds to the state.
+    pub record_fee: Amount,
+    /// The part of a withdrawal's fee that a refund does not return.
+    pub refund_fee: Amount,
+    /// Claiming a smaller vault would cost more in base fees than it holds.
+    pub min_vault_amount: Amount,
 }
 
 impl Era {
@@ -35,6 +51,12 @@ impl Era {
 
 impl EraParameters {
     pub fn new(program_root: Digest) -> Self {
-        Self { program_root }
+        let fees = Fees {
+            transfer_fee: Amount(10),
+            record_fee: Amount(100),
+            refund_fee: Amount(1_000),
+            min_vault_amount: Amount(10_000),
+        };
+        Self { program_root, fees }
     }
 }

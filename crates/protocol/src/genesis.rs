@@ -36,7 +36,8 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub allocation: Allocation,
     pub members: Vec<Member>,
-    /// Selects the rules of era 2. They are incomplete, so only a test network sets it.
+    /// Selects the rules of era 2, which fix known faults of era 1. It is off by default because
+    /// those rules are incomplete, so set it only for a test network. See journal/era-2.md.
     #[borsh(
         serialize_with = "trailing_option::serialize",
         deserialize_with = "trailing_option::deserialize"
@@ -49,6 +50,8 @@ pub struct Genesis {
 pub enum GenesisError {
     #[error(transparent)]
     Parameter(#[from] ParameterError),
+    #[error("min_vault_amount is {minimum}, which exceeds max_vault_amount of {maximum}")]
+    VaultAmountRange { minimum: Amount, maximum: Amount },
     #[error("genesis lists {0} operators; expected 1 to {MAX_OPERATORS}")]
     OperatorCount(usize),
     #[error("genesis lists {0} cosigning watchers; expected 1 to {MAX_COSIGNING_WATCHERS}")]
@@ -89,6 +92,13 @@ impl Genesis {
 
     pub fn validate(&self) -> Result<(), GenesisError> {
         self.parameters.validate()?;
+        if let Some(era) = self.era_2 {
+            self.parameters.validate_for_era_2()?;
+            let (minimum, maximum) = (era.fees.min_vault_amount, self.parameters.max_vault_amount);
+            if minimum > maximum {
+                return Err(GenesisError::VaultAmountRange { minimum, maximum });
+            }
+        }
         let operator_count = self.list_members(Role::Operator).count();
         if !(1..=MAX_OPERATORS).contains(&operator_count) {
             return Err(GenesisError::OperatorCount(operator_count));

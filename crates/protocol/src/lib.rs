@@ -29,9 +29,11 @@ mod member;
 pub mod merkle;
 mod operation;
 mod parameters;
+mod payment;
 mod receipt;
 mod segment;
 mod vault;
+mod vote;
 mod withdrawal;
 
 pub use amount::Amount;
@@ -42,7 +44,7 @@ pub use certificate::{
 };
 pub use digest::{Digest, Domain, NetworkId};
 pub use encoding::{DecodeError, FormatVersion, decode, encode, trailing_option};
-pub use era::{ERA_1_PROGRAM_ROOT, Era, EraParameters};
+pub use era::{ERA_1_PROGRAM_ROOT, Era, EraParameters, Fees};
 pub use genesis::{Allocation, Genesis, GenesisError, MAX_COSIGNING_WATCHERS};
 pub use height::{BaseHeight, SideHeight};
 pub use keys::{Address, AddressError, MusigKey, SecretKey, Signature};
@@ -52,11 +54,15 @@ pub use operation::{
     SignedAction,
 };
 pub use parameters::{MAX_STAGE_COUNT, ParameterError, Parameters};
+pub use payment::{MAX_REFERENCE_BYTES, Payment, PaymentKind};
 pub use receipt::{InclusionProof, Receipt, ReceiptError};
 pub use segment::{
-    MAX_SEGMENT_BYTES, MAX_SEGMENT_OPERATIONS, Segment, SegmentError, SegmentSummary,
+    MAX_SEGMENT_BYTES, MAX_SEGMENT_OPERATIONS, OPERATION_PREFIX_BYTES, SEGMENT_PREFIX_BYTES,
+    Segment, SegmentError, SegmentSummary,
 };
 pub use vault::{
-    BatchStatement, DepositPurpose, MAX_VAULT_SIGNERS, Vault, VaultCertificate, VaultIndex,
+    BatchStatement, DepositConflict, DepositPurpose, MAX_VAULT_SIGNERS, Vault, VaultCertificate,
+    VaultIndex,
 };
+pub use vote::{Equivocation, Proposal, Vote};
 pub use withdrawal::{CONNECTOR_SIGHASH_TYPE, Connector, Withdrawal};

@@ -62,13 +62,25 @@ pub struct Application {
     pub endpoint: Endpoint,
     /// Empty for an operator. For a cosigning watcher: signatures of
     /// [`Member::compute_approval_digest`] by a quorum of operators and every live cosigning
-    /// watcher, in ascending order of address.
+    /// watcher, in ascending order of address. In era 2 an operator needs those of more than a
+    /// third of the seated members.
     pub approvals: Vec<(Address, Signature)>,
 }
 
 impl Member {
     pub fn compute_approval_digest(&self, network_id: &NetworkId) -> Digest {
         Digest::hash_value(Domain::WatcherApproval, &(network_id, self))
+    }
+
+    /// Returns what the holder of `musig_key` signs, under BIP 340, to prove that it holds it.
+    pub fn compute_possession_digest(&self, network_id: &NetworkId) -> Digest {
+        Digest::hash_value(Domain::KeyPossession, &(network_id, self))
+    }
+
+    pub fn verify_key_proof(&self, network_id: &NetworkId, key_proof: &Signature) -> bool {
+        let [_parity, x_coordinate @ ..] = self.musig_key.0;
+        let digest = self.compute_possession_digest(network_id);
+        OutputKey(x_coordinate).verify_signature(&digest.0, key_proof)
     }
 
     pub fn get_claim_tree(&self) -> ClaimTree {

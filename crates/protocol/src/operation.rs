@@ -6,10 +6,11 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::base::{LeaseRenewal, TransactionPosition};
+use crate::base::{LeaseRenewal, OutPoint, TransactionPosition};
 use crate::{
-    Address, Amount, Application, DecodeError, Digest, Domain, Endpoint, Era, FormatVersion,
-    NetworkId, SecretKey, Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
+    Address, Amount, Application, DecodeError, DepositConflict, Digest, Domain, Endpoint,
+    Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, SecretKey, Signature,
+    VaultCertificate, VaultIndex, Withdrawal, decode,
 };
 
 pub const MAX_OPERATION_BYTES: usize = 16 * 1024;
@@ -38,6 +39,16 @@ pub enum Operation {
     },
     /// Shows that an operator is not silent.
     Heartbeat(LeaseRenewal),
+    /// Era 2: slashes an operator.
+    ReportEquivocation(Box<Equivocation>),
+    /// Era 2: removes a vault that can never be funded.
+    CancelRegistration(Box<DepositConflict>),
+    /// Era 2: returns the bond of a channel whose root the transaction at `position` spent.
+    ReleaseBond {
+        channel_root: OutPoint,
+        claim_root: OutPoint,
+        position: TransactionPosition,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +80,18 @@ pub enum Action {
     Announce {
         endpoint: Endpoint,
     },
+    /// Era 2: replaces `Join`. `key_proof` shows that the sender holds the MuSig2 key.
+    JoinWithProof {
+        application: Box<Application>,
+        key_proof: Signature,
+    },
+    /// Era 2: locks `channel_bond` for one dispute channel.
+    LockBond {
+        channel_root: OutPoint,
+        claim_root: OutPoint,
+    },
+    /// Era 2: a transfer or withdrawal with a reference and an idempotency key.
+    Pay(Box<Payment>),
 }
 
 /// An action by an account. `(sender, nonce)` executes at most once, by either route.
@@ -108,6 +131,19 @@ impl Action {
             | Self::ReleaseStake
             | Self::BondWatcher { .. }
             | Self::Announce { .. } => Era::One,
+            Self::JoinWithProof { .. } | Self::LockBond { .. } | Self::Pay(_) => Era::Two,
+        }
+    }
+
+    /// Returns the recipient and amount of a transfer in either format.
+    pub fn get_transfer(&self) -> Option<(Address, Amount)> {
+        match self {
+            &Self::Transfer { recipient, amount } => Some((recipient, amount)),
+            Self::Pay(payment) => match payment.kind {
+                PaymentKind::Transfer { recipient, amount } => Some((recipient, amount)),
+                PaymentKind::Withdraw(_) => None,
+            },
+            _ => None,
         }
     }
 }
@@ -160,6 +196,9 @@ impl Operation {
         match self {
             Self::Signed(signed) => signed.action.get_first_era(),
             Self::RegisterVault(_) | Self::ProveConnector { .. } | Self::Heartbeat(_) => Era::One,
+            Self::ReportEquivocation(_)
+            | Self::CancelRegistration(_)
+            | Self::ReleaseBond { .. } => Era::Two,
         }
     }
 

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Role};
+use crate::base::MAX_BLOCK_TRANSACTIONS;
+use crate::graph::FAN_OUT_ARITY;
+use crate::{Amount, MAX_VAULT_SIGNERS, Role};
 
 /// The most stages that a dispute game may have.
 pub const MAX_STAGE_COUNT: u32 = 36;
@@ -98,6 +100,17 @@ pub struct ParameterError {
 /// The data that fits in one base block next to other traffic: 250 full transactions.
 const POSTABLE_BYTES_PER_BLOCK: u64 = 100_000_000;
 
+macro_rules! require {
+    ($parameters:ident.$name:ident $relation:tt $bound:expr, $reason:literal) => {{
+        let (value, bound) = (u64::from($parameters.$name), u64::from($bound));
+        let is_valid = value $relation bound;
+        if !is_valid {
+            let (name, relation) = (stringify!($name), stringify!($relation));
+            return Err(ParameterError { name, value, relation, bound, reason: $reason });
+        }
+    }};
+}
+
 impl Parameters {
     /// The most unsettled side data that operators could post within `max_availability_delay`.
     pub fn get_max_unsettled_bytes(&self) -> u64 {
@@ -125,49 +138,89 @@ impl Parameters {
         let stage_blocks = u64::from(self.select_timeout) + confirmations;
         let dispute = challenge_window + u64::from(self.game_timeout);
 
-        macro_rules! require {
-            ($name:ident $relation:tt $bound:expr, $reason:literal) => {{
-                let (value, bound) = (u64::from(self.$name), u64::from($bound));
-                let is_valid = value $relation bound;
-                if !is_valid {
-                    let (name, relation) = (stringify!($name), stringify!($relation));
-                    return Err(ParameterError { name, value, relation, bound, reason: $reason });
-                }
-            }};
-        }
-        require!(confirmations == 6u32, "the base ledger signs finality at 6 confirmations");
-        require!(fronting_turn >= 1u32, "a turn lasts at least one block");
-        require!(fronting_timeout > self.fronting_turn, "fronting_turn");
-        require!(select_timeout > confirmations, "confirmations");
-        require!(availability_window > 2 * confirmations, "2 * confirmations");
-        require!(max_availability_delay > 2 * confirmations, "2 * confirmations");
-        require!(challenge_window > 2 * confirmations, "2 * confirmations");
+        require!(self.confirmations == 6u32, "the base ledger signs finality at 6 confirmations");
+        require!(self.fronting_turn >= 1u32, "a turn lasts at least one block");
+        require!(self.fronting_timeout > self.fronting_turn, "fronting_turn");
+        require!(self.select_timeout > confirmations, "confirmations");
+        require!(self.availability_window > 2 * confirmations, "2 * confirmations");
+        require!(self.max_availability_delay > 2 * confirmations, "2 * confirmations");
+        require!(self.challenge_window > 2 * confirmations, "2 * confirmations");
         require!(
-            inclusion_timeout >= availability + 2 * u64::from(self.availability_window),
+            self.inclusion_timeout >= availability + 2 * u64::from(self.availability_window),
             "3 * availability_window + max_availability_delay"
         );
-        require!(inclusion_timeout <= 4_096u32, "the bound on settlement steps at one height");
-        require!(certificate_lifetime > self.inclusion_timeout, "inclusion_timeout");
-        require!(lease_renewal_interval >= 1u32, "a lease is renewed at most once a block");
+        require!(self.inclusion_timeout <= 4_096u32, "the bound on settlement steps at one height");
+        require!(self.certificate_lifetime > self.inclusion_timeout, "inclusion_timeout");
+        require!(self.lease_renewal_interval >= 1u32, "a lease is renewed at most once a block");
         require!(
-            cosigner_lease >= challenge_window + u64::from(self.lease_renewal_interval),
+            self.cosigner_lease >= challenge_window + u64::from(self.lease_renewal_interval),
             "challenge_window + lease_renewal_interval"
         );
         require!(
-            game_timeout >= u64::from(MAX_STAGE_COUNT) * stage_blocks + challenge_window,
+            self.game_timeout >= u64::from(MAX_STAGE_COUNT) * stage_blocks + challenge_window,
             "stages * (select_timeout + confirmations) + challenge_window"
         );
         require!(
-            reject_window >= (3 * dispute).div_ceil(10) + confirmations,
+            self.reject_window >= (3 * dispute).div_ceil(10) + confirmations,
             "0.3 * (challenge_window + game_timeout) + confirmations"
         );
         require!(
-            claim_timeout >= dispute + u64::from(self.reject_window),
+            self.claim_timeout >= dispute + u64::from(self.reject_window),
             "challenge_window + game_timeout + reject_window"
         );
-        require!(claim_timeout <= u16::MAX, "the largest relative timelock");
-        require!(epoch_length > confirmations, "confirmations");
-        require!(silence_timeout > 4 * confirmations, "4 * confirmations");
+        require!(self.claim_timeout <= u16::MAX, "the largest relative timelock");
+        require!(self.epoch_length > confirmations, "confirmations");
+        require!(self.silence_timeout > 4 * confirmations, "4 * confirmations");
         Ok(())
+    }
+
+    /// Checks the inequalities that era 2 adds to those of [`Self::validate`].
+    pub fn validate_for_era_2(&self) -> Result<(), ParameterError> {
+        let lease = u64::from(self.challenge_window) + u64::from(self.lease_renewal_interval);
+        require!(
+            self.cosigner_lease >= lease + 2 * u64::from(self.confirmations),
+            "challenge_window + lease_renewal_interval + 2 * confirmations"
+        );
+        require!(
+            self.inclusion_timeout >= 2 * u64::from(self.max_availability_delay),
+            "the heights that executing all unsettled data takes"
+        );
+        require!(
+            self.reject_window >= self.count_reject_blocks(),
+            "the Rejects of the most Claims that fit before a Forfeit"
+        );
+        require!(
+            self.claim_timeout >= self.count_dispute_blocks() + u64::from(self.reject_window),
+            "2 * challenge_window + game_timeout + reject_window"
+        );
+        Ok(())
+    }
+
+    /// Raises `reject_window` and `claim_timeout` to the minimums of era 2.
+    #[must_use]
+    pub fn extend_for_era_2(self) -> Self {
+        let saturate = |blocks: u64| u32::try_from(blocks).unwrap_or(u32::MAX);
+        let reject_window = self.reject_window.max(saturate(self.count_reject_blocks()));
+        let minimum = saturate(self.count_dispute_blocks() + u64::from(reject_window));
+        Self { reject_window, claim_timeout: self.claim_timeout.max(minimum), ..self }
+    }
+
+    /// The most blocks from a false Claim to the Forfeit. Settlement runs at twice the speed of the
+    /// base chain or more, so a watcher catches up within as long as it was away.
+    fn count_dispute_blocks(&self) -> u64 {
+        2 * u64::from(self.challenge_window) + u64::from(self.game_timeout)
+    }
+
+    /// Claims may fill every slot until the Forfeit. Each needs a Reject and its own lowest node of
+    /// a reject tree. Each tree has 1,024 middle nodes, and eight transactions share a fee child.
+    fn count_reject_blocks(&self) -> u64 {
+        let (dispute_blocks, block_slots) =
+            (self.count_dispute_blocks(), MAX_BLOCK_TRANSACTIONS as u64);
+        let claim_count = dispute_blocks * block_slots;
+        let middle_node_count =
+            claim_count.min(MAX_VAULT_SIGNERS as u64 * u64::from(FAN_OUT_ARITY));
+        let slot_count = ((2 * claim_count + middle_node_count) * 9).div_ceil(8);
+        // The last Claim is `dispute_blocks` later than the first.
+        slot_count.div_ceil(block_slots) - dispute_blocks + u64::from(self.confirmations)
     }
 }

@@ -11,6 +11,10 @@ use crate::{BaseHeight, Digest, Domain, MAX_OPERATION_BYTES, OperationId, merkle
 
 pub const MAX_SEGMENT_OPERATIONS: usize = 256;
 pub const MAX_SEGMENT_BYTES: usize = 128 * 1024;
+/// A variant byte, and an operation count or a height.
+pub const SEGMENT_PREFIX_BYTES: usize = 5;
+/// The length that precedes each operation.
+pub const OPERATION_PREFIX_BYTES: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Segment {
@@ -48,9 +52,10 @@ impl Segment {
         }
     }
 
-    /// The length of the encoding: a variant byte and a count or height, then the operations.
+    /// The length of the encoding.
     pub fn count_bytes(&self) -> usize {
-        5 + self.get_operations().iter().map(|operation| 4 + operation.len()).sum::<usize>()
+        let sizes = self.get_operations().iter().map(|it| OPERATION_PREFIX_BYTES + it.len());
+        SEGMENT_PREFIX_BYTES + sizes.sum::<usize>()
     }
 
     /// Data counts as available only if it passes, so settlement never opens a larger segment.

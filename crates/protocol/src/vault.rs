@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::base::{OutPoint, OutputKey};
+use crate::base::{OutPoint, OutputKey, TransactionPosition};
 use crate::{
     Address, Amount, BaseHeight, Digest, Domain, FormatVersion, NetworkId, Signature, merkle,
 };
@@ -72,6 +72,23 @@ pub struct VaultCertificate {
     pub statement: BatchStatement,
     /// One signature by every signer, in ascending order of address.
     pub signatures: Vec<(Address, Signature)>,
+}
+
+/// Shows that a registered vault can never be funded: another imported transaction has spent an
+/// input of its deposit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct DepositConflict {
+    pub vault_index: VaultIndex,
+    /// The deposit transaction, without witnesses.
+    #[serde(with = "hex")]
+    #[cfg_attr(feature = "schema", schemars(with = "alloc::string::String"))]
+    pub deposit: Vec<u8>,
+    pub input: OutPoint,
+    /// The transaction that spent `input`.
+    pub position: TransactionPosition,
 }
 
 impl Vault {

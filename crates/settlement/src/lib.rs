@@ -17,6 +17,7 @@ extern crate alloc;
 
 mod cursor;
 mod digest_settler;
+mod metering;
 mod records;
 mod settlement;
 mod source;

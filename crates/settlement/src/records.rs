@@ -15,6 +15,7 @@ pub(crate) enum RecordKey {
     Block(BaseHeight),
     Claim { claim_root: OutPoint, vault_index: VaultIndex },
     FirstFalseClaim { claim_root: OutPoint },
+    Usage,
 }
 
 impl RecordKey {

@@ -2,7 +2,7 @@
 
 use tovana_ledger::schedule::{self, BlockContext};
 use tovana_ledger::{Config, ImportCursor, Ledger, Origin, Queries};
-use tovana_protocol::base::{FinalizedBlock, OutputKey, Tag, TransactionPosition};
+use tovana_protocol::base::{FinalizedBlock, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{Address, BaseHeight, Genesis};
 use tovana_state::Store;
 
@@ -65,8 +65,9 @@ impl<S: Store> Settlement<S> {
             schedule::list_pending_checkpoints(&self.records).next().as_ref().map(LogId::from);
         let parameters = self.ledger.get_config().parameters;
         let progress = schedule::begin_block(&mut self.records, &parameters, height);
+        let workload = schedule::get_workload(&self.records);
         let execution = Execution {
-            forced_height: progress.forced_height,
+            forced_height: workload.map_or(progress.forced_height, |it| it.forced_height),
             log: log.unwrap_or_default(),
             next_segment,
             end_segment: progress.segment_count,
@@ -121,28 +122,39 @@ impl<S: Store> Settlement<S> {
         mut execution: Execution,
     ) -> Result<Phase, D::Error> {
         let next_import = self.ledger.get_imported_height().next();
-        let segment_index = execution.next_segment;
-        execution.task = if next_import <= execution.forced_height {
-            self.start_import(config, source, Origin::ForcedImport(next_import), next_import)
-        } else if segment_index < execution.end_segment {
-            execution.next_segment += 1;
-            match source.read_outline(&execution.log, segment_index)? {
-                SegmentOutline::Operations { count } => {
-                    Task::from_operations(segment_index, 0, count)
-                }
-                SegmentOutline::Import(height) => {
-                    self.start_import(config, source, Origin::Segment(segment_index), height)
-                }
-            }
+        let task = if next_import <= execution.forced_height {
+            Some(self.start_import(config, source, Origin::ForcedImport(next_import), next_import))
+        } else if config.rules.meters_settlement() {
+            self.select_granted_task(config, source, &mut execution)?
         } else {
-            return Ok(Phase::Scan(FIRST_SCANNED_INDEX));
+            self.select_segment(config, source, &mut execution)?
         };
-        Ok(Phase::Execute(execution))
+        let execute_task = |task| Phase::Execute(Execution { task, ..execution });
+        Ok(task.map_or(Phase::Scan(FIRST_SCANNED_INDEX), execute_task))
+    }
+
+    fn select_segment<D: Source>(
+        &mut self,
+        config: &Config,
+        source: &mut D,
+        execution: &mut Execution,
+    ) -> Result<Option<Task>, D::Error> {
+        let segment_index = execution.next_segment;
+        if segment_index >= execution.end_segment {
+            return Ok(None);
+        }
+        execution.next_segment += 1;
+        Ok(Some(match source.read_outline(&execution.log, segment_index)? {
+            SegmentOutline::Operations { count } => Task::from_operations(segment_index, 0, count),
+            SegmentOutline::Import(height) => {
+                self.start_import(config, source, Origin::Segment(segment_index), height)
+            }
+        }))
     }
 
     /// Importing any block but the next one is a no-op. So is importing the current block, whose
     /// Claims must be judged before the ledger consumes their assignments.
-    fn start_import(
+    pub(crate) fn start_import(
         &mut self,
         config: &Config,
         source: &mut impl Source,
@@ -184,6 +196,9 @@ impl<S: Store> Settlement<S> {
         bytes: &[u8],
         is_signed: Option<bool>,
     ) -> Result<(), D::Error> {
+        if config.rules.meters_settlement() {
+            self.charge_operation(bytes);
+        }
         let mut host = SourceHost::new(&self.records, source, is_signed);
         let mut ledger = Ledger::new(config, &mut self.ledger, &mut host);
         // A quorum may certify anything, and an operation that fails is a no-op.
@@ -205,27 +220,30 @@ impl<S: Store> Settlement<S> {
         if let Some(transaction) =
             source.read_transaction(&block, TransactionPosition { height, index })?
         {
-            match config.rules.decode_tag(&transaction) {
+            let tag = config.rules.decode_tag(&transaction);
+            schedule::meter_transaction(&mut self.records, height, &transaction, tag.as_ref());
+            match tag {
                 None => {}
                 Some(Tag::Claim { .. }) => self.record_claim(&transaction),
                 Some(Tag::Challenge { claim_root, .. }) => {
                     self.record_challenge(&transaction, &claim_root)
                 }
-                Some(tag) => {
-                    let Config { network_id, parameters, .. } = config;
-                    let block = BlockContext { network_id, parameters, height };
-                    let verify = Address::verify_signature;
-                    // Anyone can write any tag, and a refused one is a no-op.
-                    let _ = schedule::observe_tag(
-                        &mut self.records,
-                        &block,
-                        &transaction,
-                        &tag,
-                        verify,
-                    );
-                }
+                Some(tag) => self.update_schedule(config, &transaction, &tag),
             }
         }
         Ok(Phase::Scan(index + 1))
+    }
+
+    fn update_schedule(&mut self, config: &Config, transaction: &Transaction, tag: &Tag) {
+        let committee = matches!(tag, Tag::Checkpoint(_)).then(|| self.ledger.get_committee());
+        let block = BlockContext {
+            network_id: &config.network_id,
+            parameters: &config.parameters,
+            height: self.cursor.height,
+            ledger_committee: committee.as_ref(),
+        };
+        let verify = Address::verify_signature;
+        // Anyone can write any tag, and a refused one is a no-op.
+        let _ = schedule::observe_tag(&mut self.records, &block, transaction, tag, verify);
     }
 }

@@ -1,6 +1,6 @@
 //! Judging Claims, and recording the verdict that a dispute game is about.
 
-use tovana_ledger::judge_claim;
+use tovana_ledger::{Queries, judge_claim, schedule};
 use tovana_protocol::base::{OutPoint, Transaction};
 use tovana_protocol::game::{Verdict, compute_verdict_key};
 use tovana_protocol::graph::ClaimTree;
@@ -13,8 +13,11 @@ impl<S: Store> Settlement<S> {
     pub(crate) fn record_claim(&mut self, transaction: &Transaction) {
         let Some((tree, vault_index)) = ClaimTree::authenticate_claim(transaction) else { return };
         let claim_root = tree.root;
-        // Everything in this ledger has settled.
-        let is_true = judge_claim(&self.ledger, &tree, vault_index, |_| true);
+        // Only metered settlement executes a part of a checkpoint before that part has settled.
+        let is_metered = self.ledger.get_config().rules.meters_settlement();
+        let is_settled =
+            |origin| !is_metered || schedule::get_progress(&self.records).has_settled(origin);
+        let is_true = judge_claim(&self.ledger, &tree, vault_index, is_settled);
         self.records.put(RecordKey::Claim { claim_root, vault_index }.to_key(), &is_true);
         if !is_true && self.records.get_first_false_claim(&claim_root).is_none() {
             self.records

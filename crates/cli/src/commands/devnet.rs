@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use tovana_harness::devnet::{Devnet, DevnetConfig, Hosts, NodeId};
 use tovana_harness::scenarios::build_short_parameters;
+use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::{Amount, Parameters};
 
 use crate::output::print_progress;
@@ -38,6 +39,9 @@ pub struct Arguments {
     /// Shorten the protocol's waiting windows.
     #[arg(long)]
     short_windows: bool,
+    /// Use the rules of era 2. They are incomplete, and a later release may not open the network.
+    #[arg(long)]
+    era_2: bool,
     /// Make a node misbehave, as in operator-3=without:payer. May be repeated.
     #[arg(long, value_name = "NODE=NAME", value_parser = parse_misbehaviour)]
     misbehave: Vec<(NodeId, String)>,
@@ -83,6 +87,7 @@ impl Arguments {
             } else {
                 Parameters::default()
             },
+            era_2: self.era_2.then(build_era_2_parameters),
             misbehaviours: self.misbehave.into_iter().collect(),
             ..DevnetConfig::new(self.data_dir, std::env::current_exe()?)
         };

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail, ensure};
 use tovana_chain::{BaseKey, ToBitcoin};
-use tovana_node::genesis::{Candidate, GenesisPlan, Participant};
+use tovana_node::genesis::{Candidate, GenesisPlan, Participant, build_era_2_parameters};
 use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, Parameters, Role};
@@ -65,6 +65,9 @@ pub struct Assemble {
     /// A TOML file with the parameters that differ from the defaults.
     #[arg(long, value_name = "FILE")]
     parameters: Option<PathBuf>,
+    /// Use the rules of era 2. They are incomplete, and a later release may not open the network.
+    #[arg(long)]
+    era_2: bool,
     /// Each member's base coins, for its stake, payouts and fees.
     #[arg(long, value_name = "AMOUNT", default_value = "100000000000")]
     capital: Amount,
@@ -114,6 +117,7 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
         base_url: arguments.base_url,
         base_finality_key: arguments.base_public_key,
         parameters,
+        era_2: arguments.era_2.then(build_era_2_parameters),
         participants: (candidates.into_iter())
             .map(|candidate| Participant { candidate, capital, is_seated: true })
             .collect(),

@@ -17,7 +17,7 @@ use super::template::{Input, Template, build_key_output, build_script_output};
 use super::{Graph, VerdictOutput};
 use crate::setup::Terms;
 
-pub const VERDICT_VOUT: u32 = 0;
+pub const VERDICT_VOUT: u32 = tovana_protocol::graph::VERDICT_VOUT;
 pub const DISPROVE_VOUT: u32 = 1;
 pub const ANCHOR_VOUT: u32 = 2;
 

@@ -18,13 +18,24 @@ pub(super) async fn claim_vaults(guard: Guard) -> anyhow::Result<()> {
     let mut submitted = HashSet::new();
     let mut complete_amounts = None;
     loop {
-        let ledger = views.borrow_and_update().ledger.clone();
+        let (ledger, progress) = {
+            let view = views.borrow_and_update();
+            (view.ledger.clone(), view.progress)
+        };
         // Assignments change only with these, and listing them reads those of every claimant.
         let totals = ledger.get_totals();
-        let amounts = Some((totals.vaults, totals.assigned_vaults, ledger.get_account(&address)));
+        let amounts = Some((
+            totals.vaults,
+            totals.assigned_vaults,
+            ledger.get_account(&address),
+            progress.segment_count,
+        ));
         if let Some(record) = ledger.get_member(&address).filter(|_| amounts != complete_amounts) {
-            let mut vaults: Vec<_> =
-                ledger.list_assignments(&address).map(|assigned| assigned.vault).collect();
+            let mut vaults: Vec<_> = ledger
+                .list_assignments(&address)
+                .filter(|assigned| assigned.status.is_claimable(&progress))
+                .map(|assigned| assigned.vault)
+                .collect();
             submitted = vaults
                 .iter()
                 .map(|vault| vault.index)

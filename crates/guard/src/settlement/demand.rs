@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::ToBitcoin;
-use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
-use tovana_protocol::base::{DemandGrant, Tag, TxOut, WatcherDemand};
-use tovana_protocol::{BaseHeight, Parameters};
+use tovana_ledger::{Queries, Rules};
+use tovana_protocol::base::{DemandGrant, Tag, WatcherDemand};
+use tovana_protocol::{BaseHeight, Genesis};
 
 use super::SettledView;
 use crate::Guard;
@@ -111,16 +111,15 @@ fn build_demands(
             WatcherDemand::sign(&guard.network_id, &guard.keys.identity, first.index, last.index);
         vec![Post::from_tag(Class::Move, &Tag::WatcherDemand(demand))]
     } else {
-        missing.iter().map(|checkpoint| build_paid_demand(parameters, checkpoint)).collect()
+        missing.iter().map(|checkpoint| build_paid_demand(&guard.genesis, checkpoint)).collect()
     };
     let deadline = BaseHeight(first.get_window_end(parameters).0 - 1);
     Ok(posts.into_iter().map(|post| post.with_deadline(deadline)).collect())
 }
 
-fn build_paid_demand(parameters: &Parameters, checkpoint: &CheckpointRecord) -> Post {
-    let price = checkpoint.compute_demand_price(parameters);
-    let tag = Tag::PaidDemand { checkpoint_index: checkpoint.index }.to_output();
-    let outputs = [TxOut::to_key(checkpoint.poster_key, price), TxOut { amount: price, ..tag }];
+fn build_paid_demand(genesis: &Genesis, checkpoint: &CheckpointRecord) -> Post {
+    let price = checkpoint.compute_demand_price(&Rules::from_genesis(genesis), &genesis.parameters);
+    let outputs = checkpoint.build_demand_outputs(price);
     Post::from_outputs(Class::Move, outputs.iter().map(ToBitcoin::to_bitcoin).collect())
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::bail;
 use tovana_chain::Keys;
 use tovana_client::Devnet as DevnetAccounts;
-use tovana_protocol::{Amount, Parameters};
+use tovana_protocol::{Amount, EraParameters, Parameters};
 
 /// One process of a devnet. Indexes past the genesis count are spare nodes, which may join later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,6 +40,7 @@ pub struct DevnetConfig {
     pub snapshot_interval_operations: Option<u64>,
     /// `max_vault_amount` is raised if the starting balances would need too many vaults.
     pub parameters: Parameters,
+    pub era_2: Option<EraParameters>,
     /// Base coins of a node. By default, its stake and 8 times `max_vault_amount`.
     pub capital: BTreeMap<NodeId, Amount>,
     /// Specifications for [`misbehaviour::open_node`](crate::misbehaviour::open_node).
@@ -67,6 +68,7 @@ impl DevnetConfig {
             side_block_interval: None,
             snapshot_interval_operations: None,
             parameters: Parameters::default(),
+            era_2: None,
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),
             has_challenging_operators: true,

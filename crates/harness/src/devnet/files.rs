@@ -69,6 +69,11 @@ impl DevnetConfig {
             accounts.starting_balance,
             accounts.seed,
         );
+        ensure!(
+            self.era_2.is_none() || network.genesis.era_2.is_some(),
+            "{} holds a devnet of era 1; --era-2 needs another directory",
+            self.directory.display(),
+        );
         Ok(Some(network))
     }
 
@@ -129,6 +134,7 @@ impl DevnetConfig {
                 .collect(),
             extra_outputs: vec![faucet],
             parameters,
+            era_2: self.era_2,
         })
     }
 

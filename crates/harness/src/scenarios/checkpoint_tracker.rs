@@ -48,14 +48,24 @@ impl CheckpointTracker {
         let first_height = schedule::get_progress(&self.store).height.next();
         for height in (first_height.0..=chain.get_tip_height().0).map(BaseHeight) {
             schedule::begin_block(&mut self.store, &self.parameters, height);
-            let block =
-                BlockContext { network_id: &self.network_id, parameters: &self.parameters, height };
+            let block = BlockContext {
+                network_id: &self.network_id,
+                parameters: &self.parameters,
+                height,
+                ledger_committee: None,
+            };
             let remaining = &chain.list_transactions()[self.transaction_count..];
             for entry in remaining.iter().take_while(|entry| entry.height <= height) {
                 self.transaction_count += 1;
+                let transaction = entry.transaction.to_protocol();
+                schedule::meter_transaction(
+                    &mut self.store,
+                    height,
+                    &transaction,
+                    entry.tag.as_ref(),
+                );
                 if let Some(tag) = &entry.tag {
-                    let (transaction, verify) =
-                        (entry.transaction.to_protocol(), Address::verify_signature);
+                    let verify = Address::verify_signature;
                     let _ =
                         schedule::observe_tag(&mut self.store, &block, &transaction, tag, verify);
                 }

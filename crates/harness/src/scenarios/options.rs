@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tovana_protocol::Parameters;
+use tovana_protocol::{EraParameters, Parameters};
 
 use crate::devnet::DevnetConfig;
 
@@ -28,6 +28,7 @@ pub struct Options {
     /// Above 1, it also makes side blocks rarer.
     pub slowdown: f64,
     pub parameters: Parameters,
+    pub era_2: Option<EraParameters>,
     /// In a challenge flood, every honest operator challenges as well as the watcher.
     pub has_challenging_operators: bool,
 }
@@ -46,6 +47,7 @@ impl Options {
             slowdown: 1.0,
             has_challenging_operators: false,
             parameters: Parameters::default(),
+            era_2: None,
         }
     }
 
@@ -90,6 +92,7 @@ impl Options {
             operator_count: self.operator_count,
             account_count: self.account_count,
             parameters: self.parameters.clone(),
+            era_2: self.era_2,
             block_interval: Some(self.scale_interval(1_000)),
             side_block_interval: (self.slowdown > 1.0).then_some(LONG_SIDE_BLOCK_INTERVAL),
             ..DevnetConfig::new(self.output_directory.join("devnet"), &self.executable)

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tovana_protocol::{Address, Amount, Digest, Domain};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest, Domain};
 use tovana_state::{Key, ReadStore, Store};
 
 use crate::storage::Prefix;
@@ -15,6 +15,15 @@ pub struct Account {
     pub balance: Amount,
     /// The number of actions that the account has executed.
     pub nonce: u64,
+}
+
+/// The payment that used an idempotency key.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentRecord {
+    pub nonce: u64,
+    pub terms_digest: Digest,
+    /// The imported height when it executed.
+    pub height: BaseHeight,
 }
 
 /// Returns the key of an account in the state tree.

@@ -93,12 +93,6 @@ impl MemberRecord {
     pub fn has_live_lease(&self, parameters: &Parameters, height: BaseHeight) -> bool {
         height.count_blocks_since(self.last_seen) <= parameters.cosigner_lease
     }
-
-    /// Returns the part of the stake that stays locked while a live vault lists the member.
-    /// Premiums and channel bonds are never paid from it.
-    pub fn get_retained_stake(&self, parameters: &Parameters) -> Amount {
-        Amount(parameters.get_stake(self.member.role).0 / 2)
-    }
 }
 
 impl Seats {

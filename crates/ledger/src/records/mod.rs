@@ -7,13 +7,14 @@ mod totals;
 mod vault;
 mod withdrawal;
 
+pub(crate) use account::PaymentRecord;
 pub use account::{Account, get_account_key};
 pub(crate) use member::Seats;
 pub use member::{MemberRecord, MemberStatus, StandingWatcher};
 pub use roster::Roster;
 pub(crate) use totals::Pool;
 pub use totals::Totals;
-pub(crate) use vault::{Assignment, SignerSet, VaultList, VaultOutput};
+pub(crate) use vault::{Assignment, Game, SignerSet, VaultList, VaultOutput};
 pub use vault::{ClaimRecord, VaultRecord, VaultStatus};
-pub(crate) use withdrawal::PayoutRecord;
+pub(crate) use withdrawal::{ConnectorSpend, ConnectorUse, PayoutRecord};
 pub use withdrawal::{PendingWithdrawal, RefundReason, WithdrawalId, WithdrawalState};

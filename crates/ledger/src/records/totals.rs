@@ -9,7 +9,7 @@ use tovana_protocol::Amount;
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct Totals {
     pub balances: Amount,
-    /// Members' stakes and standing watchers' bonds.
+    /// Members' stakes, standing watchers' bonds and locked channel bonds.
     pub stakes: Amount,
     /// Owed to nobody: forfeited stakes less rewards, and payments that named no payer.
     pub reserve: Amount,

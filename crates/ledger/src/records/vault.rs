@@ -8,6 +8,7 @@ use tovana_protocol::base::{OutputKey, Txid};
 use tovana_protocol::{Address, Amount, BaseHeight, Digest, Vault, VaultIndex};
 
 use crate::Origin;
+use crate::schedule::Progress;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -52,6 +53,15 @@ pub struct ClaimRecord {
     pub is_true: bool,
 }
 
+/// A game against a guilty claimant, whose verdict output is unspent.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Game {
+    pub claimant: Address,
+    pub challenger: Address,
+    /// The height of the Challenge.
+    pub height: BaseHeight,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum VaultList {
     Registered,
@@ -88,6 +98,11 @@ impl VaultStatus {
             Self::Assigned { claimant, .. } => Some(claimant),
             _ => None,
         }
+    }
+
+    /// Whether it is assigned, and the assignment has settled. An earlier Claim would be false.
+    pub fn is_claimable(&self, progress: &Progress) -> bool {
+        matches!(*self, Self::Assigned { origin, .. } if progress.has_settled(origin))
     }
 
     pub(crate) fn get_list(&self) -> Option<VaultList> {

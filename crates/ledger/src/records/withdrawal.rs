@@ -69,6 +69,22 @@ pub(crate) struct PayoutRecord {
     pub amount: Amount,
 }
 
+/// The withdrawal in which a sender named a connector.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ConnectorUse {
+    pub nonce: u64,
+    pub is_forced: bool,
+}
+
+/// What decides the withdrawals that name a spent connector.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ConnectorSpend {
+    pub txid: Txid,
+    /// The output at the index of the connector's input, if it has a key.
+    pub payment: Option<(OutputKey, Amount)>,
+    pub payer: Option<Address>,
+}
+
 impl PendingWithdrawal {
     /// Returns what the sender was debited: the amount and the fee.
     pub fn get_total(&self) -> Amount {

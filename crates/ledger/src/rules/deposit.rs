@@ -3,14 +3,16 @@
 
 use alloc::vec::Vec;
 
-use tovana_protocol::base::{OutPoint, TxOut};
+use tovana_protocol::base::{OutPoint, Transaction, TxOut};
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, DepositPurpose, Digest, Member, Vault, VaultCertificate, VaultIndex,
+    Address, Amount, DepositConflict, DepositPurpose, Digest, Member, Vault, VaultCertificate,
+    VaultIndex,
 };
 use tovana_state::Store;
 
 use crate::import::TaggedTransaction;
+use crate::ledger::Route;
 use crate::storage::{
     MEMBERS, NEXT_VAULT_INDEX, SIGNER_SETS, TOTALS, VAULT_LISTS, VAULT_OUTPUTS, VAULTS,
     VERIFIED_BATCHES,
@@ -41,10 +43,40 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         VAULT_OUTPUTS.set(self.store, &vault.outpoint, &VaultOutput::Registered(vault.index));
         NEXT_VAULT_INDEX
             .update(self.store, |next| *next = VaultIndex(vault.index.0 + 1).max(*next));
+        if self.config.rules.locks_stakes_at_registration() {
+            self.count_live_vault(&signer_set, 1);
+        }
         self.host.emit_event(Event::VaultRegistered { vault: vault.clone() });
         if is_deposited {
             self.credit_vault(record);
         }
+        Ok(())
+    }
+
+    /// A registration has no timeout, because a funded vault must always be credited.
+    pub(crate) fn cancel_registration(
+        &mut self,
+        conflict: &DepositConflict,
+        route: Route,
+    ) -> Result<(), LedgerError> {
+        let DepositConflict { vault_index, input, position, .. } = *conflict;
+        let VaultRecord { vault, signer_set, .. } = (self.store.get_vault(vault_index))
+            .filter(|record| record.status == VaultStatus::Registered)
+            .ok_or(LedgerError::VaultNotRegistered(vault_index))?;
+        let error = LedgerError::NoDepositConflict { vault_index, input };
+        let is_deposit_input = Transaction::decode(&conflict.deposit)
+            .is_ok_and(|it| it.compute_txid() == vault.outpoint.txid && it.spends_output(input));
+        if !is_deposit_input {
+            return Err(error);
+        }
+        let spender = self.read_proved_transaction(position, route)?;
+        if !spender.transaction.spends_output(input) || spender.get_txid() == vault.outpoint.txid {
+            return Err(error);
+        }
+        VAULTS.remove(self.store, &vault_index);
+        VAULT_LISTS.remove(self.store, VaultList::Registered, vault_index);
+        VAULT_OUTPUTS.remove(self.store, &vault.outpoint);
+        self.count_live_vault(&signer_set, -1);
         Ok(())
     }
 
@@ -71,8 +103,17 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
     fn check_vault(&mut self, vault: &Vault) -> Result<(), LedgerError> {
         let limit = self.config.parameters.max_vault_amount;
-        if vault.amount == Amount::ZERO || vault.amount > limit {
-            return Err(LedgerError::VaultAmountOutOfRange { amount: vault.amount, limit });
+        let mut minimum = self.config.rules.get_fees().min_vault_amount;
+        // The last part of what genesis lists may have any size.
+        if minimum == Amount::ZERO || !self.store.is_open() {
+            minimum = Amount(1);
+        }
+        if !(minimum..=limit).contains(&vault.amount) {
+            return Err(LedgerError::VaultAmountOutOfRange {
+                amount: vault.amount,
+                minimum,
+                limit,
+            });
         }
         if vault.index.0 >= VAULT_INDEX_COUNT {
             return Err(LedgerError::VaultIndexOutOfRange(vault.index));
@@ -149,7 +190,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
         VAULT_OUTPUTS.set(self.store, &vault.outpoint, &VaultOutput::Credited(vault.index));
         self.set_vault_status(&mut record, VaultStatus::Free);
-        self.count_live_vault(&record.signer_set, 1);
+        if !self.config.rules.locks_stakes_at_registration() {
+            self.count_live_vault(&record.signer_set, 1);
+        }
         self.host.emit_event(Event::DepositCredited { vault });
         if !was_funded && totals.is_funded() {
             self.host.emit_event(Event::LedgerOpened);
@@ -165,23 +208,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             amount
         });
         funded.unwrap_or_default()
-    }
-
-    /// Adds `change`, which is 1 or -1, to the live vaults of a signer set. Its members' records
-    /// change only when the set gains its first vault or loses its last.
-    pub(crate) fn count_live_vault(&mut self, signer_set: &Digest, change: i32) {
-        let Some(mut set) = SIGNER_SETS.get(self.store, signer_set) else { return };
-        let previous_count = set.live_vault_count;
-        set.live_vault_count = previous_count.saturating_add_signed(change);
-        SIGNER_SETS.set(self.store, signer_set, &set);
-        if previous_count == 0 || set.live_vault_count == 0 {
-            for signer in &set.signers {
-                MEMBERS.update(self.store, signer, |record| {
-                    let count = &mut record.live_signer_set_count;
-                    *count = count.saturating_add_signed(change);
-                });
-            }
-        }
     }
 }
 

@@ -1,26 +1,11 @@
-//! Members' operations: joining, leaving, endpoints, heartbeats and lease renewals.
-
-use alloc::vec::Vec;
+//! Members' operations: leaving, endpoints, heartbeats and lease renewals.
 
 use tovana_protocol::base::LeaseRenewal;
-use tovana_protocol::{
-    Address, Application, BaseHeight, Endpoint, MAX_COSIGNING_WATCHERS, MAX_ENDPOINT_BYTES, Role,
-};
+use tovana_protocol::{Address, BaseHeight, Endpoint, MAX_ENDPOINT_BYTES, Role};
 use tovana_state::Store;
 
-use crate::storage::{CLAIM_ROOTS, MEMBER_LIST, MEMBERS, MUSIG_KEYS, SEATS};
-use crate::{Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries, Seats};
-
-/// The most operators that may wait for a seat.
-pub const MAX_QUEUE_LENGTH: usize = 64;
-
-pub(crate) fn insert_member(store: &mut impl Store, record: &MemberRecord) {
-    let member = &record.member;
-    MEMBERS.set(store, &member.address, record);
-    MEMBER_LIST.push_back(store, (), member.address);
-    CLAIM_ROOTS.set(store, &member.claim_root, &member.address);
-    MUSIG_KEYS.set(store, &member.musig_key, &());
-}
+use crate::storage::{MEMBERS, POSTED_HEARTBEATS, SEATS};
+use crate::{Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Queries};
 
 pub(super) fn check_endpoint(endpoint: &Endpoint) -> Result<(), LedgerError> {
     let is_valid = |text: &str| {
@@ -46,90 +31,6 @@ pub(super) fn check_limit(
 }
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
-    pub(crate) fn queue_member(
-        &mut self,
-        sender: Address,
-        application: &Application,
-    ) -> Result<(), LedgerError> {
-        let member = &application.member;
-        self.check_application(&sender, application)?;
-        let mut seats = SEATS.get(self.store);
-        match member.role {
-            Role::Operator => {
-                check_limit("queued operators", seats.queued_operators.len(), MAX_QUEUE_LENGTH)?;
-                seats.queued_operators.push(sender);
-            }
-            Role::CosigningWatcher => {
-                self.check_watcher_approvals(application, &seats)?;
-                seats.queued_watchers.push(sender);
-            }
-        }
-        let stake = self.config.parameters.get_stake(member.role);
-        self.debit_account(&sender, stake, Pool::Stakes)?;
-
-        SEATS.set(self.store, &seats);
-        let (status, endpoint) = (MemberStatus::Queued, application.endpoint.clone());
-        let record = MemberRecord {
-            stake,
-            endpoint: Some(endpoint.clone()),
-            ..MemberRecord::new(member.clone(), status)
-        };
-        insert_member(self.store, &record);
-        self.host.emit_event(Event::MemberStatusChanged { address: sender, status });
-        self.host.emit_event(Event::EndpointAnnounced { address: sender, endpoint });
-        Ok(())
-    }
-
-    fn check_application(
-        &self,
-        sender: &Address,
-        application: &Application,
-    ) -> Result<(), LedgerError> {
-        let member = &application.member;
-        self.check_newcomer(sender)?;
-        check_endpoint(&application.endpoint)?;
-        let reason = if member.address != *sender {
-            "member.address is not the sender"
-        } else if MUSIG_KEYS.contains(self.store, &member.musig_key) {
-            "musig_key belongs to another member"
-        } else if CLAIM_ROOTS.contains(self.store, &member.claim_root) {
-            "claim_root belongs to another member"
-        } else if self.store.has_false_claim(&member.claim_root) {
-            "a false claim was made under claim_root"
-        } else if member.role == Role::Operator && !application.approvals.is_empty() {
-            "an operator takes no approvals"
-        } else {
-            return Ok(());
-        };
-        Err(LedgerError::InvalidApplication(reason))
-    }
-
-    pub(super) fn check_newcomer(&self, address: &Address) -> Result<(), LedgerError> {
-        let is_known = MEMBERS.contains(self.store, address)
-            || self.store.get_standing_watcher(address).is_some();
-        (!is_known).then_some(()).ok_or(LedgerError::AlreadyMember(*address))
-    }
-
-    fn check_watcher_approvals(
-        &mut self,
-        application: &Application,
-        seats: &Seats,
-    ) -> Result<(), LedgerError> {
-        let watcher_count = seats.cosigning_watchers.len() + seats.queued_watchers.len();
-        check_limit("cosigning watchers", watcher_count, MAX_COSIGNING_WATCHERS)?;
-        let height = self.store.get_imported_height();
-        let roster = super::seats::build_roster(self.store, &self.config.parameters, seats, height);
-        let signers: Vec<_> = application.approvals.iter().map(|(signer, _)| *signer).collect();
-        match roster.check_signers(&signers) {
-            // With no live watcher left, the operators alone must be able to add one.
-            Ok(()) | Err(LedgerError::NoWatcher) => {}
-            Err(error) => return Err(error),
-        }
-        let digest = application.member.compute_approval_digest(&self.config.network_id);
-        (application.approvals.iter())
-            .try_for_each(|(signer, signature)| self.check_signature(signer, &digest, signature))
-    }
-
     pub(crate) fn give_notice(&mut self, address: Address) -> Result<(), LedgerError> {
         let Some(record) = self.store.get_member(&address) else {
             return self.give_standing_notice(address);
@@ -177,9 +78,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let confirmations = self.config.parameters.confirmations;
         if let Some(height) = renewal.get_effective_height(block_height, confirmations)
             && let Some(record) = self.store.get_member(&renewal.watcher)
+            && self.advance_last_seen(record, renewal, height).is_ok()
+            && self.config.rules.protects_incumbents()
         {
-            // A stale or forged renewal is a no-op.
-            let _ = self.advance_last_seen(record, renewal, height);
+            POSTED_HEARTBEATS.set(self.store, &renewal.watcher, &height);
         }
     }
 

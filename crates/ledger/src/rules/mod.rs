@@ -1,17 +1,25 @@
 //! The rules, one topic a file. Each extends [`Ledger`](crate::Ledger).
 
+mod admission;
+mod challenge;
 mod claim;
 mod deposit;
+mod due_tasks;
 mod membership;
+mod payment;
+mod payout;
+mod proofs;
 mod repayment;
 mod seats;
 mod stake;
+mod stake_locks;
 mod standing_watcher;
 mod withdrawal;
 
+pub use admission::MAX_QUEUE_LENGTH;
+pub(crate) use admission::insert_member;
 pub use claim::judge_claim;
-pub use membership::MAX_QUEUE_LENGTH;
-pub(crate) use membership::insert_member;
+pub use payment::{FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS};
+pub use proofs::MAX_PROOFS_PER_HEIGHT;
 pub(crate) use seats::record_roster;
 pub use standing_watcher::MAX_STANDING_WATCHERS;
-pub use withdrawal::MAX_PROOFS_PER_HEIGHT;

@@ -42,6 +42,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             );
             let assignment = Assignment { claim_key: member.claim_key, origin };
             ASSIGNMENTS.set(self.store, &(member.claim_root, vault_index), &assignment);
+            self.start_assignment_lock(vault_index);
             self.host.emit_event(Event::VaultAssigned { vault_index, claimant, amount });
         }
         Ok(())
@@ -68,7 +69,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             }
             Ok(record)
         };
-        vault_indexes.iter().enumerate().map(check_vault).collect()
+        let results = vault_indexes.iter().enumerate().map(check_vault);
+        // Others can take a vault between the posting of a Redeem and its import.
+        let is_skipped = |result: &Result<_, _>| {
+            self.config.rules.skips_unavailable_vaults()
+                && matches!(result, Err(LedgerError::VaultNotFree(_)))
+        };
+        let vaults = results.filter(|it| !is_skipped(it)).collect::<Result<Vec<_>, _>>()?;
+        (!vaults.is_empty()).then_some(vaults).ok_or(LedgerError::VaultNotFree(vault_indexes[0]))
     }
 
     /// Returns `false` if `outpoint` is not a deposit.
@@ -80,7 +88,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         };
         VAULT_OUTPUTS.remove(self.store, &outpoint);
         let Some(record) = record else { return true };
-        self.count_live_vault(&record.signer_set, -1);
+        let signer_set = record.signer_set;
         match self.authenticate_repay(&record.vault, spender) {
             Some(claim) => {
                 self.close_claim(&claim.txid);
@@ -96,6 +104,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 self.write_off_vault(record);
             }
         }
+        self.count_live_vault(&signer_set, -1);
         true
     }
 
@@ -113,7 +122,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let Vault { index: vault_index, amount, .. } = record.vault;
         let rollover_fee = match record.status {
             VaultStatus::Assigned { is_rollover: true, .. } => {
-                self.pay_rollover_fee(&claimant, &record.signer_set)
+                self.pay_rollover_fee(&claimant, &record)
             }
             _ => Amount::ZERO,
         };
@@ -159,6 +168,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             }
             Some(list) => VAULT_LISTS.push_back(self.store, list, index),
             None => {}
+        }
+        if record.status.get_assignee().is_some() {
+            self.reset_assignment_lock(record);
         }
         record.status = status;
         VAULTS.set(self.store, &index, record);

@@ -1,18 +1,32 @@
 //! Seats, epochs and rosters.
 //!
-//! Seats change only during an import, so the roster of a base height does not depend on which
-//! operations ran around it. The committee changes only at a multiple of `epoch_length`.
+//! The roster of a base height is recorded at the end of its import. The committee changes only at
+//! a multiple of `epoch_length`.
 
 use alloc::vec::Vec;
 
-use tovana_protocol::{Address, BaseHeight, Committee, Digest, Domain, Parameters};
+use tovana_protocol::{
+    Address, BaseHeight, Committee, Digest, Domain, MAX_COSIGNING_WATCHERS, Parameters,
+};
 use tovana_state::{ReadStore, Store};
 
-use crate::storage::{ROSTERS, ROSTERS_BY_HEIGHT, SEATS};
+use crate::storage::{POSTED_HEARTBEATS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS};
 use crate::{Event, Host, Ledger, MemberRecord, MemberStatus, Queries, Roster, Seats};
 
 /// The smallest committee that tolerates a fault. A smaller genesis committee keeps its size.
 const MIN_COMMITTEE_SIZE: usize = 4;
+
+/// How many operators have a recent heartbeat, which decides what the others' silence means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Liveness {
+    /// The side chain runs, and silent operators yield their seats to newcomers.
+    Quorum,
+    /// It has halted, and a majority posts heartbeats on the base ledger. All silent operators lose
+    /// their seats, so that the others are a quorum.
+    Majority,
+    /// Nobody can be shown to be absent, so nobody loses a seat.
+    Outage,
+}
 
 pub(super) fn build_roster(
     store: &impl ReadStore,
@@ -59,7 +73,11 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 seats.cosigning_watchers.push(watcher);
             }
             if is_boundary {
+                self.distribute_fees(&seats);
                 self.retire_watchers(&mut seats, height);
+                if self.config.rules.frees_watcher_slots() {
+                    self.free_watcher_slots(&mut seats, height);
+                }
                 self.rotate_operators(&mut seats, height);
                 self.elect_committee(&mut seats);
             }
@@ -77,21 +95,47 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
     }
 
+    /// Releases the standing watchers whose notice has run out. If no cosigning seat is vacant,
+    /// also unseats the watcher that has been silent longest, and for longer than a forced exit takes.
+    fn free_watcher_slots(&mut self, seats: &mut Seats, height: BaseHeight) {
+        for watcher in self.store.list_standing_watchers() {
+            // It fails for every other standing watcher.
+            let _ = self.release_stake(watcher.address);
+        }
+        let watchers = self.read_members(&seats.cosigning_watchers);
+        if watchers.len() >= MAX_COSIGNING_WATCHERS
+            && let Some(record) = watchers.into_iter().min_by_key(|record| record.last_seen)
+            && height.count_blocks_since(record.last_seen)
+                > self.config.parameters.certificate_lifetime
+            && !record.has_live_lease(&self.config.parameters, height)
+        {
+            self.unseat_member(seats, record, height);
+        }
+    }
+
     /// Newcomers take vacant seats first, then those of leavers, then those of silent operators.
     ///
     /// One boundary seats at most as many as consensus tolerates faults, so newcomers that never
     /// start cannot halt it at once. A leaver goes without a successor only if nobody is queued.
     fn rotate_operators(&mut self, seats: &mut Seats, height: BaseHeight) {
         let seat_count = self.config.seat_count as usize;
-        let max_newcomer_count = (seat_count.saturating_sub(1) / 3).max(1);
+        let protects_incumbents = self.config.rules.protects_incumbents();
+        let incumbent_count = if protects_incumbents { seats.operators.len() } else { seat_count };
+        let max_newcomer_count = (incumbent_count.saturating_sub(1) / 3).max(1);
         let newcomer_count = seats.queued_operators.len().min(max_newcomer_count);
         let mut excess = (seats.operators.len() + newcomer_count).saturating_sub(seat_count);
         let is_queue_drained = newcomer_count == seats.queued_operators.len();
+        let mut min_size = self.get_min_committee_size();
+        if protects_incumbents {
+            min_size = min_size.max(3 * newcomer_count + 1);
+        }
 
-        let (leavers, others): (Vec<_>, Vec<_>) = (self.read_members(&seats.operators).into_iter())
-            .partition(|record| record.status == MemberStatus::Leaving);
+        let operators = self.read_members(&seats.operators);
+        let liveness = self.assess_liveness(&operators, height);
+        let (leavers, others): (Vec<_>, Vec<_>) =
+            operators.into_iter().partition(|record| record.status == MemberStatus::Leaving);
         for leaver in leavers {
-            let has_spare = seats.operators.len() + newcomer_count > self.get_min_committee_size();
+            let has_spare = seats.operators.len() + newcomer_count > min_size;
             if excess > 0 || (is_queue_drained && has_spare) {
                 excess = excess.saturating_sub(1);
                 self.unseat_member(seats, leaver, height);
@@ -100,13 +144,39 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let silence_timeout = self.config.parameters.silence_timeout;
         let is_silent =
             |it: &MemberRecord| height.count_blocks_since(it.last_seen) > silence_timeout;
-        for record in others.into_iter().filter(is_silent).take(excess) {
+        let max_eviction_count = match liveness {
+            Liveness::Quorum => excess,
+            Liveness::Majority => usize::MAX,
+            Liveness::Outage => 0,
+        };
+        for record in others.into_iter().filter(is_silent).take(max_eviction_count) {
             self.unseat_member(seats, record, height);
         }
-        let vacancy_count = seat_count.saturating_sub(seats.operators.len());
+        let mut vacancy_count = seat_count.saturating_sub(seats.operators.len());
+        if liveness == Liveness::Majority {
+            // The limit on newcomers counted the evicted operators as incumbents.
+            vacancy_count = 0;
+        }
         for newcomer in seats.queued_operators.drain(..newcomer_count.min(vacancy_count)) {
             self.seat_member(&newcomer, height);
             seats.operators.push(newcomer);
+        }
+    }
+
+    fn assess_liveness(&self, operators: &[MemberRecord], height: BaseHeight) -> Liveness {
+        let timeout = self.config.parameters.silence_timeout / 2;
+        let is_recent = |seen: &BaseHeight| height.count_blocks_since(*seen) <= timeout;
+        let absent_count = operators.iter().filter(|it| !is_recent(&it.last_seen)).count();
+        if !self.config.rules.protects_incumbents()
+            || absent_count <= operators.len().saturating_sub(1) / 3
+        {
+            return Liveness::Quorum;
+        }
+        let posted_heights =
+            operators.iter().filter_map(|it| POSTED_HEARTBEATS.get(self.store, &it.member.address));
+        match 2 * posted_heights.filter(is_recent).count() > operators.len() {
+            true => Liveness::Majority,
+            false => Liveness::Outage,
         }
     }
 

@@ -1,39 +1,49 @@
 //! Stakes: slashing, charges and release.
 //!
 //! A member can cause its own stake to be charged, for example by challenging an accomplice. So
-//! charges stop at the retained half, and a false claim always has that much to forfeit.
+//! charges stop at a floor, and a false claim always has that much to forfeit.
 
 use alloc::vec::Vec;
 
-use tovana_protocol::{Address, Amount, BaseHeight, Digest, Parameters};
+use tovana_protocol::{Address, Amount, BaseHeight, Equivocation, Parameters, Role};
 use tovana_state::Store;
 
+use crate::era::StakeLevels;
 use crate::storage::{MEMBERS, SEATS, TOTALS};
-use crate::{Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries};
+use crate::{
+    Config, Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries,
+    VaultRecord,
+};
 
 impl MemberRecord {
     /// Returns what [`Action::ReleaseStake`](tovana_protocol::Action::ReleaseStake) would release
     /// at the imported height `height`, or why it would fail.
     pub fn get_releasable_stake(
         &self,
-        parameters: &Parameters,
+        config: &Config,
         height: BaseHeight,
     ) -> Result<Amount, LedgerError> {
         let MemberStatus::Left { height: left_height } = self.status else {
             return Err(LedgerError::WrongStatus(self.status));
         };
-        check_release_delay(parameters, left_height, height)?;
-        if self.assignment_count > 0 {
+        check_release_delay(&config.parameters, left_height, height)?;
+        // With a timeout, the leaver's own assignments count only as live vaults.
+        let lock_blocks = config.rules.get_assignment_lock_blocks(&config.parameters);
+        if self.assignment_count > 0 && lock_blocks.is_none() {
             return Err(LedgerError::ClaimsUnresolved(self.assignment_count));
         }
         let retained = match self.live_signer_set_count {
             0 => Amount::ZERO,
-            _ => self.get_retained_stake(parameters).min(self.stake),
+            _ => self.get_stake_levels(config).retained.min(self.stake),
         };
         match self.stake.saturating_sub(retained) {
             Amount::ZERO => Err(LedgerError::NothingToRelease { retained }),
             amount => Ok(amount),
         }
+    }
+
+    fn get_stake_levels(&self, config: &Config) -> StakeLevels {
+        config.rules.get_stake_levels(config.parameters.get_stake(self.member.role))
     }
 }
 
@@ -51,7 +61,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     pub(crate) fn release_stake(&mut self, address: Address) -> Result<(), LedgerError> {
         let amount = if let Some(mut record) = self.store.get_member(&address) {
             let height = self.store.get_imported_height();
-            let amount = record.get_releasable_stake(&self.config.parameters, height)?;
+            let amount = record.get_releasable_stake(self.config, height)?;
             record.stake = record.stake.saturating_sub(amount);
             MEMBERS.set(self.store, &address, &record);
             amount
@@ -60,6 +70,27 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         };
         self.credit_account(&address, amount, Pool::Stakes);
         self.host.emit_event(Event::StakeReleased { address, amount });
+        Ok(())
+    }
+
+    pub(crate) fn slash_equivocator(&mut self, evidence: &Equivocation) -> Result<(), LedgerError> {
+        let &Equivocation { operator, epoch, view, ref votes } = evidence;
+        let record = (self.store.get_member(&operator))
+            .filter(|record| record.member.role == Role::Operator)
+            .ok_or(LedgerError::NotAMember(operator))?;
+        if record.status == MemberStatus::Slashed {
+            return Err(LedgerError::WrongStatus(record.status));
+        }
+        if !votes[0].0.conflicts_with(&votes[1].0) {
+            return Err(LedgerError::NoEquivocation);
+        }
+        for (vote, signature) in votes {
+            let message = vote.build_message(&self.config.network_id, epoch, view);
+            if !self.host.verify_signature(&operator, &message, signature) {
+                return Err(LedgerError::InvalidSignature(operator));
+            }
+        }
+        self.slash_members(&[operator]);
         Ok(())
     }
 
@@ -74,7 +105,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             };
             let amount = core::mem::take(&mut record.stake);
             let unfunded_stake = core::mem::take(&mut record.unfunded_stake);
-            record.reward_budget = amount;
+            record.reward_budget =
+                amount.saturating_sub(record.get_stake_levels(self.config).burned);
             totals.move_funds(Pool::Stakes, Pool::Reserve, amount);
             totals.unfunded_stakes = totals.unfunded_stakes.saturating_sub(unfunded_stake);
             seats.remove(&address);
@@ -98,19 +130,22 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     /// Charges the vault's departed signers equally, and returns what they could pay.
-    pub(crate) fn pay_rollover_fee(&mut self, claimant: &Address, signer_set: &Digest) -> Amount {
-        let leavers: Vec<_> = (self.store.get_signers(signer_set).into_iter())
+    pub(crate) fn pay_rollover_fee(&mut self, claimant: &Address, record: &VaultRecord) -> Amount {
+        let leavers: Vec<_> = (self.store.get_signers(&record.signer_set).into_iter())
             .filter_map(|signer| self.store.get_member(&signer))
             .filter(|record| matches!(record.status, MemberStatus::Left { .. }))
             .map(|record| record.member.address)
             .collect();
-        let fee = self.config.parameters.rollover_fee;
+        let fee = self
+            .config
+            .rules
+            .limit_reward(self.config.parameters.rollover_fee, record.vault.amount);
         // A leaver that redeems must not drain its own retained stake through the fee.
         if leavers.contains(claimant) {
             return Amount::ZERO;
         }
         self.pay_from_stakes(claimant, fee, &leavers, |ledger, leaver, share| {
-            ledger.take_stake(leaver, share, |_| Amount::ZERO)
+            ledger.take_stake(leaver, share, |levels| levels.rollover_floor)
         })
     }
 
@@ -132,18 +167,18 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
     /// Takes up to `amount` from a member's record, and returns it for the caller to credit.
     pub(crate) fn take_unretained_stake(&mut self, address: &Address, amount: Amount) -> Amount {
-        let parameters = &self.config.parameters;
-        self.take_stake(address, amount, |record| record.get_retained_stake(parameters))
+        self.take_stake(address, amount, |levels| levels.charge_floor)
     }
 
     fn take_stake(
         &mut self,
         address: &Address,
         amount: Amount,
-        get_floor: impl FnOnce(&MemberRecord) -> Amount,
+        get_floor: impl FnOnce(StakeLevels) -> Amount,
     ) -> Amount {
         let taken = MEMBERS.update(self.store, address, |record| {
-            let taken = record.stake.saturating_sub(get_floor(record)).min(amount);
+            let floor = get_floor(record.get_stake_levels(self.config));
+            let taken = record.stake.saturating_sub(floor).min(amount);
             record.stake = record.stake.saturating_sub(taken);
             taken
         });

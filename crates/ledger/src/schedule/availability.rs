@@ -3,12 +3,13 @@
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use tovana_protocol::base::{DemandGrant, PostedSegments, Transaction, TxOut, WatcherDemand};
+use tovana_protocol::base::{DemandGrant, PostedSegments, Tag, Transaction, TxOut, WatcherDemand};
 use tovana_protocol::{Address, Amount, Digest, Parameters, Segment, Signature};
 use tovana_state::{Key, ReadStore, Store};
 
 use super::records::{RecordKey, Schedule};
 use super::{Availability, BlockContext, CheckpointRecord, ScheduleError, get_checkpoint};
+use crate::Rules;
 
 /// The segment bytes that fit in a transaction next to its proof, inputs and change.
 pub const MAX_POST_BYTES: usize = 390_000;
@@ -16,13 +17,40 @@ pub const MAX_POST_BYTES: usize = 390_000;
 pub const MAX_POST_SEGMENTS: usize = 1_024;
 pub const MAX_POST_OPERATIONS: usize = 8_192;
 
+/// The most checkpoints that one demand covers if settlement is metered.
+pub const MAX_DEMANDED_CHECKPOINTS: usize = 256;
+/// A header's size is only the quorum's statement, so a capped price counts at most this many posts.
+const MAX_PRICED_POSTS: u64 = 100;
+
 const WORD_BITS: u64 = u128::BITS as u64;
 
+/// What a paid demand must spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DemandPrice {
+    /// To the checkpoint's poster, in the first output.
+    pub payment: Amount,
+    /// In the tag's output.
+    pub burn: Amount,
+}
+
 impl CheckpointRecord {
-    /// Returns what a paid demand pays to the poster. It burns the same amount.
-    pub fn compute_demand_price(&self, parameters: &Parameters) -> Amount {
+    pub fn compute_demand_price(&self, rules: &Rules, parameters: &Parameters) -> DemandPrice {
         let post_count = self.get_data_weight().div_ceil(MAX_POST_BYTES as u64);
-        Amount(parameters.demand_price.0.saturating_mul(post_count))
+        let price_posts = |count| Amount(parameters.demand_price.0.saturating_mul(count));
+        if rules.caps_demand_price() {
+            DemandPrice {
+                payment: Amount::ZERO,
+                burn: price_posts(post_count.min(MAX_PRICED_POSTS)),
+            }
+        } else {
+            DemandPrice { payment: price_posts(post_count), burn: price_posts(post_count) }
+        }
+    }
+
+    /// Returns the first and the last output of a paid demand.
+    pub fn build_demand_outputs(&self, price: DemandPrice) -> [TxOut; 2] {
+        let tag = Tag::PaidDemand { checkpoint_index: self.index }.to_output();
+        [TxOut::to_key(self.poster_key, price.payment), TxOut { amount: price.burn, ..tag }]
     }
 
     /// Returns the indexes of the posted segments, if they are part of this checkpoint.
@@ -37,14 +65,18 @@ impl CheckpointRecord {
         let start = post.first_segment_index;
         let leaves: Vec<_> = post.segments.iter().map(Segment::compute_digest).collect();
         let root = post.proof.compute_root(start, &leaves, self.segment_count);
-        if !self.get_segment_range().contains(&start) || root != Some(self.log_root) {
+        let range = self.get_segment_range();
+        let has_other_prefix = start == range.start && !post.proof.has_prefix(&self.start.log);
+        if !range.contains(&start) || root != Some(self.log_root) || has_other_prefix {
             return Err(ScheduleError::WrongSegments(start));
         }
         Ok(start..start + segment_count as u64)
     }
 
-    fn is_demandable(&self, block: &BlockContext) -> bool {
+    fn is_demandable(&self, rules: &Rules, block: &BlockContext) -> bool {
+        let is_replaceable = rules.admits_racing_checkpoints() && block.height == self.height;
         self.availability == Availability::NotDemanded
+            && !is_replaceable
             && block.height < self.get_window_end(block.parameters)
     }
 
@@ -92,9 +124,12 @@ pub(super) fn accept_watcher_demand(
 ) -> Result<(), ScheduleError> {
     let digest = demand.compute_signed_digest(block.network_id);
     authenticate_watcher(store, &demand.watcher, &digest, &demand.signature, verify_signature)?;
-    let pending = Schedule::load(store).checkpoints.to_range();
-    for index in pending.filter(|index| (demand.first_index..=demand.last_index).contains(index)) {
-        if let Some(checkpoint) = find_demandable(store, block, index) {
+    let schedule = Schedule::load(store);
+    let limit =
+        if schedule.rules.meters_settlement() { MAX_DEMANDED_CHECKPOINTS } else { usize::MAX };
+    let is_named = |index: &u64| (demand.first_index..=demand.last_index).contains(index);
+    for index in schedule.checkpoints.to_range().filter(is_named).take(limit) {
+        if let Some(checkpoint) = find_demandable(store, &schedule, block, index) {
             checkpoint.open_demand(store);
         }
     }
@@ -107,12 +142,15 @@ pub(super) fn accept_paid_demand(
     transaction: &Transaction,
     index: u64,
 ) -> Result<(), ScheduleError> {
-    let checkpoint =
-        find_demandable(store, block, index).ok_or(ScheduleError::NotDemandable(index))?;
-    let price = checkpoint.compute_demand_price(block.parameters);
-    let pays_poster = |output: &TxOut| output.get_key() == Some(checkpoint.poster_key);
+    let schedule = Schedule::load(store);
+    let checkpoint = find_demandable(store, &schedule, block, index)
+        .ok_or(ScheduleError::NotDemandable(index))?;
+    let price = checkpoint.compute_demand_price(&schedule.rules, block.parameters);
+    let pays_poster = |output: &TxOut| {
+        output.get_key() == Some(checkpoint.poster_key) && output.amount >= price.payment
+    };
     match transaction.outputs.as_slice() {
-        [payment, .., tag] if pays_poster(payment) && payment.amount.min(tag.amount) >= price => {
+        [payment, .., tag] if pays_poster(payment) && tag.amount >= price.burn => {
             checkpoint.open_demand(store);
             Ok(())
         }
@@ -122,10 +160,13 @@ pub(super) fn accept_paid_demand(
 
 fn find_demandable(
     store: &impl ReadStore,
+    schedule: &Schedule,
     block: &BlockContext,
     index: u64,
 ) -> Option<CheckpointRecord> {
-    get_checkpoint(store, index).filter(|checkpoint| checkpoint.is_demandable(block))
+    CheckpointRecord::load(store, index).filter(|it| {
+        index >= schedule.checkpoints.start && it.is_demandable(&schedule.rules, block)
+    })
 }
 
 pub(super) fn accept_post(

@@ -6,12 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Checkpoint, OutputKey};
 use tovana_protocol::merkle::Accumulator;
 use tovana_protocol::{Address, BaseHeight, Digest, Header, Parameters, SideHeight, Signature};
-use tovana_state::Store;
+use tovana_state::{ReadStore, Store};
 
+use super::meter::Meter;
 use super::records::{RecordKey, Schedule};
-use super::{BlockContext, MAX_POST_BYTES, MAX_POST_SEGMENTS, ScheduleError, get_checkpoint};
+use super::{BlockContext, MAX_POST_BYTES, MAX_POST_SEGMENTS, Mode, ScheduleError};
 
-/// A larger checkpoint carries over to the next base height.
+/// Each segment also counts for its share of a post, so that small segments are not underweighted.
+pub const SEGMENT_WEIGHT: u64 = (MAX_POST_BYTES / MAX_POST_SEGMENTS) as u64;
+/// If settlement is not metered, a larger checkpoint carries over to the next base height.
 pub const MAX_SEGMENTS_PER_HEIGHT: u64 = 1 << 16;
 /// Bounds the work of one demand and of one voiding.
 const MAX_PENDING_CHECKPOINTS: u64 = 4_096;
@@ -52,6 +55,12 @@ pub struct CheckpointRecord {
     pub availability: Availability,
 }
 
+pub(super) enum Status {
+    Waiting,
+    Due,
+    Void,
+}
+
 impl CheckpointRecord {
     pub fn get_segment_range(&self) -> Range<u64> {
         self.start.log.get_leaf_count()..self.segment_count
@@ -72,15 +81,30 @@ impl CheckpointRecord {
         self.get_window_end(parameters).add_blocks(parameters.max_availability_delay)
     }
 
+    pub(super) fn get_status(&self, parameters: &Parameters, height: BaseHeight) -> Status {
+        match self.availability {
+            Availability::Demanded { .. } if height > self.get_posting_deadline(parameters) => {
+                Status::Void
+            }
+            Availability::Demanded { .. } => Status::Waiting,
+            _ if height >= self.get_window_end(parameters) => Status::Due,
+            _ => Status::Waiting,
+        }
+    }
+
+    /// A metered schedule also returns void checkpoints.
+    pub(super) fn load(store: &impl ReadStore, index: u64) -> Option<Self> {
+        store.get(&RecordKey::Checkpoint(index).to_key())
+    }
+
     pub(super) fn save(&self, store: &mut impl Store) {
         store.put(RecordKey::Checkpoint(self.index).to_key(), self);
     }
 }
 
-/// Each segment also counts for its share of a post, so that small segments are not underweighted.
-pub(super) fn weigh_log(header: &Header) -> u64 {
-    let segment_weight = (MAX_POST_BYTES / MAX_POST_SEGMENTS) as u64;
-    header.byte_count.saturating_add(header.segment_count.saturating_mul(segment_weight))
+/// Returns the [`LogPosition::weight`] that `header` declares.
+pub fn weigh_log(header: &Header) -> u64 {
+    header.byte_count.saturating_add(header.segment_count.saturating_mul(SEGMENT_WEIGHT))
 }
 
 pub(super) fn admit(
@@ -92,10 +116,26 @@ pub(super) fn admit(
     let mut schedule = Schedule::load(store);
     let end = schedule.check_checkpoint(block, checkpoint)?;
     let certified = &checkpoint.certified_header;
+    let last_index = schedule.checkpoints.to_range().next_back();
+    let previous = last_index
+        .filter(|_| schedule.rules.admits_racing_checkpoints())
+        .and_then(|index| CheckpointRecord::load(store, index));
+    // With no check of the prefix, anyone could otherwise replay a long fork that was abandoned.
+    if previous.as_ref().is_some_and(|it| it.imported_height > certified.header.base_height) {
+        return Err(ScheduleError::NotAnExtension {
+            segment_count: certified.header.segment_count,
+        });
+    }
     certified.verify_with(block.network_id, &checkpoint.committee, verify_signature)?;
 
+    let added_weight = end.weight - schedule.admitted.weight;
+    // The checkpoints of one block share a window, so a longer one replaces the previous one.
+    let (index, start) = match previous.filter(|previous| previous.height == block.height) {
+        Some(replaced) => (replaced.index, replaced.start),
+        None => (schedule.checkpoints.end, schedule.admitted),
+    };
     let record = CheckpointRecord {
-        index: schedule.checkpoints.end,
+        index,
         height: block.height,
         segment_count: certified.header.segment_count,
         log_root: certified.header.log_root,
@@ -103,13 +143,17 @@ pub(super) fn admit(
         imported_height: certified.header.base_height,
         poster_key: checkpoint.poster_key,
         availability: Availability::NotDemanded,
-        start: core::mem::replace(&mut schedule.admitted, end),
+        start,
     };
     record.save(store);
-    schedule.checkpoints.end += 1;
+    schedule.admitted = end;
+    schedule.checkpoints.end = index + 1;
     schedule.last_checkpoint_height = block.height;
     schedule.observe_resumption(record.imported_height);
     schedule.save(store);
+    if let Some(meter) = Meter::load(store) {
+        meter.charge_checkpoint(&schedule, store, &record, added_weight);
+    }
     Ok(())
 }
 
@@ -121,21 +165,22 @@ impl Schedule {
         checkpoint: &Checkpoint,
     ) -> Result<LogPosition, ScheduleError> {
         let (header, start) = (&checkpoint.certified_header.header, &self.admitted);
-        if self.last_checkpoint_height == block.height {
+        let admits_races = self.rules.admits_racing_checkpoints();
+        if self.last_checkpoint_height == block.height && !admits_races {
             return Err(ScheduleError::SecondCheckpoint(block.height));
         }
         if self.checkpoints.end - self.checkpoints.start >= MAX_PENDING_CHECKPOINTS {
             return Err(ScheduleError::TooManyCheckpoints(MAX_PENDING_CHECKPOINTS));
         }
-        let (actual, expected) = (checkpoint.committee.compute_digest(), start.next_committee);
-        if actual != expected {
-            return Err(ScheduleError::WrongCommittee { actual, expected });
-        }
+        self.check_committee(block, checkpoint)?;
         if header.base_height >= block.height {
             return Err(ScheduleError::FutureImport(header.base_height));
         }
         let (segment_count, weight) = (header.segment_count, weigh_log(header));
-        let log = (checkpoint.extension.apply(&start.log, segment_count))
+        // A poster cannot know which checkpoint will precede its own. So era 2 checks the prefix
+        // with the data: a log with another prefix cannot be posted, and a demand voids it.
+        let prefix = if admits_races { &Accumulator::default() } else { &start.log };
+        let log = (checkpoint.extension.apply(prefix, segment_count))
             .filter(|log| log.compute_root() == header.log_root)
             .filter(|_| segment_count > start.log.get_leaf_count() && weight > start.weight)
             .ok_or(ScheduleError::NotAnExtension { segment_count })?;
@@ -148,6 +193,34 @@ impl Schedule {
         Ok(LogPosition { log, weight, side_height, next_committee })
     }
 
+    /// The previous header names the committee. Once forced imports have reached the tip, the
+    /// ledger knows the current one. That one may then take over, and the named one counts only
+    /// if its voters are more than a third of the current one.
+    fn check_committee(
+        &self,
+        block: &BlockContext,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), ScheduleError> {
+        let (actual, mut expected) =
+            (checkpoint.committee.compute_digest(), self.admitted.next_committee);
+        if self.rules.lets_ledger_committee_resume()
+            && matches!(self.progress.mode, Mode::Forced { .. })
+            && self.progress.forced_height.next() == block.height
+            && let Some(current) = block.ledger_committee
+        {
+            let (signers, operators) =
+                (checkpoint.committee.get_operators(), current.get_operators());
+            let votes = checkpoint.certified_header.certificate.votes.iter();
+            let voters = votes.filter_map(|(index, _)| signers.get(usize::from(*index)));
+            let current_count =
+                voters.filter(|voter| operators.binary_search(voter).is_ok()).count();
+            if actual != expected || current_count <= operators.len() - current.get_quorum() {
+                expected = current.compute_digest();
+            }
+        }
+        (actual == expected).then_some(()).ok_or(ScheduleError::WrongCommittee { actual, expected })
+    }
+
     /// Settles or voids the oldest pending checkpoint if it is due. At most one settles at a
     /// height, which is also the rate at which they are admitted.
     pub(super) fn advance_first_checkpoint(
@@ -155,22 +228,32 @@ impl Schedule {
         store: &mut impl Store,
         parameters: &Parameters,
     ) {
-        let Some(checkpoint) = get_checkpoint(store, self.checkpoints.start) else { return };
-        if let Availability::Demanded { .. } = checkpoint.availability {
-            if self.progress.height > checkpoint.get_posting_deadline(parameters) {
+        let Some(checkpoint) = CheckpointRecord::load(store, self.checkpoints.start) else {
+            return;
+        };
+        let reachable_count = self.progress.segment_count + MAX_SEGMENTS_PER_HEIGHT;
+        match checkpoint.get_status(parameters, self.progress.height) {
+            Status::Waiting => {}
+            Status::Due if reachable_count < checkpoint.segment_count => {
+                self.progress.segment_count = reachable_count;
+            }
+            Status::Due => self.settle_checkpoint(store, &checkpoint),
+            Status::Void => {
                 self.admitted = checkpoint.start;
                 self.remove_checkpoints(store, self.checkpoints.end);
             }
-        } else if self.progress.height >= checkpoint.get_window_end(parameters) {
-            let progress = &mut self.progress;
-            progress.segment_count =
-                checkpoint.segment_count.min(progress.segment_count + MAX_SEGMENTS_PER_HEIGHT);
-            if progress.segment_count == checkpoint.segment_count {
-                progress.covered_height = progress.covered_height.max(checkpoint.imported_height);
-                self.settled_weight = checkpoint.weight;
-                self.remove_checkpoints(store, checkpoint.index + 1);
-            }
         }
+    }
+
+    pub(super) fn settle_checkpoint(
+        &mut self,
+        store: &mut impl Store,
+        checkpoint: &CheckpointRecord,
+    ) {
+        self.progress.segment_count = checkpoint.segment_count;
+        self.progress.covered_height = self.progress.covered_height.max(checkpoint.imported_height);
+        self.settled_weight = checkpoint.weight;
+        self.remove_checkpoints(store, checkpoint.index + 1);
     }
 
     fn remove_checkpoints(&mut self, store: &mut impl Store, end_index: u64) {

@@ -1,6 +1,8 @@
 //! Why a tag has no effect, and why receipts are suspended.
 
-use tovana_protocol::{Address, Amount, BaseHeight, CertificateError, Digest, SegmentError};
+use tovana_protocol::{Address, BaseHeight, CertificateError, Digest, SegmentError};
+
+use super::DemandPrice;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ScheduleError {
@@ -22,8 +24,8 @@ pub enum ScheduleError {
     NotAWatcher(Address),
     #[error("checkpoint {0} is not pending, already demanded, or past its availability window")]
     NotDemandable(u64),
-    #[error("demand for checkpoint {index} must pay {price} to its poster and burn as much")]
-    UnderpaidDemand { index: u64, price: Amount },
+    #[error("demand for checkpoint {index} must pay {} to its poster and burn {}", price.payment, price.burn)]
+    UnderpaidDemand { index: u64, price: DemandPrice },
     #[error("checkpoint {0} has no open demand")]
     NotDemanded(u64),
     #[error("post has {segment_count} segments and {operation_count} operations, over the limit")]

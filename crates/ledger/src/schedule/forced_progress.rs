@@ -39,11 +39,7 @@ pub(super) fn record_posted_operation(store: &mut impl Store, height: BaseHeight
 }
 
 impl Schedule {
-    pub(super) fn advance_forced_progress(
-        &mut self,
-        store: &mut impl Store,
-        parameters: &Parameters,
-    ) {
+    pub(super) fn remove_covered_heights(&mut self, store: &mut impl Store) {
         while self
             .get_oldest_posted_height(store)
             .is_some_and(|posted| posted <= self.progress.covered_height)
@@ -51,6 +47,14 @@ impl Schedule {
             store.remove(&RecordKey::PostedHeight(self.posted_heights.start).to_key());
             self.posted_heights.start += 1;
         }
+    }
+
+    /// Starts forced progress if it is due, and returns the last block that this height may force.
+    pub(super) fn advance_forced_progress(
+        &mut self,
+        store: &impl ReadStore,
+        parameters: &Parameters,
+    ) -> BaseHeight {
         let deadline = self.get_inclusion_deadline(store, parameters);
         let progress = &mut self.progress;
         if progress.mode == Mode::Normal && progress.height >= deadline {
@@ -62,7 +66,12 @@ impl Schedule {
             Mode::Resuming { until } => until,
         });
         let reachable_height = progress.forced_height.add_blocks(MAX_FORCED_IMPORTS_PER_HEIGHT);
-        progress.forced_height = progress.covered_height.min(reachable_height);
+        progress.covered_height.min(reachable_height)
+    }
+
+    /// Ends forced progress if the imports have reached a resumption.
+    pub(super) fn complete_resumption(&mut self) {
+        let progress = &mut self.progress;
         if matches!(progress.mode, Mode::Resuming { until } if progress.forced_height >= until) {
             progress.mode = Mode::Normal;
             progress.resumed_at = Some(progress.height);

@@ -10,12 +10,14 @@
 //!                                   └─ max_availability_delay too ─► void, with its successors
 //! ```
 //!
-//! For each height, call [`begin_block`] and then [`observe_tag`] for each tagged transaction.
+//! For each height, call [`begin_block`]. Then call [`meter_transaction`] for each transaction, and
+//! [`observe_tag`] for each tagged one.
 
 mod availability;
 mod checkpoint;
 mod error;
 mod forced_progress;
+mod meter;
 mod packing;
 #[cfg(any(test, feature = "testkit"))]
 mod quorum;
@@ -27,16 +29,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::{
-    Address, BaseHeight, Genesis, Header, NetworkId, Parameters, Role, Signature,
+    Address, BaseHeight, Committee, Genesis, Header, NetworkId, Parameters, Role, Signature,
 };
 use tovana_state::{ReadStore, Store};
 
 pub use self::availability::{
-    MAX_POST_BYTES, MAX_POST_OPERATIONS, MAX_POST_SEGMENTS, has_free_demands, is_segment_posted,
+    DemandPrice, MAX_DEMANDED_CHECKPOINTS, MAX_POST_BYTES, MAX_POST_OPERATIONS, MAX_POST_SEGMENTS,
+    has_free_demands, is_segment_posted,
 };
-pub use self::checkpoint::{Availability, CheckpointRecord, LogPosition, MAX_SEGMENTS_PER_HEIGHT};
+pub use self::checkpoint::{
+    Availability, CheckpointRecord, LogPosition, MAX_SEGMENTS_PER_HEIGHT, SEGMENT_WEIGHT, weigh_log,
+};
 pub use self::error::{ScheduleError, Suspension};
 pub use self::forced_progress::{MAX_FORCED_IMPORTS_PER_HEIGHT, Mode};
+use self::meter::Meter;
+pub use self::meter::{Grant, Workload, get_workload, meter_transaction, sum_import_costs};
 pub use self::packing::pack_post;
 #[cfg(any(test, feature = "testkit"))]
 pub use self::quorum::Quorum;
@@ -86,10 +93,12 @@ pub struct BlockContext<'a> {
     pub network_id: &'a NetworkId,
     pub parameters: &'a Parameters,
     pub height: BaseHeight,
+    /// The committee of the caller's ledger. Only a checkpoint needs it.
+    pub ledger_committee: Option<&'a Committee>,
 }
 
 pub fn initialize(store: &mut impl Store, genesis: &Genesis) {
-    Schedule::new(genesis.get_committee().compute_digest()).save(store);
+    Schedule::new(genesis).save(store);
     for watcher in genesis.list_members(Role::CosigningWatcher) {
         store.set(RecordKey::Watcher(watcher.address).to_key(), &[]);
     }
@@ -103,8 +112,14 @@ pub fn begin_block(
 ) -> Progress {
     let mut schedule = Schedule::load(store);
     schedule.progress.height = height;
-    schedule.advance_forced_progress(store, parameters);
-    schedule.advance_first_checkpoint(store, parameters);
+    if schedule.rules.meters_settlement() {
+        meter::advance_schedule(&mut schedule, store, parameters);
+    } else {
+        schedule.remove_covered_heights(store);
+        schedule.progress.forced_height = schedule.advance_forced_progress(store, parameters);
+        schedule.complete_resumption();
+        schedule.advance_first_checkpoint(store, parameters);
+    }
     schedule.save(store);
     schedule.progress
 }
@@ -148,6 +163,13 @@ pub fn get_admitted_position(store: &impl ReadStore) -> LogPosition {
     Schedule::load(store).admitted
 }
 
+/// Returns the end of the last checkpoint that has fully settled.
+pub fn get_settled_position(store: &impl ReadStore) -> LogPosition {
+    let schedule = Schedule::load(store);
+    CheckpointRecord::load(store, schedule.checkpoints.start)
+        .map_or(schedule.admitted, |it| it.start)
+}
+
 /// Returns the height of the last admitted checkpoint, even if it is void, or else 0.
 pub fn get_last_checkpoint_height(store: &impl ReadStore) -> BaseHeight {
     Schedule::load(store).last_checkpoint_height
@@ -155,12 +177,13 @@ pub fn get_last_checkpoint_height(store: &impl ReadStore) -> BaseHeight {
 
 /// Returns the checkpoints that are neither void nor fully executed, oldest first.
 pub fn list_pending_checkpoints(store: &impl ReadStore) -> impl Iterator<Item = CheckpointRecord> {
-    Schedule::load(store).checkpoints.to_range().filter_map(|index| get_checkpoint(store, index))
+    Schedule::load(store).checkpoints.to_range().filter_map(|it| CheckpointRecord::load(store, it))
 }
 
 /// Returns a pending checkpoint.
 pub fn get_checkpoint(store: &impl ReadStore, index: u64) -> Option<CheckpointRecord> {
-    store.get(&RecordKey::Checkpoint(index).to_key())
+    CheckpointRecord::load(store, index)
+        .filter(|_| index >= Schedule::load(store).checkpoints.start)
 }
 
 /// Says whether a block after `header` is certain to settle before any forced import, and could
@@ -174,17 +197,21 @@ pub fn check_receipts_allowed(
     if schedule.progress.mode != Mode::Normal {
         return Err(Suspension::ForcedProgress);
     }
+    let weight = weigh_log(header);
+    let execution_heights = Meter::load(store)
+        .map_or(0, |meter| meter.count_execution_heights(&schedule, store, weight));
     let checkpoint_slack = parameters.availability_window / 4;
     let latest_settlement = (schedule.progress.height.add_blocks(checkpoint_slack))
         .add_blocks(parameters.availability_window)
-        .add_blocks(parameters.max_availability_delay);
+        .add_blocks(parameters.max_availability_delay)
+        .add_blocks(execution_heights);
     let deadline = schedule.get_inclusion_deadline(store, parameters);
     if deadline <= latest_settlement {
         return Err(Suspension::ForcedProgressNear { deadline });
     }
     // One eighth is left for blocks that are already in flight.
     let limit = parameters.get_max_unsettled_bytes() / 8 * 7;
-    let byte_count = checkpoint::weigh_log(header).saturating_sub(schedule.settled_weight);
+    let byte_count = weight.saturating_sub(schedule.settled_weight);
     if byte_count > limit {
         return Err(Suspension::UnsettledData { byte_count, limit });
     }

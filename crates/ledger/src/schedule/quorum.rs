@@ -11,10 +11,12 @@ use tovana_protocol::{
 };
 
 use super::pack_post;
+use crate::Rules;
 
 #[derive(Clone)]
 pub struct Quorum {
     network_id: NetworkId,
+    rules: Rules,
     /// In ascending order of address.
     keys: Vec<SecretKey>,
     pub segments: Vec<Segment>,
@@ -30,6 +32,7 @@ impl Quorum {
         keys.sort_by_key(SecretKey::get_address);
         Self {
             network_id: genesis.compute_network_id(),
+            rules: Rules::from_genesis(genesis),
             keys,
             segments: Vec::new(),
             header: Header::from_genesis(genesis),
@@ -63,7 +66,9 @@ impl Quorum {
         Checkpoint {
             certified_header: CertifiedHeader { header: self.header.clone(), certificate },
             committee: self.keys.iter().map(SecretKey::get_address).collect::<Committee>(),
-            extension: self.build_log(start..self.header.segment_count).prove_extension(),
+            extension: self
+                .rules
+                .prove_extension(&self.build_log(start..self.header.segment_count)),
             poster_key: OutputKey([1; 32]),
         }
     }

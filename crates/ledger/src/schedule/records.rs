@@ -4,10 +4,11 @@ use core::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::merkle::Accumulator;
-use tovana_protocol::{Address, BaseHeight, Digest, Domain, SideHeight};
+use tovana_protocol::{Address, BaseHeight, Digest, Domain, Genesis, SideHeight};
 use tovana_state::{Key, ReadStore, Store};
 
 use super::{LogPosition, Progress};
+use crate::Rules;
 
 #[derive(BorshSerialize)]
 pub(super) enum RecordKey {
@@ -22,6 +23,10 @@ pub(super) enum RecordKey {
     },
     /// Present for each address that may demand data at no price.
     Watcher(Address),
+    Meter,
+    Workload,
+    BlockTotals(BaseHeight),
+    CheckpointCost(u64),
 }
 
 impl RecordKey {
@@ -54,10 +59,11 @@ pub(super) struct Schedule {
     pub settled_weight: u64,
     pub posted_heights: Queue,
     pub last_posted_height: BaseHeight,
+    pub rules: Rules,
 }
 
 impl Schedule {
-    pub fn new(committee: Digest) -> Self {
+    pub fn new(genesis: &Genesis) -> Self {
         Self {
             progress: Progress::default(),
             checkpoints: Queue::default(),
@@ -65,12 +71,13 @@ impl Schedule {
                 log: Accumulator::default(),
                 weight: 0,
                 side_height: SideHeight(0),
-                next_committee: committee,
+                next_committee: genesis.get_committee().compute_digest(),
             },
             last_checkpoint_height: BaseHeight(0),
             settled_weight: 0,
             posted_heights: Queue::default(),
             last_posted_height: BaseHeight(0),
+            rules: Rules::from_genesis(genesis),
         }
     }
 

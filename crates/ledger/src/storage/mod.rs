@@ -11,8 +11,9 @@ use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, BaseHeight, Digest, MusigKey, VaultIndex};
 
 use crate::{
-    Assignment, ClaimRecord, Config, MemberRecord, PayoutRecord, Roster, Seats, SignerSet,
-    StandingWatcher, Totals, VaultList, VaultOutput, VaultRecord, WithdrawalId, WithdrawalState,
+    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, Game, MemberRecord,
+    PaymentRecord, PayoutRecord, Roster, Seats, SignerSet, StandingWatcher, Totals, VaultList,
+    VaultOutput, VaultRecord, WithdrawalId, WithdrawalState,
 };
 
 /// The byte that separates the key spaces of the tables. New variants go last.
@@ -49,6 +50,18 @@ pub(crate) enum Prefix {
     RosterByHeight,
     StandingWatchers,
     ProofCount,
+    DueHeight,
+    ConnectorUse,
+    DeferredSpend,
+    DeferredSpendList,
+    AssignmentLock,
+    AssignmentByLockEnd,
+    Game,
+    GameWinner,
+    ChannelBond,
+    PostedHeartbeat,
+    PaymentKey,
+    PaymentKeyList,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -64,7 +77,7 @@ pub(crate) const VERIFIED_BATCHES: Table<Digest, ()> = Table::new(Prefix::Verifi
 pub(crate) const SIGNER_SETS: Table<Digest, SignerSet> = Table::new(Prefix::SignerSet);
 
 pub(crate) const WITHDRAWALS: Table<WithdrawalId, WithdrawalState> = Table::new(Prefix::Withdrawal);
-/// An imported height, and the connector proofs that were logged at it.
+/// An imported height, and how much of its quota of proofs is used.
 pub(crate) const PROOF_COUNT: Cell<(BaseHeight, u32)> = Cell::new(Prefix::ProofCount);
 pub(crate) const WITHDRAWAL_COUNT: Cell<u64> = Cell::new(Prefix::WithdrawalCount);
 /// The nonce of each pending or paid withdrawal, by the digest of its sender and terms.
@@ -99,3 +112,35 @@ pub(crate) const ROSTERS: Table<Digest, Roster> = Table::new(Prefix::Roster);
 pub(crate) const ROSTERS_BY_HEIGHT: Table<BaseHeight, Digest> = Table::new(Prefix::RosterByHeight);
 pub(crate) const STANDING_WATCHERS: Cell<Vec<StandingWatcher>> =
     Cell::new(Prefix::StandingWatchers);
+
+// Era 1 writes none of the following.
+
+/// The last height all of whose timeouts have been handled.
+pub(crate) const DUE_HEIGHT: Cell<BaseHeight> = Cell::new(Prefix::DueHeight);
+/// By sender and connector.
+pub(crate) const CONNECTOR_USES: Table<(Address, OutPoint), ConnectorUse> =
+    Table::new(Prefix::ConnectorUse);
+/// Spent connectors that pending withdrawals still name.
+pub(crate) const DEFERRED_SPENDS: Table<OutPoint, ConnectorSpend> =
+    Table::new(Prefix::DeferredSpend);
+pub(crate) const DEFERRED_SPEND_LIST: Lists<(), OutPoint> = Lists::new(Prefix::DeferredSpendList);
+/// The height until which an assigned vault locks stakes, or `None` once that lock has ended.
+pub(crate) const ASSIGNMENT_LOCKS: Table<VaultIndex, Option<BaseHeight>> =
+    Table::new(Prefix::AssignmentLock);
+pub(crate) const ASSIGNMENTS_BY_LOCK_END: Lists<BaseHeight, VaultIndex> =
+    Lists::new(Prefix::AssignmentByLockEnd);
+/// By the txid of the Challenge.
+pub(crate) const GAMES: Table<Txid, Game> = Table::new(Prefix::Game);
+/// By claimant and challenger.
+pub(crate) const GAME_WINNERS: Table<(Address, Address), ()> = Table::new(Prefix::GameWinner);
+/// The owner of each locked bond, by channel root and claim root.
+pub(crate) const CHANNEL_BONDS: Table<(OutPoint, OutPoint), Address> =
+    Table::new(Prefix::ChannelBond);
+/// The height of each member's last renewal on the base ledger.
+pub(crate) const POSTED_HEARTBEATS: Table<Address, BaseHeight> =
+    Table::new(Prefix::PostedHeartbeat);
+/// By sender and idempotency key.
+pub(crate) const PAYMENT_KEYS: Table<(Address, Digest), PaymentRecord> =
+    Table::new(Prefix::PaymentKey);
+pub(crate) const PAYMENT_KEY_LIST: Lists<(), (Address, Digest)> =
+    Lists::new(Prefix::PaymentKeyList);

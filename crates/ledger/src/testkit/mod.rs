@@ -76,6 +76,7 @@ impl TestNetwork {
         operator_count: u32,
         watcher_count: u32,
     ) -> Self {
+        let parameters = if era_2.is_some() { parameters.extend_for_era_2() } else { parameters };
         let operators = (0..operator_count).map(Actor::Operator);
         let members = operators.clone().chain((0..watcher_count).map(Actor::Watcher));
         let balances: Vec<_> = (0..USER_COUNT)

@@ -9,13 +9,16 @@ use tovana_protocol::base::{
     ChannelBond, LeaseRenewal, OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut,
     Txid,
 };
+use tovana_protocol::graph::VERDICT_VOUT;
 use tovana_protocol::graph::repay::build_repay;
 use tovana_protocol::{
-    Address, Amount, BaseHeight, BatchStatement, Connector, DepositPurpose, Digest, FormatVersion,
-    Member, Operation, Signature, Vault, VaultCertificate, VaultIndex, Withdrawal, encode, merkle,
+    Action, Address, Amount, Application, BaseHeight, BatchStatement, Connector, DepositPurpose,
+    Digest, Equivocation, FormatVersion, Member, Operation, Signature, Vault, VaultCertificate,
+    VaultIndex, Vote, Withdrawal, encode, merkle,
 };
 
 use super::{Actor, TestNetwork};
+use crate::Queries;
 
 impl TestNetwork {
     /// Returns a transaction that spends `outpoints`, and then a fresh input, into `outputs`.
@@ -55,7 +58,11 @@ impl TestNetwork {
         signers: &[Actor],
         base_height: BaseHeight,
     ) -> Operation {
-        let mut members: Vec<_> = signers.iter().map(|signer| signer.build_member()).collect();
+        let get_member = |signer: &Actor| match self.state.get_member(&signer.get_address()) {
+            Some(record) => record.member,
+            None => signer.build_member(),
+        };
+        let mut members: Vec<_> = signers.iter().map(get_member).collect();
         members.sort_by_key(|member| member.address);
         let statement = BatchStatement {
             version: FormatVersion::V1,
@@ -136,6 +143,46 @@ impl TestNetwork {
         let bond = ChannelBond::sign(&self.config.network_id, &key, channel_root, claim_root);
         challenge.outputs.push(Tag::Challenge { claim_root, bond }.to_output());
         challenge
+    }
+
+    pub fn build_forfeit(&self, challenge: &Transaction) -> Transaction {
+        let verdict = OutPoint { txid: challenge.compute_txid(), vout: VERDICT_VOUT };
+        let input = TxIn::new(verdict, self.config.parameters.game_timeout);
+        Transaction::new(vec![input], vec![TxOut::to_anchor()])
+    }
+
+    /// Returns an application in the format of the network's era, with these approvals.
+    pub fn build_join(&self, actor: Actor, approvers: &[Actor]) -> Action {
+        if self.config.rules.verifies_applicants() {
+            return self.build_join_with_proof(actor, approvers);
+        }
+        Action::Join(self.approve_member(actor.build_member(), approvers))
+    }
+
+    pub fn build_join_with_proof(&self, actor: Actor, approvers: &[Actor]) -> Action {
+        let secret = SigningKey::from_slice(&actor.derive_bytes("musig")).expect("a scalar");
+        let mut member = actor.build_member();
+        member.musig_key.0[1..].copy_from_slice(&secret.verifying_key().to_bytes());
+        let digest = member.compute_possession_digest(&self.config.network_id);
+        let signature = secret.sign_raw(&digest.0, &[0; 32]).expect("a nonzero nonce");
+        let application = self.approve_member(member, approvers);
+        Action::JoinWithProof { application, key_proof: Signature(signature.to_bytes()) }
+    }
+
+    pub fn approve_member(&self, member: Member, approvers: &[Actor]) -> Box<Application> {
+        let digest = member.compute_approval_digest(&self.config.network_id);
+        let approvals = Self::collect_signatures(approvers, &digest);
+        let endpoint = Actor::from_member(&member).build_endpoint();
+        Box::new(Application { member, endpoint, approvals })
+    }
+
+    /// Signs both votes for one view.
+    pub fn build_equivocation(&self, operator: Actor, votes: [Vote; 2]) -> Equivocation {
+        let (key, epoch, view) = (operator.derive_key(), 1, 300);
+        let sign_vote = |vote: Vote| {
+            (vote, key.sign_message(&vote.build_message(&self.config.network_id, epoch, view)))
+        };
+        Equivocation { operator: key.get_address(), epoch, view, votes: votes.map(sign_vote) }
     }
 
     /// Signs for the imported height.

@@ -13,10 +13,7 @@ use crate::assert_refused;
 use crate::claims::mine_claim;
 
 pub fn build_application(network: &TestNetwork, actor: Actor, approvers: &[Actor]) -> Application {
-    let member = actor.build_member();
-    let digest = member.compute_approval_digest(&network.config.network_id);
-    let approvals = TestNetwork::collect_signatures(approvers, &digest);
-    Application { member, endpoint: actor.build_endpoint(), approvals }
+    *network.approve_member(actor.build_member(), approvers)
 }
 
 fn apply_for_seat(

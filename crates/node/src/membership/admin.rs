@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_ledger::{MemberStatus, Queries};
+use tovana_ledger::{MemberStatus, Queries, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role};
 
@@ -53,9 +53,9 @@ fn read_status(context: &Context) -> MembershipStatus {
     let member = view.state.get_member(&address);
     let standing_watcher = view.state.get_standing_watcher(&address);
     let release = match (&member, &standing_watcher) {
-        (Some(record), _) if matches!(record.status, MemberStatus::Left { .. }) => {
-            (record.stake != Amount::ZERO).then(|| record.get_releasable_stake(parameters, height))
-        }
+        (Some(record), _) if matches!(record.status, MemberStatus::Left { .. }) => (record.stake
+            != Amount::ZERO)
+            .then(|| record.get_releasable_stake(&view.state.get_config(), height)),
         (_, Some(watcher)) if watcher.left_height.is_some() => {
             Some(watcher.get_releasable_bond(parameters, height))
         }
@@ -93,7 +93,7 @@ async fn apply_change(
             approvals.sort_unstable();
             approvals.dedup();
             let member = build_member(context).await?;
-            Action::Join(Box::new(Application { member, endpoint, approvals }))
+            build_join(context, Box::new(Application { member, endpoint, approvals }))
         }
         MembershipChange::Bond { endpoint } => {
             ensure!(context.kind == NodeKind::Watcher, "only a watcher node can post a bond");
@@ -109,6 +109,14 @@ async fn apply_change(
     let height = context.execute_action(action).await?.certified_header.header.height;
     context.replica.wait_for_view(|view| view.header.height >= height).await;
     Ok(read_status(context))
+}
+
+fn build_join(context: &Context, application: Box<Application>) -> Action {
+    if !Rules::from_genesis(&context.genesis).verifies_applicants() {
+        return Action::Join(application);
+    }
+    let digest = application.member.compute_possession_digest(&context.network_id);
+    Action::JoinWithProof { application, key_proof: context.keys.musig.sign_sighash(digest.0) }
 }
 
 fn is_in_effect(change: &MembershipChange, status: &MembershipStatus) -> bool {
@@ -184,7 +192,8 @@ async fn find_claim_root(context: &Context) -> anyhow::Result<Option<OutPoint>> 
 
 fn approve_watcher(context: &Context, member: &Member) -> anyhow::Result<Approval> {
     ensure!(
-        member.role == Role::CosigningWatcher,
+        member.role == Role::CosigningWatcher
+            || Rules::from_genesis(&context.genesis).verifies_applicants(),
         "role is {:?}; only a cosigning watcher needs approval",
         member.role
     );

@@ -21,7 +21,7 @@ pub(super) async fn release_stake(context: Context) -> anyhow::Result<()> {
 fn is_releasable(ledger: &Tree, parameters: &Parameters, address: &Address) -> bool {
     let height = ledger.get_imported_height();
     match ledger.get_member(address) {
-        Some(record) => record.get_releasable_stake(parameters, height).is_ok(),
+        Some(record) => record.get_releasable_stake(&ledger.get_config(), height).is_ok(),
         None => (ledger.get_standing_watcher(address))
             .is_some_and(|watcher| watcher.get_releasable_bond(parameters, height).is_ok()),
     }

@@ -16,7 +16,7 @@ pub struct Checkpoint {
     pub certified_header: CertifiedHeader,
     /// The committee that the previous checkpoint named.
     pub committee: Committee,
-    /// Shows that the header's log extends the previous checkpoint's.
+    /// Shows that the header's log extends the previous checkpoint's or, in era 2, the empty log.
     pub extension: Extension,
     /// Receives the price of a paid demand.
     pub poster_key: OutputKey,

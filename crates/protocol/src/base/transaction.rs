@@ -70,6 +70,10 @@ impl Transaction {
         Txid(hash_twice(&self.encode()))
     }
 
+    pub fn spends_output(&self, outpoint: OutPoint) -> bool {
+        self.inputs.iter().any(|input| input.previous_output == outpoint)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(16 + 41 * self.inputs.len() + 43 * self.outputs.len());
         bytes.extend(self.version.to_le_bytes());

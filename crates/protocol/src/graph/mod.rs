@@ -15,3 +15,6 @@ pub mod repay;
 
 pub use claim::{CLAIM_ANCHOR_VOUT, CLAIM_CONNECTOR_VOUT, ClaimTree};
 pub use fan_out::{FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, FanOutTree, VAULT_INDEX_COUNT};
+
+/// The output of a Challenge that the Forfeit spends.
+pub const VERDICT_VOUT: u32 = 0;

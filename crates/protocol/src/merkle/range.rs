@@ -60,6 +60,11 @@ impl RangeProof {
         self.fold(start, leaves, leaf_count, |node, _| node, |left, right| hash_node(&left, &right))
     }
 
+    /// For a run that starts at the end of `prefix`, whether the leaves before it are `prefix`.
+    pub fn has_prefix(&self, prefix: &Accumulator) -> bool {
+        self.0.starts_with(&prefix.peaks)
+    }
+
     /// Returns the implied root, and a proof of each leaf against it.
     pub fn split(
         &self,
@@ -103,7 +108,16 @@ impl RangeProof {
 impl Tree {
     /// Proves that this tree extends the accumulator from which it started.
     pub fn prove_extension(&self) -> Extension {
-        let subtrees = list_subtrees(self.pruned_count..self.get_leaf_count());
+        self.prove_extension_from(self.pruned_count)
+    }
+
+    /// Returns this tree's peaks, as the proof that it extends the empty tree.
+    pub fn prove_peaks(&self) -> Extension {
+        self.prove_extension_from(0)
+    }
+
+    fn prove_extension_from(&self, leaf_count: u64) -> Extension {
+        let subtrees = list_subtrees(leaf_count..self.get_leaf_count());
         Extension(subtrees.map(|(level, start)| self.get_node(level, start >> level)).collect())
     }
 

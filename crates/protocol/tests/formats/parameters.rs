@@ -1,4 +1,4 @@
-use tovana_protocol::{GenesisError, Parameters};
+use tovana_protocol::{Amount, Digest, EraParameters, Genesis, GenesisError, Parameters};
 
 use crate::samples;
 
@@ -45,4 +45,42 @@ fn genesis_needs_distinct_members_in_both_roles() {
     assert_eq!(genesis.validate(), Err(GenesisError::DuplicateMember(genesis.members[1].address)));
     genesis.members.pop();
     assert_eq!(genesis.validate(), Err(GenesisError::WatcherCount(0)));
+}
+
+#[test]
+fn each_inequality_of_era_2_is_checked() {
+    let defaults = Parameters::default().extend_for_era_2();
+    let validate = |parameters| {
+        let era_2 = Some(EraParameters::new(Digest::ZERO));
+        Genesis { parameters, era_2, ..samples::build_genesis(4) }.validate()
+    };
+    assert_eq!(validate(Parameters { cosigner_lease: 522, ..defaults }), Ok(()));
+    for (name, parameters) in [
+        ("cosigner_lease", Parameters { cosigner_lease: 521, ..defaults }),
+        (
+            "inclusion_timeout",
+            Parameters { availability_window: 13, max_availability_delay: 1_321, ..defaults },
+        ),
+        ("reject_window", Parameters { reject_window: defaults.reject_window - 1, ..defaults }),
+        ("claim_timeout", Parameters { claim_timeout: defaults.claim_timeout - 1, ..defaults }),
+        ("min_vault_amount", Parameters { max_vault_amount: Amount(9_999), ..defaults }),
+    ] {
+        assert_eq!(parameters.validate(), Ok(()));
+        let message = validate(parameters).unwrap_err().to_string();
+        assert!(message.contains(&format!("{name} is")), "{message}");
+    }
+}
+
+/// Claims fill every block until the Forfeit, with one index in each group of the reject tree. The
+/// real plan of Rejects then takes 2.26 slots for each.
+#[test]
+fn rejects_of_scattered_claims_are_in_time_only_in_era_2() {
+    let is_in_time = |parameters: Parameters| {
+        let forfeit_height = 2 * parameters.challenge_window + parameters.game_timeout;
+        (1..=forfeit_height).all(|claim_height| {
+            forfeit_height + claim_height * 226 / 100 < claim_height + parameters.claim_timeout
+        })
+    };
+    let defaults = [Parameters::default(), Parameters::default().extend_for_era_2()];
+    assert_eq!(defaults.map(is_in_time), [false, true]);
 }

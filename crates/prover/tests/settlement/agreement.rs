@@ -11,12 +11,25 @@ use crate::stories::*;
 
 #[test]
 fn guest_agrees_on_every_step() {
-    let mut network = start_funded_network();
-    run_bridge_story(&mut network);
-    run_availability_story(&mut network);
-    run_forced_story(&mut network);
-    run_malformed_story(&mut network);
-    Fixture::new(&network).check_steps(BaseHeight(0), 1);
+    for era in Era::ALL {
+        let mut network = start_funded_era(era);
+        run_bridge_story(&mut network);
+        run_availability_story(&mut network);
+        run_forced_story(&mut network);
+        // In era 2, these imports take two heights.
+        network.mine_blocks(90);
+        run_malformed_story(&mut network);
+        Fixture::new(&network).check_steps(BaseHeight(0), 1);
+    }
+}
+
+#[test]
+fn operations_of_era_2_are_malformed_in_era_1() {
+    for (era, expected) in [(Era::One, &["malformed_operation"; 6][..]), (Era::Two, &[])] {
+        let mut network = start_funded_era(era);
+        assert_eq!(run_era_2_story(&mut network), expected);
+        Fixture::new(&network).check_steps(BaseHeight(0), 1);
+    }
 }
 
 #[test]

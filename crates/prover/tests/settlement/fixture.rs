@@ -55,18 +55,24 @@ impl Fixture {
         self.genesis_state.clone().advance_to(&*self.archive, Position::at_end(height)).unwrap()
     }
 
+    /// Returns `state`, and the state after one more step.
+    pub fn run_step(&self, state: State) -> [State; 2] {
+        let target = match state.get_position() {
+            position if position.is_end() => {
+                Position { height: position.height.next(), step_count: 1 }
+            }
+            position => Position { step_count: position.step_count + 1, ..position },
+        };
+        [state.clone(), state.advance_to(&*self.archive, target).unwrap()]
+    }
+
     /// Returns the states before and after each step, from the end of `start` to the tip.
     pub fn list_steps(&self, start: BaseHeight) -> Vec<[State; 2]> {
         let (mut steps, mut state) = (Vec::new(), self.settle_to(start));
         while state.get_position() < Position::at_end(self.tip) {
-            let target = match state.get_position() {
-                position if position.is_end() => {
-                    Position { height: position.height.next(), step_count: 1 }
-                }
-                position => Position { step_count: position.step_count + 1, ..position },
-            };
-            let next = state.clone().advance_to(&*self.archive, target).unwrap();
-            steps.push([std::mem::replace(&mut state, next.clone()), next]);
+            let step = self.run_step(state);
+            state = step[1].clone();
+            steps.push(step);
         }
         steps
     }

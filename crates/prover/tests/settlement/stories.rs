@@ -5,7 +5,10 @@ use rand_chacha::ChaCha8Rng;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::{Tag, Transaction, TxOut, WatcherDemand};
-use tovana_protocol::{Action, Amount, Operation, Parameters, Segment, Vault, encode};
+use tovana_protocol::{
+    Action, Amount, DepositConflict, DepositPurpose, Digest, Era, Operation, Parameters, Payment,
+    PaymentKind, Proposal, Segment, SignedAction, Vault, Vote, encode,
+};
 
 pub const HONEST: Actor = Actor::Operator(0);
 pub const CHEATER: Actor = Actor::Operator(1);
@@ -13,18 +16,22 @@ pub const WATCHER: Actor = Actor::Watcher(0);
 pub const WINDOW: u32 = 13;
 pub const INCLUSION_TIMEOUT: u32 = 4 * WINDOW;
 
-pub fn start_network(operator_count: u32, watcher_count: u32) -> TestNetwork {
+pub fn start_network(era: Era, operator_count: u32, watcher_count: u32) -> TestNetwork {
     let parameters = Parameters {
         availability_window: WINDOW,
         max_availability_delay: WINDOW,
         inclusion_timeout: INCLUSION_TIMEOUT,
         ..Parameters::default()
     };
-    TestNetwork::from_parameters(parameters, operator_count, watcher_count)
+    TestNetwork::from_era(era, parameters, operator_count, watcher_count)
 }
 
 pub fn start_funded_network() -> TestNetwork {
-    let mut network = start_network(4, 1);
+    start_funded_era(Era::One)
+}
+
+pub fn start_funded_era(era: Era) -> TestNetwork {
+    let mut network = start_network(era, 4, 1);
     network.fund_genesis();
     network.settle_log();
     network
@@ -75,6 +82,63 @@ pub fn run_bridge_story(network: &mut TestNetwork) {
     network.settle_log();
 }
 
+/// Each operation that era 2 adds, posted or logged. Returns the error codes of the logged ones.
+pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
+    let mut error_codes = Vec::new();
+    for (index, is_posted) in [(2, true), (3, false)] {
+        let user = Actor::User(index);
+        let (vault, deposit) =
+            network.build_deposit(user.get_address(), Amount(10_000), DepositPurpose::Balance);
+        let signers = network.list_seated_actors();
+        network
+            .execute_operation(&network.certify_vault(&vault, &signers, network.get_height()))
+            .unwrap();
+        let (channel_root, claim_root) =
+            (deposit.inputs[0].previous_output, HONEST.build_member().claim_root);
+        let spend = network.build_spend(&[channel_root], vec![TxOut::to_anchor()]);
+        let position = network.mine_block(vec![spend]);
+        network.mine_blocks(1);
+
+        let kind = PaymentKind::Transfer { recipient: HONEST.get_address(), amount: Amount(5) };
+        let actions = [
+            Action::Pay(
+                Payment { idempotency_key: Digest::ZERO, reference: "7".into(), kind }.into(),
+            ),
+            Action::LockBond { channel_root, claim_root },
+            network.build_join_with_proof(user, &signers),
+        ];
+        let nonces = network.state.get_account(&user.get_address()).nonce..;
+        let sign_action = |(nonce, action)| {
+            SignedAction::sign(&network.config.network_id, &user.derive_key(), nonce, action).into()
+        };
+        let conflict = DepositConflict {
+            vault_index: vault.index,
+            deposit: deposit.encode(),
+            input: channel_root,
+            position,
+        };
+        let finalize = Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO });
+        let evidence =
+            network.build_equivocation(Actor::Operator(index), [Vote::Nullify, finalize]);
+        let unsigned = [
+            Operation::ReleaseBond { channel_root, claim_root, position },
+            Operation::CancelRegistration(conflict.into()),
+            Operation::ReportEquivocation(evidence.into()),
+        ];
+        let operations: Vec<_> = nonces.zip(actions).map(sign_action).chain(unsigned).collect();
+        if is_posted {
+            let posted = network.build_posted(&operations);
+            network.mine_block(vec![posted]);
+        } else {
+            let errors =
+                network.log_segment(Segment::Operations(operations.iter().map(encode).collect()));
+            error_codes.extend(errors.iter().map(|error| error.get_code()));
+        }
+    }
+    network.settle_log();
+    error_codes
+}
+
 /// A checkpoint that is voided, and then one that is demanded and posted.
 pub fn run_availability_story(network: &mut TestNetwork) {
     network.post_checkpoint();
@@ -82,12 +146,8 @@ pub fn run_availability_story(network: &mut TestNetwork) {
     network.mine_until(network.get_height().add_blocks(2 * WINDOW));
     network.post_checkpoint();
     let checkpoint = schedule::list_pending_checkpoints(&network.state).next().unwrap();
-    let price = checkpoint.compute_demand_price(&network.config.parameters);
-    let burn = TxOut {
-        amount: price,
-        ..Tag::PaidDemand { checkpoint_index: checkpoint.index }.to_output()
-    };
-    let demand = network.build_spend(&[], vec![TxOut::to_key(checkpoint.poster_key, price), burn]);
+    let price = checkpoint.compute_demand_price(&network.config.rules, &network.config.parameters);
+    let demand = network.build_spend(&[], checkpoint.build_demand_outputs(price).into());
     network.mine_block(vec![demand]);
     for post in network.quorum.build_posts(checkpoint.index, checkpoint.get_segment_range()) {
         network.mine_tag(&Tag::PostedSegments(post));

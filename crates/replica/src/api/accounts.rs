@@ -14,7 +14,7 @@ use tovana_api::{
     MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery,
 };
 use tovana_ledger::Queries;
-use tovana_protocol::{Action, Address, Operation, Receipt};
+use tovana_protocol::{Address, Operation, Receipt};
 use tovana_state::Tree;
 
 use crate::chain::Chain;
@@ -146,10 +146,9 @@ fn read_history(
 /// The index knows only a prefix of each address.
 fn involves_account(operation: &Operation, address: &Address, direction: Direction) -> bool {
     let Operation::Signed(signed) = operation else { return false };
-    match (direction, &signed.action) {
-        (Direction::Sent, _) => signed.sender == *address,
-        (Direction::Received, Action::Transfer { recipient, .. }) => recipient == address,
-        (Direction::Received, _) => false,
+    match direction {
+        Direction::Sent => signed.sender == *address,
+        Direction::Received => signed.action.get_transfer().is_some_and(|(it, _)| it == *address),
     }
 }
 

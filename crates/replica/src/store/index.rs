@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use fjall::compaction::Leveled;
 use fjall::{Database, Guard, Keyspace, PersistMode, Slice};
-use tovana_protocol::{Action, Address, Operation, OperationId, decode};
+use tovana_protocol::{Address, Operation, OperationId, decode};
 
 use super::{Log, MIB, build_keyspace_options, open_database, read_value};
 use crate::StoreError;
@@ -80,7 +80,7 @@ impl Index {
                 let Ok(Operation::Signed(signed)) = Operation::decode(bytes) else { continue };
                 let key = build_key(Direction::Sent as u8, &signed.sender.0, position);
                 entries.push((key, signed.nonce.to_le_bytes()));
-                if let Action::Transfer { recipient, .. } = signed.action {
+                if let Some((recipient, _)) = signed.action.get_transfer() {
                     let key = build_key(Direction::Received as u8, &recipient.0, position);
                     entries.push((key, [0; 8]));
                 }

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tovana_ledger::schedule::{self, Mode, Progress};
+use tovana_ledger::cost::MAX_HEIGHT_COST;
+use tovana_ledger::schedule::{self, Mode, Progress, Workload};
 use tovana_ledger::testkit::{Actor, USER_COUNT};
-use tovana_ledger::{MemberStatus, Queries, VaultStatus};
+use tovana_ledger::{FEE_ACCOUNT, MemberStatus, Queries, VaultStatus};
 use tovana_protocol::base::{OutPoint, Tag, Transaction};
 use tovana_protocol::game::{Verdict, compute_verdict_key};
 use tovana_protocol::{Address, Amount, BaseHeight, Digest, VaultIndex};
@@ -37,9 +38,9 @@ impl Checker {
             self.check_receipts_settled(world, operators);
         }
         let previous_count = self.model.settled_count;
-        self.model.begin_height(world.get_parameters(), height, coverage);
+        let is_partial = self.advance_model(world, coverage);
         assert_eq!(progress.segment_count, self.model.settled_count, "at height {height}");
-        if progress.mode == Mode::Normal && progress.segment_count > previous_count {
+        if progress.mode == Mode::Normal && progress.segment_count > previous_count && !is_partial {
             let version = (progress.resumed_at, progress.segment_count);
             self.settled_roots.insert(version, settlement.ledger.compute_root());
         }
@@ -52,6 +53,31 @@ impl Checker {
         if is_in_step(world, operators, &progress) {
             check_ledger_verdicts(world, &world.network.state);
         }
+    }
+
+    /// Returns whether the settled ledger holds a part of a checkpoint that has not settled.
+    fn advance_model(&mut self, world: &World, coverage: &Coverage) -> bool {
+        let [.., previous, current] = &world.settlements[..] else { unreachable!() };
+        let (parameters, height) = (world.get_parameters(), world.get_height());
+        self.model.era = world.network.config.rules.get_era();
+        let Some(Workload { grants, .. }) = schedule::get_workload(&current.records) else {
+            self.model.advance_first_checkpoint(parameters, height, coverage);
+            return false;
+        };
+        for checkpoint in schedule::list_pending_checkpoints(&previous.records) {
+            if schedule::get_checkpoint(&current.records, checkpoint.index).is_none() {
+                self.model.advance_first_checkpoint(parameters, height, coverage);
+            }
+        }
+        // The last import of a height may exceed the budget, and no block here costs this much.
+        let [start, end] = [previous, current].map(|it| it.ledger.get_imported_height());
+        assert!(
+            schedule::sum_import_costs(&current.records, start, end) < MAX_HEIGHT_COST * 21 / 20
+        );
+        let is_partial = grants.last().is_some_and(|grant| grant.cost_limit.is_some());
+        coverage.record_case_if(is_partial, "partly executed checkpoint");
+        coverage.record_case_if(grants.len() > 1, "several checkpoints at one height");
+        is_partial
     }
 
     pub fn check_end(&self, world: &World, operators: &Operators, coverage: &Coverage) {
@@ -127,7 +153,9 @@ fn check_claim(world: &World, root: OutPoint, index: VaultIndex, coverage: &Cove
     };
     let (ledger, records) = (&world.get_settlement().ledger, &world.get_settlement().records);
     let is_true = records.get_claim_verdict(&root, index).unwrap();
-    assert_eq!(is_true, is_assigned(ledger), "the Claim of vault {index}");
+    let progress = schedule::get_progress(records);
+    let has_settled = ledger.get_vault(index).is_some_and(|it| it.status.is_claimable(&progress));
+    assert_eq!(is_true, is_assigned(ledger) && has_settled, "the Claim of vault {index}");
 
     let is_replicated = is_assigned(&world.network.state);
     coverage.record_case(if is_true { "true Claim" } else { "false Claim" });
@@ -160,7 +188,8 @@ fn check_totals(ledger: &Tree) {
     }
     let actors = (0..USER_COUNT).map(Actor::User).chain((0..OPERATOR_COUNT).map(Actor::Operator));
     let addresses = actors.chain([Actor::Watcher(0)]).map(Actor::get_address);
-    let balances = addresses.chain([Address([0; 32])]).map(|it| ledger.get_account(&it).balance);
+    let balances =
+        addresses.chain([Address([0; 32]), FEE_ACCOUNT]).map(|it| ledger.get_account(&it).balance);
     assert_eq!(totals.balances, sum(balances.collect()));
     assert_eq!(totals.stakes, sum(ledger.list_members().map(|record| record.stake).collect()));
     let pending = ledger.list_pending_withdrawals().map(|pending| pending.get_total());

@@ -1,31 +1,34 @@
 //! Which segments have settled, computed from the table in docs/settlement.md and from nothing in
-//! the code under test.
+//! the code under test. In era 2 the caller supplies how many checkpoints the budget covers.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tovana_protocol::base::{Checkpoint, Tag};
 use tovana_protocol::merkle::Accumulator;
-use tovana_protocol::{BaseHeight, Parameters, Segment};
+use tovana_protocol::{BaseHeight, Era, Parameters, Segment};
 use tovana_simulation::Coverage;
 
 pub struct PendingCheckpoint {
     index: u64,
     pub height: BaseHeight,
     pub segments: Range<u64>,
+    imported_height: BaseHeight,
     /// `None` until there is a demand.
     missing_segments: Option<BTreeSet<u64>>,
 }
 
 #[derive(Default)]
 pub struct ScheduleModel {
+    pub era: Era,
     pub settled_count: u64,
     pub pending: VecDeque<PendingCheckpoint>,
     next_index: u64,
 }
 
 impl ScheduleModel {
-    pub fn begin_height(
+    /// Settles or voids the first checkpoint if it is due.
+    pub fn advance_first_checkpoint(
         &mut self,
         parameters: &Parameters,
         height: BaseHeight,
@@ -58,6 +61,7 @@ impl ScheduleModel {
             Tag::WatcherDemand(demand) => {
                 for pending in &mut self.pending {
                     if (demand.first_index..=demand.last_index).contains(&pending.index)
+                        && (self.era == Era::One || pending.height < height)
                         && height.count_blocks_since(pending.height)
                             < parameters.availability_window
                     {
@@ -85,20 +89,27 @@ impl ScheduleModel {
             last.map_or(self.settled_count, |last| last.segments.end)..header.segment_count;
         let is_extension = || {
             let mut prefix = Accumulator::default();
-            log[..segments.start as usize].iter().for_each(|it| prefix.append(it.compute_digest()));
+            let prefix_length = if self.era == Era::One { segments.start as usize } else { 0 };
+            log[..prefix_length].iter().for_each(|it| prefix.append(it.compute_digest()));
             let extended = checkpoint.extension.apply(&prefix, segments.end);
             extended.is_some_and(|extended| extended.compute_root() == header.log_root)
         };
-        if last.is_none_or(|last| last.height < height)
-            && header.base_height < height
-            && !segments.is_empty()
-            && is_extension()
-        {
+        let is_stale = self.era == Era::Two
+            && last.is_some_and(|last| last.imported_height > header.base_height);
+        if header.base_height >= height || is_stale || segments.is_empty() || !is_extension() {
+            return;
+        }
+        if let Some(last) = self.pending.back_mut().filter(|last| last.height == height) {
+            if self.era == Era::Two {
+                (last.segments.end, last.imported_height) = (segments.end, header.base_height);
+            }
+        } else {
             let index = self.next_index;
             self.pending.push_back(PendingCheckpoint {
                 index,
                 height,
                 segments,
+                imported_height: header.base_height,
                 missing_segments: None,
             });
             self.next_index += 1;

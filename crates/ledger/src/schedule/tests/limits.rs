@@ -4,7 +4,6 @@ use tovana_protocol::base::PostedSegments;
 use tovana_protocol::{MAX_OPERATION_BYTES, MAX_SEGMENT_OPERATIONS, SegmentError, merkle};
 
 use super::*;
-use crate::schedule::checkpoint::weigh_log;
 
 /// Demands a checkpoint of `segments`, and answers with one post of all of them.
 fn post_segments(segments: Vec<Segment>) -> Result<(), ScheduleError> {

@@ -1,3 +1,4 @@
+mod eras;
 mod limits;
 
 use alloc::boxed::Box;
@@ -8,12 +9,13 @@ use tovana_protocol::base::{
     BlockHash, DemandGrant, OutPoint, OutputKey, TxOut, Txid, WatcherDemand,
 };
 use tovana_protocol::{
-    Allocation, Amount, CertificateError, Digest, FormatVersion, Member, MusigKey, SecretKey,
-    Segment,
+    Allocation, Amount, CertificateError, Digest, Era, EraParameters, FormatVersion, Member,
+    MusigKey, SecretKey, Segment,
 };
 use tovana_state::Tree;
 
 use super::*;
+use crate::Rules;
 
 const WINDOW: u32 = 720;
 const DELAY: u32 = 480;
@@ -32,8 +34,12 @@ fn derive_key(seed: u8) -> SecretKey {
 }
 
 impl Fixture {
-    /// Returns four operators and a watcher, at base height 10.
     fn new() -> Self {
+        Self::from_era(Era::One)
+    }
+
+    /// Returns four operators and a watcher, at base height 10.
+    fn from_era(era: Era) -> Self {
         let build_member = |seed| Member {
             address: derive_key(seed).get_address(),
             role: if seed == WATCHER_SEED { Role::CosigningWatcher } else { Role::Operator },
@@ -49,7 +55,7 @@ impl Fixture {
             parameters: Parameters::default(),
             allocation: Allocation::from_balances(&[]).unwrap(),
             members: (0..=WATCHER_SEED).map(build_member).collect(),
-            era_2: None,
+            era_2: (era == Era::Two).then(|| EraParameters::new(Digest::ZERO)),
         };
         let mut store = Tree::default();
         initialize(&mut store, &genesis);
@@ -70,7 +76,12 @@ impl Fixture {
     fn observe_outputs(&mut self, tag: &Tag, outputs: Vec<TxOut>) -> Result<(), ScheduleError> {
         let (network_id, parameters) =
             (&self.genesis.compute_network_id(), &self.genesis.parameters);
-        let block = BlockContext { network_id, parameters, height: self.progress.height };
+        let block = BlockContext {
+            network_id,
+            parameters,
+            height: self.progress.height,
+            ledger_committee: None,
+        };
         let (transaction, root) =
             (Transaction::new(Vec::new(), outputs), self.store.compute_root());
         observe_tag(&mut self.store, &block, &transaction, tag, Address::verify_signature)
@@ -230,7 +241,10 @@ fn paid_demand_pays_the_poster_and_burns_as_much() {
     let mut fixture = Fixture::new();
     fixture.post_checkpoint(1).unwrap();
     let checkpoint = get_checkpoint(&fixture.store, 0).unwrap();
-    let price = checkpoint.compute_demand_price(&fixture.genesis.parameters).0;
+    let price = checkpoint
+        .compute_demand_price(&Rules::from_genesis(&fixture.genesis), &fixture.genesis.parameters)
+        .burn
+        .0;
     let tag = Tag::PaidDemand { checkpoint_index: 0 };
     let mut demand = |key, paid, burned| {
         let burn = TxOut { amount: Amount(burned), ..tag.to_output() };

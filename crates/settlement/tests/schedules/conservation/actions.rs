@@ -3,11 +3,10 @@
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tovana_ledger::testkit::Actor::{self, Watcher};
-use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Queries, VaultStatus, WithdrawalId};
 use tovana_protocol::base::{OutPoint, Tag};
 use tovana_protocol::{
-    Action, Amount, Application, DepositPurpose, Digest, Operation, SignedAction, Vault, Withdrawal,
+    Action, Amount, DepositPurpose, Digest, Operation, SignedAction, Vault, Withdrawal,
 };
 use tovana_settlement::Records;
 use tovana_state::Tree;
@@ -16,7 +15,7 @@ use super::{HONEST_MEMBER, Search, list_actors};
 use crate::users::demand_data;
 use crate::world::World;
 
-fn choose_actor(world: &mut World) -> Actor {
+pub fn choose_actor(world: &mut World) -> Actor {
     list_actors().choose(&mut world.random).unwrap()
 }
 
@@ -73,7 +72,13 @@ impl Search {
         }
     }
 
-    fn submit_action(&mut self, world: &mut World, ledger: &Tree, actor: Actor, action: Action) {
+    pub fn submit_action(
+        &mut self,
+        world: &mut World,
+        ledger: &Tree,
+        actor: Actor,
+        action: Action,
+    ) {
         let (key, network_id) = (actor.derive_key(), world.network.config.network_id);
         let nonce = ledger.get_account(&key.get_address()).nonce;
         if let Action::Withdraw(withdrawal) = &action {
@@ -83,7 +88,7 @@ impl Search {
         self.submit_operation(world, SignedAction::sign(&network_id, &key, nonce, action).into());
     }
 
-    fn submit_operation(&mut self, world: &mut World, operation: Operation) {
+    pub fn submit_operation(&mut self, world: &mut World, operation: Operation) {
         if world.random.random_bool(0.4) {
             let copies = vec![operation.clone(); world.random.random_range(1..3)];
             let posted = world.network.build_posted(&copies);
@@ -111,6 +116,7 @@ impl Search {
         let certificate =
             network.certify_vault(&vault, &network.list_seated_actors(), network.get_height());
         self.submit_operation(world, certificate);
+        self.deposits.push((vault.index, deposit.clone()));
         world.broadcast_transaction(deposit);
         self.vaults.push(vault);
     }
@@ -252,16 +258,11 @@ impl Search {
     fn change_membership(&mut self, world: &mut World, ledger: &Tree, actor: Actor) {
         let action = match world.random.random_range(0..8) {
             0..2 => {
-                let member = actor.build_member();
-                let digest = member.compute_approval_digest(&world.network.config.network_id);
-                let approvers = match actor {
-                    Watcher(_) => world.network.list_seated_actors(),
-                    _ => Vec::new(),
-                };
-                let approvals = TestNetwork::collect_signatures(&approvers, &digest);
-                Action::Join(
-                    Application { member, endpoint: actor.build_endpoint(), approvals }.into(),
-                )
+                let needs_approvals =
+                    matches!(actor, Watcher(_)) || world.network.config.rules.verifies_applicants();
+                let approvers =
+                    if needs_approvals { world.network.list_seated_actors() } else { Vec::new() };
+                world.network.build_join(actor, &approvers)
             }
             2 => Action::BondWatcher { endpoint: actor.build_endpoint() },
             3..5 => Action::Leave,

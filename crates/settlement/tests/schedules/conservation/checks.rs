@@ -3,13 +3,16 @@
 use std::collections::HashSet;
 
 use tovana_ledger::testkit::Actor;
-use tovana_ledger::{MemberStatus, Queries, RefundReason, VaultStatus, WithdrawalState};
+use tovana_ledger::{
+    FEE_ACCOUNT, MemberStatus, Queries, RefundReason, VaultStatus, WithdrawalState,
+};
 use tovana_protocol::base::{OutPoint, Tag, Transaction, TransactionPosition, TxOut};
-use tovana_protocol::{Address, Vault, Withdrawal};
+use tovana_protocol::{Address, Era, Vault, Withdrawal};
 use tovana_settlement::Records;
 use tovana_simulation::Coverage;
 use tovana_state::Tree;
 
+use super::era_2::get_channel;
 use super::{HONEST_MEMBER, Search, list_actors};
 use crate::world::World;
 
@@ -29,11 +32,18 @@ impl Search {
     }
 
     pub fn check_solvency(&self, world: &World, ledger: &Tree, coverage: &Coverage) {
-        let addresses = list_actors().map(Actor::get_address).chain([Address([0; 32])]);
+        let addresses =
+            list_actors().map(Actor::get_address).chain([Address([0; 32]), FEE_ACCOUNT]);
         let totals = ledger.get_totals();
         let balances: u64 = addresses.map(|it| ledger.get_account(&it).balance.0).sum();
         let stakes: u64 = ledger.list_members().map(|record| record.stake.0).sum();
-        let bonds: u64 = ledger.list_standing_watchers().iter().map(|it| it.bond.0).sum();
+        let channels: HashSet<_> = self.challenges.iter().map(get_channel).collect();
+        let owners = channels
+            .into_iter()
+            .filter_map(|(channel, claim)| ledger.find_bond_owner(channel, claim));
+        let channel_bonds = owners.map(|_| world.get_parameters().channel_bond.0);
+        let bonds: u64 =
+            ledger.list_standing_watchers().iter().map(|it| it.bond.0).chain(channel_bonds).sum();
         let pending: u64 = ledger.list_pending_withdrawals().map(|it| it.get_total().0).sum();
         let assigned: u64 = ledger.list_assigned_vaults().map(|it| it.vault.amount.0).sum();
         let reward_budgets: u64 = ledger.list_members().map(|it| it.reward_budget.0).sum();
@@ -76,6 +86,9 @@ impl Search {
             let assignments = ledger.list_assigned_vaults();
             let assignments = assignments.filter(|it| it.status.get_assignee() == Some(address));
             assert_eq!(record.assignment_count as usize, assignments.count());
+            if world.network.config.rules.get_era() == Era::Two && record.has_seat() {
+                assert!(record.stake.0 >= world.get_parameters().operator_stake.0 / 8 * 5);
+            }
             coverage.record_case_if(matches!(record.status, MemberStatus::Left { .. }), "leaver");
             coverage.record_case_if(record.status == MemberStatus::Slashed, "slashed member");
         }

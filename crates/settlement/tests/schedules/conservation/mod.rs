@@ -3,13 +3,14 @@
 
 mod actions;
 mod checks;
+mod era_2;
 
 use std::collections::HashMap;
 
 use rand::{RngExt, SeedableRng};
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::{Queries, WithdrawalId, schedule};
-use tovana_protocol::base::{OutPoint, TransactionPosition, Txid};
+use tovana_protocol::base::{OutPoint, Transaction, TransactionPosition, Txid};
 use tovana_protocol::{
     BaseHeight, Digest, Domain, Era, Operation, Parameters, Vault, VaultIndex, Withdrawal,
 };
@@ -33,6 +34,9 @@ struct Search {
     positions: HashMap<Txid, TransactionPosition>,
     spends: HashMap<OutPoint, (TransactionPosition, usize)>,
     claims: Vec<(Actor, VaultIndex)>,
+    /// The Challenges of the channels that may have a locked bond.
+    challenges: Vec<Transaction>,
+    deposits: Vec<(VaultIndex, Transaction)>,
     indexed_block_count: usize,
     allows_theft: bool,
 }
@@ -75,6 +79,9 @@ fn run_search(era: Era, random: Random, coverage: &Coverage) -> World {
     for height_index in 1..=HEIGHT_COUNT {
         for _ in 0..world.random.random_range(0..5) {
             search.run_action(&mut world);
+        }
+        if era == Era::Two {
+            search.run_era_2_action(&mut world);
         }
         operators.act(&mut world, coverage);
         world.mine_block();

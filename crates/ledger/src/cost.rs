@@ -1,0 +1,76 @@
+//! The cost model of metered settlement.
+//!
+//! One unit is the work of one byte of the densest log, which holds only signatures. So the
+//! `byte_count` of a header declares the cost of its operations. The cost of an import follows
+//! from its base block alone, which the schedule reads. journal/metered-settlement.md has the
+//! measurements behind these values.
+
+use tovana_protocol::base::{MAX_TRANSACTION_BYTES, Tag, Transaction};
+use tovana_protocol::{Operation, encode};
+
+/// What settlement may spend at one height, on forced imports and checkpoints together.
+pub const MAX_HEIGHT_COST: u64 = 64_000_000;
+/// Bounds the checkpoints that settle at one height.
+pub(crate) const MIN_CHECKPOINT_COST: u64 = MAX_HEIGHT_COST / 16;
+
+/// What the operations of one base transaction may cost. No other transaction shares this quota.
+pub const MAX_POSTED_COST: u64 = 30_000;
+/// What the proofs in segments may cost between two imports.
+pub(crate) const MAX_LOGGED_PROOF_COST: u64 = 640_000;
+/// The most refunds and other deferred tasks in one import.
+pub const MAX_DUE_TASKS: u32 = 2_048;
+/// An import prepays both quotas.
+pub(crate) const EMPTY_BLOCK_COST: u64 = MAX_LOGGED_PROOF_COST + MAX_DUE_TASKS as u64 * ITEM_COST;
+
+/// The cost of a proof that names a transaction of 16 KiB.
+pub(crate) const SMALL_PROOF_COST: u64 = PROOF_COST + 16 * 1024 / PARSED_BYTES_PER_UNIT;
+
+const PARSED_BYTES_PER_UNIT: u64 = 32;
+/// One update of a few records: an input, a deposit output, a payment or a task.
+const ITEM_COST: u64 = 48;
+/// One BIP 340 verification.
+const PROOF_COST: u64 = 384;
+/// The signatures or hashes of any tag that takes one step.
+const TAG_COST: u64 = 16_000;
+
+/// Returns an upper bound on the work of importing `transaction`, whatever the state is.
+pub(crate) fn compute_import_cost(transaction: &Transaction, tag: Option<&Tag>) -> u64 {
+    let tag_cost = match tag {
+        None => 0,
+        Some(Tag::Deposit { .. } | Tag::Payout { .. }) => {
+            TAG_COST.min(transaction.outputs.len() as u64 * ITEM_COST)
+        }
+        Some(Tag::Operations(_)) => {
+            // The cost of the last proof is known only after it has run.
+            MAX_POSTED_COST + PROOF_COST + MAX_TRANSACTION_BYTES as u64 / PARSED_BYTES_PER_UNIT
+        }
+        Some(_) => TAG_COST,
+    };
+    compute_parsing_cost(transaction) + transaction.inputs.len() as u64 * ITEM_COST + tag_cost
+}
+
+/// Returns the cost of an operation's read of `transaction`.
+pub(crate) fn compute_proof_cost(transaction: &Transaction) -> u64 {
+    PROOF_COST + compute_parsing_cost(transaction)
+}
+
+/// Returns the cost of a posted operation, without that of a transaction that it reads.
+pub(crate) fn compute_posted_cost(operation: &[u8]) -> u64 {
+    ITEM_COST + operation.len() as u64
+}
+
+pub(crate) fn estimate_posted_cost(operation: &Operation) -> u64 {
+    let proof_cost = match operation {
+        Operation::ProveConnector { .. }
+        | Operation::CancelRegistration(_)
+        | Operation::ReleaseBond { .. } => SMALL_PROOF_COST,
+        _ => 0,
+    };
+    compute_posted_cost(&encode(operation)) + proof_cost
+}
+
+fn compute_parsing_cost(transaction: &Transaction) -> u64 {
+    let inputs = transaction.inputs.iter().map(|input| 41 + input.script_sig.len());
+    let outputs = transaction.outputs.iter().map(|output| 9 + output.script.len());
+    inputs.chain(outputs).sum::<usize>() as u64 / PARSED_BYTES_PER_UNIT
+}

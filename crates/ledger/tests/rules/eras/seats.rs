@@ -1,0 +1,222 @@
+//! Admission, eviction and slashing.
+
+use tovana_ledger::schedule::{self, Quorum};
+use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
+use tovana_ledger::testkit::TestNetwork;
+use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
+use tovana_protocol::base::Tag;
+use tovana_protocol::{
+    Action, Digest, Era, MAX_COSIGNING_WATCHERS, Member, Operation, Parameters, Proposal,
+    VaultIndex, Vote,
+};
+
+use super::{get_code, join_network, start_network};
+use crate::assert_refused;
+use crate::claims::mine_claim;
+use crate::membership::finish_epoch;
+
+/// Mines `epoch_count` epochs, in each of which the first `live_count` operators post a heartbeat.
+fn post_heartbeats(network: &mut TestNetwork, live_count: u32, epoch_count: u32) {
+    for _ in 0..epoch_count {
+        for index in 0..live_count {
+            network.mine_tag(&Tag::LeaseRenewal(network.sign_renewal(Operator(index))));
+        }
+        finish_epoch(network);
+    }
+}
+
+/// Whether a checkpoint by a committee of these operators would be admitted.
+fn is_admitted(network: &TestNetwork, indexes: std::ops::Range<u32>) -> bool {
+    let keys = indexes.map(|index| Operator(index).derive_key()).collect();
+    let mut network = network.clone();
+    let previous = std::mem::replace(&mut network.quorum, Quorum::new(&network.genesis, keys));
+    previous.segments.into_iter().for_each(|segment| network.quorum.append_segment(segment));
+    network.post_checkpoint();
+    schedule::get_last_checkpoint_height(&network.state) == network.get_height()
+}
+
+#[test]
+fn majority_resumes_after_more_than_a_third_has_vanished() {
+    let run_history = |era, live_count| {
+        let mut network = start_network(era, 10);
+        network.mine_tag(&Tag::Operations(Vec::new()));
+        post_heartbeats(&mut network, live_count, 7);
+        assert!(!is_admitted(&network, 0..live_count), "forced progress has not started");
+        post_heartbeats(&mut network, live_count, 1);
+        (network.state.get_committee().get_operators().len(), is_admitted(&network, 0..live_count))
+    };
+    assert_eq!(Era::ALL.map(|era| run_history(era, 6)), [(10, false), (6, true)]);
+    assert_eq!(run_history(Era::Two, 5), (10, false));
+}
+
+#[test]
+fn slashed_committee_cannot_end_forced_progress() {
+    let run_history = |era, slashed_count| {
+        let mut network = start_network(era, 4);
+        network.mine_tag(&Tag::Operations(Vec::new()));
+        (4..8).for_each(|index| join_network(&mut network, Operator(index)).unwrap());
+        for index in 0..slashed_count {
+            assert!(!mine_claim(&mut network, Operator(index), VaultIndex(0)));
+        }
+        post_heartbeats(&mut network, 8, 8);
+        [0..4, slashed_count..slashed_count + 4].map(|indexes| is_admitted(&network, indexes))
+    };
+    assert_eq!(Era::ALL.map(|era| run_history(era, 3)), [[true, false], [false, true]]);
+    assert_eq!(run_history(Era::Two, 2), [true, true]);
+}
+
+#[test]
+fn outage_costs_no_operator_its_seat() {
+    let run_history = |era, live_count| {
+        let mut network = start_network(era, 4);
+        join_network(&mut network, Operator(4)).unwrap();
+        post_heartbeats(&mut network, live_count, 6);
+        network.get_member(Operator(4)).status
+    };
+    assert_eq!(
+        Era::ALL.map(|era| run_history(era, 0)),
+        [MemberStatus::Seated, MemberStatus::Queued]
+    );
+    assert_eq!(
+        [2, 3].map(|count| run_history(Era::Two, count)),
+        [MemberStatus::Queued, MemberStatus::Seated]
+    );
+}
+
+#[test]
+fn incumbents_remain_a_quorum_of_a_shrunken_committee() {
+    for has_epoch_between in [true, false] {
+        let run_history = |era| {
+            let mut network = start_network(era, 13);
+            (0..6)
+                .for_each(|index| network.execute_action(Operator(index), Action::Leave).unwrap());
+            if has_epoch_between {
+                finish_epoch(&mut network);
+            }
+            (13..17).for_each(|index| join_network(&mut network, Operator(index)).unwrap());
+            finish_epoch(&mut network);
+            assert!(network.get_member(Operator(13)).has_seat());
+            let incumbents =
+                (0..13).filter(|index| network.get_member(Operator(*index)).has_seat());
+            incumbents.count() >= network.state.get_committee().get_quorum()
+        };
+        assert_eq!(Era::ALL.map(run_history), [false, true]);
+    }
+}
+
+#[test]
+fn operator_needs_the_approval_of_more_than_a_third() {
+    let join_unapproved = |era| {
+        let mut network = start_network(era, 5);
+        get_code(network.execute_action(User(0), network.build_join(User(0), &[])))
+    };
+    assert_eq!(Era::ALL.map(join_unapproved), [Ok(()), Err("invalid_application")]);
+
+    let mut network = start_network(Era::Two, 5);
+    let approvers = [Operator(0), Operator(1), Watcher(0)];
+    let mut forged = network.build_join(User(0), &approvers);
+    if let Action::JoinWithProof { application, .. } = &mut forged {
+        application.approvals[2].1 = application.approvals[1].1;
+    }
+    for (action, expected) in [
+        (network.build_join(User(0), &approvers[..2]), Err("invalid_application")),
+        (network.build_join(User(0), &[Operator(0); 3]), Err("unordered_signers")),
+        (network.build_join(User(0), &[Operator(0), Operator(1), User(1)]), Err("unknown_signer")),
+        (forged, Err("invalid_signature")),
+        (network.build_join(User(0), &approvers), Ok(())),
+    ] {
+        assert_eq!(get_code(network.execute_action(User(0), action)), expected);
+    }
+}
+
+#[test]
+fn applicant_cannot_take_the_musig_key_of_another() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let approvers = if era == Era::Two { network.list_seated_actors() } else { Vec::new() };
+        let honest = network.build_join(User(0), &approvers);
+        let (Action::Join(original) | Action::JoinWithProof { application: original, .. }) =
+            &honest
+        else {
+            panic!("{honest:?} is not an application");
+        };
+        let member = Member { musig_key: original.member.musig_key, ..User(1).build_member() };
+        let application = network.approve_member(member, &approvers);
+        let _ = network.execute_action(User(1), Action::Join(application.clone()));
+        if let Action::JoinWithProof { key_proof, .. } = honest {
+            let _ =
+                network.execute_action(User(1), Action::JoinWithProof { application, key_proof });
+        }
+        get_code(network.execute_action(User(0), honest))
+    };
+    assert_eq!(Era::ALL.map(run_history), [Err("invalid_application"), Ok(())]);
+}
+
+#[test]
+fn silent_cosigning_watchers_leave_one_seat_vacant() {
+    let run_history = |era| {
+        let mut network =
+            TestNetwork::from_era(era, Parameters::default(), 4, MAX_COSIGNING_WATCHERS as u32);
+        network.fund_genesis();
+        let results = [8, 2].map(|epoch_count| {
+            post_heartbeats(&mut network, 4, epoch_count);
+            join_network(&mut network, Watcher(99)).is_ok()
+        });
+        assert_refused(join_network(&mut network, Watcher(100)), "limit_reached");
+        results
+    };
+    assert_eq!(Era::ALL.map(run_history), [[false, false], [false, true]]);
+}
+
+#[test]
+fn standing_watchers_past_their_notice_are_released() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let bond = network.config.get_standing_bond().unwrap();
+        let holders = (100..).map(User).take(MAX_STANDING_WATCHERS);
+        for holder in holders.clone() {
+            network.deposit(holder, bond);
+            network
+                .execute_action(holder, Action::BondWatcher { endpoint: holder.build_endpoint() })
+                .unwrap();
+        }
+        holders.skip(1).for_each(|holder| network.execute_action(holder, Action::Leave).unwrap());
+        post_heartbeats(&mut network, 4, 9);
+        (network.state.list_standing_watchers().len(), network.get_balance(User(101)) == bond)
+    };
+    assert_eq!(Era::ALL.map(run_history), [(MAX_STANDING_WATCHERS, false), (1, true)]);
+}
+
+#[test]
+fn only_signed_conflicting_votes_cost_the_stake() {
+    use Vote::{Finalize, Notarize, Nullify};
+    let [first, second] =
+        [1, 2].map(|byte| Proposal { parent_view: 3, header_digest: Digest([byte; 32]) });
+    let networks = Era::ALL.map(|era| start_network(era, 4));
+    for (votes, is_conflict) in [
+        ([Notarize(first), Notarize(second)], true),
+        ([Finalize(first), Finalize(second)], true),
+        ([Finalize(first), Nullify], true),
+        ([Nullify, Finalize(first)], true),
+        ([Notarize(first), Nullify], false),
+        ([Notarize(first), Finalize(second)], false),
+        ([Finalize(first); 2], false),
+        ([Nullify; 2], false),
+    ] {
+        let is_slashed = networks.clone().map(|mut network| {
+            let evidence = network.build_equivocation(Operator(0), votes);
+            for index in 0..2 {
+                let mut forged = evidence.clone();
+                forged.votes[index] = network.build_equivocation(Operator(1), votes).votes[index];
+                network
+                    .execute_operation(&Operation::ReportEquivocation(forged.into()))
+                    .unwrap_err();
+            }
+            let operation = Operation::ReportEquivocation(evidence.into());
+            let _ = network.execute_operation(&operation);
+            network.execute_operation(&operation).unwrap_err();
+            network.get_member(Operator(0)).status == MemberStatus::Slashed
+        });
+        assert_eq!(is_slashed, [false, is_conflict], "{votes:?}");
+    }
+}

@@ -1,0 +1,237 @@
+//! Exits, connector proofs and refunds.
+
+use tovana_ledger::cost::MAX_DUE_TASKS;
+use tovana_ledger::testkit::Actor::{self, Operator, User};
+use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
+use tovana_ledger::{LedgerError, Queries};
+use tovana_protocol::base::{TransactionPosition, TxOut};
+use tovana_protocol::{
+    Action, Amount, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction, Withdrawal,
+    encode,
+};
+
+use super::{get_code, start_network};
+use crate::assert_refused;
+
+const AMOUNT: Amount = Amount(50_000);
+const OWNER: Actor = User(0);
+
+fn withdraw(network: &mut TestNetwork, withdrawal: &Withdrawal) -> Result<(), LedgerError> {
+    network.execute_action(OWNER, Action::Withdraw(withdrawal.clone().into()))
+}
+
+fn sign_exit(network: &TestNetwork, withdrawal: &Withdrawal, nonce: u64) -> Operation {
+    let action = Action::Withdraw(withdrawal.clone().into());
+    SignedAction::sign(&network.config.network_id, &OWNER.derive_key(), nonce, action).into()
+}
+
+fn post_exit(network: &mut TestNetwork, withdrawal: &Withdrawal, nonce: u64) {
+    let posted = network.build_posted(&[sign_exit(network, withdrawal, nonce)]);
+    network.mine_block(vec![posted]);
+}
+
+fn build_proof(nonce: u64, position: TransactionPosition) -> Operation {
+    Operation::ProveConnector { sender: OWNER.get_address(), nonce, position }
+}
+
+fn count_pending(network: &TestNetwork) -> usize {
+    network.state.list_pending_withdrawals().count()
+}
+
+fn count_verified(network: &TestNetwork) -> usize {
+    network.state.list_pending_withdrawals().filter(|it| it.verified_height.is_some()).count()
+}
+
+fn get_nonce(network: &TestNetwork) -> u64 {
+    network.state.get_account(&OWNER.get_address()).nonce
+}
+
+#[test]
+fn posted_exit_executes_with_any_nonce_and_uses_only_the_next_one() {
+    let run_history = |era| {
+        [0, 1, 2].map(|nonce| {
+            let mut network = start_network(era, 4);
+            let transfer = Action::Transfer { recipient: User(1).get_address(), amount: AMOUNT };
+            network.execute_action(OWNER, transfer).unwrap();
+            let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+            post_exit(&mut network, &withdrawal, nonce);
+            (count_pending(&network), get_nonce(&network))
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[(0, 1), (1, 2), (0, 1)], [(1, 1), (1, 2), (1, 1)]]);
+}
+
+#[test]
+fn exit_cannot_be_replayed_even_after_its_refund() {
+    let mut network = start_network(Era::Two, 4);
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    post_exit(&mut network, &withdrawal, 5);
+    let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
+    network.mine_block(vec![spend]);
+    post_exit(&mut network, &withdrawal, 5);
+    assert_eq!(count_pending(&network), 0);
+}
+
+#[test]
+fn logged_copy_of_a_forced_exit_only_uses_its_nonce() {
+    let mut network = start_network(Era::Two, 4);
+    let [exit, other] = [(); 2].map(|()| network.build_withdrawal(OWNER, AMOUNT).0);
+    post_exit(&mut network, &exit, 1);
+    let balance = network.get_balance(OWNER);
+    assert_refused(network.execute_operation(&sign_exit(&network, &other, 2)), "nonce_gap");
+    withdraw(&mut network, &exit).unwrap();
+    assert_eq!((get_nonce(&network), network.get_balance(OWNER)), (1, balance));
+    assert_refused(withdraw(&mut network, &other), "withdrawal_pending");
+}
+
+#[test]
+fn withdrawal_signed_again_with_another_fee_is_refused() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        withdraw(&mut network, &withdrawal).unwrap();
+        get_code(withdraw(&mut network, &Withdrawal { fee: Amount(2_000), ..withdrawal }))
+    };
+    assert_eq!(Era::ALL.map(run_history), [Ok(()), Err("duplicate_withdrawal")]);
+}
+
+#[test]
+fn withdrawal_is_limited_to_what_a_payer_holds() {
+    let run_history = |era| {
+        [0, 1].map(|excess| {
+            let mut network = start_network(era, 4);
+            let limit = network.deposit(OWNER, network.config.parameters.max_vault_amount).amount;
+            let (withdrawal, _) = network.build_withdrawal(OWNER, Amount(limit.0 + excess));
+            get_code(withdraw(&mut network, &withdrawal)).err()
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[None, None], [None, Some("withdrawal_too_large")]]);
+}
+
+#[test]
+fn expired_withdrawal_costs_the_refund_fee() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        withdraw(&mut network, &Withdrawal { fee: Amount(5_000), ..withdrawal }).unwrap();
+        network.mine_until(withdrawal.connector_deadline);
+        STARTING_BALANCE.0 - network.get_balance(OWNER).0
+    };
+    assert_eq!(Era::ALL.map(run_history), [0, 1_000]);
+}
+
+#[test]
+fn failed_proofs_in_other_transactions_block_neither_route() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let [posted, logged] = [0, 1].map(|nonce| {
+            let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+            withdraw(&mut network, &withdrawal).unwrap();
+            build_proof(nonce, network.mine_block(vec![connector]))
+        });
+        let large = network.build_spend(&[], vec![TxOut::to_anchor(); 3_000]);
+        let failing = vec![build_proof(0, network.mine_block(vec![large])); MAX_SEGMENT_OPERATIONS];
+        let mut block: Vec<_> = (0..30).map(|_| network.build_posted(&failing)).collect();
+        block.push(network.build_posted(&[posted]));
+        network.mine_block(block);
+        let _ = network.execute_operation(&logged);
+        count_verified(&network)
+    };
+    assert_eq!(Era::ALL.map(run_history), [0, 2]);
+}
+
+#[test]
+fn logged_proofs_are_limited_by_the_bytes_that_they_read() {
+    let mut network = start_network(Era::Two, 4);
+    let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+    withdraw(&mut network, &withdrawal).unwrap();
+    let large = network.build_spend(&[], vec![TxOut::to_anchor(); 30_000]);
+    let [small, large] = [connector, large].map(|it| build_proof(0, network.mine_block(vec![it])));
+    let failing = Segment::Operations(vec![encode(&large); 26]);
+
+    network.log_segment(failing.clone());
+    assert_refused(network.execute_operation(&large), "limit_reached");
+    network.clone().execute_operation(&small).unwrap();
+    network.log_segment(failing);
+    assert_refused(network.execute_operation(&small), "limit_reached");
+    network.mine_blocks(1);
+    network.execute_operation(&small).unwrap();
+}
+
+#[test]
+fn one_block_carries_800_exits_and_their_proofs() {
+    let mut network = start_network(Era::Two, 4);
+    let mut operations = Vec::new();
+    for nonce in 0..800 {
+        let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+        withdrawal.connector_deadline.0 += 1_000;
+        let position = network.mine_block(vec![connector]);
+        operations.extend([sign_exit(&network, &withdrawal, nonce), build_proof(nonce, position)]);
+    }
+    let block: Vec<_> = network
+        .config
+        .rules
+        .split_into_posts(&operations)
+        .map(|run| network.build_posted(run))
+        .collect();
+    assert!(block.len() <= 40, "the exits take {} slots", block.len());
+    network.mine_block(block);
+    assert_eq!(count_verified(&network), 800);
+}
+
+#[test]
+fn posted_operations_past_the_quota_of_their_transaction_do_not_execute() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let mut build_exit = |nonce| {
+            let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+            sign_exit(&network, &withdrawal, nonce)
+        };
+        let exits: Vec<_> = (0..100).map(&mut build_exit).collect();
+        let posted = network.build_posted(&exits);
+        network.mine_block(vec![posted]);
+        assert_eq!(count_pending(&network), network.config.rules.count_postable(&exits));
+        count_pending(&network)
+    };
+    assert_eq!(Era::ALL.map(run_history), [100, 85]);
+}
+
+#[test]
+fn refunds_that_fall_due_together_carry_over() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let (mut withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        for vout in 0..MAX_DUE_TASKS + 10 {
+            withdrawal.connector.outpoint.vout = vout;
+            withdraw(&mut network, &withdrawal).unwrap();
+        }
+        [0, 1].map(|delay_blocks| {
+            network.mine_until(withdrawal.connector_deadline.add_blocks(delay_blocks));
+            count_pending(&network)
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[0, 0], [10, 0]]);
+}
+
+#[test]
+fn withdrawals_of_one_connector_carry_over_and_do_not_expire_once_paid() {
+    let run_history = |era| {
+        let (mut network, count) = (start_network(era, 4), MAX_DUE_TASKS + 11);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        let amount = AMOUNT.saturating_add(withdrawal.fee);
+        for sender in (100..100 + count).map(User) {
+            network
+                .execute_action(OWNER, Action::Transfer { recipient: sender.get_address(), amount })
+                .unwrap();
+            network.execute_action(sender, Action::Withdraw(withdrawal.clone().into())).unwrap();
+        }
+        network.mine_blocks(99);
+        let payout = network.build_payout(Operator(0), std::slice::from_ref(&withdrawal));
+        assert_eq!(network.mine_block(vec![payout]).height, withdrawal.connector_deadline);
+        let deferred_count = count_pending(&network);
+        network.mine_blocks(1);
+        assert_eq!(Some(network.get_balance(Operator(0))), amount.checked_mul(count.into()));
+        deferred_count
+    };
+    assert_eq!(Era::ALL.map(run_history), [0, 10]);
+}

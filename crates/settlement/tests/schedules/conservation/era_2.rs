@@ -1,0 +1,105 @@
+//! The adversary's moves with the operations of era 2.
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tovana_ledger::testkit::Actor;
+use tovana_ledger::{Queries, WithdrawalId};
+use tovana_protocol::base::{OutPoint, Tag, Transaction};
+use tovana_protocol::{
+    Action, Amount, DepositConflict, Digest, Operation, Payment, PaymentKind, Proposal, Vote,
+};
+
+use super::Search;
+use super::actions::choose_actor;
+use crate::world::World;
+
+/// Returns the channel root and the claim root.
+pub fn get_channel(challenge: &Transaction) -> (OutPoint, OutPoint) {
+    let Some(Tag::Challenge { claim_root, .. }) = Tag::from_transaction(challenge) else {
+        panic!("{challenge:?} is not a Challenge");
+    };
+    (challenge.inputs[0].previous_output, claim_root)
+}
+
+impl Search {
+    pub fn run_era_2_action(&mut self, world: &mut World) {
+        let (actor, other) = (choose_actor(world), choose_actor(world));
+        match world.random.random_range(0..400) {
+            0..40 => self.submit_payment(world, actor, other),
+            40..70 => {
+                let challenge = world.network.build_challenge(actor, other);
+                let (channel_root, claim_root) = get_channel(&challenge);
+                self.challenges.push(challenge);
+                let ledger = world.network.state.clone();
+                self.submit_action(
+                    world,
+                    &ledger,
+                    actor,
+                    Action::LockBond { channel_root, claim_root },
+                );
+            }
+            70..130 => self.close_channel(world),
+            130..170 => self.cancel_deposit(world),
+            170 => {
+                let proposal = Proposal { parent_view: 0, header_digest: Digest::ZERO };
+                let evidence = world
+                    .network
+                    .build_equivocation(actor, [Vote::Nullify, Vote::Finalize(proposal)]);
+                self.submit_operation(world, Operation::ReportEquivocation(evidence.into()));
+            }
+            _ => {}
+        }
+    }
+
+    fn submit_payment(&mut self, world: &mut World, sender: Actor, recipient: Actor) {
+        let (ledger, amount) =
+            (world.network.state.clone(), Amount(world.random.random_range(1..3)));
+        let kind = if world.random.random() {
+            PaymentKind::Transfer { recipient: recipient.get_address(), amount }
+        } else {
+            let (withdrawal, connector) = world.network.build_withdrawal(sender, amount);
+            world.broadcast_transaction(connector);
+            let sender = sender.get_address();
+            let id = WithdrawalId { sender, nonce: ledger.get_account(&sender).nonce };
+            self.withdrawals.push((id, withdrawal.clone()));
+            PaymentKind::Withdraw(withdrawal.into())
+        };
+        let idempotency_key = Digest([world.random.random_range(0..8); 32]);
+        let payment = Payment { idempotency_key, reference: String::new(), kind };
+        self.submit_action(world, &ledger, sender, Action::Pay(payment.into()));
+    }
+
+    fn close_channel(&mut self, world: &mut World) {
+        let Some(challenge) = self.challenges.iter().rev().take(4).choose(&mut world.random) else {
+            return;
+        };
+        let (channel_root, claim_root) = get_channel(challenge);
+        if let Some(&(position, _)) = self.spends.get(&channel_root) {
+            self.submit_operation(
+                world,
+                Operation::ReleaseBond { channel_root, claim_root, position },
+            );
+        } else {
+            let spend = match world.random.random() {
+                true => challenge.clone(),
+                false => world.network.build_spend(&[channel_root], Vec::new()),
+            };
+            world.broadcast_transaction(spend);
+        }
+    }
+
+    /// Races a deposit, or cancels its registration with whichever spend won.
+    fn cancel_deposit(&mut self, world: &mut World) {
+        let recent = self.deposits.iter().rev().take(2).choose(&mut world.random);
+        let Some(&(vault_index, ref deposit)) = recent else { return };
+        let input = deposit.inputs[0].previous_output;
+        if let Some(&(position, _)) = self.spends.get(&input) {
+            let conflict =
+                DepositConflict { vault_index, deposit: deposit.encode(), input, position };
+            self.submit_operation(world, Operation::CancelRegistration(conflict.into()));
+        } else {
+            let spend = world.network.build_spend(&[input], Vec::new());
+            world.broadcast_transaction(spend);
+        }
+    }
+}

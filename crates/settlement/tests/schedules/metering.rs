@@ -1,0 +1,96 @@
+//! Settlement executes only what a header declares, and only as fast as the budget allows.
+
+use tovana_ledger::cost::MAX_HEIGHT_COST;
+use tovana_ledger::testkit::Actor::{Operator, User};
+use tovana_ledger::testkit::TestNetwork;
+use tovana_ledger::{Queries, schedule, write_genesis_state};
+use tovana_protocol::{Action, Amount, BaseHeight, Era, MAX_OPERATION_BYTES, Parameters, Segment};
+use tovana_settlement::{Records, Settlement};
+use tovana_state::Tree;
+
+use crate::source::{settle_height, trace_height};
+
+const WINDOW: u32 = 20;
+
+fn start_network(era: Era) -> TestNetwork {
+    let parameters = Parameters { availability_window: WINDOW, ..Parameters::default() };
+    let mut network = TestNetwork::from_era(era, parameters, 4, 1);
+    network.fund_genesis();
+    network
+}
+
+fn settle_to(network: &TestNetwork, height: BaseHeight) -> Settlement<Tree> {
+    let mut ledger = Tree::default();
+    write_genesis_state(&mut ledger, &network.genesis, &network.balances).unwrap();
+    let mut settlement = Settlement::from_genesis(&network.genesis, ledger, Tree::default());
+    (0..height.0).for_each(|_| settle_height(&mut settlement, network, u64::MAX));
+    settlement
+}
+
+fn execute_transfer(network: &mut TestNetwork) {
+    let transfer = Action::Transfer { recipient: User(1).get_address(), amount: Amount(1) };
+    network.execute_action(User(0), transfer).unwrap();
+}
+
+/// Each operation fails, and is one step.
+#[test]
+fn failed_operations_count_toward_the_budget_of_a_height() {
+    let count_steps = |era| {
+        let mut network = start_network(era);
+        let segment = Segment::Operations(vec![vec![0xff; MAX_OPERATION_BYTES]; 7]);
+        (0..700).for_each(|_| network.quorum.append_segment(segment.clone()));
+        execute_transfer(&mut network);
+        let (expected_root, due_height) =
+            (network.state.compute_root(), network.get_height().add_blocks(WINDOW));
+        network.post_checkpoint();
+        network.mine_blocks(WINDOW + 1);
+
+        let (mut settlement, mut step_count) = (settle_to(&network, due_height), 0);
+        trace_height(&mut settlement, &network, 1, |_| step_count += 1);
+        settle_height(&mut settlement, &network, u64::MAX);
+        assert_eq!(settlement.ledger.compute_root(), expected_root);
+        step_count
+    };
+    let max_step_count = MAX_HEIGHT_COST / MAX_OPERATION_BYTES as u64 * 8 / 7;
+    assert_eq!(Era::ALL.map(|era| count_steps(era) <= max_step_count), [false, true]);
+}
+
+#[test]
+fn segments_and_imports_that_a_header_does_not_declare_are_no_ops() {
+    let run_history = |era| {
+        let mut network = start_network(era);
+        let declared = network.quorum.header.clone();
+        network.mine_blocks(1);
+        network.log_segment(Segment::Operations(vec![vec![0xff; MAX_OPERATION_BYTES]]));
+        execute_transfer(&mut network);
+        network.quorum.header.byte_count = declared.byte_count;
+        network.quorum.header.base_height = declared.base_height;
+        network.settle_log();
+        let ledger = settle_to(&network, network.get_height()).ledger;
+        let import_count = ledger.get_imported_height().count_blocks_since(declared.base_height);
+        (import_count, ledger.get_account(&User(0).get_address()).nonce)
+    };
+    assert_eq!(Era::ALL.map(run_history), [(1, 1), (0, 0)]);
+}
+
+#[test]
+fn assignment_backs_a_claim_only_once_its_whole_checkpoint_has_settled() {
+    for (delay_blocks, expected) in [(0, false), (1, true)] {
+        let (mut network, claimant) = (start_network(Era::Two), Operator(0));
+        let index = network.deposit(claimant, Amount(70_000)).index;
+        network.execute_action(claimant, Action::Redeem { vault_indexes: vec![index] }).unwrap();
+        network.mine_blocks(100);
+        network.post_checkpoint();
+        network.mine_blocks(WINDOW - 1 + delay_blocks);
+        network.mine_block(vec![network.build_claim(claimant, index)]);
+
+        let Settlement { ledger, records, .. } = settle_to(&network, network.get_height());
+        assert_eq!(ledger.list_assigned_vaults().count(), 1);
+        assert_eq!(schedule::get_progress(&records), schedule::get_progress(&network.state));
+        let verdicts = [
+            records.get_claim_verdict(&claimant.build_member().claim_root, index),
+            network.state.list_open_claims().next().map(|claim| claim.is_true),
+        ];
+        assert_eq!(verdicts, [Some(expected); 2]);
+    }
+}

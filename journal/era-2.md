@@ -1,0 +1,75 @@
+# Era 2: two sets of rules in one ledger, and what is missing
+
+## Problem
+
+Audits of the first release found about 25 faults that need new rules. A running network cannot change its
+rules: channels name the guest image, and a restart executes the log again.
+
+## Keeping era 1 unchanged
+
+| Option | Why not, or why |
+|---|---|
+| A copy of `ledger` for each era | Thousands of lines twice, and every later optimization twice. |
+| A new `Parameters` field | It changes every network identifier. |
+| **One ledger that asks `Rules`** | Chosen. `EraParameters` is a trailing field that takes no bytes when absent, so `Genesis`, `Config` and the schedule keep their encodings. |
+
+The risk is an unnoticed change to era 1. Before any rule changed, tests pinned the image's root, an
+identifier that the released binary printed, and a digest over every step of eight seeded histories of 700
+heights. Histories of era 1 run in both images, also with the new operations in them. All of era 2 was then
+written without a change to those digests.
+
+## Decisions
+
+- **A registration ends by proof, not by time.** A timeout could leave a funded vault uncredited. The plan
+  named the watchers' outputs in the certificate. `CancelRegistration` shows the deposit itself and another
+  spend of any of its inputs, which needs no new certificate.
+- **Only burning makes cheating cost.** An accomplice can win a real game, so proving the Forfeit recovers
+  nothing by itself. Its use is the delay: a cosigning watcher has challenged by then. The floor is 5/8 so
+  that 1/8 is left for that watcher after the burned half.
+- **Fees go to an ordinary account with no key.** A new pool would change `Totals`, and cost each transfer a
+  second record.
+- **A posted exit ignores its nonce.** A separate counter would also work, but an unsettled withdrawal could
+  put it out of step in the same way.
+- [metered-settlement.md](metered-settlement.md) has the schedule.
+
+## Not built
+
+The watcher registry, early settlement, the Release, and the upgrade from era 1. Era 2 has had no audit.
+The upgrade must initialize settlement's `Usage.first_segment`, the ledger's `DUE_HEIGHT`, the schedule's
+copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
+
+## Rules that wait for nodes and wallets
+
+| Rule | What is missing |
+|---|---|
+| Eviction by a majority | **Operators must post heartbeats on the base ledger in an outage**, or 21 can evict 19. Replicas must then start an epoch with the settled ledger's committee, under an unused epoch number, from the longest certified log. Their own ledger can have another committee, and then misjudges that checkpoint. |
+| Prefix checked with the data | A guard must treat a log that does not continue `start.log` as missing, and demand it. |
+| `CancelRegistration` | Nothing sends it, and deposits have no input of a watcher. So an unfunded vault locks leavers' stakes. |
+| `LockBond`, `ReleaseBond` | Challengers do not lock bonds, and claimants do not require `find_bond_owner`. Until then frivolous Challenges can still be free. |
+| `ReportEquivocation` | Replicas do not collect evidence. |
+| `Pay` | The wallet, the SDK, the Python client and the explorer neither send nor show it. |
+| Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. The checker has no fees, so scenarios set them to zero. |
+| One withdrawal for each connector | A wallet must sign again with the same connector, and take a new one after a refund. |
+| Quota of posted operations | The exit relay must batch by `Rules::count_postable`. |
+| Snapshots | They are spaced by steps, not by cost. |
+
+## Known gaps in the rules
+
+- A slashed quorum that keeps checkpointing never causes forced progress, and so keeps the side chain. Exits
+  still execute. Overriding `next_committee` at settlement would void honest checkpoints after a rollback.
+- Stalling still earns up to 0.01% of the stallers' own withdrawals, less their share of the premium.
+- Each of several paid demands for one checkpoint burns the price, and nobody repays the posters.
+- An applicant does not prove that it owns `claim_root`. It needs approvals to take another's.
+- A posted Redeem still depends on the nonce, and so does a posted `Pay`.
+- An operator that is away for a whole game still loses repayment from its existing vaults.
+- Nothing validates that a watcher's demand covers an absence of `challenge_window`, which needs
+  7/8 × `availability_window` ≥ `challenge_window` + `select_timeout` + `confirmations`. The defaults hold it.
+  The short windows of tests and scenarios do not.
+- No search over coalitions has checked the incentives; each has single histories as tests.
+- 91 days of idempotency keys at 3,000 payments a second do not fit in memory.
+
+## Mutants
+
+Each surviving mutant of `ledger` and `protocol` has a test, except one that is equivalent: calling
+`update_schedule` for every item of a tag. The schedule ignores `Deposit` and `Payout`, and records
+`Operations` once for each block.
