@@ -41,10 +41,13 @@ impl Frame {
             Self::Finality { height, signature } => (FINALITY_KIND, height, signature),
             Self::Tip { height } => (TIP_KIND, height, &[]),
         };
-        buffer.put_u8(kind);
-        buffer.put_u32_le(*height);
-        buffer.put_u32_le(payload.len() as u32);
+        encode_header(kind, *height, payload.len() as u32, buffer);
         buffer.put_slice(payload);
+    }
+
+    /// Starts a [`Frame::Block`], whose `byte_count` bytes the caller appends.
+    pub fn encode_block_header(height: u32, byte_count: u32, buffer: &mut BytesMut) {
+        encode_header(BLOCK_KIND, height, byte_count, buffer);
     }
 
     /// Removes the first frame from `buffer`. Returns `None` while that frame is incomplete.
@@ -68,6 +71,12 @@ impl Frame {
             _ => Err(error),
         }
     }
+}
+
+fn encode_header(kind: u8, height: u32, payload_length: u32, buffer: &mut BytesMut) {
+    buffer.put_u8(kind);
+    buffer.put_u32_le(height);
+    buffer.put_u32_le(payload_length);
 }
 
 #[cfg(test)]

@@ -5,12 +5,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{OutPoint, Sequence, Transaction, TxOut, Txid, absolute, relative};
+use bitcoin::{Sequence, Transaction, Txid, absolute, relative};
 
 use super::Ledger;
 use super::block::compute_median_time;
 use super::candidate::{Candidate, VerifiedPackage, check_structure};
-use crate::script::is_spendable;
 use crate::{MAX_PACKAGE_TRANSACTIONS, RejectReason, Rejection};
 
 impl Ledger {
@@ -30,9 +29,9 @@ impl Ledger {
         &self,
         transactions: impl Iterator<Item = (Txid, Transaction)>,
     ) -> Result<Vec<Candidate>, Rejection> {
-        let mut candidates = Vec::new();
+        let mut candidates: Vec<Candidate> = Vec::new();
         let mut spent_outpoints = HashSet::new();
-        let mut parent_outputs: HashMap<Txid, Vec<TxOut>> = HashMap::new();
+        let mut indexes: HashMap<Txid, usize> = HashMap::new();
         for (txid, transaction) in transactions {
             check_structure(&transaction).map_err(|reason| reason.for_txid(txid))?;
             let spent = transaction.input.iter().map(|input| {
@@ -40,30 +39,17 @@ impl Ledger {
                 if !spent_outpoints.insert(outpoint) {
                     return Err(RejectReason::DuplicateInput { outpoint });
                 }
-                self.find_output(&outpoint, &mut parent_outputs)
-                    .filter(|output| is_spendable(&output.script_pubkey))
-                    .ok_or(RejectReason::MissingInput { outpoint })
+                let output = match indexes.get(&outpoint.txid) {
+                    Some(index) => candidates[*index].get_output(outpoint.vout),
+                    None => self.get_output(&outpoint).map(|coin| coin.output),
+                };
+                output.ok_or(RejectReason::MissingInput { outpoint })
             });
             let spent = spent.collect::<Result<_, _>>().map_err(|reason| reason.for_txid(txid))?;
-            parent_outputs.insert(txid, transaction.output.clone());
+            indexes.insert(txid, candidates.len());
             candidates.push(Candidate::new(txid, transaction, spent)?);
         }
         Ok(candidates)
-    }
-
-    /// Finds an output, spent or not. `parent_outputs` saves decoding one parent many times.
-    pub(crate) fn find_output(
-        &self,
-        outpoint: &OutPoint,
-        parent_outputs: &mut HashMap<Txid, Vec<TxOut>>,
-    ) -> Option<TxOut> {
-        if let Some(coin) = self.get_coin(outpoint) {
-            return Some(coin.output);
-        }
-        let outputs = parent_outputs.entry(outpoint.txid).or_insert_with(|| {
-            self.chain.get_transaction(&outpoint.txid).map_or_else(Vec::new, |parent| parent.output)
-        });
-        outputs.get(outpoint.vout as usize).cloned()
     }
 
     pub(crate) fn admit_package(&mut self, package: VerifiedPackage) -> Result<(), Rejection> {
@@ -100,15 +86,13 @@ impl Ledger {
         let enforces_bip68 = transaction.version.0.cast_unsigned() >= 2;
         for (input_index, input) in transaction.input.iter().enumerate() {
             let outpoint = input.previous_output;
-            let coin_height = match self.get_coin(&outpoint) {
+            if let Some(spender) = self.get_spender(&outpoint) {
+                return Err(RejectReason::SpentInput { outpoint, spender });
+            }
+            let coin_height = match self.get_output(&outpoint) {
                 Some(coin) => coin.height,
                 None if package_txids.contains(&outpoint.txid) => None,
-                None => {
-                    return Err(match self.get_spender(&outpoint) {
-                        Some(spender) => RejectReason::SpentInput { outpoint, spender },
-                        None => RejectReason::MissingInput { outpoint },
-                    });
-                }
+                None => return Err(RejectReason::MissingInput { outpoint }),
             };
             if enforces_bip68 && !self.is_mature(coin_height, input.sequence) {
                 return Err(RejectReason::RelativeLockTime { input_index });

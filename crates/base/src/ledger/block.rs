@@ -1,13 +1,11 @@
-//! Block assembly, and the compact form in which the chain keeps a block.
+//! Block assembly and verification.
 
 use bitcoin::block::{Header, Version};
-use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::hashes::Hash;
 use bitcoin::{
     Amount, Block, BlockHash, CompactTarget, OutPoint, ScriptBuf, Sequence, Transaction, TxIn,
-    TxMerkleNode, TxOut, Txid, VarInt, Witness, absolute, merkle_tree, script, transaction,
+    TxMerkleNode, TxOut, Txid, Witness, absolute, merkle_tree, script, transaction,
 };
-use bytes::Bytes;
 
 /// Timestamps follow the nominal 60-second interval, whatever the real one is.
 const GENESIS_TIME: u32 = 1_767_225_600;
@@ -78,33 +76,15 @@ fn build_header(height: u32, prev_blockhash: BlockHash, txids: &[Txid]) -> Heade
     }
 }
 
-/// A serialized block. It takes a quarter of the memory of a [`Block`], and is streamed as it is.
-#[derive(Debug)]
-pub(crate) struct StoredBlock {
-    pub header: Header,
-    pub hash: BlockHash,
-    pub bytes: Bytes,
-    pub txids: Vec<Txid>,
-    /// Transaction `index` is `bytes[offsets[index]..offsets[index + 1]]`.
-    offsets: Vec<usize>,
-}
-
-impl StoredBlock {
-    pub fn new(block: &Block, txids: Vec<Txid>) -> Self {
-        let mut offsets = vec![Header::SIZE + VarInt::from(txids.len()).size()];
-        for (index, transaction) in block.txdata.iter().enumerate() {
-            offsets.push(offsets[index] + transaction.total_size());
-        }
-        let bytes = serialize(block).into_boxed_slice().into();
-        Self { header: block.header, hash: block.block_hash(), bytes, txids, offsets }
-    }
-
-    pub fn decode_block(&self) -> Block {
-        deserialize(&self.bytes).expect("the bytes are a serialized block")
-    }
-
-    pub fn decode_transaction(&self, index: usize) -> Transaction {
-        deserialize(&self.bytes[self.offsets[index]..self.offsets[index + 1]])
-            .expect("the offsets delimit a serialized transaction")
-    }
+/// Returns the txids if `block` has the header that this ledger gives its contents at `height`.
+pub(crate) fn verify_commitments(
+    block: &Block,
+    height: u32,
+    parent: BlockHash,
+) -> Option<Vec<Txid>> {
+    let txids: Vec<_> = block.txdata.iter().map(Transaction::compute_txid).collect();
+    let is_intact = !txids.is_empty()
+        && block.header == build_header(height, parent, &txids)
+        && block.check_witness_commitment();
+    is_intact.then_some(txids)
 }

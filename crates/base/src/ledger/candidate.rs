@@ -34,6 +34,15 @@ impl Candidate {
         let byte_count = transaction.total_size();
         Ok(Self { txid, transaction, spent, fee: fee.to_sat(), byte_count, parents })
     }
+
+    /// Returns `None` for an output that cannot be spent.
+    pub fn get_output(&self, vout: u32) -> Option<TxOut> {
+        self.transaction
+            .output
+            .get(vout as usize)
+            .filter(|output| is_spendable(&output.script_pubkey))
+            .cloned()
+    }
 }
 
 /// Candidates, parents first, whose scripts hold.

@@ -6,6 +6,7 @@ pub(crate) mod candidate;
 pub(crate) mod chain;
 mod mempool;
 mod reorg;
+pub(crate) mod rows;
 mod selection;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use self::candidate::VerifiedPackage;
 use self::chain::{Chain, Coin, ScriptHash, hash_script};
 use self::mempool::Mempool;
 pub use self::reorg::{Reorg, ReorgError};
+use self::rows::Rows;
 use crate::script::is_spendable;
 use crate::{FeeMarket, Rejection};
 
@@ -40,16 +42,21 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(genesis: Block) -> Self {
-        let mut ledger = Self {
-            chain: Chain::default(),
+        let mut ledger = Self::from_rows(Rows::default());
+        ledger.connect_genesis(&genesis);
+        ledger
+    }
+
+    /// The caller connects block 0 if `rows` is empty.
+    pub(crate) fn from_rows(rows: Rows) -> Self {
+        Self {
+            chain: Chain::new(rows),
             mempool: Mempool::default(),
             max_mempool_bytes: DEFAULT_MAX_MEMPOOL_BYTES,
             salt_seed: [0; 32],
             mined_count: 0,
             recent_fees: VecDeque::new(),
-        };
-        ledger.restore_block(&genesis);
-        ledger
+        }
     }
 
     /// Sets the capacity of the mempool and standby together, so that a simulation can fill it.
@@ -57,10 +64,14 @@ impl Ledger {
         self.max_mempool_bytes = max_mempool_bytes;
     }
 
-    /// Appends a block that this node mined before a restart.
-    pub(crate) fn restore_block(&mut self, block: &Block) {
-        let txids = block.txdata.iter().map(Transaction::compute_txid).collect();
-        self.chain.connect_block(block, txids);
+    pub(crate) fn connect_genesis(&mut self, genesis: &Block) {
+        let txids: Vec<_> = genesis.txdata.iter().map(Transaction::compute_txid).collect();
+        self.chain.connect_block(genesis, &txids);
+    }
+
+    /// Disconnects the blocks from `height` on. The mempool must be empty.
+    pub(crate) fn truncate_chain(&mut self, height: u32) {
+        (height..self.chain.get_next_height()).for_each(|_| self.chain.disconnect_block());
     }
 
     /// Succeeds for a transaction that is already confirmed or in the mempool.
@@ -94,7 +105,7 @@ impl Ledger {
             selected.into_iter().map(|candidate| (candidate.txid, candidate.transaction));
         let (height, parent) = (self.chain.get_next_height(), self.chain.get_tip().hash);
         let (block, txids) = block::build_block(height, parent, salt, transactions.collect());
-        self.chain.connect_block(&block, txids);
+        self.chain.connect_block(&block, &txids);
         self.recent_fees.push_front((block.block_hash(), fees));
         self.recent_fees.truncate(FEE_HISTORY_BLOCKS);
         block
@@ -109,7 +120,7 @@ impl Ledger {
     }
 
     pub fn get_block(&self, height: u32) -> Option<Block> {
-        self.chain.get_block(height).map(|block| block.decode_block())
+        self.chain.get_block(height)
     }
 
     /// Returns a confirmed or mempool transaction.
@@ -135,7 +146,8 @@ impl Ledger {
 
     /// Returns a confirmed output that no confirmed transaction spends.
     pub fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<TxOut> {
-        self.chain.get_coin(outpoint).map(|coin| coin.output.clone())
+        let (output, _) = self.chain.get_output(outpoint)?;
+        self.get_spender(outpoint).is_none().then_some(output)
     }
 
     /// Returns the fee of each transaction after the coinbase, for the last 64 blocks that this ledger
@@ -148,29 +160,18 @@ impl Ledger {
         self.mempool.get_fee_market(self.get_tip_height())
     }
 
-    /// Returns a confirmed, mempool or standby output that no confirmed transaction spends.
-    fn get_coin(&self, outpoint: &OutPoint) -> Option<Coin> {
-        self.chain.get_coin(outpoint).cloned().or_else(|| {
-            let outputs = &self.mempool.get_active_or_standby(&outpoint.txid)?.transaction.output;
-            let output = outputs.get(outpoint.vout as usize)?;
-            is_spendable(&output.script_pubkey)
-                .then(|| Coin { output: output.clone(), height: None })
-        })
-    }
-
-    /// Returns the confirmed outputs under a script that no confirmed transaction spends.
-    pub(crate) fn list_confirmed_coins(
-        &self,
-        script_hash: ScriptHash,
-    ) -> impl Iterator<Item = (OutPoint, Coin)> {
-        let outpoints = self.chain.get_script_index(&script_hash).map(|index| &index.unspent);
-        let outpoints = outpoints.into_iter().flatten();
-        outpoints.filter_map(|outpoint| Some((*outpoint, self.get_coin(outpoint)?)))
+    /// Returns a spendable output of a confirmed, mempool or standby transaction, spent or not.
+    pub(crate) fn get_output(&self, outpoint: &OutPoint) -> Option<Coin> {
+        let Some(candidate) = self.mempool.get_active_or_standby(&outpoint.txid) else {
+            let (output, height) = self.chain.get_output(outpoint)?;
+            return Some(Coin { output, height: Some(height) });
+        };
+        candidate.get_output(outpoint.vout).map(|output| Coin { output, height: None })
     }
 
     /// Returns the outputs under a script that would be unspent if the whole mempool confirmed.
     pub(crate) fn list_coins(&self, script_hash: &ScriptHash) -> Vec<(OutPoint, Coin)> {
-        let mut coins: Vec<_> = self.list_confirmed_coins(*script_hash).collect();
+        let mut coins: Vec<_> = self.chain.list_coins(*script_hash).collect();
         for candidate in self.mempool.list_active() {
             for (output, vout) in candidate.transaction.output.iter().zip(0..) {
                 let script = &output.script_pubkey;

@@ -58,9 +58,7 @@ impl Ledger {
                 && !list_spent_outpoints(transaction).any(|input| replaced_inputs.contains(&input))
         });
 
-        for _ in 0..reorg.depth {
-            self.chain.disconnect_block();
-        }
+        self.truncate_chain(fork_height);
         if reorg.confirm_again {
             queue.append(&mut displaced);
         }
@@ -74,11 +72,9 @@ impl Ledger {
     }
 
     fn resolve_blocks(&self, first_height: u32) -> Result<Vec<Candidate>, Rejection> {
-        let blocks = self.chain.list_blocks()[first_height as usize..].iter();
+        let blocks = (first_height..).map_while(|height| self.chain.get_block(height));
         self.resolve_transactions(
-            blocks.flat_map(|block| {
-                block.txids.iter().copied().zip(block.decode_block().txdata).skip(1)
-            }),
+            blocks.flat_map(|mut block| attach_txids(block.txdata.split_off(1))),
         )
     }
 

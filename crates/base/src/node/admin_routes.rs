@@ -52,11 +52,21 @@ async fn mine_blocks(State(commands): State<Commands>, Json(block_count): Json<u
         let message = format!("block count is {block_count}; the limit is {MAX_MINED_BLOCKS}");
         return Err(HttpError::BadRequest(message));
     }
-    let action = move |miner: &mut Miner| {
-        (0..block_count).for_each(|_| miner.mine_block());
-        Ok(miner.get_tip_height())
-    };
-    run_on_miner(&commands, action).await
+    let mut remaining_count = block_count;
+    loop {
+        let action = move |miner: &mut Miner| {
+            let mut remaining_count = remaining_count;
+            while remaining_count > 0 && !miner.is_flush_due() {
+                miner.mine_block();
+                remaining_count -= 1;
+            }
+            Ok((miner.get_tip_height(), remaining_count))
+        };
+        match run_on_miner(&commands, action).await?.0 {
+            (tip_height, 0) => return Ok(Json(tip_height)),
+            (_, count) => remaining_count = count,
+        }
+    }
 }
 
 async fn set_schedule(

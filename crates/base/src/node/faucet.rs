@@ -109,7 +109,9 @@ impl Faucet {
     pub fn add_traffic(&self, ledger: &RwLock<Ledger>, fee_rate: u64) {
         let coins: Vec<_> = {
             let ledger = ledger.read();
-            let coins = ledger.list_confirmed_coins(hash_script(&self.traffic.script));
+            // The limit ends the scan before the deletion markers of all earlier coins.
+            let coins =
+                ledger.chain.list_coins(hash_script(&self.traffic.script)).take(TRAFFIC_COIN_COUNT);
             coins.filter(|(outpoint, _)| ledger.mempool.get_spender(outpoint).is_none()).collect()
         };
         let candidates = coins.into_par_iter().with_min_len(64);

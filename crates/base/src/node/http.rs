@@ -3,7 +3,9 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bitcoin::Transaction;
 use parking_lot::RwLock;
@@ -12,12 +14,14 @@ use tokio::sync::{Semaphore, watch};
 use super::feed::Feed;
 use crate::ledger::attach_txids;
 use crate::ledger::candidate::VerifiedPackage;
-use crate::{Ledger, Rejection};
+use crate::{FinalityKey, Ledger, Rejection};
 
 /// A package of 20 full transactions, as hex.
 pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
 /// Submissions beyond this many in progress are refused with status 503.
 const MAX_CONCURRENT_SUBMISSIONS: usize = 1_024;
+/// Further reads wait. One may hold a whole block in memory.
+const MAX_CONCURRENT_QUERIES: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum HttpError {
@@ -50,12 +54,24 @@ impl IntoResponse for HttpError {
 pub(super) struct PublicState {
     pub ledger: Arc<RwLock<Ledger>>,
     pub feed: watch::Receiver<Feed>,
+    pub finality_key: FinalityKey,
     submissions: Arc<Semaphore>,
+    queries: Arc<Semaphore>,
 }
 
 impl PublicState {
-    pub fn new(ledger: Arc<RwLock<Ledger>>, feed: watch::Receiver<Feed>) -> Self {
-        Self { ledger, feed, submissions: Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS)) }
+    pub fn new(
+        ledger: Arc<RwLock<Ledger>>,
+        feed: watch::Receiver<Feed>,
+        finality_key: FinalityKey,
+    ) -> Self {
+        Self {
+            ledger,
+            feed,
+            finality_key,
+            queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
+            submissions: Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS)),
+        }
     }
 
     /// Like [`Ledger::submit_package`], but scripts are verified while the ledger is unlocked.
@@ -75,4 +91,21 @@ impl PublicState {
         };
         tokio::task::spawn_blocking(submit).await.map_err(|_| HttpError::Unavailable)
     }
+}
+
+/// Runs `GET` handlers on a blocking thread, because they wait for the ledger's lock and the disk.
+pub(super) async fn offload_queries(
+    State(state): State<PublicState>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    if request.method() == Method::POST {
+        return Ok(next.run(request).await);
+    }
+    let permit = state.queries.acquire_owned().await;
+    let respond = move || {
+        let _permit = permit;
+        futures::executor::block_on(next.run(request))
+    };
+    tokio::task::spawn_blocking(respond).await.map_err(|_| HttpError::Unavailable)
 }

@@ -14,7 +14,7 @@ use super::faucet::{Faucet, FaucetError};
 use super::feed::Feed;
 use super::store::Store;
 use super::{BaseConfig, NodeError};
-use crate::{Congestion, FinalityKey, Ledger, MAX_REORG_DEPTH, Schedule};
+use crate::{Congestion, Ledger, MAX_REORG_DEPTH, Schedule};
 
 type Action = dyn FnOnce(&mut Miner) -> Result<(), NodeError> + Send;
 
@@ -27,7 +27,6 @@ pub(super) struct Miner {
     pub ledger: Arc<RwLock<Ledger>>,
     pub feed: watch::Sender<Feed>,
     store: Option<Store>,
-    key: FinalityKey,
     faucet: Faucet,
     clock: Clock,
     last_block_time: Instant,
@@ -37,24 +36,23 @@ pub(super) struct Miner {
 
 impl Miner {
     pub fn open(config: BaseConfig) -> Result<Self, NodeError> {
-        let store = config.data_directory.as_deref().map(Store::open).transpose()?;
-        let (mut ledger, key) = (Ledger::new(config.genesis), config.finality_key);
+        let (store, mut ledger) = match &config.data_directory {
+            Some(directory) => Store::open(directory, &config.genesis)
+                .map(|(store, ledger)| (Some(store), ledger))?,
+            None => (None, Ledger::new(config.genesis)),
+        };
         ledger.salt_seed = rand::random();
-        let (faucet, mut feed) = (Faucet::new(&key), Feed::default());
-        if let Some(store) = &store {
-            store.restore_blocks(&mut ledger)?;
-        }
+        let (faucet, mut feed) = (Faucet::new(&config.finality_key), Feed::default());
         if ledger.get_tip_height() == 0 {
             faucet.split_coins(&mut ledger).map_err(NodeError::Faucet)?;
             ledger.mine_blocks(MAX_REORG_DEPTH);
         } else {
-            feed.extend(0, ledger.chain.list_blocks().to_vec(), &key);
+            feed = feed.advance_to(&ledger.chain);
         }
         let miner = Self {
             ledger: Arc::new(RwLock::new(ledger)),
             feed: watch::Sender::new(feed),
             store,
-            key,
             faucet,
             clock: Clock::new(Schedule::from_interval(config.block_interval)),
             last_block_time: Instant::now(),
@@ -116,23 +114,25 @@ impl Miner {
         self.faucet.add_traffic(&self.ledger, fee_rate.min(congestion.max_fee_rate));
     }
 
+    /// Whether the blocks in memory must be published before more are mined.
+    pub fn is_flush_due(&self) -> bool {
+        self.store.is_some() && Store::is_flush_due(&self.ledger)
+    }
+
     /// Stores and publishes the blocks by which the ledger differs from the feed.
     pub fn publish_blocks(&self) -> Result<(), NodeError> {
-        let (first_height, blocks) = {
-            let (ledger, feed) = (self.ledger.read(), self.feed.borrow());
-            let blocks = ledger.chain.list_blocks();
-            let is_published = |height: &usize| feed.blocks[*height].hash == blocks[*height].hash;
-            let last_common = (0..feed.blocks.len()).rev().find(is_published);
-            let first_height = last_common.map_or(0, |height| height + 1);
-            (first_height as u32, blocks[first_height..].to_vec())
-        };
-        if blocks.is_empty() {
+        let feed = self.feed.borrow().clone();
+        let fork_height = feed.find_fork_height(&self.ledger.read().chain);
+        if fork_height > self.get_tip_height() {
             return Ok(());
         }
         if let Some(store) = &self.store {
-            store.write_blocks(first_height, &blocks)?;
+            let read_block =
+                |height| Some((height, self.ledger.read().chain.get_block_bytes(height)?));
+            store.write_blocks((fork_height..).map_while(read_block))?;
         }
-        self.feed.send_modify(|feed| feed.extend(first_height, blocks, &self.key));
-        Ok(())
+        let feed = feed.advance_to(&self.ledger.read().chain);
+        self.feed.send_replace(feed);
+        self.store.as_ref().map_or(Ok(()), |store| store.flush_index(&self.ledger))
     }
 }

@@ -6,6 +6,7 @@ mod esplora;
 mod faucet;
 mod feed;
 mod http;
+mod index;
 mod miner;
 mod public_routes;
 mod store;
@@ -27,6 +28,7 @@ use self::miner::{Command, Miner};
 use crate::{AdminClient, FinalityKey, Rejection, build_genesis_block};
 
 const MAX_QUEUED_COMMANDS: usize = 1_024;
+const CORRUPTION_REMEDY: &str = "restore a copy of blocks.redb that has every finalized block";
 
 #[derive(Clone, Debug)]
 pub struct BaseConfig {
@@ -63,15 +65,30 @@ pub enum NodeError {
     #[error("cannot listen on {address}: {source}")]
     Listen { address: SocketAddr, source: std::io::Error },
     #[error("block storage failed: {0}")]
-    Storage(#[from] redb::Error),
+    Storage(#[source] redb::Error),
+    #[error("blocks.redb is corrupt: {0}; {CORRUPTION_REMEDY}")]
+    CorruptStore(String),
+    #[error("the chain index failed: {0}")]
+    Index(#[from] fjall::Error),
+    #[error("the chain index is unreadable: {0}; restart the node to rebuild it")]
+    UnreadableIndex(String),
     #[error("the data directory holds the chain of genesis block {stored}; expected {expected}")]
     OtherGenesis { stored: BlockHash, expected: BlockHash },
-    #[error("the stored block at height {height} is corrupt")]
+    #[error("the stored block at height {height} is corrupt; {CORRUPTION_REMEDY}")]
     CorruptBlock { height: u32 },
     #[error("the faucet output of the genesis block is unusable: {0}")]
     Faucet(Rejection),
     #[error("the miner thread failed: {0}")]
     Miner(#[from] tokio::task::JoinError),
+}
+
+impl From<redb::Error> for NodeError {
+    fn from(error: redb::Error) -> Self {
+        match error {
+            redb::Error::Corrupted(cause) => Self::CorruptStore(cause),
+            error => Self::Storage(error),
+        }
+    }
 }
 
 /// A running node. Dropping it stops the node.
@@ -88,10 +105,12 @@ impl BaseNode {
     pub async fn start(config: BaseConfig) -> Result<Self, NodeError> {
         let (listener, address) = bind_listener(config.listen).await?;
         let (admin_listener, admin_address) = bind_listener(config.admin_listen).await?;
+        let finality_key = config.finality_key.clone();
         let miner = tokio::task::spawn_blocking(|| Miner::open(config)).await??;
         let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
 
-        let state = PublicState::new(Arc::clone(&miner.ledger), miner.feed.subscribe());
+        let state =
+            PublicState::new(Arc::clone(&miner.ledger), miner.feed.subscribe(), finality_key);
         let routers = [
             (listener, public_routes::build_router(state)),
             (admin_listener, admin_routes::build_router(commands.clone())),

@@ -5,11 +5,11 @@ use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use bitcoin::consensus::deserialize;
 use bitcoin::{BlockHash, Txid};
 
-use super::http::{HttpError, MAX_BODY_BYTES, PublicState};
+use super::http::{HttpError, MAX_BODY_BYTES, PublicState, offload_queries};
 use super::{esplora, feed};
 use crate::{FeeMarket, FinalityRecord};
 
@@ -22,18 +22,20 @@ pub(super) fn build_router(state: PublicState) -> Router {
         .route("/tovana/package", post(submit_package))
         .route("/tovana/unknown", post(list_unknown))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn_with_state(state.clone(), offload_queries))
         .with_state(state)
 }
 
 async fn stream_blocks(State(state): State<PublicState>, Path(height): Path<u32>) -> Body {
-    Body::from_stream(feed::stream_frames(state.feed, height))
+    Body::from_stream(feed::stream_frames(state, height))
 }
 
 async fn get_finality(
     State(state): State<PublicState>,
     Path(height): Path<u32>,
 ) -> Result<Json<FinalityRecord>, HttpError> {
-    let record = state.feed.borrow().finality.get(height as usize).copied();
+    let feed = state.feed.borrow().clone();
+    let record = feed.sign_block(&state, height);
     record.map(Json).ok_or_else(|| HttpError::NotFound(format!("finalized block {height}")))
 }
 

@@ -30,7 +30,8 @@ async fn esplora_client_reads_and_broadcasts() {
     assert_eq!(client.get_mempool_txids().await.unwrap().len(), 3);
     assert_eq!(client.get_mempool_recent_txs().await.unwrap().len(), 3);
     assert_eq!(client.get_mempool_address_txs(&address).await.unwrap().len(), 3);
-    assert!(client.get_fee_estimates().await.unwrap().contains_key(&1));
+    let estimates = client.get_fee_estimates().await.unwrap();
+    assert!((1..=25).chain([144, 504, 1_008]).all(|target| estimates.contains_key(&target)));
     assert_eq!(client.get_address_utxos(&address).await.unwrap().len(), 2);
 
     let height = node.get_admin().mine_blocks(1).await.unwrap();
@@ -40,6 +41,18 @@ async fn esplora_client_reads_and_broadcasts() {
     assert_eq!(client.get_tx(&txid).await.unwrap(), Some(single));
     assert_eq!(client.get_tx(&Txid::all_zeros()).await.unwrap(), None);
     assert_eq!(client.get_tx_info(&txid).await.unwrap().unwrap().fee.to_sat(), 700);
+    let description: serde_json::Value =
+        fetch(&node, &format!("/tx/{txid}")).await.json().await.unwrap();
+    for output in [&description["vout"][0], &description["vin"][0]["prevout"]] {
+        assert_eq!(output["scriptpubkey_address"], address.to_string());
+        assert_eq!(output["scriptpubkey_type"], "v1_p2tr");
+        assert!(
+            output["scriptpubkey_asm"]
+                .as_str()
+                .unwrap()
+                .starts_with("OP_PUSHNUM_1 OP_PUSHBYTES_32 ")
+        );
+    }
     let genesis_txid = coins[0].outpoint.txid;
     let status = client.get_output_status(&genesis_txid, 0).await.unwrap().unwrap();
     assert_eq!((status.txid, status.vin), (Some(txid), Some(0)));

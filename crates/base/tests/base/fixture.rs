@@ -5,7 +5,7 @@ use bitcoin::secp256k1::{Keypair, Secp256k1};
 use bitcoin::{
     Amount, Block, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, absolute, transaction,
 };
-use tovana_base::{Ledger, build_genesis_block, sign_key_spend};
+use tovana_base::{BaseNode, Ledger, build_genesis_block, sign_key_spend};
 
 pub const COIN_VALUE: u64 = 1_000_000;
 
@@ -69,4 +69,9 @@ pub fn spend_with(coins: &[&Coin], fee: u64, edit: impl FnOnce(&mut Transaction)
 
 pub fn assert_well_formed(block: &Block) {
     assert!(block.check_merkle_root() && block.check_witness_commitment());
+}
+
+pub async fn fetch(node: &BaseNode, path: &str) -> reqwest::Response {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    client.get(node.get_url() + path).send().await.unwrap()
 }

@@ -7,3 +7,4 @@ mod inclusion;
 mod node;
 mod reorg;
 mod rules;
+mod storage;

@@ -10,10 +10,6 @@ use tovana_base::{
 
 use crate::fixture::*;
 
-async fn fetch(node: &BaseNode, path: &str) -> reqwest::Response {
-    reqwest::get(node.get_url() + path).await.unwrap()
-}
-
 async fn fetch_block(node: &BaseNode, height: u32) -> Block {
     let hash = fetch(node, &format!("/block-height/{height}")).await.text().await.unwrap();
     deserialize(&fetch(node, &format!("/block/{hash}/raw")).await.bytes().await.unwrap()).unwrap()

@@ -1,7 +1,5 @@
 //! Esplora's block routes. Blocks that a reorg replaced are not served.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::Path;
@@ -12,7 +10,8 @@ use serde_json::{Value, json};
 
 use super::transactions::describe_transactions;
 use super::{HttpError, PAGE_LENGTH, Reply, State};
-use crate::ledger::block::{StoredBlock, compute_median_time};
+use crate::ledger::block::compute_median_time;
+use crate::ledger::chain::{BlockSummary, Chain};
 
 const BLOCK_PAGE_LENGTH: u32 = 10;
 
@@ -23,22 +22,30 @@ pub struct BlockPath {
     index: usize,
 }
 
-fn find_block(state: &State, hash: &BlockHash) -> Reply<(u32, Arc<StoredBlock>)> {
+fn read_block<T>(
+    state: &State,
+    hash: &BlockHash,
+    read: impl FnOnce(&Chain, u32) -> Option<T>,
+) -> Reply<T> {
     let chain = &state.ledger.read().chain;
-    let block = chain.get_height(hash).and_then(|height| Some((height, chain.get_block(height)?)));
-    let (height, block) = block.ok_or_else(|| HttpError::NotFound(format!("block {hash}")))?;
-    Ok((height, Arc::clone(block)))
+    let value = chain.get_height(hash).and_then(|height| read(chain, height));
+    value.ok_or_else(|| HttpError::NotFound(format!("block {hash}")))
 }
 
-fn describe_block(height: u32, block: &StoredBlock) -> Value {
+fn read_txids(state: &State, hash: &BlockHash) -> Reply<Vec<Txid>> {
+    read_block(state, hash, |chain, height| Some(chain.list_txids(height)))
+}
+
+fn describe_block(block: BlockSummary) -> Value {
+    let height = block.height;
     json!({
         "id": block.hash,
         "height": height,
         "version": block.header.version,
         "timestamp": block.header.time,
-        "tx_count": block.txids.len(),
-        "size": block.bytes.len(),
-        "weight": block.decode_block().weight(),
+        "tx_count": block.transaction_count,
+        "size": block.byte_count,
+        "weight": block.weight,
         "merkle_root": block.header.merkle_root,
         "previousblockhash": (height > 0).then_some(block.header.prev_blockhash),
         "mediantime": compute_median_time(height),
@@ -49,15 +56,12 @@ fn describe_block(height: u32, block: &StoredBlock) -> Value {
 }
 
 pub async fn list_blocks(state: State, height: Option<Path<u32>>) -> Json<Vec<Value>> {
-    let blocks: Vec<_> = {
-        let ledger = state.ledger.read();
-        let last = height.map_or(u32::MAX, |height| *height).min(ledger.get_tip_height());
-        let heights = (last.saturating_sub(BLOCK_PAGE_LENGTH - 1)..=last).rev();
-        heights
-            .filter_map(|height| Some((height, ledger.chain.get_block(height)?.clone())))
-            .collect()
-    };
-    Json(blocks.iter().map(|(height, block)| describe_block(*height, block)).collect())
+    let ledger = state.ledger.read();
+    let last = height.map_or(u32::MAX, |height| *height).min(ledger.get_tip_height());
+    let heights = (last.saturating_sub(BLOCK_PAGE_LENGTH - 1)..=last).rev();
+    Json(
+        heights.filter_map(|height| ledger.chain.get_summary(height)).map(describe_block).collect(),
+    )
 }
 
 pub async fn get_tip_height(state: State) -> String {
@@ -69,43 +73,42 @@ pub async fn get_tip_hash(state: State) -> String {
 }
 
 pub async fn get_hash(state: State, Path(height): Path<u32>) -> Reply<String> {
-    let hash = state.ledger.read().chain.get_block(height).map(|block| block.hash.to_string());
+    let hash = state.ledger.read().chain.get_summary(height).map(|block| block.hash.to_string());
     hash.ok_or_else(|| HttpError::NotFound(format!("block at height {height}")))
 }
 
 pub async fn get_summary(state: State, Path(hash): Path<BlockHash>) -> Reply<Json<Value>> {
-    find_block(&state, &hash).map(|(height, block)| Json(describe_block(height, &block)))
+    read_block(&state, &hash, Chain::get_summary).map(|block| Json(describe_block(block)))
 }
 
 pub async fn get_header(state: State, Path(hash): Path<BlockHash>) -> Reply<String> {
-    find_block(&state, &hash).map(|(_, block)| serialize_hex(&block.header))
+    read_block(&state, &hash, Chain::get_summary).map(|block| serialize_hex(&block.header))
 }
 
 pub async fn get_status(state: State, Path(hash): Path<BlockHash>) -> Json<Value> {
     let chain = &state.ledger.read().chain;
     let height = chain.get_height(&hash);
-    let next_hash = height.and_then(|height| chain.get_block(height + 1)).map(|block| block.hash);
+    let next_hash = height.and_then(|height| chain.get_summary(height + 1)).map(|block| block.hash);
     Json(json!({ "in_best_chain": height.is_some(), "height": height, "next_best": next_hash }))
 }
 
 pub async fn get_raw(state: State, Path(hash): Path<BlockHash>) -> Reply<Bytes> {
-    find_block(&state, &hash).map(|(_, block)| block.bytes.clone())
+    read_block(&state, &hash, Chain::get_block_bytes)
 }
 
 pub async fn list_txids(state: State, Path(hash): Path<BlockHash>) -> Reply<Json<Vec<Txid>>> {
-    find_block(&state, &hash).map(|(_, block)| Json(block.txids.clone()))
+    read_txids(&state, &hash).map(Json)
 }
 
 pub async fn get_txid(
     state: State,
     Path(BlockPath { hash, index }): Path<BlockPath>,
 ) -> Reply<String> {
-    let txid = find_block(&state, &hash)?.1.txids.get(index).map(Txid::to_string);
+    let txid = read_txids(&state, &hash)?.get(index).map(Txid::to_string);
     txid.ok_or_else(|| HttpError::NotFound(format!("transaction {index} of block {hash}")))
 }
 
 pub async fn list_transactions(state: State, path: Path<BlockPath>) -> Reply<Json<Vec<Value>>> {
-    let (_, block) = find_block(&state, &path.hash)?;
-    let txids = block.txids.iter().copied().skip(path.index).take(PAGE_LENGTH);
+    let txids = read_txids(&state, &path.hash)?.into_iter().skip(path.index).take(PAGE_LENGTH);
     Ok(Json(describe_transactions(&state.ledger.read(), txids)))
 }

@@ -79,8 +79,10 @@ pub async fn list_recent(state: State) -> Json<Value> {
 /// Maps a confirmation target in blocks to a fee per virtual byte.
 pub async fn estimate_fees(state: State) -> Json<Map<String, Value>> {
     let market = state.ledger.read().get_fee_market();
-    let estimates = (1..=FeeMarket::SLOT_COUNT / BLOCK_SLOT_COUNT).map(|target| {
-        let last_rate = market.get_slot_rate(target * BLOCK_SLOT_COUNT - 1).unwrap_or(0);
+    let estimates = (1..=25).chain([144, 504, 1_008]).map(|target| {
+        // Targets beyond the known slots get the rate of the last one.
+        let slot_count = FeeMarket::SLOT_COUNT.min(target * BLOCK_SLOT_COUNT);
+        let last_rate = market.get_slot_rate(slot_count - 1).unwrap_or(0);
         (target.to_string(), convert_fee_rate(last_rate.saturating_add(1)).into())
     });
     Json(estimates.collect())

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::transactions::{describe_status, describe_transactions, list_spent_outputs, sum_values};
 use super::{HttpError, PAGE_LENGTH, Reply, State};
 use crate::Ledger;
-use crate::ledger::chain::{ScriptHash, hash_script};
+use crate::ledger::chain::{Position, ScriptHash, hash_script};
 
 const MEMPOOL_PAGE_LENGTH: usize = 50;
 /// Statistics read a script's whole history, while the miner waits for the ledger.
@@ -42,14 +42,10 @@ fn list_mempool_txids(ledger: &Ledger, script_hash: ScriptHash) -> Vec<Txid> {
 }
 
 /// Returns the confirmed transactions of the script before `last_seen`, newest first.
-fn list_chain_txids(ledger: &Ledger, path: &ScriptPath) -> impl ExactSizeIterator<Item = Txid> {
-    let script_index = ledger.chain.get_script_index(&path.get_script_hash());
-    let history = script_index.map_or(&[][..], |index| &index.history);
-    let end = path.last_seen.map_or(history.len(), |txid| {
-        let last_seen = ledger.chain.get_position(&txid);
-        history.partition_point(|position| Some(*position) < last_seen)
-    });
-    history[..end].iter().rev().map(|position| ledger.chain.get_txid(*position))
+fn list_chain_txids(ledger: &Ledger, path: &ScriptPath) -> impl Iterator<Item = Txid> {
+    let first_position = Position { height: 0, index: 0 };
+    let end = path.last_seen.map(|txid| ledger.chain.get_position(&txid).unwrap_or(first_position));
+    ledger.chain.list_history(path.get_script_hash(), end)
 }
 
 fn summarize_transactions(ledger: &Ledger, script_hash: ScriptHash, txids: &[Txid]) -> Value {
@@ -70,17 +66,17 @@ fn summarize_transactions(ledger: &Ledger, script_hash: ScriptHash, txids: &[Txi
 
 pub async fn get_statistics(state: State, Path(path): Path<ScriptPath>) -> Reply<Json<Value>> {
     let (ledger, script_hash) = (state.ledger.read(), path.get_script_hash());
-    let confirmed = list_chain_txids(&ledger, &path);
+    let confirmed: Vec<_> =
+        list_chain_txids(&ledger, &path).take(MAX_STATISTICS_TRANSACTIONS + 1).collect();
     if confirmed.len() > MAX_STATISTICS_TRANSACTIONS {
         return Err(HttpError::BadRequest(format!(
-            "script has {} transactions; the limit for statistics is {MAX_STATISTICS_TRANSACTIONS}",
-            confirmed.len()
+            "script has more than {MAX_STATISTICS_TRANSACTIONS} transactions, the limit for statistics"
         )));
     }
     Ok(Json(json!({
         "address": path.address,
         "scripthash": script_hash,
-        "chain_stats": summarize_transactions(&ledger, script_hash, &confirmed.collect::<Vec<_>>()),
+        "chain_stats": summarize_transactions(&ledger, script_hash, &confirmed),
         "mempool_stats": summarize_transactions(&ledger, script_hash, &list_mempool_txids(&ledger, script_hash)),
     })))
 }

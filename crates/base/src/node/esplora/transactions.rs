@@ -1,19 +1,15 @@
 //! Esplora's transaction routes.
 
-use std::collections::HashMap;
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::Path;
 use bitcoin::consensus::encode::{serialize, serialize_hex};
 use bitcoin::hashes::Hash;
-use bitcoin::{MerkleBlock, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{Address, MerkleBlock, Network, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 use serde_json::{Value, json};
 
 use super::{HttpError, Reply, State};
 use crate::Ledger;
-use crate::ledger::block::StoredBlock;
-use crate::ledger::chain::{Position, list_spent_outpoints};
+use crate::ledger::chain::{BlockSummary, Position, list_spent_outpoints};
 
 fn build_not_found_error(txid: &Txid) -> HttpError {
     HttpError::NotFound(format!("transaction {txid}"))
@@ -23,9 +19,9 @@ fn find_transaction(ledger: &Ledger, txid: &Txid) -> Reply<Transaction> {
     ledger.get_transaction(txid).ok_or_else(|| build_not_found_error(txid))
 }
 
-fn find_block(ledger: &Ledger, txid: &Txid) -> Reply<(Position, Arc<StoredBlock>)> {
+fn find_block(ledger: &Ledger, txid: &Txid) -> Reply<(Position, BlockSummary)> {
     let position = ledger.chain.get_position(txid).ok_or_else(|| build_not_found_error(txid))?;
-    Ok((position, Arc::clone(&ledger.chain.list_blocks()[position.height as usize])))
+    Ok((position, ledger.chain.get_summary(position.height).expect("a position names a block")))
 }
 
 pub fn describe_status(ledger: &Ledger, txid: &Txid) -> Value {
@@ -46,25 +42,45 @@ pub fn sum_values<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
 
 /// Returns one output for each input, or none for a coinbase.
 pub fn list_spent_outputs(ledger: &Ledger, transaction: &Transaction) -> Vec<TxOut> {
-    let mut parent_outputs = HashMap::new();
-    let find_output = |outpoint| ledger.find_output(&outpoint, &mut parent_outputs);
-    list_spent_outpoints(transaction).filter_map(find_output).collect()
+    let coins =
+        list_spent_outpoints(transaction).filter_map(|outpoint| ledger.get_output(&outpoint));
+    coins.map(|coin| coin.output).collect()
 }
 
 pub fn describe_transactions(ledger: &Ledger, txids: impl IntoIterator<Item = Txid>) -> Vec<Value> {
     txids.into_iter().filter_map(|txid| describe_transaction(ledger, &txid).ok()).collect()
 }
 
+fn describe_output(output: &TxOut) -> Value {
+    let script = &output.script_pubkey;
+    let script_type = match script {
+        script if script.is_p2tr() => "v1_p2tr",
+        script if script.is_op_return() => "op_return",
+        script if *script == ScriptBuf::new_p2a() => "anchor",
+        _ => "unknown",
+    };
+    let mut description = json!({
+        "scriptpubkey": script,
+        "scriptpubkey_asm": script.to_asm_string(),
+        "scriptpubkey_type": script_type,
+        "value": output.value.to_sat(),
+    });
+    if let Ok(address) = Address::from_script(script, Network::Regtest) {
+        description["scriptpubkey_address"] = address.to_string().into();
+    }
+    description
+}
+
 fn describe_transaction(ledger: &Ledger, txid: &Txid) -> Reply<Value> {
     let transaction = find_transaction(ledger, txid)?;
     let spent = list_spent_outputs(ledger, &transaction);
-    let describe_output = |output: &TxOut| json!({ "scriptpubkey": output.script_pubkey, "value": output.value.to_sat() });
     let inputs = transaction.input.iter().enumerate().map(|(index, input)| {
         json!({
             "txid": input.previous_output.txid,
             "vout": input.previous_output.vout,
             "prevout": spent.get(index).map(describe_output),
             "scriptsig": input.script_sig,
+            "scriptsig_asm": input.script_sig.to_asm_string(),
             "witness": input.witness,
             "sequence": input.sequence,
             "is_coinbase": input.previous_output.is_null(),
@@ -120,8 +136,10 @@ pub async fn list_spends(state: State, Path(txid): Path<Txid>) -> Reply<Json<Val
 }
 
 pub async fn get_merkle_proof(state: State, Path(txid): Path<Txid>) -> Reply<Json<Value>> {
-    let (position, block) = find_block(&state.ledger.read(), &txid)?;
-    let (mut level, mut index, mut branch) = (block.txids.clone(), position.index as usize, vec![]);
+    let ledger = state.ledger.read();
+    let (position, _) = find_block(&ledger, &txid)?;
+    let (mut level, mut index, mut branch) =
+        (ledger.chain.list_txids(position.height), position.index as usize, vec![]);
     while level.len() > 1 {
         // Bitcoin pairs the last node of an odd level with itself.
         branch.push(*level.get(index ^ 1).unwrap_or(&level[index]));
@@ -133,9 +151,10 @@ pub async fn get_merkle_proof(state: State, Path(txid): Path<Txid>) -> Reply<Jso
 }
 
 pub async fn get_merkle_block(state: State, Path(txid): Path<Txid>) -> Reply<String> {
-    let (_, block) = find_block(&state.ledger.read(), &txid)?;
+    let ledger = state.ledger.read();
+    let (_, block) = find_block(&ledger, &txid)?;
+    let txids = ledger.chain.list_txids(block.height);
     let is_match = |other: &Txid| *other == txid;
-    let proof =
-        MerkleBlock::from_header_txids_with_predicate(&block.header, &block.txids, is_match);
+    let proof = MerkleBlock::from_header_txids_with_predicate(&block.header, &txids, is_match);
     Ok(serialize_hex(&proof))
 }
