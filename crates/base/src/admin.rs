@@ -70,7 +70,11 @@ pub struct AdminClient {
 
 impl AdminClient {
     pub fn new(url: &str) -> Self {
-        let http = reqwest::Client::builder().no_proxy().build();
+        // The server closes an idle connection after 30 s.
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .pool_idle_timeout(Duration::from_secs(10))
+            .build();
         let http = http.expect("a client without TLS always builds");
         Self { http, url: url.trim_end_matches('/').into() }
     }

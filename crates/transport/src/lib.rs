@@ -4,14 +4,13 @@ mod blocking;
 mod metrics;
 mod page;
 pub mod peer;
-mod server;
 mod service;
 
 pub use blocking::run_blocking;
 pub use metrics::{METRIC_PREFIX, Metrics};
 pub use page::{PageError, PageReader, decode_prefix};
-pub use server::{ServerLimits, serve_router};
 pub use service::Service;
+pub use tovana_http_server::{ServerLimits, serve_router};
 
 /// Starts a client for requests to nodes. Neither a peer's redirect nor a proxy variable may point
 /// them at another host.

@@ -26,7 +26,7 @@ async fn start_server(router: Router, buffered_bytes: usize) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let router = router.route("/health", get(async || "ok"));
-    let limits = ServerLimits { connection_count: 64, buffered_bytes };
+    let limits = ServerLimits { connection_count: 64, buffered_bytes, ..ServerLimits::PRIVATE };
     tokio::spawn(serve_router(listener, router, limits));
     address
 }

@@ -57,6 +57,8 @@ pub(super) struct PublicState {
     pub finality_key: FinalityKey,
     submissions: Arc<Semaphore>,
     queries: Arc<Semaphore>,
+    /// Declared last, so that it drops after the ledger has released its files.
+    _user: watch::Receiver<()>,
 }
 
 impl PublicState {
@@ -64,6 +66,7 @@ impl PublicState {
         ledger: Arc<RwLock<Ledger>>,
         feed: watch::Receiver<Feed>,
         finality_key: FinalityKey,
+        user: watch::Receiver<()>,
     ) -> Self {
         Self {
             ledger,
@@ -71,6 +74,7 @@ impl PublicState {
             finality_key,
             queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
             submissions: Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS)),
+            _user: user,
         }
     }
 

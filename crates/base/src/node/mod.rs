@@ -17,10 +17,10 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use axum::Router;
-use axum::serve::ListenerExt;
 use bitcoin::{Amount, Block, BlockHash, TxOut};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use tovana_http_server::{ServerLimits, serve_router};
 
 use self::feed::Feed;
 use self::http::PublicState;
@@ -97,7 +97,9 @@ pub struct BaseNode {
     admin_address: SocketAddr,
     commands: mpsc::SyncSender<Command>,
     miner: Option<tokio::task::JoinHandle<Result<(), NodeError>>>,
-    servers: Vec<tokio::task::JoinHandle<std::io::Result<()>>>,
+    servers: Vec<tokio::task::JoinHandle<()>>,
+    /// Closes once no request holds the ledger.
+    state_users: watch::Sender<()>,
 }
 
 impl BaseNode {
@@ -109,17 +111,19 @@ impl BaseNode {
         let miner = tokio::task::spawn_blocking(|| Miner::open(config)).await??;
         let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
 
+        let (state_users, user) = watch::channel(());
         let state =
-            PublicState::new(Arc::clone(&miner.ledger), miner.feed.subscribe(), finality_key);
+            PublicState::new(Arc::clone(&miner.ledger), miner.feed.subscribe(), finality_key, user);
         let routers = [
             (listener, public_routes::build_router(state)),
             (admin_listener, admin_routes::build_router(commands.clone())),
         ];
-        let spawn =
-            |(listener, router)| tokio::spawn(serve(listener, router, miner.feed.subscribe()));
+        let spawn = |(listener, router)| {
+            tokio::spawn(serve_until_stopped(listener, router, miner.feed.subscribe()))
+        };
         let servers = routers.map(spawn).into();
         let miner = Some(tokio::task::spawn_blocking(move || miner.run(&receiver)));
-        Ok(Self { address, admin_address, commands, miner, servers })
+        Ok(Self { address, admin_address, commands, miner, servers, state_users })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -157,6 +161,7 @@ impl BaseNode {
             // The task was either cancelled or had finished.
             let _ = server.await;
         }
+        self.state_users.closed().await;
     }
 
     fn request_stop(&self) {
@@ -179,16 +184,13 @@ async fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr),
 }
 
 /// Serves until the miner stops, which closes `feed`.
-async fn serve(
+async fn serve_until_stopped(
     listener: TcpListener,
     router: Router,
     mut feed: watch::Receiver<Feed>,
-) -> std::io::Result<()> {
-    let listener = listener.tap_io(|socket| {
-        if let Err(error) = socket.set_nodelay(true) {
-            tracing::debug!(%error, "cannot set TCP_NODELAY");
-        }
-    });
-    let stopped = async move { while feed.changed().await.is_ok() {} };
-    axum::serve(listener, router).with_graceful_shutdown(stopped).await
+) {
+    tokio::select! {
+        never = serve_router(listener, router, ServerLimits::default()) => match never {},
+        () = async { while feed.changed().await.is_ok() {} } => {}
+    }
 }

@@ -115,9 +115,11 @@ impl State {
         });
         let heights = self.view.read().get_heights();
         if let Some(heights) = heights {
-            // A service that wakes on new heights must already see their status.
-            self.progress.record_heights(heights, is_at_tip);
-            self.heights.send_if_modified(|current| std::mem::replace(current, heights) != heights);
+            // Both change under one lock, so a service that wakes on either sees the other.
+            self.heights.send_if_modified(|current| {
+                self.progress.record_heights(heights, is_at_tip);
+                std::mem::replace(current, heights) != heights
+            });
         }
         result
     }

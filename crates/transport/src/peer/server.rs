@@ -7,11 +7,11 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
+use tovana_http_server::ConnectionMeter;
 use tovana_protocol::{Address, Digest, decode, encode};
 
 use super::envelope::{Envelope, HEADER_BYTES, Subject};
 use super::{PeerRequest, Peers, build_path};
-use crate::server::ConnectionMeter;
 
 type Refusal = (StatusCode, String);
 
@@ -31,7 +31,7 @@ where
         if let Some(meter) = meter
             && context.as_ref().get_api_url(&sender).is_some()
         {
-            meter.set_peer(sender);
+            meter.set_peer(sender.0);
         }
         drop(frame);
         let response = handler(context.clone(), sender, request)

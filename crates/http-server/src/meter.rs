@@ -14,8 +14,9 @@ use axum::response::Response;
 use bytes::Bytes;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use tokio::sync::Notify;
-use tovana_protocol::Address;
 use tower::ServiceExt;
+
+use crate::PeerId;
 
 /// A request's task and stream state, roughly.
 const REQUEST_OVERHEAD_BYTES: usize = 4_096;
@@ -39,11 +40,11 @@ impl ByteBudget {
 }
 
 /// Each request has that of its connection as an extension.
-pub(crate) struct ConnectionMeter {
+pub struct ConnectionMeter {
     budget: Arc<ByteBudget>,
     byte_count: AtomicUsize,
     last_use: AtomicU64,
-    peer: OnceLock<Address>,
+    peer: OnceLock<PeerId>,
 }
 
 impl ConnectionMeter {
@@ -53,11 +54,11 @@ impl ConnectionMeter {
     }
 
     /// Moves the connection to the capacity that is reserved for `peer`, who signed a request on it.
-    pub fn set_peer(&self, peer: Address) {
+    pub fn set_peer(&self, peer: PeerId) {
         self.peer.get_or_init(|| peer);
     }
 
-    pub(super) fn get_peer(&self) -> Option<Address> {
+    pub(super) fn get_peer(&self) -> Option<PeerId> {
         self.peer.get().copied()
     }
 

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
@@ -25,7 +26,7 @@ use tokio::task::{self, AbortHandle, JoinSet};
 
 use self::eviction::{Holder, select_victims};
 use self::meter::ByteBudget;
-pub(crate) use self::meter::ConnectionMeter;
+pub use self::meter::ConnectionMeter;
 
 /// After an outage, thousands of requests may wait for an earlier nonce. If they took every stream,
 /// the request with that nonce would queue behind them until their timeout.
@@ -34,17 +35,24 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 const MAX_READ_BUFFER_BYTES: usize = 32 * 1024;
 const MAX_CONNECTION_COUNT: u64 = 8_192;
 const MAX_BUFFERED_BYTES: usize = 512 << 20;
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The public key of an authenticated client.
+pub type PeerId = [u8; 32];
 
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {
     pub connection_count: usize,
     /// Covers requests in progress, and responses that the client has not read.
     pub buffered_bytes: usize,
+    /// The wait for the headers of a first request, and on HTTP/1 of each later one.
+    pub header_timeout: Duration,
 }
 
 impl ServerLimits {
     /// For a port that only the node's owner can reach.
-    pub const PRIVATE: Self = Self { connection_count: 64, buffered_bytes: 64 << 20 };
+    pub const PRIVATE: Self =
+        Self { connection_count: 64, buffered_bytes: 64 << 20, header_timeout: HEADER_TIMEOUT };
 }
 
 impl Default for ServerLimits {
@@ -52,7 +60,11 @@ impl Default for ServerLimits {
     fn default() -> Self {
         let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let connection_count = (file_limit / 4).min(MAX_CONNECTION_COUNT) as usize;
-        Self { connection_count, buffered_bytes: MAX_BUFFERED_BYTES }
+        Self {
+            connection_count,
+            buffered_bytes: MAX_BUFFERED_BYTES,
+            header_timeout: HEADER_TIMEOUT,
+        }
     }
 }
 
@@ -77,7 +89,7 @@ pub async fn serve_router(
                 if tasks.len() <= limits.connection_count =>
             {
                 let meter = Arc::new(ConnectionMeter::new(budget.clone()));
-                let task = tasks.spawn(serve_connection(stream, router.clone(), meter.clone()));
+                let task = tasks.spawn(serve_connection(stream, router.clone(), meter.clone(), limits.header_timeout));
                 connections.0.insert(task.id(), Connection { source: address.ip(), meter, task });
                 if connections.0.len() > limits.connection_count {
                     connections.shed_load(limits.connection_count, |_| 1);
@@ -87,11 +99,17 @@ pub async fn serve_router(
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router, meter: Arc<ConnectionMeter>) {
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    meter: Arc<ConnectionMeter>,
+    header_timeout: Duration,
+) {
     // Nagle's algorithm would hold back small frames of a receipt stream.
     let _ = stream.set_nodelay(true);
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_READ_BUFFER_BYTES);
+    builder.http1().header_read_timeout(header_timeout);
     // Otherwise Hyper may copy a response to a buffer of its own, which has no charge.
     builder.http1().writev(true);
     // Clients cancel a request once another node has answered. By default, 20 cancellations that a
@@ -100,10 +118,17 @@ async fn serve_connection(stream: TcpStream, router: Router, meter: Arc<Connecti
         .http2()
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
         .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
-    let service = service_fn(move |request: Request<Incoming>| {
+    let service = service_fn(|request: Request<Incoming>| {
         meter.clone().serve_request(router.clone(), request.map(Body::new))
     });
-    let _ = builder.serve_connection(TokioIo::new(stream), service).await;
+    // Hyper's own timeout starts only once the first bytes have revealed the HTTP version.
+    let initial_use = meter.get_last_use();
+    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+    if tokio::time::timeout(header_timeout, &mut connection).await.is_err()
+        && meter.get_last_use() != initial_use
+    {
+        let _ = connection.await;
+    }
 }
 
 struct Connection {

@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 
-use tovana_protocol::Address;
+use crate::PeerId;
 
 /// A connection, and how much of the resource it holds.
 pub(super) struct Holder<Id> {
     pub id: Id,
     pub source: IpAddr,
-    pub peer: Option<Address>,
+    pub peer: Option<PeerId>,
     pub usage: usize,
     pub is_busy: bool,
     pub last_use: u64,
@@ -20,7 +20,7 @@ pub(super) struct Holder<Id> {
 /// holds the most. Peers share half of `target` equally, and lose nothing within their shares.
 pub(super) fn select_victims<Id>(mut holders: Vec<Holder<Id>>, target: usize) -> Vec<Id> {
     let mut total: usize = holders.iter().map(|holder| holder.usage).sum();
-    let mut peer_usages = HashMap::<Address, usize>::new();
+    let mut peer_usages = HashMap::<PeerId, usize>::new();
     for holder in &holders {
         if let Some(peer) = holder.peer.filter(|_| holder.usage > 0) {
             *peer_usages.entry(peer).or_default() += holder.usage;
@@ -87,7 +87,7 @@ mod tests {
     fn a_peer_is_exempt_only_within_its_share() {
         for (usage, expected) in [(50, vec![1]), (51, vec![0])] {
             let mut holders: Vec<_> = (1..=51).map(|id| build_holder(id, id as u8, 1)).collect();
-            holders.push(Holder { peer: Some(Address([1; 32])), ..build_holder(0, 0, usage) });
+            holders.push(Holder { peer: Some([1; 32]), ..build_holder(0, 0, usage) });
             assert_eq!(select_victims(holders, 100), expected);
         }
     }
