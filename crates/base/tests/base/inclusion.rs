@@ -170,17 +170,20 @@ fn apply_block(unspent: &mut HashMap<bitcoin::OutPoint, Amount>, block: &Block) 
 #[test]
 fn package_confirms_unless_an_input_is_spent_or_every_slot_pays_its_rate() {
     let (mut confirmed_count, mut conflicted_count, mut outbid_count) = (0, 0, 0);
-    for seed in 0..100 {
-        let (mut ledger, mut coins) = start_anchor_ledger(610);
+    for seed in 0..2_000 {
+        // Only a few seeds fill the block, because that is slow.
+        let (batch_coin_count, step_count) = if seed % 40 == 0 { (600, 60) } else { (4, 25) };
+        let (mut ledger, mut coins) = start_anchor_ledger(batch_coin_count + 10);
         let mut unspent = coins.iter().map(|coin| (coin.outpoint, coin.output.value)).collect();
-        let (mut random, contested) = (ChaCha8Rng::seed_from_u64(seed), coins.split_off(600));
+        let (mut random, contested) =
+            (ChaCha8Rng::seed_from_u64(seed), coins.split_off(batch_coin_count));
         let generate_offer = |coin| {
             let fee_rate = random.random_range(90..110);
-            (random.random_range(0..60), build_package(&[coin], fee_rate), fee_rate)
+            (random.random_range(0..step_count), build_package(&[coin], fee_rate), fee_rate)
         };
         let offers: Vec<_> = contested[..5].iter().map(generate_offer).collect();
         let mut adversary = Adversary { random, coins, contested };
-        for step in 0..60 {
+        for step in 0..step_count {
             for (_, package, _) in offers.iter().filter(|offer| offer.0 == step) {
                 let _ = ledger.submit_package(package.clone());
                 adversary.contested.push(get_coin(&package[0]));
