@@ -33,3 +33,22 @@ pub struct StateProof {
     /// The path from the operation to `state.log_root`.
     pub proof: InclusionProof,
 }
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AccountProofQuery {
+    /// The node waits briefly until the proof reflects the block at this height.
+    #[serde(default)]
+    pub min_height: SideHeight,
+}
+
+/// Shows an account's balance and nonce, or that it has none, under a certified state root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct AccountProof {
+    pub certified_header: CertifiedHeader,
+    /// The preimage of the header's `parent_state_root`.
+    pub state: StateCommitment,
+    /// The `siblings` from `state.tree_root` down to the account's key, and the `leaf` there.
+    #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
+    pub path: tovana_state::Proof,
+}

@@ -78,6 +78,8 @@ routes! {
     GET_STATE_PROOF: Get "/v1/operations/{id}/state-proof" (()) -> StateProof;
     /// Returns an account's balance and nonce.
     GET_ACCOUNT: Get "/v1/accounts/{address}" (()) -> Account;
+    /// Proves an account's balance and nonce against the newest certified state root.
+    GET_ACCOUNT_PROOF: Get "/v1/accounts/{address}/proof" (AccountProofQuery) -> AccountProof;
     /// Returns up to 1,024 accounts, in the order of the request.
     LIST_ACCOUNTS: Post "/v1/accounts" (Vec<Address>) -> Vec<Account>;
     /// Returns the receipt of the action that the account executed with this nonce.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
-use tovana_base_client::{BaseClient, ClientError as BaseError, Coin};
+use tovana_base_client::{BaseClient, ClientError as BaseError, Coin, Spend};
 use tovana_keys::key_path::build_script;
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, BaseHeight};
@@ -19,12 +19,15 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL_DIVISOR: u32 = 16;
 /// Limits all waits of one client to 4,000 polls a second.
 const INTERVAL_PER_WAIT: Duration = Duration::from_micros(250);
+/// Each open request takes a connection, and a file has thousands of withdrawals.
+const MAX_CONCURRENT_POLLS: usize = 128;
 
 pub(crate) struct BaseLedger {
     client: BaseClient,
     /// The last tip, and when the request for it started.
     tip: Mutex<Option<(BaseHeight, Instant)>>,
     waits: TaskCounter,
+    poll_permits: Semaphore,
 }
 
 /// The pace of one wait for the base ledger.
@@ -35,7 +38,12 @@ pub(crate) struct PollTimer {
 
 impl BaseLedger {
     pub fn new(url: &str) -> Self {
-        Self { client: BaseClient::new(url), tip: Mutex::new(None), waits: TaskCounter::default() }
+        Self {
+            client: BaseClient::new(url),
+            tip: Mutex::new(None),
+            waits: TaskCounter::default(),
+            poll_permits: Semaphore::new(MAX_CONCURRENT_POLLS),
+        }
     }
 }
 
@@ -68,8 +76,16 @@ impl Client {
 
     /// Lists the unspent outputs under `key`, those in the mempool included.
     pub async fn list_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
-        let script = build_script(key);
+        let (script, _permit) = (build_script(key), self.base.poll_permits.acquire().await);
         self.retry_base_request(|| self.base.client.list_coins(&script)).await
+    }
+
+    pub(crate) async fn get_spend(
+        &self,
+        outpoint: bitcoin::OutPoint,
+    ) -> Result<Option<Spend>, ClientError> {
+        let _permit = self.base.poll_permits.acquire().await;
+        Ok(self.base.client.get_spend(outpoint).await?)
     }
 
     pub async fn broadcast_transaction(

@@ -4,8 +4,11 @@ use std::hash::{BuildHasher as _, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt as _;
+use futures::stream::FuturesUnordered;
+use rand::seq::IteratorRandom as _;
 use tovana_protocol::{
-    CertifiedHeader, FormatVersion, NetworkId, Operation, Parameters, Receipt, Role, encode,
+    Address, CertifiedHeader, NetworkId, Operation, Parameters, Receipt, Role, encode,
 };
 
 use crate::api::{CommitteeQuery, MAX_COMMITTEE_CHANGES, route};
@@ -17,6 +20,7 @@ use crate::watchers::Watchers;
 use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Clones share connections, verified committees and the record of failed nodes, so one client
 /// serves any number of users.
@@ -29,6 +33,8 @@ pub struct Client {
     pub(crate) certifications: TaskCounter,
     pub(crate) watchers: Arc<tokio::sync::Mutex<Watchers>>,
     honest_threshold: usize,
+    /// Whether a certified root may stand for the current state of an account.
+    pub(crate) trusts_quorum: bool,
     pub(crate) interrupts_requests: bool,
     timeout: Duration,
 }
@@ -49,6 +55,7 @@ impl Client {
             base: Arc::new(BaseLedger::new(&network.base_url)),
             certifications: TaskCounter::default(),
             watchers: Arc::new(Watchers::new(&network.genesis).into()),
+            trusts_quorum: true,
             interrupts_requests: false,
             timeout: DEFAULT_TIMEOUT,
             network: Arc::new(network),
@@ -59,7 +66,6 @@ impl Client {
     /// That saves a long-lived client up to one round trip between regions on each receipt.
     pub async fn prefer_nearby_operators(&self) {
         const PROBE_COUNT: usize = 6;
-        const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
         // The first probes open the connections.
         let measure = async |node: &NodeClient| {
             let mut shortest = Duration::MAX;
@@ -73,6 +79,37 @@ impl Client {
         };
         let round_trips = futures::future::join_all(self.get_nodes().iter().map(measure)).await;
         self.directory.prefer_nearby(&round_trips);
+    }
+
+    /// Prefers the first of a few random operators to answer. It takes one round trip, which suits
+    /// a short-lived client, and the sample spreads such clients over the operators of a region.
+    pub async fn select_near_operator(&self) {
+        const SAMPLE_SIZE: usize = 8;
+        let operators = self.get_nodes().iter().filter(|it| it.get_entry().role == Role::Operator);
+        let probe = async |node: &NodeClient| {
+            let status = node.call(&route::GET_STATUS, &[], &());
+            let status = tokio::time::timeout(PROBE_TIMEOUT, status).await.ok()?.ok()?;
+            status.is_synced.then_some(node.get_entry().address)
+        };
+        let sample = operators.sample(&mut rand::rng(), SAMPLE_SIZE);
+        let mut probes: FuturesUnordered<_> = sample.into_iter().map(probe).collect();
+        while let Some(answer) = probes.next().await {
+            if let Some(address) = answer {
+                return self.prefer_operator(&address);
+            }
+        }
+    }
+
+    /// Asks this operator first while it works. An unknown `address` has no effect.
+    pub fn prefer_operator(&self, address: &Address) {
+        let get_round_trip =
+            |node: &NodeClient| (node.get_entry().address == *address).then_some(Duration::ZERO);
+        self.directory.prefer_nearby(&Vec::from_iter(self.get_nodes().iter().map(get_round_trip)));
+    }
+
+    /// Returns the operator for a later client to prefer, unless it has failed this one.
+    pub fn get_preferred_operator(&self) -> Option<Address> {
+        self.directory.get_working_nearby_node().map(|node| node.get_entry().address)
     }
 
     /// Sets how long a request is retried.
@@ -96,7 +133,7 @@ impl Client {
             return Err(ClientError::NoNodes("watcher"));
         }
         let directory = Arc::new(Directory::new(watchers));
-        Ok(Self { directory, honest_threshold: 1, ..self.clone() })
+        Ok(Self { directory, honest_threshold: 1, trusts_quorum: false, ..self.clone() })
     }
 
     pub fn get_network(&self) -> &Network {
@@ -137,13 +174,7 @@ impl Client {
         let resolutions = submission.receive_within_timeout().await?;
         let (_, resolution) =
             resolutions.into_iter().flatten().next().expect("the operation was unresolved");
-        let inclusion = resolution.map_err(ClientError::Refused)?;
-        Ok(Receipt {
-            version: FormatVersion::V1,
-            operation: operation.clone(),
-            proof: inclusion.proof,
-            certified_header: Arc::unwrap_or_clone(inclusion.certified_header),
-        })
+        Ok(resolution.map_err(ClientError::Refused)?.into_receipt(operation.clone()))
     }
 
     pub(crate) async fn verify_receipt(

@@ -126,6 +126,11 @@ impl Directory {
         *self.nearby_indexes.lock() = (0..operators.len()).filter(is_nearby).collect();
     }
 
+    pub fn get_working_nearby_node(&self) -> Option<&NodeClient> {
+        let (trial_times, nearby) = (self.trial_times.lock(), self.nearby_indexes.lock());
+        nearby.iter().find(|&&index| trial_times[index].is_none()).map(|&index| &self.nodes[index])
+    }
+
     pub fn suspend_node(&self, index: usize) {
         self.trial_times.lock()[index] = Some(Instant::now() + TRIAL_INTERVAL);
     }

@@ -37,6 +37,8 @@ pub enum ClientError {
     Unacknowledged { id: OperationId, timeout: Duration, last_error: String },
     #[error("nonce {nonce} is used by another operation, so this one can never execute")]
     Superseded { nonce: u64 },
+    #[error("the nodes do not show which action used nonce {nonce}")]
+    UnknownAction { nonce: u64 },
     #[error("balance {balance} is below the required {required}")]
     InsufficientBalance { balance: Amount, required: Amount },
     #[error("amount {0} is out of range; expected at least 1, and no overflow with the fee")]

@@ -3,6 +3,7 @@
 //! A [`Client`] reaches a [`Network`] through any of its nodes, and verifies what they say. A
 //! [`Wallet`] adds one user's keys.
 
+mod account;
 mod base_ledger;
 mod client;
 mod directory;
@@ -17,16 +18,18 @@ mod verifier;
 mod wallet;
 mod watchers;
 
+pub use account::AccountRead;
 pub use client::{Client, DEFAULT_TIMEOUT};
 pub use error::{ClientError, NodeError};
 pub use node::{NodeClient, PathParameters};
 pub use payments::Payment;
+pub use queries::SentAction;
 pub use submission::{Inclusion, Resolution, Submission};
 pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, NodeEntry, read_body};
 pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
-    DepositProgress, PayrollEntry, PendingDeposit, PendingWithdrawal, SpareConnector, Wallet,
-    WithdrawalProgress,
+    DepositProgress, FinalConnector, PayrollEntry, PendingDeposit, PendingWithdrawal,
+    SpareConnector, Wallet, WithdrawalProgress,
 };
 pub use watchers::UnsafeVault;

@@ -19,6 +19,8 @@ use crate::{NodeEntry, NodeError};
 
 /// One task drives each connection, and a lost packet stalls all of its requests.
 const CONNECTIONS_PER_NODE: usize = 4;
+/// A wallet's whole command is fewer requests than this, and so pays for one handshake.
+const SINGLE_CONNECTION_REQUESTS: usize = 32;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Detects a node that lost power, and so never closed its connections.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -55,7 +57,8 @@ impl Connections {
     }
 
     fn select_pool(&self) -> &reqwest::Client {
-        &self.pools[self.request_count.fetch_add(1, Ordering::Relaxed) % self.pools.len()]
+        let request_count = self.request_count.fetch_add(1, Ordering::Relaxed);
+        &self.pools[request_count.saturating_sub(SINGLE_CONNECTION_REQUESTS) % self.pools.len()]
     }
 }
 

@@ -76,8 +76,7 @@ impl Subscription {
         let receipt =
             receipts.next().await.ok_or(NodeError::from_invalid("the stream ended"))??;
         let receipt = self.client.verify_receipt(node, receipt).await?;
-        let position = receipt.proof.segment_proof.leaf_index * MAX_SEGMENT_OPERATIONS as u64
-            + receipt.proof.operation_proof.leaf_index;
+        let position = get_position(&receipt);
         match receipt.operation {
             Operation::Signed(SignedAction {
                 sender,
@@ -90,4 +89,9 @@ impl Subscription {
             _ => Err(NodeError::from_invalid("the receipt is not the recipient's next payment")),
         }
     }
+}
+
+pub(crate) fn get_position(Receipt { proof, .. }: &Receipt) -> u64 {
+    proof.segment_proof.leaf_index * MAX_SEGMENT_OPERATIONS as u64
+        + proof.operation_proof.leaf_index
 }

@@ -1,8 +1,8 @@
 //! Asking nodes until their answers decide a request.
 //!
 //! An answer with a proof needs one node. Any other answer, a refusal included, needs `f + 1`
-//! nodes that agree, of which one is honest. If so many cannot be reached, a watcher decides,
-//! because a user must be able to exit with every operator gone.
+//! nodes that agree, of which one is honest. If so many cannot be reached, the watchers decide if
+//! they agree, because a user must be able to withdraw with every operator gone.
 
 use std::time::Duration;
 
@@ -210,11 +210,7 @@ fn record_answer<T>(
 impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
     /// Returns the answer if this vote decides it.
     fn add_vote(&mut self, vote: Vote<T>) -> Option<Result<T, ApiError>> {
-        let agrees = |other: &&Vote<T>| match (&vote.answer, &other.answer) {
-            (Ok(left), Ok(right)) => (self.is_equal)(left, right),
-            (Err(left), Err(right)) => left.code == right.code,
-            _ => false,
-        };
+        let agrees = |other: &&Vote<T>| vote.agrees_with(other, &self.is_equal);
         let required_count =
             if vote.answer.is_ok() { self.answer_vote_count } else { self.refusal_vote_count };
         if 1 + self.votes.iter().filter(agrees).count() >= required_count {
@@ -225,9 +221,24 @@ impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
     }
 
     fn decide_by_watcher(self, elapsed: Duration) -> Result<T, ClientError> {
-        match self.votes.into_iter().find(|vote| vote.is_from_watcher) {
-            Some(vote) => vote.answer.map_err(ClientError::Refused),
-            None => Err(ClientError::Unavailable { elapsed, last_error: self.last_error }),
+        let mut votes = self.votes.into_iter().filter(|vote| vote.is_from_watcher);
+        let last_error = match votes.next() {
+            Some(first) if votes.all(|other| first.agrees_with(&other, &self.is_equal)) => {
+                return first.answer.map_err(ClientError::Refused);
+            }
+            Some(_) => "the watchers disagree".to_owned(),
+            None => self.last_error,
+        };
+        Err(ClientError::Unavailable { elapsed, last_error })
+    }
+}
+
+impl<T> Vote<T> {
+    fn agrees_with(&self, other: &Self, is_equal: impl Fn(&T, &T) -> bool) -> bool {
+        match (&self.answer, &other.answer) {
+            (Ok(left), Ok(right)) => is_equal(left, right),
+            (Err(left), Err(right)) => left.code == right.code,
+            _ => false,
         }
     }
 }

@@ -2,25 +2,30 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tovana_protocol::{Address, Member, Operation, OperationId, Receipt};
+use tovana_protocol::{Address, Member, Operation, OperationId, Receipt, SignedAction};
 
 use crate::api::route::{self, Route};
-use crate::api::{Account, ErrorCode, HistoryPage, HistoryQuery, MemberStatus, StateProof};
+use crate::api::{
+    ErrorCode, HistoryEntry, HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES, MemberStatus, StateProof,
+    UnpaidWithdrawal, WithdrawalState,
+};
 use crate::node::PathParameters;
+use crate::payments::get_position;
 use crate::poll::Poll;
 use crate::{Client, ClientError, Network, NodeClient, NodeEntry, NodeError};
 
-impl Client {
-    pub async fn get_account(&self, address: Address) -> Result<Account, ClientError> {
-        let ask = |node: NodeClient| async move {
-            node.call(&route::GET_ACCOUNT, &[&address], &()).await
-        };
-        let is_equal = |left: &Account, right: &Account| {
-            (left.address, left.balance, left.nonce) == (right.address, right.balance, right.nonce)
-        };
-        Poll::for_read(self, self.get_honest_threshold()).run(self, ask, is_equal).await
-    }
+/// The most by which nodes that agree on a history entry may differ in its time.
+const MAX_TIME_DIFFERENCE_MS: u64 = 86_400_000;
 
+/// An action in the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SentAction {
+    pub action: SignedAction,
+    pub id: OperationId,
+    pub timestamp_ms: u64,
+}
+
+impl Client {
     /// Reads up to 1,024 nonces, for a load generator. Only two nodes must agree, because a wrong
     /// nonce there costs a failed run, not money.
     pub async fn list_nonces(&self, addresses: &Vec<Address>) -> Result<Vec<u64>, ClientError> {
@@ -48,9 +53,67 @@ impl Client {
                 .map(|entry| (entry.position, entry.id, entry.operation.compute_id()));
             (entries.collect::<Vec<_>>(), page.next_before)
         };
-        let is_equal =
-            |left: &HistoryPage, right: &HistoryPage| get_content(left) == get_content(right);
+        let is_close = |(left, right): (&HistoryEntry, &HistoryEntry)| {
+            left.timestamp_ms.abs_diff(right.timestamp_ms) <= MAX_TIME_DIFFERENCE_MS
+        };
+        let is_equal = |left: &HistoryPage, right: &HistoryPage| {
+            get_content(left) == get_content(right)
+                && left.entries.iter().zip(&right.entries).all(is_close)
+        };
         Poll::for_read(self, self.get_honest_threshold()).run(self, ask, is_equal).await
+    }
+
+    /// Lists one page of `sender`'s actions, from the used `nonce` down. The page is empty if a
+    /// forced exit, which has no position in the log, used that nonce.
+    pub async fn list_sent_actions(
+        &self,
+        sender: Address,
+        nonce: u64,
+    ) -> Result<Vec<SentAction>, ClientError> {
+        // Starting at the nonce's own position skips any number of incoming transfers.
+        let Some(receipt) = self.get_receipt_by_nonce(sender, nonce).await? else {
+            let is_exit = self.get_withdrawal_state(sender, nonce).await.is_ok();
+            return is_exit.then(Vec::new).ok_or(ClientError::UnknownAction { nonce });
+        };
+        let before = Some(get_position(&receipt) + 1);
+        let query = HistoryQuery { before, limit: Some(MAX_PAGE_ENTRIES) };
+        let read_entry = |HistoryEntry { id, timestamp_ms, operation, .. }| match operation {
+            Operation::Signed(action) if action.sender == sender => {
+                Some(SentAction { action, id, timestamp_ms })
+            }
+            _ => None,
+        };
+        let entries = self.list_history(sender, &query).await?.entries;
+        let sent: Vec<_> = entries.into_iter().filter_map(read_entry).collect();
+        let is_complete = sent.first().is_some_and(|first| first.action.nonce == nonce)
+            && sent.is_sorted_by(|later, earlier| later.action.nonce > earlier.action.nonce);
+        is_complete.then_some(sent).ok_or(ClientError::UnknownAction { nonce })
+    }
+
+    /// Lists the withdrawals that the ledger has debited and not seen paid. It has no proof, so
+    /// `vote_count` nodes must agree.
+    pub async fn list_unpaid_withdrawals(
+        &self,
+        sender: Address,
+        vote_count: usize,
+    ) -> Result<Vec<UnpaidWithdrawal>, ClientError> {
+        match self.read_agreed(&route::LIST_WITHDRAWALS, &[&sender], &(), vote_count).await {
+            // Nodes that have not been upgraded lack the route.
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    pub async fn get_withdrawal_state(
+        &self,
+        sender: Address,
+        nonce: u64,
+    ) -> Result<WithdrawalState, ClientError> {
+        let vote_count = self.get_honest_threshold();
+        Ok(self
+            .read_agreed(&route::GET_WITHDRAWAL, &[&sender, &nonce], &(), vote_count)
+            .await?
+            .state)
     }
 
     pub async fn get_receipt(&self, id: OperationId) -> Result<Option<Receipt>, ClientError> {

@@ -5,15 +5,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tovana_ledger::get_account_key;
 use tovana_protocol::{
-    CertificateError, CertifiedHeader, Committee, Digest, Genesis, NetworkId, OperationId, Receipt,
-    ReceiptError, SideHeight,
+    Address, CertificateError, CertifiedHeader, Committee, Digest, Genesis, NetworkId, OperationId,
+    Receipt, ReceiptError, SideHeight, StateCommitment,
 };
 
-use crate::api::{CommitteeChange, StateProof};
+use crate::api::{Account, AccountProof, CommitteeChange, StateProof};
 
 const MAX_CACHED_HEADERS: usize = 64;
 
@@ -23,6 +25,8 @@ pub enum VerificationError {
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
+    #[error(transparent)]
+    Path(#[from] tovana_state::ProofError),
     #[error("the header at height {height} names committee {expected}, not {actual}")]
     CommitteeMismatch { height: SideHeight, expected: Digest, actual: Digest },
     #[error("the header names state root {expected}, not {actual}")]
@@ -45,6 +49,7 @@ pub struct Verifier {
     changes: RwLock<BTreeMap<SideHeight, CommitteeChange>>,
     /// Newest first. A block's receipts share a header, so its votes are checked once.
     verified_headers: Mutex<VecDeque<Arc<CertifiedHeader>>>,
+    newest_height: AtomicU64,
 }
 
 impl Verifier {
@@ -54,6 +59,7 @@ impl Verifier {
             genesis_committee: genesis.get_committee(),
             changes: RwLock::default(),
             verified_headers: Mutex::default(),
+            newest_height: AtomicU64::new(0),
         }
     }
 
@@ -69,6 +75,16 @@ impl Verifier {
         }
     }
 
+    /// The highest verified height, or the first of the newest known committee if that is higher.
+    pub fn get_newest_height(&self) -> SideHeight {
+        SideHeight(self.newest_height.load(Ordering::Relaxed))
+    }
+
+    /// Lists the verified changes, oldest first, for a later verifier to apply.
+    pub fn list_changes(&self) -> Vec<CommitteeChange> {
+        self.changes.read().values().cloned().collect()
+    }
+
     pub fn apply_change(&self, change: CommitteeChange) -> Result<(), VerificationError> {
         let header = &change.certified_header.header;
         let (height, expected) = (header.height, header.next_committee);
@@ -80,6 +96,7 @@ impl Verifier {
         change.certified_header.verify(&self.network_id, &committee)?;
         if committee != change.next_committee {
             self.changes.write().insert(height, change);
+            self.newest_height.fetch_max(height.next().0, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -97,6 +114,7 @@ impl Verifier {
             return Ok(known.clone());
         }
         certified.verify(&self.network_id, &self.get_committee(certified.header.height).1)?;
+        self.newest_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
         let certified = Arc::new(certified.clone());
         verified_headers.truncate(MAX_CACHED_HEADERS - 1);
         verified_headers.push_front(certified.clone());
@@ -108,12 +126,35 @@ impl Verifier {
         id: OperationId,
         proof: &StateProof,
     ) -> Result<(), VerificationError> {
-        let expected = self.verify_header(&proof.certified_header)?.header.parent_state_root;
-        let actual = proof.state.compute_root();
+        self.verify_state(&proof.certified_header, &proof.state)?;
+        Ok(proof.proof.verify(id, proof.state.log_root, proof.state.segment_count)?)
+    }
+
+    /// Does not check that the header is recent.
+    pub fn verify_account_proof(
+        &self,
+        address: Address,
+        proof: &AccountProof,
+    ) -> Result<Account, VerificationError> {
+        self.verify_state(&proof.certified_header, &proof.state)?;
+        let value = proof.path.verify(&proof.state.tree_root, &get_account_key(&address))?;
+        let tovana_ledger::Account { balance, nonce } =
+            value.and_then(tovana_ledger::Account::from_bytes).unwrap_or_default();
+        let height = SideHeight(proof.certified_header.header.height.0.saturating_sub(1));
+        Ok(Account { address, balance, nonce, height })
+    }
+
+    fn verify_state(
+        &self,
+        certified: &CertifiedHeader,
+        state: &StateCommitment,
+    ) -> Result<(), VerificationError> {
+        let expected = self.verify_header(certified)?.header.parent_state_root;
+        let actual = state.compute_root();
         if actual != expected {
             return Err(VerificationError::StateRootMismatch { expected, actual });
         }
-        Ok(proof.proof.verify(id, proof.state.log_root, proof.state.segment_count)?)
+        Ok(())
     }
 
     pub fn export_receipt(&self, receipt: Receipt) -> OfflineReceipt {

@@ -5,7 +5,9 @@
 //! value that could be read in two ways is an error, never a guess.
 
 mod number;
+mod split_number;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
@@ -16,9 +18,13 @@ use tovana_protocol::Amount;
 
 pub use crate::number::parse_amount;
 use crate::number::{convert_to_amount, parse_integer};
+use crate::split_number::SplitNumbers;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_TITLE_ROWS: usize = 20;
+const MAX_LISTED_ERRORS: usize = 1_000;
+/// The first bytes of a ZIP archive, such as `.xlsx` and `.ods`, and of an `.xls` file.
+const WORKBOOK_SIGNATURES: [&[u8]; 2] = [b"PK\x03\x04", b"\xd0\xcf\x11\xe0"];
 const MAX_FILE_BYTES: u64 = 4 << 30;
 
 pub struct Row<'a> {
@@ -29,7 +35,7 @@ pub struct Row<'a> {
     pub line_number: u64,
 }
 
-/// Parses each row below the header. Errors name the file and the line.
+/// Parses each row below the header. An error names the file, and the line of each bad row.
 pub fn read_rows<T>(
     path: &Path,
     column_names: &[&str],
@@ -42,6 +48,10 @@ pub fn read_rows<T>(
             "it has {byte_count} bytes; the limit is {MAX_FILE_BYTES}"
         );
         let bytes = std::fs::read(path)?;
+        ensure!(
+            !WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)),
+            "it is a workbook, such as .xlsx, .xls or .ods; save the sheet as CSV"
+        );
         // Follows a byte order mark. Required columns are ASCII, so other text may be garbled.
         let (text, _, _) = encoding_rs::UTF_8.decode(&bytes);
         parse_rows(&text, column_names, parse_row)
@@ -63,7 +73,7 @@ fn parse_rows<T>(
         })?;
         Some((header, records))
     };
-    let (header, records) = SEPARATORS
+    let (header, mut records) = SEPARATORS
         .into_iter()
         .find_map(find_header)
         .with_context(|| format!("no header row names the columns {}", column_names.join(", ")))?;
@@ -76,17 +86,28 @@ fn parse_rows<T>(
     }
     let (mut rows, mut lines) = (Vec::new(), LineCounter { text, offset: 0, line_number: 1 });
     let has_unpaired_quote = text.matches('"').count() % 2 == 1;
-    for record in records {
-        let record = record?;
-        let line_number =
-            lines.advance_to(record.position().map_or(0, |position| position.byte() as usize));
-        if count_cells(&record) > 0 {
-            let row = Row { columns: &columns, record: &record, line_number };
-            let parsed = check_row_shape(&record, &header, has_unpaired_quote)
-                .and_then(|()| parse_row(&row));
-            rows.push(parsed.with_context(|| format!("line {line_number}"))?);
+    let (mut errors, mut split_numbers) = (BTreeMap::new(), SplitNumbers::new(&columns));
+    while let Some(record) = records.next().transpose()? {
+        let start = record.position().map_or(0, |position| position.byte() as usize);
+        let line_number = lines.advance_to(start);
+        if count_cells(&record) == 0 {
+            continue;
+        }
+        let row = Row { columns: &columns, record: &record, line_number };
+        split_numbers.inspect_row(&row, &text[start..records.reader().position().byte() as usize]);
+        match check_row_shape(&record, &header, has_unpaired_quote).and_then(|()| parse_row(&row)) {
+            Ok(parsed) => rows.push(parsed),
+            Err(error) => drop(errors.insert(line_number, format!("{error:#}"))),
+        }
+        if errors.len() > MAX_LISTED_ERRORS {
+            break;
         }
     }
+    errors.extend(split_numbers.into_errors());
+    let format_error = |(line_number, error)| format!("line {line_number}: {error}");
+    let mut lines: Vec<_> = errors.iter().take(MAX_LISTED_ERRORS).map(format_error).collect();
+    lines.extend((errors.len() > MAX_LISTED_ERRORS).then(|| "more rows have errors".to_owned()));
+    ensure!(lines.is_empty(), "{}", lines.join("\n"));
     Ok(rows)
 }
 
@@ -142,12 +163,20 @@ impl Row<'_> {
     }
 
     pub fn parse_cell<T: FromStr<Err: Display>>(&self, column: &str) -> anyhow::Result<T> {
+        self.parse_cell_with(column, str::parse)
+    }
+
+    pub fn parse_cell_with<T, E: Display>(
+        &self,
+        column: &str,
+        parse: impl FnOnce(&str) -> Result<T, E>,
+    ) -> anyhow::Result<T> {
         let cell = self.get_cell(column);
         ensure!(
             !cell.is_empty(),
             "{column} is empty; fill it in, or remove the row if it is a total or a note"
         );
-        cell.parse().map_err(|error| anyhow!("{column} is {cell:.80?}: {error}"))
+        parse(cell).map_err(|error| anyhow!("{column} is {cell:.80?}: {error}"))
     }
 
     pub fn parse_integer(&self, column: &str) -> anyhow::Result<u64> {
@@ -202,6 +231,27 @@ mod tests {
             let error = parse_payments(&format!("paid_to,amount\r\n\r\na,1\r\nb,{amount}\r\n"));
             assert!(format!("{:#}", error.unwrap_err()).starts_with("line 4: "), "{amount}");
         }
+    }
+
+    #[test]
+    fn amount_that_may_continue_in_the_next_column_is_an_error() {
+        let parse_body = |rows: &str| parse_payments(&format!("paid_to,amount,note\n{rows}"));
+        for row in ["b,1,500", "b,1,500,", "b,12,500.00", "b,1500,50"] {
+            let error = parse_body(&format!("a,7,rent\n{row}")).unwrap_err().to_string();
+            assert!(error.starts_with("line 3: amount may be"), "{error}");
+        }
+        for rows in ["a,\"1\",500", "a,1500,500", "a,1,500 euros", "a,1500,9\nb,1500,10"] {
+            parse_body(rows).unwrap();
+        }
+        parse_payments("paid_to;amount;note\na;1;500").unwrap();
+    }
+
+    #[test]
+    fn every_bad_row_is_reported() {
+        let error =
+            parse_payments("paid_to,amount\na,x\nb,1\nc,0\nd,1,2\n").unwrap_err().to_string();
+        let prefixes: Vec<_> = error.lines().map(|line| &line[..6]).collect();
+        assert_eq!(prefixes, ["line 2", "line 4", "line 5"]);
     }
 
     #[test]

@@ -69,11 +69,12 @@ async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
     admin.reorganize(&Reorg { depth: 1, dropped, ..Reorg::default() }).await?;
     let is_debited = async || Ok(copy.run_wallet(&["balance"]).await["balance"] == 968_000);
     wait_until("the copy sees the debit", TIMEOUT, is_debited).await?;
-    let mut third = copy.start_command(&["withdraw", "20000", "--fee", "1001"]);
+    copy.expect_error(&["withdraw", "20000", "--fee", "1001"], "an equal withdrawal").await;
+    let mut third = copy.start_command(&["withdraw", "30000", "--fee", "1001"]);
     third.wait_for_event("requesting_connector").await;
     mine_until_exit(&devnet, second).await?;
     mine_until_exit(&devnet, third).await?;
-    user.wait_for_balance("base_balance", 50_000).await;
-    user.wait_for_balance("balance", 1_000_000 - 50_000 - 3_001).await;
+    user.wait_for_balance("base_balance", 60_000).await;
+    user.wait_for_balance("balance", 1_000_000 - 60_000 - 3_001).await;
     Ok(())
 }

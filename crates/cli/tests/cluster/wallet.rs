@@ -8,19 +8,11 @@ use std::time::Duration;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt as _, AsyncWriteExt as _, BufReader};
 use tovana_client::Client;
-use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::devnet::NodeId;
 use tovana_protocol::{Address, Amount};
 
 use crate::support::Fixture;
-use crate::wallet_user::User;
-
-async fn start_devnet(fixture: &Fixture) -> Devnet {
-    let block_interval = Some(Duration::from_millis(200));
-    let config = fixture.options.build_devnet_config();
-    Devnet::start(DevnetConfig { block_interval, starting_balance: Amount(1_000_000), ..config })
-        .await
-        .unwrap()
-}
+use crate::wallet_user::{User, derive_recipient, start_devnet};
 
 fn get_text<'a>(value: &'a Value, field: &str) -> &'a str {
     value[field].as_str().unwrap()
@@ -89,7 +81,7 @@ async fn payroll_pays_each_row_once() {
     let build_file =
         |name: &str, header: &str, format_row: fn(Address, u8) -> String, row_count: u8| {
             let rows: String = (1..=row_count)
-                .map(|index| format_row(Address([index; 32]), index % 9 + 1))
+                .map(|index| format_row(derive_recipient(index), index % 9 + 1))
                 .collect();
             write_file(&user.directory.join(name), &(header.to_owned() + &rows))
         };
@@ -99,7 +91,8 @@ async fn payroll_pays_each_row_once() {
     // With no quorum, the operators take the transfers and send no receipt.
     let paused = [NodeId::Operator(0), NodeId::Operator(1)];
     paused.iter().for_each(|&node| devnet.pause_node(node).unwrap());
-    user.expect_error(&["send", "--file", &file, "--timeout", "2s"], "is unfinished").await;
+    user.expect_error(&["send", "--name=may", "--file", &file, "--timeout", "2s"], "is unfinished")
+        .await;
     paused.iter().for_each(|&node| devnet.resume_node(node).unwrap());
 
     // The file is saved again by a spreadsheet, with one more row.
@@ -110,17 +103,20 @@ async fn payroll_pays_each_row_once() {
         format_saved,
         ROW_COUNT,
     );
-    let quote = user.run_wallet(&["send", "--file", &file, "--dry-run"]).await;
+    let quote = user.run_wallet(&["send", "--name=may", "--file", &file, "--dry-run"]).await;
     assert_eq!(quote["in_flight_count"], ROW_COUNT - 1);
-    user.run_wallet(&["send", "--file", &file]).await;
-    assert_eq!(user.run_wallet(&["send", "--file", &file]).await["skipped_count"], ROW_COUNT);
+    user.run_wallet(&["send", "--name=may", "--file", &file]).await;
+    assert_eq!(
+        user.run_wallet(&["send", "--name=may", "--file", &file]).await["skipped_count"],
+        ROW_COUNT
+    );
     let copy = build_file("may (1).csv", "recipient,amount\n", format_clean, ROW_COUNT);
-    user.expect_error(&["send", "--file", &copy], "same rows").await;
+    user.expect_error(&["send", "--file", &copy], "already paid 200 of these 200 rows").await;
 
     let total: u64 = (1..=ROW_COUNT).map(|index| u64::from(index % 9 + 1)).sum();
     user.wait_for_balance("balance", 1_000_000 - total).await;
     let client = Client::new(devnet.network.clone()).unwrap();
-    assert_eq!(client.get_account(Address([8; 32])).await.unwrap().balance, Amount(9));
+    assert_eq!(client.get_account(derive_recipient(8)).await.unwrap().balance, Amount(9));
     user.run_wallet(&["send", "--file", &copy, "--name", "june"]).await;
     user.wait_for_balance("balance", 1_000_000 - 2 * total).await;
 }

@@ -1,18 +1,37 @@
 //! A user of `tovana wallet --json`, with a wallet directory of its own.
 
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt as _, BufReader, Lines};
 use tokio::process::{Child, ChildStderr, Command};
-use tovana_harness::devnet::Devnet;
+use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
+use tovana_protocol::{Address, Amount, SecretKey};
 
-use crate::support::EXECUTABLE;
+use crate::support::{EXECUTABLE, Fixture};
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
+pub const STARTING_BALANCE: u64 = 1_000_000;
+
+/// A proxy that never answers. Every command runs with it set, and must ignore it.
+static SILENT_PROXY: LazyLock<TcpListener> =
+    LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
+
+pub async fn start_devnet(fixture: &Fixture) -> Devnet {
+    let (block_interval, starting_balance) =
+        (Some(Duration::from_millis(200)), Amount(STARTING_BALANCE));
+    let config = fixture.options.build_devnet_config();
+    Devnet::start(DevnetConfig { block_interval, starting_balance, ..config }).await.unwrap()
+}
+
+pub fn derive_recipient(index: u8) -> Address {
+    SecretKey::from_seed([index; 32]).get_address()
+}
 
 pub struct User {
     pub directory: PathBuf,
@@ -27,10 +46,30 @@ impl User {
         (user, created)
     }
 
+    /// Creates a new directory for devnet account 0.
+    pub async fn restore_funded(devnet: &Devnet, name: &str) -> Self {
+        Self::create(devnet, name, &["--devnet-account=0", "--no-passphrase"]).await.0
+    }
+
+    /// Returns the file's path.
+    pub fn write_file(&self, name: &str, text: &str) -> String {
+        let path = self.directory.join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, text).unwrap();
+        path.to_str().unwrap().to_owned()
+    }
+
+    pub fn find_store_directory(&self) -> PathBuf {
+        let mut entries = self.directory.read_dir().unwrap().flatten();
+        entries.find(|it| it.file_name().to_string_lossy().starts_with("network-")).unwrap().path()
+    }
+
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(["wallet", "--json", "--wallet"]).arg(&self.directory).args(arguments);
         command.env("TOVANA_PASSPHRASE", "passphrase").env_remove("TOVANA_NETWORK");
+        command.env("http_proxy", format!("http://{}", SILENT_PROXY.local_addr().unwrap()));
+        command.env_remove("no_proxy").env_remove("NO_PROXY");
         command
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
@@ -40,6 +79,11 @@ impl User {
     }
 
     pub async fn run_wallet(&self, arguments: &[&str]) -> Value {
+        let [result] = self.list_results(arguments).await.try_into().unwrap();
+        result
+    }
+
+    pub async fn list_results(&self, arguments: &[&str]) -> Vec<Value> {
         let output = self.build_command(arguments).output();
         let output = tokio::time::timeout(TIMEOUT, output).await.unwrap().unwrap();
         assert!(
@@ -47,7 +91,10 @@ impl User {
             "{arguments:?}: {}",
             String::from_utf8_lossy(&output.stderr)
         );
-        serde_json::from_slice(&output.stdout).unwrap()
+        serde_json::Deserializer::from_slice(&output.stdout)
+            .into_iter()
+            .map(Result::unwrap)
+            .collect()
     }
 
     pub async fn expect_error(&self, arguments: &[&str], expected: &str) {

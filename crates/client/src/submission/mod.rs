@@ -14,7 +14,9 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{StreamExt as _, TryStreamExt as _};
 use tokio::time::{Instant, timeout_at};
-use tovana_protocol::{CertifiedHeader, InclusionProof, OperationId, encode};
+use tovana_protocol::{
+    CertifiedHeader, FormatVersion, InclusionProof, Operation, OperationId, Receipt, encode,
+};
 
 use self::attempt::Attempt;
 use crate::api::{ApiError, ErrorCode};
@@ -77,6 +79,13 @@ struct Entry {
     overload_count: u32,
     /// The nodes that refused the operation for good.
     refusals: Vec<(usize, ErrorCode)>,
+}
+
+impl Inclusion {
+    pub fn into_receipt(self, operation: Operation) -> Receipt {
+        let certified_header = Arc::unwrap_or_clone(self.certified_header);
+        Receipt { version: FormatVersion::V1, operation, proof: self.proof, certified_header }
+    }
 }
 
 impl Client {

@@ -12,9 +12,9 @@ use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, BaseHeight, Connector, Digest};
 
 use super::Wallet;
-use crate::api::{ConnectorRequest, SpareConnectorRequest, route};
+use crate::api::{ConnectorRequest, ErrorCode, SpareConnectorRequest, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
-use crate::{Client, ClientError, NodeClient};
+use crate::{Client, ClientError, NodeClient, NodeError};
 
 /// How long a supplier has before another is asked.
 const SUPPLIER_BLOCKS: u32 = 3;
@@ -28,6 +28,13 @@ pub struct SpareConnector {
     /// The only account nonce at which the spare is used. Two withdrawals that share a connector
     /// can both be debited for one payment, and this rules that out even for a copied wallet.
     nonce: u64,
+}
+
+/// A final connector and its key. Signing consumes it, so it serves one withdrawal.
+#[derive(Debug)]
+pub struct FinalConnector {
+    pub(super) connector: Connector,
+    pub(super) key: BaseKey,
 }
 
 impl SpareConnector {
@@ -67,11 +74,12 @@ impl Wallet {
         Ok(matches!(found, ConnectorState::Final(_)))
     }
 
-    /// Returns a final connector, and its key, which signs only this withdrawal.
-    pub(super) async fn obtain_connector(
+    /// Has the connector created if needed, and waits until it is final. If `spare` was ever stored,
+    /// sign the result only under a nonce at which `spare` is usable.
+    pub async fn obtain_connector(
         &self,
         spare: &SpareConnector,
-    ) -> Result<(Connector, BaseKey), ClientError> {
+    ) -> Result<FinalConnector, ClientError> {
         let key = self.derive_key(spare);
         let request = ConnectorRequest::sign(
             self.client.get_network_id(),
@@ -91,7 +99,7 @@ impl Wallet {
         loop {
             let connector = self.poll_connector(&request, &mut next_request_height).await;
             if let Some(connector) = timer.finish_poll(connector).await? {
-                return Ok((connector, key));
+                return Ok(FinalConnector { connector, key });
             }
         }
     }
@@ -135,7 +143,7 @@ impl Wallet {
         BaseKey::from_secret(&self.keys.derive_secret("connector", &spare.salt.0))
     }
 
-    async fn ask_watchers(&self, request: &ConnectorRequest) -> Result<Connector, ClientError> {
+    async fn ask_watchers(&self, request: &ConnectorRequest) -> Result<(), ClientError> {
         request_connector(
             &self.client.restrict_to_watchers()?.with_timeout(Duration::ZERO),
             request,
@@ -154,9 +162,13 @@ enum ConnectorState {
     Final(Connector),
 }
 
-async fn request_connector(
-    client: &Client,
-    request: &ConnectorRequest,
-) -> Result<Connector, ClientError> {
-    client.read_agreed(&route::REQUEST_CONNECTOR, &[], request, 1).await
+async fn request_connector(client: &Client, request: &ConnectorRequest) -> Result<(), ClientError> {
+    let ask = |node: NodeClient| async move {
+        match node.call(&route::REQUEST_CONNECTOR, &[], request).await {
+            // The node has queued the request, and the base ledger will show the result.
+            Err(NodeError::Refused(error)) if error.code == ErrorCode::Timeout => Ok(()),
+            result => result.map(drop),
+        }
+    };
+    client.ask_until_valid(ask).await
 }

@@ -17,11 +17,11 @@ mod withdrawal_tracker;
 use tovana_keys::{BaseKey, Keys, check_recipient};
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};
 
-pub use self::connector::SpareConnector;
+pub use self::connector::{FinalConnector, SpareConnector};
 pub use self::deposit::{DepositProgress, PendingDeposit};
 pub use self::payroll::PayrollEntry;
 pub use self::withdrawal::{PendingWithdrawal, WithdrawalProgress};
-use crate::api::{Account, ErrorCode, route};
+use crate::api::{Account, ErrorCode};
 use crate::{Client, ClientError};
 
 #[derive(Clone)]
@@ -84,7 +84,10 @@ impl Wallet {
                 let receipt = self.client.get_receipt_by_nonce(sender, nonce).await?;
                 // A forced exit uses a nonce, and has no receipt.
                 let is_transfer = matches!(action.action, Action::Transfer { .. });
-                if receipt.is_none() && !(is_transfer && self.has_withdrawal(nonce).await) {
+                if receipt.is_none()
+                    && !(is_transfer
+                        && self.client.get_withdrawal_state(sender, nonce).await.is_ok())
+                {
                     self.refresh_account().await?;
                     return Err(error);
                 }
@@ -119,11 +122,13 @@ impl Wallet {
         self.execute_action(Action::Transfer { recipient, amount }).await
     }
 
-    async fn has_withdrawal(&self, nonce: u64) -> bool {
-        let (address, vote_count) = (self.get_address(), self.client.get_honest_threshold());
-        self.client
-            .read_agreed(&route::GET_WITHDRAWAL, &[&address, &nonce], &(), vote_count)
-            .await
-            .is_ok()
+    /// One node's proof may be a few seconds old, so only the nodes' agreement refuses a payment.
+    async fn check_balance(&self, account: &Account, required: Amount) -> Result<(), ClientError> {
+        if account.balance >= required {
+            return Ok(());
+        }
+        let balance = self.client.get_agreed_account(account.address).await?.balance;
+        let error = ClientError::InsufficientBalance { balance, required };
+        (balance >= required).then_some(()).ok_or(error)
     }
 }

@@ -8,11 +8,14 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tovana_protocol::{Action, Address, Amount, Operation, OperationId, SignedAction, encode};
+use tovana_keys::check_recipient;
+use tovana_protocol::{
+    Action, Address, Amount, Operation, OperationId, Receipt, SignedAction, encode,
+};
 
 use super::Wallet;
 use crate::ClientError;
-use crate::api::ErrorCode;
+use crate::api::{Account, ErrorCode};
 
 const TRANSFERS_PER_SUBMISSION: usize = 4_096;
 /// Safety needs only the nonces on disk. Saving the receipts' identifiers spares a resumed payroll
@@ -42,15 +45,33 @@ impl Wallet {
     pub async fn pay_payroll(
         &mut self,
         entries: &mut [PayrollEntry],
-        mut save: impl FnMut(&[PayrollEntry]) -> io::Result<()>,
+        save: impl FnMut(&[PayrollEntry]) -> io::Result<()>,
     ) -> Result<(), ClientError> {
+        self.pay_payroll_from(None, entries, save).await.map(drop)
+    }
+
+    /// Like [`Self::pay_payroll`], for a caller that has just read the `account`. Returns the
+    /// receipt of the last transfer that it sent.
+    pub async fn pay_payroll_from(
+        &mut self,
+        mut account: Option<Account>,
+        entries: &mut [PayrollEntry],
+        mut save: impl FnMut(&[PayrollEntry]) -> io::Result<()>,
+    ) -> Result<Option<Receipt>, ClientError> {
+        let unsigned = entries.par_iter().filter(|entry| entry.nonce.is_none());
+        unsigned.try_for_each(|entry| check_recipient(entry.recipient))?;
+        let mut last_receipt = None;
         while entries.iter().any(|entry| entry.id.is_none()) {
-            self.assign_nonces(entries).await?;
+            let account = match account.take() {
+                Some(account) => account,
+                None => self.refresh_account().await?,
+            };
+            self.assign_nonces(&account, entries).await?;
             save(entries).map_err(ClientError::Save)?;
             let mut unpaid: Vec<_> =
                 (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
             unpaid.sort_by_key(|&index| entries[index].nonce);
-            let (mut result, mut save_time) = (Ok(()), Instant::now());
+            let (mut result, mut save_time) = (Ok(None), Instant::now());
             for indexes in unpaid.chunks(TRANSFERS_PER_SUBMISSION) {
                 if save_time.elapsed() >= SAVE_INTERVAL {
                     save(entries).map_err(ClientError::Save)?;
@@ -62,22 +83,23 @@ impl Wallet {
                 }
             }
             save(entries).map_err(ClientError::Save)?;
-            result?;
+            last_receipt = result?;
         }
-        Ok(())
+        Ok(last_receipt)
     }
 
-    async fn assign_nonces(&mut self, entries: &mut [PayrollEntry]) -> Result<(), ClientError> {
-        let account = self.refresh_account().await?;
+    async fn assign_nonces(
+        &self,
+        account: &Account,
+        entries: &mut [PayrollEntry],
+    ) -> Result<(), ClientError> {
         // An entry below the account's nonce was either paid or superseded. The retry tells which.
         let is_due = |entry: &&PayrollEntry| {
             entry.id.is_none() && entry.nonce.is_none_or(|nonce| nonce >= account.nonce)
         };
         let due_amounts = entries.iter().filter(is_due).map(|entry| entry.amount);
         let required = due_amounts.fold(Amount::ZERO, Amount::saturating_add);
-        if account.balance < required {
-            return Err(ClientError::InsufficientBalance { balance: account.balance, required });
-        }
+        self.check_balance(account, required).await?;
         let after_assigned = entries.iter().filter_map(|entry| entry.nonce?.checked_add(1));
         let first_nonce = after_assigned.fold(account.nonce, u64::max);
         for (entry, nonce) in
@@ -92,7 +114,8 @@ impl Wallet {
         &mut self,
         entries: &mut [PayrollEntry],
         indexes: &[usize],
-    ) -> Result<(), ClientError> {
+    ) -> Result<Option<Receipt>, ClientError> {
+        let mut last_receipt = None;
         let actions: Vec<_> =
             indexes.par_iter().map(|&index| self.sign_entry(&entries[index])).collect();
         let operations = actions.iter().map(|action| encode(&Operation::from(action.clone())));
@@ -102,21 +125,24 @@ impl Wallet {
             for (position, resolution) in resolutions {
                 let (entry, action) = (&mut entries[indexes[position]], &actions[position]);
                 let result = match resolution {
-                    Ok(_) => Ok(()),
+                    Ok(inclusion) => Ok(Some(inclusion)),
                     Err(refusal) if refusal.code == ErrorCode::NonceUsed => {
-                        self.submit_action(action).await.map(drop)
+                        self.submit_action(action).await.map(|_| None)
                     }
                     Err(refusal) => Err(ClientError::Refused(refusal)),
                 };
                 match result {
-                    Ok(()) => entry.id = Some(submission.get_id(position)),
+                    Ok(inclusion) => {
+                        entry.id = Some(submission.get_id(position));
+                        last_receipt = inclusion.map(|inclusion| (inclusion, action));
+                    }
                     Err(ClientError::Superseded { .. }) => entry.nonce = None,
                     Err(error) => return Err(error),
                 }
                 self.advance_nonce(action.nonce.saturating_add(1));
             }
         }
-        Ok(())
+        Ok(last_receipt.map(|(inclusion, action)| inclusion.into_receipt(action.clone().into())))
     }
 
     fn sign_entry(&self, entry: &PayrollEntry) -> SignedAction {

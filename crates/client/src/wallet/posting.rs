@@ -23,12 +23,21 @@ pub(super) struct Posting {
     attempt_count: u32,
     next_attempt_height: BaseHeight,
     is_final: bool,
+    /// The block that holds the operation, as of the last poll.
+    pub height: Option<BaseHeight>,
 }
 
 impl Posting {
     pub fn new(operation: Operation) -> Self {
         let next_attempt_height = BaseHeight(0);
-        Self { operation, txid: None, attempt_count: 0, next_attempt_height, is_final: false }
+        Self {
+            operation,
+            txid: None,
+            attempt_count: 0,
+            next_attempt_height,
+            is_final: false,
+            height: None,
+        }
     }
 
     /// Call it on every poll. Returns the transaction on the call that finds it final.
@@ -40,7 +49,8 @@ impl Posting {
         if self.is_final {
             return Ok(None);
         }
-        if let Some(height) = self.find_confirmation(wallet).await? {
+        self.height = self.find_confirmation(wallet).await?;
+        if let Some(height) = self.height {
             self.is_final =
                 count_confirmations(height, tip) >= wallet.client.get_parameters().confirmations;
             return Ok(self.txid.filter(|_| self.is_final));

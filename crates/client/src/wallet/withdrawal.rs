@@ -4,18 +4,25 @@
 //! to the operators. If no Payout confirms within `fronting_timeout`, it has the same operation
 //! posted on the base ledger. The payment itself is observed on the base ledger alone.
 
-use futures::future::pending;
+use std::convert::Infallible;
+use std::sync::atomic::AtomicUsize;
+
+use futures::future::{join_all, pending};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tovana_protocol::base::{OutputKey, Txid};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Operation, Receipt, Signature, SignedAction, Withdrawal,
+    Action, Amount, BaseHeight, Operation, Receipt, Signature, SignedAction, Withdrawal, encode,
 };
 
-use super::withdrawal_tracker::WithdrawalTracker;
-use super::{SpareConnector, Wallet};
-use crate::api::{ApiError, ErrorCode, WithdrawalState, route};
-use crate::{ClientError, NodeClient, NodeError};
+use super::withdrawal_tracker::{PostingTurn, Validity, WithdrawalTracker};
+use super::{FinalConnector, SpareConnector, Wallet};
+use crate::ClientError;
+use crate::api::{Account, ApiError, UnpaidWithdrawal};
+
+/// What the operators say to a submitted withdrawal.
+type Answer = Result<Receipt, ApiError>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingWithdrawal {
@@ -25,6 +32,9 @@ pub struct PendingWithdrawal {
     pub signed_height: BaseHeight,
     /// Whether to skip the operators, and post on the base ledger at once.
     pub is_forced: bool,
+    /// Whether only a node's word says that these terms are the wallet's. They are never signed.
+    #[serde(default)]
+    pub is_watch_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -46,16 +56,6 @@ pub enum WithdrawalProgress {
         txid: Txid,
         confirmation_count: u32,
     },
-}
-
-/// What a node's ledger says about a withdrawal.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Validity {
-    /// It has executed, or still can.
-    Valid,
-    Unfunded,
-    Superseded,
-    Refunded,
 }
 
 impl Wallet {
@@ -91,33 +91,77 @@ impl Wallet {
         fee: Amount,
         spare: Option<SpareConnector>,
     ) -> Result<PendingWithdrawal, ClientError> {
-        let required = amount.checked_add(fee).filter(|_| amount > Amount::ZERO);
-        let required = required.ok_or(ClientError::InvalidAmount(amount))?;
+        let account = self.refresh_account().await?;
+        self.check_withdrawals(&account, &[amount], fee).await?;
+        let spare = spare.filter(|spare| spare.is_usable_at(account.nonce));
+        let spare = spare.unwrap_or_else(|| SpareConnector::generate(account.nonce));
+        let connector = self.obtain_connector(&spare).await?;
+        let tip = self.client.get_base_tip().await?;
+        self.sign_connector(connector, destination, amount, fee, account.nonce, tip)
+    }
+
+    /// Checks that `account` can withdraw each of `amounts` for `fee`, and returns the total debit.
+    pub async fn check_withdrawals(
+        &self,
+        account: &Account,
+        amounts: &[Amount],
+        fee: Amount,
+    ) -> Result<Amount, ClientError> {
+        let add_debit = |total: Amount, &amount: &Amount| {
+            let total = Amount::checked_sum([total, amount, fee]).filter(|_| amount > Amount::ZERO);
+            total.ok_or(ClientError::InvalidAmount(amount))
+        };
+        let total = amounts.iter().try_fold(Amount::ZERO, add_debit)?;
         let minimum = self.client.get_parameters().min_withdrawal_fee;
         if fee < minimum {
             return Err(ClientError::FeeTooLow { fee, minimum });
         }
-        let account = self.refresh_account().await?;
-        if account.balance < required {
-            return Err(ClientError::InsufficientBalance { balance: account.balance, required });
-        }
-        let spare = spare.filter(|spare| spare.is_usable_at(account.nonce));
-        let spare = spare.unwrap_or_else(|| SpareConnector::generate(account.nonce));
-        let (connector, key) = self.obtain_connector(&spare).await?;
-        let signed_height = self.client.get_base_tip().await?;
-        // A forced exit executes up to `inclusion_timeout` later, and must not have expired.
-        let lifetime = self.client.get_parameters().inclusion_timeout.saturating_mul(2);
+        self.check_balance(account, total).await.map(|()| total)
+    }
+
+    /// Signs `connector` into the payment. `tip` is the current base height.
+    pub fn sign_connector(
+        &self,
+        FinalConnector { connector, key }: FinalConnector,
+        destination: OutputKey,
+        amount: Amount,
+        fee: Amount,
+        nonce: u64,
+        tip: BaseHeight,
+    ) -> Result<PendingWithdrawal, ClientError> {
         let mut withdrawal = Withdrawal {
             destination,
             amount,
             fee,
             connector,
-            connector_deadline: signed_height.add_blocks(lifetime),
+            connector_deadline: tip.add_blocks(self.get_lifetime_blocks()),
             connector_signature: Signature([0; 64]),
         };
         let sighash = withdrawal.compute_sighash().ok_or(ClientError::InvalidAmount(amount))?;
         withdrawal.connector_signature = key.sign_sighash(sighash);
-        Ok(PendingWithdrawal { nonce: account.nonce, withdrawal, signed_height, is_forced: false })
+        let (is_forced, is_watch_only) = (false, false);
+        Ok(PendingWithdrawal { nonce, withdrawal, signed_height: tip, is_forced, is_watch_only })
+    }
+
+    /// Prepares to follow withdrawals from [`Client::list_unpaid_withdrawals`].
+    ///
+    /// [`Client::list_unpaid_withdrawals`]: crate::Client::list_unpaid_withdrawals
+    pub async fn recover_withdrawals(
+        &self,
+        unpaid: Vec<UnpaidWithdrawal>,
+    ) -> Result<Vec<PendingWithdrawal>, ClientError> {
+        let signed_height = self.client.get_base_tip().await?;
+        let recover = async |UnpaidWithdrawal { nonce, withdrawal }| {
+            // Nodes could otherwise have the wallet sign a withdrawal to their own key.
+            let receipt = self.client.get_receipt_by_nonce(self.get_address(), nonce).await;
+            let is_own = matches!(receipt.ok().flatten().map(|receipt| receipt.operation),
+                Some(Operation::Signed(signed))
+                    if signed.action == Action::Withdraw(Box::new(withdrawal.clone()))
+                        && signed.verify_signature(self.client.get_network_id()));
+            let (is_forced, is_watch_only) = (false, !is_own);
+            PendingWithdrawal { nonce, withdrawal, signed_height, is_forced, is_watch_only }
+        };
+        Ok(join_all(unpaid.into_iter().map(recover)).await)
     }
 
     pub fn sign_withdrawal(&self, pending: &PendingWithdrawal) -> SignedAction {
@@ -129,70 +173,104 @@ impl Wallet {
     pub async fn complete_withdrawal(
         &self,
         pending: &PendingWithdrawal,
-        on_progress: impl FnMut(WithdrawalProgress) + Send,
+        mut on_progress: impl FnMut(WithdrawalProgress) + Send,
     ) -> Result<Txid, ClientError> {
-        let on_progress = Mutex::new(on_progress);
-        let on_progress = |progress| on_progress.lock()(progress);
-        let tracker = WithdrawalTracker::new(self, pending, &on_progress);
-        tokio::select! {
-            result = tracker.wait_for_payout() => result,
-            refusal = self.submit_withdrawal(pending, &on_progress), if !pending.is_forced => {
-                Err(ClientError::Refused(refusal))
+        let withdrawals = std::slice::from_ref(pending);
+        self.complete_withdrawals(withdrawals, |_, progress| on_progress(progress)).await.remove(0)
+    }
+
+    /// Like [`Self::complete_withdrawal`], for up to 4,096 `withdrawals` in order of nonce.
+    /// `on_progress` also takes the nonce.
+    pub async fn complete_withdrawals(
+        &self,
+        withdrawals: &[PendingWithdrawal],
+        on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
+    ) -> Vec<Result<Txid, ClientError>> {
+        let withdrawals = join_all(withdrawals.iter().map(|it| self.renew_deadline(it))).await;
+        let (on_progress, postable_index) = (&Mutex::new(on_progress), &AtomicUsize::new(0));
+        let (mut submitted, mut payouts) = (Vec::new(), Vec::new());
+        for (index, pending) in withdrawals.iter().enumerate() {
+            let (sender, answer) = oneshot::channel();
+            if !pending.is_forced && !pending.is_watch_only {
+                submitted.push((self.sign_withdrawal(pending).into(), Some(sender)));
             }
+            payouts.push(async move {
+                let on_progress = |progress| on_progress.lock()(pending.nonce, progress);
+                let turn = PostingTurn { index, postable_index };
+                let tracker = WithdrawalTracker::new(self, pending, &on_progress, turn);
+                let result = tokio::select! {
+                    result = tracker.wait_for_payout() => result,
+                    Some(refusal) = self.receive_answer(pending, answer, &on_progress, turn) => {
+                        Err(ClientError::Refused(refusal))
+                    }
+                };
+                turn.pass_on();
+                result
+            });
+        }
+        tokio::select! {
+            results = join_all(payouts) => results,
+            never = self.submit_withdrawals(submitted) => match never {},
         }
     }
 
-    /// Returns only if the operators refuse the withdrawal, and a watcher confirms the reason.
-    /// Any other refusal may be censorship, which the forced exit overcomes.
-    async fn submit_withdrawal(
+    /// A forced exit executes up to `inclusion_timeout` later, and must not have expired.
+    fn get_lifetime_blocks(&self) -> u32 {
+        self.client.get_parameters().inclusion_timeout.saturating_mul(2)
+    }
+
+    /// Extends the deadline of a withdrawal that is resumed long after its signature. The nonce,
+    /// connector and payment stay, so at most one of the two versions executes.
+    async fn renew_deadline(&self, pending: &PendingWithdrawal) -> PendingWithdrawal {
+        let (mut pending, lifetime) = (pending.clone(), self.get_lifetime_blocks());
+        if !pending.is_watch_only
+            && let Ok(tip) = self.client.get_base_tip().await
+            && pending.withdrawal.connector_deadline < tip.add_blocks(lifetime / 4 * 3)
+            && !matches!(self.read_validity(&pending).await, Ok((Validity::Pending, _)))
+        {
+            pending.withdrawal.connector_deadline = tip.add_blocks(lifetime);
+            pending.signed_height = tip;
+        }
+        pending
+    }
+
+    /// One submission keeps the nonces in order. It retries until the caller drops it.
+    async fn submit_withdrawals(
         &self,
-        pending_withdrawal: &PendingWithdrawal,
-        on_progress: impl Fn(WithdrawalProgress),
-    ) -> ApiError {
-        let operation = Operation::from(self.sign_withdrawal(pending_withdrawal));
-        loop {
-            match self.client.submit(&operation).await {
-                Ok(receipt) => {
-                    break on_progress(WithdrawalProgress::Acknowledged {
-                        receipt: Box::new(receipt),
-                    });
-                }
-                Err(ClientError::Refused(refusal)) => {
-                    match self.read_validity(pending_withdrawal).await {
-                        Ok(Validity::Unfunded | Validity::Superseded) => return refusal,
-                        _ => break,
-                    }
-                }
-                Err(_) => {}
+        mut submitted: Vec<(Operation, Option<oneshot::Sender<Answer>>)>,
+    ) -> Infallible {
+        let encoded = submitted.iter().map(|(operation, _)| encode(operation)).collect();
+        let mut submission = self.client.start_submission(encoded, self.client.generate_affinity());
+        while let Some(resolutions) = submission.receive_resolutions().await {
+            for (index, resolution) in resolutions {
+                let (operation, sender) = &mut submitted[index];
+                let answer = resolution.map(|inclusion| inclusion.into_receipt(operation.clone()));
+                // The receiver is gone if the withdrawal has been paid.
+                let _ = sender.take().map(|sender| sender.send(answer).is_ok());
             }
         }
         pending().await
     }
 
-    pub(super) async fn read_validity(
+    /// Returns the operators' refusal if a watcher confirms its reason. Any other refusal may be
+    /// censorship, which the forced exit overcomes.
+    async fn receive_answer(
         &self,
         pending: &PendingWithdrawal,
-    ) -> Result<Validity, ClientError> {
-        let (address, nonce) = (self.get_address(), pending.nonce);
-        let required = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
-        let ask = |node: NodeClient| async move {
-            // In this order, a withdrawal that executes in between is not taken for superseded.
-            let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
-            match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
-                Ok(status) if status.state == WithdrawalState::Refunded => Ok(Validity::Refunded),
-                Ok(_) => Ok(Validity::Valid),
-                Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => {
-                    Ok(if account.nonce > nonce {
-                        Validity::Superseded
-                    } else if account.nonce == nonce && account.balance < required {
-                        Validity::Unfunded
-                    } else {
-                        Validity::Valid
-                    })
-                }
-                Err(error) => Err(error),
+        answer: oneshot::Receiver<Answer>,
+        on_progress: impl Fn(WithdrawalProgress),
+        turn: PostingTurn<'_>,
+    ) -> Option<ApiError> {
+        match answer.await.ok()? {
+            Ok(receipt) => {
+                turn.pass_on();
+                on_progress(WithdrawalProgress::Acknowledged { receipt: Box::new(receipt) });
+                None
             }
-        };
-        self.client.restrict_to_watchers()?.ask_once(ask).await
+            Err(refusal) => {
+                let (validity, _) = self.read_validity(pending).await.ok()?;
+                matches!(validity, Validity::Unfunded | Validity::Superseded).then_some(refusal)
+            }
+        }
     }
 }

@@ -1,20 +1,56 @@
 //! Follows a withdrawal on the base ledger, and forces the exit if no Payout confirms.
 
+use std::cmp;
+use std::fmt::Arguments;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Txid;
 
 use super::Wallet;
 use super::posting::Posting;
-use super::withdrawal::{PendingWithdrawal, Validity, WithdrawalProgress};
-use crate::ClientError;
-use crate::api::{ApiError, ErrorCode};
+use super::withdrawal::{PendingWithdrawal, WithdrawalProgress};
+use crate::api::{ApiError, ErrorCode, WithdrawalState, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
+use crate::{ClientError, NodeClient, NodeError};
+
+/// What a watcher's ledger says about a withdrawal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Validity {
+    /// An earlier nonce is unused.
+    Queued,
+    Executable,
+    Unfunded,
+    Superseded,
+    Pending,
+    Paid,
+    Refunded,
+}
+
+/// A posted operation fails if its predecessor is not before it on the base ledger. So withdrawals
+/// that the operators have not ordered are posted one after another.
+#[derive(Clone, Copy)]
+pub(super) struct PostingTurn<'a> {
+    pub index: usize,
+    pub postable_index: &'a AtomicUsize,
+}
+
+impl PostingTurn<'_> {
+    pub fn pass_on(self) {
+        self.postable_index.fetch_max(self.index + 1, Ordering::Relaxed);
+    }
+
+    fn is_due(self) -> bool {
+        self.index <= self.postable_index.load(Ordering::Relaxed)
+    }
+}
 
 pub(super) struct WithdrawalTracker<'a> {
     wallet: &'a Wallet,
     pending: &'a PendingWithdrawal,
     on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
+    turn: PostingTurn<'a>,
     posting: Option<Posting>,
     last_payment: Option<(Txid, u32)>,
     next_check_height: BaseHeight,
@@ -25,9 +61,18 @@ impl<'a> WithdrawalTracker<'a> {
         wallet: &'a Wallet,
         pending: &'a PendingWithdrawal,
         on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
+        turn: PostingTurn<'a>,
     ) -> Self {
         let next_check_height = BaseHeight(0);
-        Self { wallet, pending, on_progress, posting: None, last_payment: None, next_check_height }
+        Self {
+            wallet,
+            pending,
+            on_progress,
+            turn,
+            posting: None,
+            last_payment: None,
+            next_check_height,
+        }
     }
 
     /// Returns the txid of the final Payout.
@@ -43,9 +88,9 @@ impl<'a> WithdrawalTracker<'a> {
     async fn poll_payout(&mut self) -> Result<Option<Txid>, ClientError> {
         let client = &self.wallet.client;
         let connector = self.pending.withdrawal.connector.outpoint;
-        let spend = client.get_base_client().get_spend(connector.to_bitcoin()).await?;
+        // In this order, a reorg in between cannot overstate the confirmations.
         let tip = client.get_base_tip().await?;
-        if let Some(spend) = spend {
+        if let Some(spend) = client.get_spend(connector.to_bitcoin()).await? {
             let required_count = client.get_parameters().confirmations;
             let confirmation_count = spend
                 .height
@@ -87,28 +132,106 @@ impl<'a> WithdrawalTracker<'a> {
     }
 
     fn report_superseded(&self) -> ClientError {
-        let message = format_args!("another operation has used nonce {}", self.pending.nonce);
-        ClientError::Refused(ApiError::new(ErrorCode::NonceUsed, message))
+        let nonce = self.pending.nonce;
+        build_refusal(
+            ErrorCode::NonceUsed,
+            format_args!("another operation has used nonce {nonce}"),
+        )
     }
 
     async fn force_exit(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let posting = self.posting.get_or_insert_with(|| {
-            (self.on_progress)(WithdrawalProgress::Escalating { tip });
-            Posting::new(self.wallet.sign_withdrawal(self.pending).into())
-        });
-        if let Some(txid) = posting.advance(self.wallet, tip).await? {
-            (self.on_progress)(WithdrawalProgress::Posted { txid: txid.to_protocol() });
+        if self.pending.is_watch_only {
+            self.turn.pass_on();
+        } else if self.turn.is_due() {
+            let posting = self.posting.get_or_insert_with(|| {
+                (self.on_progress)(WithdrawalProgress::Escalating { tip });
+                Posting::new(self.wallet.sign_withdrawal(self.pending).into())
+            });
+            if let Some(txid) = posting.advance(self.wallet, tip).await? {
+                (self.on_progress)(WithdrawalProgress::Posted { txid: txid.to_protocol() });
+            }
+            if posting.height.is_some() {
+                self.turn.pass_on();
+            }
         }
         if tip < self.next_check_height {
             return Ok(());
         }
         self.next_check_height =
             tip.add_blocks(self.wallet.client.get_parameters().fronting_timeout);
-        let nonce = self.pending.nonce;
-        match self.wallet.read_validity(self.pending).await {
-            Ok(Validity::Superseded) => Err(self.report_superseded()),
-            Ok(Validity::Refunded) => Err(ClientError::Refunded { nonce }),
-            _ => Ok(()),
+        self.check_validity(tip).await
+    }
+
+    /// Fails once the withdrawal can no longer be paid.
+    async fn check_validity(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
+        let Ok((validity, imported)) = self.wallet.read_validity(self.pending).await else {
+            return Ok(());
+        };
+        let PendingWithdrawal { nonce, ref withdrawal, .. } = *self.pending;
+        let deadline = withdrawal.connector_deadline;
+        let posted_height = self.posting.as_ref().and_then(|posting| posting.height);
+        let has_post_failed = posted_height.is_some_and(|height| height < imported);
+        match validity {
+            Validity::Pending => Ok(()),
+            Validity::Superseded => Err(self.report_superseded()),
+            Validity::Refunded => Err(ClientError::Refunded { nonce }),
+            // If this connector is unspent, the paid withdrawal is another with the same nonce.
+            Validity::Paid => {
+                let connector = withdrawal.connector.outpoint.to_bitcoin();
+                let spend = self.wallet.client.get_spend(connector).await?;
+                spend.map(drop).ok_or_else(|| self.report_superseded())
+            }
+            _ if imported.min(tip) >= deadline => Err(build_refusal(
+                ErrorCode::InvalidOperation,
+                format_args!("the withdrawal expired unexecuted at base height {deadline}"),
+            )),
+            Validity::Unfunded if has_post_failed => Err(build_refusal(
+                ErrorCode::InsufficientBalance,
+                format_args!("the balance did not cover the exit with nonce {nonce}"),
+            )),
+            Validity::Executable if has_post_failed => {
+                self.posting = None;
+                Ok(())
+            }
+            Validity::Queued | Validity::Executable | Validity::Unfunded => Ok(()),
         }
     }
+}
+
+impl Wallet {
+    /// Also returns a base height that the watcher's ledger had imported.
+    pub(super) async fn read_validity(
+        &self,
+        pending: &PendingWithdrawal,
+    ) -> Result<(Validity, BaseHeight), ClientError> {
+        let (address, nonce) = (self.get_address(), pending.nonce);
+        let required = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
+        let ask = |node: NodeClient| async move {
+            // In this order, a withdrawal that executes in between is not taken for a failed one.
+            let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
+            let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
+            let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
+                Ok(status) => match status.state {
+                    WithdrawalState::Pending => Validity::Pending,
+                    WithdrawalState::Paid => Validity::Paid,
+                    WithdrawalState::Refunded => Validity::Refunded,
+                },
+                Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => {
+                    match account.nonce.cmp(&nonce) {
+                        cmp::Ordering::Less => Validity::Queued,
+                        cmp::Ordering::Equal if account.balance < required => Validity::Unfunded,
+                        cmp::Ordering::Equal => Validity::Executable,
+                        cmp::Ordering::Greater => Validity::Superseded,
+                    }
+                }
+                Err(error) => return Err(error),
+            };
+            Ok((validity, imported))
+        };
+        self.client.restrict_to_watchers()?.ask_once(ask).await
+    }
+}
+
+fn build_refusal(code: ErrorCode, message: Arguments) -> ClientError {
+    ClientError::Refused(ApiError::new(code, message))
 }

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tovana_client::api::ErrorCode;
 use tovana_client::api::batch::BatchEvent;
 use tovana_client::{Client, ClientError, PayrollEntry, Wallet};
-use tovana_protocol::{Action, Address, Amount, Operation, SignedAction, encode};
+use tovana_protocol::{Action, Address, Amount, Operation, Role, SignedAction, encode};
 
 const RECIPIENT: Address = Address([1; 32]);
 const FAULTS: [Behaviour; 8] = [
@@ -86,10 +86,46 @@ async fn overdraft_is_refused_and_leaves_the_nonce_free() {
 #[tokio::test]
 async fn watcher_answers_when_every_operator_is_gone() {
     let (client, _) =
-        start_network(&[Unavailable, Unavailable, Unavailable, SendsGarbage, Honest]).await;
+        start_network(&[Unavailable, Unavailable, Unavailable, SendsGarbage, LacksQuorum]).await;
     assert_eq!(client.get_account(RECIPIENT).await.unwrap().balance, STARTING_BALANCE);
     let error = create_wallet(&client).transfer(RECIPIENT, Amount(u64::MAX)).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::InsufficientBalance));
+}
+
+#[tokio::test]
+async fn watchers_that_disagree_decide_nothing() {
+    let (client, _) =
+        start_network(&[Unavailable, Unavailable, Unavailable, Refuses, LacksQuorum]).await;
+    let mut network = client.get_network().clone();
+    network.nodes[3].role = Role::CosigningWatcher;
+    let client = Client::new(network).unwrap().with_timeout(Duration::ZERO);
+    let error = client.get_account(RECIPIENT).await.unwrap_err();
+    assert!(error.to_string().contains("the watchers disagree"), "{error}");
+}
+
+#[tokio::test]
+async fn one_honest_node_proves_a_balance_among_stale_and_forged_proofs() {
+    let behaviours = [ServesFrozenState, ForgesReceipts, Refuses, SendsGarbage, Honest];
+    let (client, chain) = start_network(&[Honest; 5]).await;
+    let mut wallet = create_wallet(&client);
+    let address = wallet.get_address();
+    let read_nonce = async |client: &Client| {
+        client.prefer_operator(&derive_keys(0).get_address());
+        let read = client.read_account(address).await.unwrap();
+        (read.account.nonce, read.is_proved)
+    };
+    // A new client detects an old root by its time. One that has seen a later block detects any.
+    for (nonce, age, reader) in [
+        (1, Duration::from_secs(6), &Client::new(client.get_network().clone()).unwrap()),
+        (2, Duration::ZERO, &client),
+    ] {
+        chain.lock().behaviours.fill(Honest);
+        chain.lock().freeze_state(address, age);
+        wallet.transfer(RECIPIENT, Amount(1)).await.unwrap();
+        chain.lock().behaviours = behaviours.to_vec();
+        assert_eq!(read_nonce(reader).await, (nonce, true));
+        assert_eq!(reader.get_preferred_operator(), None);
+    }
 }
 
 #[tokio::test]

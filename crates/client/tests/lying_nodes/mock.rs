@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::body::Bytes;
@@ -12,13 +13,15 @@ use tovana_bridge::SignerSet;
 use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
 use tovana_client::api::{
-    Account, ApiError, CommitteeChange, CommitteeQuery, DepositRequest, DepositResponse, ErrorCode,
-    route,
+    Account, AccountProof, ApiError, CommitteeChange, CommitteeQuery, DepositRequest,
+    DepositResponse, ErrorCode, route,
 };
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_keys::Keys;
+use tovana_ledger::get_account_key;
 use tovana_protocol::base::{BlockHash, OutPoint, OutputKey, Txid};
 use tovana_protocol::*;
+use tovana_state::{Store as _, Tree};
 use tovana_transport::serve_router;
 
 pub const STARTING_BALANCE: Amount = Amount(1_000);
@@ -40,6 +43,10 @@ pub enum Behaviour {
     SendsGarbage,
     /// Has no room for any operation.
     Overloaded,
+    /// Has no certified root, and reports accounts truthfully.
+    LacksQuorum,
+    /// Proves accounts against the state that [`Chain::freeze_state`] certified.
+    ServesFrozenState,
 }
 
 /// Each operation is a block of its own.
@@ -56,6 +63,7 @@ pub struct Chain {
     /// The signers and the base height of the next vault certificate.
     pub vault_offer: (Vec<(u8, Role)>, BaseHeight),
     pub watcher_actions: Vec<SignedAction>,
+    frozen_proof: Option<AccountProof>,
 }
 
 #[derive(Clone)]
@@ -98,6 +106,7 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         height: SideHeight(0),
         vault_offer: Default::default(),
         watcher_actions: Vec::new(),
+        frozen_proof: None,
     }));
     let mut nodes = Vec::new();
     for (index, member) in genesis.members.iter().enumerate() {
@@ -132,6 +141,7 @@ async fn serve_node(node: Node) -> String {
     let router = Router::new()
         .route(route::SUBMIT_BATCH_PATH, post(submit_batch))
         .route(route::GET_ACCOUNT.path, get(get_account))
+        .route(route::GET_ACCOUNT_PROOF.path, get(prove_account))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(get_receipt_by_nonce))
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_changes))
         .route(route::REQUEST_DEPOSIT.path, post(certify_deposit))
@@ -154,6 +164,34 @@ impl Chain {
 
     pub fn get_account(&self, address: Address) -> (Amount, u64) {
         self.accounts.get(&address).copied().unwrap_or((STARTING_BALANCE, 0))
+    }
+
+    pub fn freeze_state(&mut self, address: Address, age: Duration) {
+        self.frozen_proof = Some(self.prove_account(address, self.get_account(address), age));
+    }
+
+    /// Certifies a state with only this account, in a block that is `age` old.
+    fn prove_account(
+        &mut self,
+        address: Address,
+        (balance, nonce): (Amount, u64),
+        age: Duration,
+    ) -> AccountProof {
+        let (mut tree, key) = (Tree::default(), get_account_key(&address));
+        tree.set(key, &tovana_ledger::Account { balance, nonce }.to_bytes());
+        let state = StateCommitment {
+            tree_root: tree.compute_root(),
+            log_root: Digest::ZERO,
+            segment_count: 0,
+        };
+        self.height = self.height.next();
+        let certified_header = self.sign_header(Header {
+            height: self.height,
+            timestamp_ms: (UNIX_EPOCH.elapsed().unwrap() - age).as_millis() as u64,
+            parent_state_root: state.compute_root(),
+            ..Header::from_genesis(&self.genesis)
+        });
+        AccountProof { certified_header, state, path: tree.prove(&key) }
     }
 
     fn execute_operation(&mut self, operation: Operation) -> Result<Receipt, ApiError> {
@@ -205,6 +243,10 @@ impl Chain {
             next_committee,
             ..Header::from_genesis(&self.genesis)
         };
+        self.sign_header(header)
+    }
+
+    fn sign_header(&self, header: Header) -> CertifiedHeader {
         let mut certificate =
             FinalityCertificate { epoch: 0, view: 0, parent_view: 0, votes: Vec::new() };
         let message = certificate
@@ -277,10 +319,32 @@ pub fn build_event(index: u32, Receipt { proof, certified_header, .. }: Receipt)
 
 async fn get_account(State(node): State<Node>, Path(address): Path<Address>) -> ApiResult<Account> {
     let (balance, nonce) = match node.admit_request().await? {
-        Behaviour::Honest | Behaviour::LosesAnswers => node.chain.lock().get_account(address),
+        Behaviour::Honest | Behaviour::LosesAnswers | Behaviour::LacksQuorum => {
+            node.chain.lock().get_account(address)
+        }
         _ => (Amount::ZERO, 77),
     };
     Ok(Json(Account { address, balance, nonce, height: SideHeight(0) }))
+}
+
+async fn prove_account(
+    State(node): State<Node>,
+    Path(address): Path<Address>,
+) -> ApiResult<AccountProof> {
+    let behaviour = node.admit_request().await?;
+    let mut chain = node.chain.lock();
+    let account = chain.get_account(address);
+    let proof = chain.prove_account(address, account, Duration::ZERO);
+    let mut forged = chain.prove_account(address, (Amount::ZERO, 77), Duration::ZERO);
+    forged.certified_header.certificate = proof.certified_header.certificate.clone();
+    Ok(Json(match behaviour {
+        Behaviour::LacksQuorum => return Err(ApiError::new(ErrorCode::Unavailable, "no root")),
+        Behaviour::ServesFrozenState => chain.frozen_proof.clone().unwrap(),
+        Behaviour::ForgesReceipts => forged,
+        Behaviour::Refuses => AccountProof { certified_header: proof.certified_header, ..forged },
+        Behaviour::SendsGarbage => AccountProof { path: forged.path, ..proof },
+        _ => proof,
+    }))
 }
 
 async fn get_receipt_by_nonce(

@@ -1,5 +1,6 @@
 //! The side ledger's public HTTP routes. Their types and paths are in `tovana_api::api`.
 
+mod account_proof;
 mod accounts;
 mod errors;
 mod operations;
@@ -32,6 +33,7 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::GET_RECEIPT.path, get(operations::get_receipt))
         .route(route::GET_STATE_PROOF.path, get(operations::get_state_proof))
         .route(route::GET_ACCOUNT.path, get(accounts::get_account))
+        .route(route::GET_ACCOUNT_PROOF.path, get(account_proof::prove_account))
         .route(route::LIST_ACCOUNTS.path, post(accounts::list_accounts))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(accounts::get_receipt))
         .route(route::LIST_HISTORY.path, get(accounts::list_history))

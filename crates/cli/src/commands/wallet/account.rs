@@ -3,16 +3,16 @@
 use std::pin::pin;
 
 use futures::StreamExt as _;
-use futures::future::try_join_all;
 use serde_json::json;
-use tovana_client::Client;
 use tovana_client::api::HistoryQuery;
+use tovana_client::{AccountRead, Client};
 use tovana_keys::ToProtocol as _;
 use tovana_keys::key_path::build_script;
 use tovana_protocol::{Address, Amount};
 
 use super::key_file::KeyFile;
 use super::session::Session;
+use super::withdrawal_store::select_untracked;
 
 #[derive(clap::Args)]
 pub struct BalanceArguments {
@@ -31,26 +31,45 @@ pub struct WatchArguments {
 
 pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> anyhow::Result<()> {
     let address = resolve_address(session, arguments.address)?;
-    let client = session.create_client()?;
-    let account = client.get_account(address).await?;
-    let mut value = json!(account);
-    let mut text = format!("Address       {address}\nBalance       {}", account.balance);
-    if arguments.address.is_none() {
-        let base_balance = read_base_balance(&client, &session.load_key_file()?).await;
-        value["base_balance"] = json!(base_balance.as_ref().ok());
-        let base_balance = base_balance
-            .map_or_else(|error| format!("unknown: {error}"), |amount| amount.to_string());
-        text += &format!("\nBase coins    {base_balance}");
-        let unfinished = session.open_store(&client).list_unfinished()?;
-        text.extend(unfinished.iter().map(|work| format!("\nUnfinished    {work}")));
-        value["unfinished"] = json!(unfinished);
+    let client = session.get_client()?;
+    if arguments.address.is_some() {
+        let read = client.read_account(address).await?;
+        return session.console.print_result(&read, describe_account(&read));
     }
+    let (key_file, store) = (session.load_key_file()?, session.open_store(&client));
+    let read_side_ledger = async {
+        let client = session.connect().await?;
+        let unpaid = client.list_unpaid_withdrawals(address, 1);
+        anyhow::Ok(tokio::try_join!(client.read_account(address), unpaid)?)
+    };
+    let (side, base_balance) =
+        tokio::join!(read_side_ledger, read_base_balance(&client, &key_file));
+    let (read, unpaid) = side?;
+    let mut unfinished = store.list_unfinished()?;
+    let untracked = select_untracked(&store, unpaid)?.into_iter();
+    unfinished.extend(untracked.map(|it| format!("withdrawal of {}", it.withdrawal.amount)));
+
+    let mut value = json!(read);
+    value["base_balance"] = json!(base_balance.as_ref().ok());
+    value["unfinished"] = json!(unfinished);
+    let base_balance =
+        base_balance.map_or_else(|error| format!("unknown: {error}"), |amount| amount.to_string());
+    let mut text = format!("{}\nBase coins    {base_balance}", describe_account(&read));
+    text.extend(unfinished.iter().map(|work| format!("\nUnfinished    {work}")));
     session.console.print_result(&value, text)
+}
+
+fn describe_account(AccountRead { account, is_proved }: &AccountRead) -> String {
+    let note = match is_proved {
+        true => "",
+        false => " (unproved: the side ledger has stopped, or this device's clock is wrong)",
+    };
+    format!("Address       {}\nBalance       {}{note}", account.address, account.balance)
 }
 
 pub async fn watch_payments(session: &Session, arguments: WatchArguments) -> anyhow::Result<()> {
     let address = resolve_address(session, arguments.address)?;
-    let client = session.create_client()?;
+    let client = session.get_client()?;
     let after = match arguments.after {
         Some(position) => position,
         None => {
@@ -80,11 +99,11 @@ pub fn resolve_address(session: &Session, address: Option<Address>) -> anyhow::R
 }
 
 async fn read_base_balance(client: &Client, key_file: &KeyFile) -> anyhow::Result<Amount> {
-    let list_coins = async |key| client.get_base_client().list_coins(&build_script(key)).await;
-    let coins = try_join_all(key_file.list_base_keys().map(list_coins)).await?;
-    Ok(coins
-        .iter()
-        .flatten()
-        .map(|coin| coin.amount.to_protocol())
-        .fold(Amount::ZERO, Amount::saturating_add))
+    let mut balance = Amount::ZERO;
+    for key in key_file.list_base_keys() {
+        for coin in client.get_base_client().list_coins(&build_script(key)).await? {
+            balance = balance.saturating_add(coin.amount.to_protocol());
+        }
+    }
+    Ok(balance)
 }

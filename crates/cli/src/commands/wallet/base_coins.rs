@@ -41,7 +41,7 @@ pub async fn send_coins(session: &Session, arguments: SendArguments) -> anyhow::
     let (wallet, store) = session.open_wallet()?;
     let (client, address, amount) =
         (wallet.get_client(), arguments.address.to_string(), arguments.amount);
-    let _lock = store.lock().await?;
+    let _lock = session.lock_store(&store).await?;
     let mut unfinished = store.list::<BasePayment>(BASE_PAYMENTS)?.into_iter();
     if let Some(payment) = unfinished.find(|it| it.address == address && it.amount == amount) {
         return finish_payment(session, client, &store, &payment).await;
@@ -68,7 +68,7 @@ pub async fn resume_payments(
     wallet: &Wallet,
     store: &Store,
 ) -> anyhow::Result<()> {
-    let _lock = store.lock().await?;
+    let _lock = session.lock_store(store).await?;
     for payment in store.list(BASE_PAYMENTS)? {
         finish_payment(session, wallet.get_client(), store, &payment).await?;
     }

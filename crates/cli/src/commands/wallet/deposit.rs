@@ -75,7 +75,7 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
     ensure!(fee <= max_fee, "the base ledger fee is {fee}, which exceeds --max-fee {max_fee}");
     arguments.limits.apply_trust(&wallet).await;
 
-    let lock = store.lock().await?;
+    let lock = session.lock_store(&store).await?;
     let merge = sign_merge(&wallet, &store, amount.saturating_add(fee), fee).await?;
     let mut text = format!(
         "Depositing {amount}. Base ledger fee: {fee}, raised up to {max_fee} if it does not confirm."

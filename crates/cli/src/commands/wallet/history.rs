@@ -9,7 +9,7 @@ use serde_json::json;
 use tovana_client::Client;
 use tovana_client::api::{HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Action, Address, Amount, Operation};
+use tovana_protocol::{Action, Address, Amount, Operation, SignedAction};
 
 use super::account::resolve_address;
 use super::session::Session;
@@ -54,15 +54,23 @@ pub fn record_transaction(
     // One Payout may pay several of the wallet's withdrawals.
     let name = match kind {
         TransactionKind::Deposit => format!("deposit-{txid}"),
-        TransactionKind::Payout { nonce } => format!("payout-{nonce}"),
+        TransactionKind::Payout { nonce } => format_payout_name(nonce),
     };
     let timestamp_ms = UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
     store.save(TRANSACTIONS, &name, &BaseTransaction { kind, txid, amount, timestamp_ms })
 }
 
+pub fn has_payout_record(store: &Store, nonce: u64) -> bool {
+    store.get_path(TRANSACTIONS, &format_payout_name(nonce)).exists()
+}
+
+fn format_payout_name(nonce: u64) -> String {
+    format!("payout-{nonce}")
+}
+
 pub async fn show_history(session: &Session, arguments: HistoryArguments) -> anyhow::Result<()> {
     let address = resolve_address(session, arguments.address)?;
-    let client = session.create_client()?;
+    let client = session.get_client()?;
     let HistoryPage { entries, next_before } = read_pages(&client, address, &arguments).await?;
     let mut transactions: Vec<BaseTransaction> = match arguments.address {
         None => session.open_store(&client).list(TRANSACTIONS)?,
@@ -156,14 +164,17 @@ pub fn format_time(timestamp_ms: u64) -> String {
 
 /// Describes an operation as `viewer` sees it, or as a third party does.
 pub fn describe_operation(operation: &Operation, viewer: Option<Address>) -> String {
-    let signed = match operation {
-        Operation::Signed(signed) => signed,
+    match operation {
+        Operation::Signed(signed) => describe_action(signed, viewer),
         Operation::RegisterVault(certificate) => {
             let vault = &certificate.vault;
-            return format!("deposit of {} registered as vault {}", vault.amount, vault.index);
+            format!("deposit of {} registered as vault {}", vault.amount, vault.index)
         }
-        _ => return "bridge operation".to_owned(),
-    };
+        _ => "bridge operation".to_owned(),
+    }
+}
+
+pub fn describe_action(signed: &SignedAction, viewer: Option<Address>) -> String {
     let sender = signed.sender;
     match &signed.action {
         Action::Transfer { recipient, amount } => match viewer {

@@ -4,20 +4,28 @@ mod account;
 mod base_coins;
 mod console;
 mod deposit;
+mod hints;
 mod history;
 mod key_file;
+mod nonces;
+mod payout;
 mod payroll;
+mod payroll_identity;
 mod payroll_store;
 mod receipts;
+mod repeats;
 mod send;
 mod session;
 mod setup;
 mod spare;
 mod store;
 mod withdraw;
+mod withdrawal_store;
 
 use std::path::PathBuf;
 use std::time::Duration;
+
+use anyhow::Context as _;
 
 use self::session::Session;
 
@@ -49,6 +57,17 @@ struct Options {
     /// How long to retry a request to the side ledger.
     #[arg(long, global = true, value_name = "D", value_parser = humantime::parse_duration, default_value = "30s")]
     timeout: Duration,
+}
+
+/// How `send` and `withdraw` read their `--file`.
+#[derive(clap::Args)]
+struct FileOptions {
+    /// Count the account's payments from this nonce on, and no earlier ones, as rows of the file.
+    #[arg(long, value_name = "NONCE", requires = "file")]
+    from_nonce: Option<u64>,
+    /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
+    #[arg(long, value_name = "CHARACTER", requires = "file")]
+    thousands_separator: Option<char>,
 }
 
 #[derive(clap::Subcommand)]
@@ -92,6 +111,7 @@ enum Command {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = Session::new(arguments.options)?;
     let result = run_command(&session, arguments.command).await;
+    session.save_hints();
     result.map_err(|error| session.console.report_error(error))
 }
 
@@ -119,8 +139,16 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
 
 /// The kinds of work run side by side, and a failure of one does not abandon the others.
 async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Result<()> {
-    session.load_key_file()?;
-    if session.open_store(&session.create_client()?).list_unfinished()?.is_empty() {
+    let (address, client) = (session.load_key_file()?.address, session.get_client()?);
+    let store = session.open_store(&client);
+    let has_stored_work = !store.list_unfinished()?.is_empty();
+    let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold()).await;
+    let unpaid = match unpaid.context("cannot ask the network for unpaid withdrawals") {
+        result if has_stored_work => session.console.warn_on_error(result).unwrap_or_default(),
+        result => result?,
+    };
+    let untracked = withdrawal_store::select_untracked(&store, unpaid)?;
+    if !has_stored_work && untracked.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }
     let (wallet, store) = session.open_wallet()?;
@@ -128,7 +156,7 @@ async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Res
         send::resume_transfers(session, wallet.clone(), &store),
         base_coins::resume_payments(session, &wallet, &store),
         deposit::resume_deposits(session, &wallet, &store, limits),
-        withdraw::resume_withdrawals(session, &wallet, &store),
+        payout::resume_withdrawals(session, &wallet, &store, untracked),
     );
     transfers.and(payments).and(deposits).and(withdrawals)
 }

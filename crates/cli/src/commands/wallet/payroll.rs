@@ -3,7 +3,7 @@
 //! A row is identified by its recipient and amount, not by its line or the file's bytes. So the
 //! file may be saved again, sorted or extended between runs.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
 
@@ -11,6 +11,7 @@ use anyhow::{bail, ensure};
 use bitcoin::hashes::{Hash as _, sha256};
 use serde::{Deserialize, Serialize};
 use tovana_client::PayrollEntry;
+use tovana_keys::parse_recipient;
 use tovana_protocol::{Address, Amount, encode};
 use tovana_spreadsheet::read_rows;
 
@@ -29,7 +30,7 @@ pub fn read_payroll_file(
     thousands_separator: Option<char>,
 ) -> anyhow::Result<Vec<PayrollEntry>> {
     let entries = read_rows(path, &["recipient", "amount"], |row| {
-        let recipient = row.parse_cell("recipient")?;
+        let recipient = row.parse_cell_with("recipient", parse_recipient)?;
         Ok(PayrollEntry::new(recipient, row.parse_grouped_amount("amount", thousands_separator)?))
     })?;
     let (path, row_count) = (path.display(), entries.len());
@@ -64,6 +65,22 @@ impl Payroll {
 
     pub fn list_unpaid(&self) -> impl Iterator<Item = &PayrollEntry> {
         self.entries.iter().filter(|entry| entry.id.is_none())
+    }
+
+    pub fn list_paid_nonces(&self) -> impl Iterator<Item = u64> {
+        self.entries.iter().filter_map(|entry| entry.id.and(entry.nonce))
+    }
+
+    pub fn has_unsigned_rows(&self) -> bool {
+        self.entries.iter().any(|entry| entry.nonce.is_none())
+    }
+
+    /// Whether an unsigned row equals one that `other` has signed. The two could get the same
+    /// nonce, and would then be one operation with one receipt.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let signed = other.entries.iter().filter(|entry| entry.nonce.is_some());
+        let signed: HashSet<_> = signed.map(get_row).collect();
+        self.entries.iter().any(|entry| entry.nonce.is_none() && signed.contains(&get_row(entry)))
     }
 
     /// The digest does not depend on the order of the rows.

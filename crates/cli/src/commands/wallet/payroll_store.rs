@@ -25,11 +25,13 @@ pub fn list_unfinished_payrolls(store: &Store) -> anyhow::Result<Vec<Payroll>> {
     Ok(payrolls)
 }
 
-/// Returns a stored payroll file that has the same rows as `payroll`, in any order.
+/// Returns a stored payroll file that has the same rows as `payroll`, in any order. It prefers
+/// an unfinished one.
 pub fn find_copy(store: &Store, payroll: &Payroll) -> anyhow::Result<Option<Payroll>> {
     let digest = payroll.hash_rows();
     let is_copy = |other: &Payroll| other.name.is_some() && other.hash_rows() == digest;
-    Ok(load_payrolls(store, Some(digest))?.into_iter().find(is_copy))
+    let copies = load_payrolls(store, Some(digest))?.into_iter().filter(is_copy);
+    Ok(copies.max_by_key(Payroll::is_unfinished))
 }
 
 /// Loads the payrolls that have no mark, and those that are marked with `digest`.
@@ -61,7 +63,7 @@ mod tests {
         let unpaid = PayrollEntry::new(Address([1; 32]), Amount(5));
         let paid = PayrollEntry { nonce: Some(0), id: Some(OperationId([2; 32])), ..unpaid };
         let mut payroll = Payroll { name: Some("may".to_owned()), entries: vec![paid] };
-        // Version 0.1.0 wrote no mark.
+        // A crash has lost the mark.
         store.save(PAYROLLS, &payroll.get_file_name(), &payroll)?;
         for _ in 0..2 {
             assert!(list_unfinished_payrolls(&store)?.is_empty());

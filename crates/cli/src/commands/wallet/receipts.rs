@@ -2,10 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context as _;
-use serde_json::json;
+use anyhow::{Context as _, ensure};
+use serde::Deserialize as _;
+use serde_json::{Value, json};
 use tovana_client::{Client, OfflineReceipt};
-use tovana_protocol::OperationId;
+use tovana_protocol::{OperationId, Receipt};
 
 use super::history::{describe_operation, format_time};
 use super::session::Session;
@@ -31,28 +32,43 @@ pub async fn download_receipt(
     session: &Session,
     arguments: ReceiptArguments,
 ) -> anyhow::Result<()> {
-    let client = session.create_client()?;
+    let client = session.get_client()?;
     let get_default_path =
         || session.open_store(&client).get_path(RECEIPTS, &arguments.id.to_string());
     let path = arguments.output.unwrap_or_else(get_default_path);
-    save_receipt(&client, arguments.id, &path).await?;
+    save_receipt(&client, arguments.id, None, &path).await?;
     session
         .console
         .print_result(&json!({ "id": arguments.id, "receipt_file": path }), path.display())
 }
 
-pub async fn save_receipt(client: &Client, id: OperationId, path: &Path) -> anyhow::Result<()> {
-    let receipt = client
-        .get_receipt(id)
-        .await?
-        .with_context(|| format!("operation {id} has not executed"))?;
+/// Downloads the receipt unless the caller has it.
+pub async fn save_receipt(
+    client: &Client,
+    id: OperationId,
+    receipt: Option<Receipt>,
+    path: &Path,
+) -> anyhow::Result<()> {
+    let receipt = if receipt.is_some() { receipt } else { client.get_receipt(id).await? };
+    let receipt = receipt.with_context(|| format!("operation {id} has not executed"))?;
     write_json(path, &client.get_verifier().export_receipt(receipt))
 }
 
 pub fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow::Result<()> {
     let genesis = session.load_network()?.genesis;
-    let offline: OfflineReceipt = read_json(&arguments.file)?;
-    offline.verify(&genesis).with_context(|| {
+    let document: Value = read_json(&arguments.file)?;
+    let verify = || {
+        let offline = OfflineReceipt::deserialize(&document)?;
+        // One spelling for each receipt lets verifiers in other languages give the same verdict.
+        let canonical = json!(offline);
+        let is_canonical = |(name, value): (&String, &Value)| canonical[name] == *value;
+        ensure!(
+            document.as_object().is_some_and(|fields| fields.iter().all(is_canonical)),
+            "a value is not spelled as nodes write it, such as hex in upper case"
+        );
+        Ok(offline.verify(&genesis).map(|()| offline)?)
+    };
+    let offline = verify().with_context(|| {
         format!(
             "{} is not a valid receipt of network {}",
             arguments.file.display(),

@@ -3,24 +3,29 @@
 use std::io;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, bail};
+use anyhow::{Context as _, bail, ensure};
 use serde_json::json;
+use tovana_client::api::Account;
 use tovana_client::{ClientError, PayrollEntry, Wallet};
-use tovana_protocol::{Address, Amount};
+use tovana_keys::parse_recipient;
+use tovana_protocol::{Address, Amount, Receipt};
 use tovana_spreadsheet::parse_amount;
 
+use super::FileOptions;
+use super::nonces::{NonceSet, read_own_account, wait_for_free_nonce};
+use super::payout::mark_repeated_report;
 use super::payroll::{Payroll, read_payroll_file};
-use super::payroll_store::{find_copy, list_unfinished_payrolls, save_payroll};
+use super::payroll_identity::identify_payroll;
+use super::payroll_store::{list_unfinished_payrolls, save_payroll};
 use super::receipts::save_receipt;
 use super::session::Session;
-use super::spare::{load_spare, save_spare};
+use super::spare::skip_nonces;
 use super::store::{PAYROLLS, RECEIPTS, Store};
-use super::withdraw::refresh_free_nonce;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A side ledger address, tov1…
-    #[arg(required_unless_present = "file", requires = "amount")]
+    #[arg(required_unless_present = "file", requires = "amount", value_parser = parse_recipient)]
     recipient: Option<Address>,
     /// In minor units.
     #[arg(value_parser = parse_amount)]
@@ -28,12 +33,11 @@ pub struct Arguments {
     /// Pay a CSV with the columns recipient and amount. Running it again pays nobody twice.
     #[arg(long, value_name = "FILE", conflicts_with = "recipient")]
     file: Option<PathBuf>,
-    /// The payroll's name [default: the file's]. Rows are paid once under each name.
+    /// A name for the payroll, such as its month. Rows are paid once under each name.
     #[arg(long, requires = "file")]
     name: Option<String>,
-    /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
-    #[arg(long, value_name = "CHARACTER", requires = "file")]
-    thousands_separator: Option<char>,
+    #[command(flatten)]
+    file_options: FileOptions,
     /// Show what would be paid, and send nothing.
     #[arg(long)]
     dry_run: bool,
@@ -42,15 +46,11 @@ pub struct Arguments {
 pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::Result<()> {
     let mut payroll = arguments.build_payroll()?;
     session.load_key_file()?;
-    let store = session.open_store(&session.create_client()?);
-    let _lock = store.lock().await?;
-    match store.load(PAYROLLS, &payroll.get_file_name())? {
-        Some(earlier) => payroll.merge_progress(&earlier)?,
-        None if arguments.file.is_some() && arguments.name.is_none() => {
-            check_is_no_copy(&payroll, &store)?
-        }
-        None => {}
-    }
+    let store = session.open_store(&session.get_client()?);
+    let _lock = session.lock_store(&store).await?;
+    let (is_named, from_nonce) = (arguments.name.is_some(), arguments.file_options.from_nonce);
+    let checked_nonce =
+        identify_payroll(session, &store, &mut payroll, is_named, from_nonce).await?;
     let (mut quote, text) = build_quote(&payroll)?;
     if arguments.dry_run {
         let describe_row =
@@ -65,8 +65,14 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
     if payroll.count_unpaid() > 0 {
         session.console.confirm_payment(&quote, text)?;
     }
-    let (wallet, store) = session.open_wallet()?;
-    pay_payroll(session, wallet, &store, payroll).await
+    let (wallet, account) =
+        session.open_wallet_during(read_payer_account(session, &store, &payroll)).await?;
+    // Rows that are in flight move the nonce too.
+    ensure!(
+        payroll.count_in_flight() > 0 || checked_nonce.is_none_or(|nonce| nonce == account.nonce),
+        "nothing was sent: another device is using the account, perhaps to pay the same file"
+    );
+    pay_payroll(session, wallet, &store, account, payroll).await
 }
 
 pub async fn resume_transfers(
@@ -74,9 +80,10 @@ pub async fn resume_transfers(
     wallet: Wallet,
     store: &Store,
 ) -> anyhow::Result<()> {
-    let _lock = store.lock().await?;
+    let _lock = session.lock_store(store).await?;
     for payroll in list_unfinished_payrolls(store)? {
-        pay_payroll(session, wallet.clone(), store, payroll).await?;
+        let account = read_payer_account(session, store, &payroll).await?;
+        pay_payroll(session, wallet.clone(), store, account, payroll).await?;
     }
     Ok(())
 }
@@ -88,23 +95,23 @@ impl Arguments {
                 self.recipient.zip(self.amount).context("expected RECIPIENT and AMOUNT")?;
             return Ok(Payroll { name: None, entries: vec![PayrollEntry::new(recipient, amount)] });
         };
-        let file_name = || path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        Ok(Payroll {
-            name: Some(self.name.clone().unwrap_or_else(file_name)),
-            entries: read_payroll_file(path, self.thousands_separator)?,
-        })
+        let entries = read_payroll_file(path, self.file_options.thousands_separator)?;
+        let payroll = Payroll { name: None, entries };
+        let name = self.name.clone().unwrap_or_else(|| format!("{:.16}", payroll.hash_rows()));
+        Ok(Payroll { name: Some(name), ..payroll })
     }
 }
 
-/// A renamed copy of a paid file may be next month's payroll, or a mistake. The user must say.
-fn check_is_no_copy(payroll: &Payroll, store: &Store) -> anyhow::Result<()> {
-    if let Some(other) = find_copy(store, payroll)? {
-        bail!(
-            "the file has the same rows as {other}; pass --name with that name to finish it, or \
-             with a new one to pay again"
-        );
+async fn read_payer_account(
+    session: &Session,
+    store: &Store,
+    payroll: &Payroll,
+) -> anyhow::Result<Account> {
+    let client = session.connect().await?;
+    match payroll.has_unsigned_rows() {
+        true => wait_for_free_nonce(session, &client, store).await,
+        false => read_own_account(session, &client, store).await,
     }
-    Ok(())
 }
 
 fn build_quote(payroll: &Payroll) -> anyhow::Result<(serde_json::Value, String)> {
@@ -138,25 +145,23 @@ async fn pay_payroll(
     session: &Session,
     mut wallet: Wallet,
     store: &Store,
+    account: Account,
     mut payroll: Payroll,
 ) -> anyhow::Result<()> {
     let (name, file_name, unpaid_count) =
         (payroll.name.clone(), payroll.get_file_name(), payroll.count_unpaid());
-    if payroll.entries.iter().any(|entry| entry.nonce.is_none()) {
-        refresh_free_nonce(&mut wallet, store).await?;
-    }
+    let (console, first_nonce) = (&session.console, account.nonce);
     let save = |entries: &[PayrollEntry]| {
         let saved = Payroll { name: name.clone(), entries: entries.to_vec() };
         print_payroll_progress(session, &saved);
-        save_payroll(store, &saved).map_err(io::Error::other)
-    };
-    match wallet.pay_payroll(&mut payroll.entries, save).await {
-        Ok(()) => {
-            store.advance_nonce(wallet.get_next_nonce().await?)?;
-            if let Some(spare) = load_spare(store)? {
-                save_spare(store, &spare.skip_transfers(unpaid_count as u64))?;
-            }
+        // Once all is paid, a failed write must not hide that. The last save is below.
+        match saved.count_unpaid() {
+            0 => Ok(()),
+            _ => save_payroll(store, &saved).map_err(io::Error::other),
         }
+    };
+    let receipt = match wallet.pay_payroll_from(Some(account), &mut payroll.entries, save).await {
+        Ok(receipt) => receipt,
         // The next operation takes the refused transfer's nonce, which cancels it.
         Err(error @ (ClientError::Refused(_) | ClientError::InsufficientBalance { .. }))
             if name.is_none() =>
@@ -171,11 +176,18 @@ async fn pay_payroll(
             return Err(error)
                 .context(format!("the {payroll} is unfinished; run `tovana wallet resume`"));
         }
+    };
+    console.warn_on_error(NonceSet::record_paid(store, &payroll));
+    let new_nonces = || payroll.list_paid_nonces().filter(|nonce| *nonce >= first_nonce);
+    let end_nonce = first_nonce + new_nonces().count() as u64;
+    if new_nonces().all(|nonce| nonce < end_nonce) {
+        console.warn_on_error(skip_nonces(store, first_nonce..end_nonce));
     }
-    match name {
-        None => report_transfer(session, &wallet, store, &payroll).await,
-        Some(_) => report_payroll(session, &payroll, unpaid_count),
+    if name.is_none() {
+        return report_transfer(session, store, &payroll, receipt, unpaid_count == 0).await;
     }
+    console.warn_on_error(save_payroll(store, &payroll));
+    report_payroll(session, &payroll, unpaid_count)
 }
 
 fn print_payroll_progress(session: &Session, payroll: &Payroll) {
@@ -189,17 +201,19 @@ fn print_payroll_progress(session: &Session, payroll: &Payroll) {
 
 async fn report_transfer(
     session: &Session,
-    wallet: &Wallet,
     store: &Store,
     payroll: &Payroll,
+    receipt: Option<Receipt>,
+    is_repeat: bool,
 ) -> anyhow::Result<()> {
     let [PayrollEntry { recipient, amount, nonce, id: Some(id) }] = payroll.entries[..] else {
         bail!("the saved {payroll} is not one paid transfer");
     };
     let path = store.get_path(RECEIPTS, &id.to_string());
     // The payment is final, so it is reported even if its receipt cannot be saved now.
-    let path = save_receipt(wallet.get_client(), id, &path).await.is_ok().then_some(path);
-    let value = json!({
+    let saved = save_receipt(&session.get_client()?, id, receipt, &path).await;
+    let path = session.console.warn_on_error(saved).map(|()| path);
+    let mut value = json!({
         "id": id,
         "recipient": recipient,
         "amount": amount,
@@ -209,10 +223,14 @@ async fn report_transfer(
     });
     let receipt =
         path.map_or(format!("run `tovana wallet receipt {id}`"), |path| path.display().to_string());
-    session.console.print_result(
-        &value,
-        format!("Sent {amount} to {recipient}\nId            {id}\nReceipt       {receipt}"),
-    )?;
+    let mut text =
+        format!("Sent {amount} to {recipient}\nId            {id}\nReceipt       {receipt}");
+    if is_repeat {
+        mark_repeated_report(&mut value, &mut text);
+    }
+    // A stored transfer with an `id` may have been reported, so no later `send` claims it.
+    session.console.warn_on_error(save_payroll(store, payroll));
+    session.console.print_result(&value, text)?;
     store.remove(PAYROLLS, &payroll.get_file_name())
 }
 
@@ -228,9 +246,12 @@ fn report_payroll(session: &Session, payroll: &Payroll, paid_count: usize) -> an
     let text = match paid_count {
         0 => format!(
             "All {row_count} rows of {payroll} were paid earlier. To pay them again, pass a new \
-             --name."
+             --name or --from-nonce."
         ),
-        _ => format!("All {row_count} rows of {payroll} are paid, each once."),
+        _ => format!(
+            "All {row_count} rows of {payroll} are paid, each once: {paid_count} now, and \
+             {skipped_count} earlier."
+        ),
     };
     session.console.print_result(&value, text)
 }

@@ -1,7 +1,11 @@
 //! The options of one wallet command, resolved into files, keys and a client.
 
+use std::fs::File;
 use std::io::{self, IsTerminal as _};
 use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use tovana_client::{Client, Network, Wallet};
@@ -10,16 +14,20 @@ use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::Options;
 use super::console::Console;
+use super::hints::Hints;
 use super::key_file::KeyFile;
 use super::store::Store;
 use crate::files::read_json;
 
 const PASSPHRASE_VARIABLE: &str = "TOVANA_PASSPHRASE";
+const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Session {
     pub console: Console,
     pub directory: PathBuf,
     options: Options,
+    /// The command's one client, and the hints that it started with.
+    client: OnceLock<(Client, Hints)>,
 }
 
 impl Session {
@@ -30,6 +38,7 @@ impl Session {
             console: Console { uses_json: options.json, skips_confirmation: options.yes },
             directory: directory.context("there is no home directory; pass --wallet DIR")?,
             options,
+            client: OnceLock::new(),
         })
     }
 
@@ -63,8 +72,45 @@ impl Session {
             .context("no network is set; pass --network FILE, or set TOVANA_NETWORK")
     }
 
-    pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(self.load_network()?)?.with_strict_timeout(self.options.timeout))
+    pub fn get_client(&self) -> anyhow::Result<Client> {
+        if let Some((client, _)) = self.client.get() {
+            return Ok(client.clone());
+        }
+        let client = Client::new(self.load_network()?)?.with_strict_timeout(self.options.timeout);
+        let hints = Hints::load_into(&client, &self.open_store(&client));
+        Ok(self.client.get_or_init(|| (client, hints)).0.clone())
+    }
+
+    /// Like [`Self::get_client`], but first finds a near operator if the wallet remembers none.
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        let client = self.get_client()?;
+        if client.get_preferred_operator().is_none() && self.get_key_path().exists() {
+            client.select_near_operator().await;
+        }
+        Ok(client)
+    }
+
+    pub fn save_hints(&self) {
+        if let Some((client, hints)) = self.client.get().filter(|_| self.get_key_path().exists())
+            && let Err(error) = hints.save_from(client, &self.open_store(client))
+        {
+            tracing::debug!("cannot save the network hints: {error:#}");
+        }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.options.timeout
+    }
+
+    /// Like [`Store::lock`], but tells the user about a long wait.
+    pub async fn lock_store(&self, store: &Store) -> anyhow::Result<File> {
+        let mut lock = pin!(store.lock());
+        if let Ok(result) = tokio::time::timeout(LOCK_NOTICE_DELAY, &mut lock).await {
+            return result;
+        }
+        let text = "Waiting for another command that uses this wallet.";
+        self.console.print_progress(&serde_json::json!({ "event": "waiting_for_lock" }), text);
+        lock.await
     }
 
     pub fn open_store(&self, client: &Client) -> Store {
@@ -74,18 +120,33 @@ impl Session {
 
     pub fn open_wallet(&self) -> anyhow::Result<(Wallet, Store)> {
         let key_file = self.load_key_file()?;
-        let client = self.create_client()?;
+        let client = self.get_client()?;
         let store = self.open_store(&client);
         Ok((build_wallet(client, &key_file, self.unlock_seed(&key_file)?), store))
     }
 
     pub fn unlock_seed(&self, key_file: &KeyFile) -> anyhow::Result<[u8; 32]> {
+        key_file.decrypt_seed(&self.read_passphrase(key_file)?)
+    }
+
+    /// Runs `request` while the key is derived from the passphrase, which takes about as long.
+    pub async fn open_wallet_during<T>(
+        &self,
+        request: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<(Wallet, T)> {
+        let (key_file, client) = (self.load_key_file()?, self.get_client()?);
+        let passphrase = self.read_passphrase(&key_file)?;
+        let wallet = tokio::task::spawn_blocking(move || {
+            key_file.decrypt_seed(&passphrase).map(|seed| build_wallet(client, &key_file, seed))
+        });
+        tokio::try_join!(async { wallet.await? }, request)
+    }
+
+    fn read_passphrase(&self, key_file: &KeyFile) -> anyhow::Result<String> {
         if !key_file.has_passphrase {
-            return key_file.decrypt_seed("");
+            return Ok(String::new());
         }
-        let passphrase =
-            self.read_given_passphrase()?.map_or_else(|| prompt_secret("Passphrase: "), Ok)?;
-        key_file.decrypt_seed(&passphrase)
+        self.read_given_passphrase()?.map_or_else(|| prompt_secret("Passphrase: "), Ok)
     }
 
     pub fn read_given_passphrase(&self) -> anyhow::Result<Option<String>> {

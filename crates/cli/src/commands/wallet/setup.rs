@@ -87,7 +87,7 @@ pub fn show_mnemonic(session: &Session) -> anyhow::Result<()> {
 
 pub async fn refresh_nodes(session: &Session) -> anyhow::Result<()> {
     session.load_key_file()?;
-    let network = session.create_client()?.discover_nodes().await?;
+    let network = session.get_client()?.discover_nodes().await?;
     network.save(&session.directory.join(NETWORK_FILE_NAME))?;
     session.console.print_result(
         &json!({ "nodes": network.nodes }),

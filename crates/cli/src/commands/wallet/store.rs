@@ -2,7 +2,7 @@
 //!
 //! Work is saved here before anything is sent, so that `wallet resume` can finish it.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::fs::DirBuilderExt as _;
 use std::path::{Path, PathBuf};
@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 use anyhow::Context as _;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tovana_client::{PendingDeposit, PendingWithdrawal};
+use tovana_client::PendingDeposit;
 use tovana_protocol::FormatVersion;
 use tovana_storage::{FileAccess, list_directory, write_file_atomically};
 
 use super::base_coins::BasePayment;
 use super::payroll_store::list_unfinished_payrolls;
+use super::withdrawal_store::list_withdrawals;
 use crate::files::read_json;
 
 /// A subdirectory of the store.
@@ -31,7 +32,7 @@ pub const PAYROLLS: Collection = Collection("payrolls");
 pub const PAID_PAYROLLS: Collection = Collection("paid-payrolls");
 pub const TRANSACTIONS: Collection = Collection("transactions");
 pub const RECEIPTS: Collection = Collection("receipts");
-const NEXT_NONCE: &str = "next_nonce";
+const LOCK_EXTENSION: &str = "lock";
 
 pub struct Store {
     directory: PathBuf,
@@ -55,6 +56,21 @@ impl Store {
         let file = File::create(self.directory.join("lock"))?;
         let locked = tokio::task::spawn_blocking(|| file.lock().map(|()| file)).await?;
         locked.with_context(|| format!("cannot lock {}", self.directory.display()))
+    }
+
+    /// Returns `None` if another process holds the record's lock.
+    pub fn try_lock_record(
+        &self,
+        collection: Collection,
+        name: &str,
+    ) -> anyhow::Result<Option<File>> {
+        create_private_directory(&self.directory.join(collection.0))?;
+        let file = File::create(self.get_path(collection, name).with_extension(LOCK_EXTENSION))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
     }
 
     pub fn get_path(&self, collection: Collection, name: &str) -> PathBuf {
@@ -100,26 +116,21 @@ impl Store {
 
     /// Another process may have finished the same work, so a missing file is no error.
     pub fn remove(&self, collection: Collection, name: &str) -> anyhow::Result<()> {
-        match std::fs::remove_file(self.get_path(collection, name)) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(()),
+        let path = self.get_path(collection, name);
+        for path in [&path, &path.with_extension(LOCK_EXTENSION)] {
+            match std::fs::remove_file(path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
         }
-    }
-
-    /// Every lower nonce is known to be used.
-    pub fn load_next_nonce(&self) -> anyhow::Result<u64> {
-        Ok(self.load(ACCOUNT, NEXT_NONCE)?.unwrap_or(0))
-    }
-
-    pub fn advance_nonce(&self, next_nonce: u64) -> anyhow::Result<()> {
-        self.save(ACCOUNT, NEXT_NONCE, &self.load_next_nonce()?.max(next_nonce))
+        Ok(())
     }
 
     /// Describes each piece of work that `wallet resume` would finish.
     pub fn list_unfinished(&self) -> anyhow::Result<Vec<String>> {
         let payrolls = list_unfinished_payrolls(self)?.into_iter();
         let deposits = self.list::<PendingDeposit>(DEPOSITS)?.into_iter();
-        let withdrawals = self.list::<PendingWithdrawal>(WITHDRAWALS)?.into_iter();
+        let withdrawals = list_withdrawals(self)?.into_iter();
         let payments = self.list::<BasePayment>(BASE_PAYMENTS)?.into_iter();
         Ok((payrolls.map(|payroll| payroll.to_string()))
             .chain(payments.map(|payment| format!("base payment of {}", payment.amount)))

@@ -1,25 +1,39 @@
-//! `withdraw` and `exit`.
+//! `withdraw` and `exit`, up to the signatures.
 
-use anyhow::{Context as _, ensure};
-use futures::future::join_all;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, bail, ensure};
+use futures::future::try_join_all;
 use serde_json::json;
-use tovana_client::api::Account;
-use tovana_client::{ClientError, PendingWithdrawal, SpareConnector, Wallet, WithdrawalProgress};
+use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
+use tovana_client::api::{Account, WithdrawalState};
+use tovana_client::{FinalConnector, PendingWithdrawal, SpareConnector, Wallet};
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Amount, Parameters};
-use tovana_spreadsheet::parse_amount;
+use tovana_protocol::{Action, Amount, Withdrawal};
+use tovana_spreadsheet::{parse_amount, read_rows};
 
-use super::history::{TransactionKind, record_transaction};
-use super::session::Session;
-use super::spare::{ensure_spare, load_spare, save_spare};
-use super::store::{Store, WITHDRAWALS};
+use super::FileOptions;
+use super::history::has_payout_record;
+use super::nonces::{NonceSet, wait_for_free_nonce};
+use super::payout::{finish_runs, recover_runs};
+use super::repeats::{Row, Search};
+use super::session::{Session, build_wallet};
+use super::spare::{ensure_spare, skip_nonces, take_spare};
+use super::store::Store;
+use super::withdrawal_store::{Run, select_untracked};
 use crate::base_address::{format_base_address, parse_base_address};
 
 #[derive(clap::Args)]
 pub struct WithdrawArguments {
     /// In minor units. The fee is debited on top.
-    #[arg(value_parser = parse_amount)]
-    amount: Amount,
+    #[arg(value_parser = parse_amount, required_unless_present = "file")]
+    amount: Option<Amount>,
+    /// Withdraw to each row of a CSV with the columns destination and amount.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["amount", "destination"])]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    file_options: FileOptions,
     #[command(flatten)]
     terms: Terms,
 }
@@ -38,175 +52,256 @@ struct Terms {
     /// The base ledger address to pay, bcrt1p… [default: the wallet's]
     #[arg(long = "to", value_name = "ADDRESS", value_parser = parse_base_address)]
     destination: Option<OutputKey>,
-    /// What the payer earns [default: the network's minimum]
+    /// What the payer of each withdrawal earns [default: the network's minimum]
     #[arg(long, value_parser = parse_amount)]
     fee: Option<Amount>,
 }
 
-struct Order {
-    /// `None` for the whole balance.
-    amount: Option<Amount>,
-    terms: Terms,
+enum Request {
+    Single(Row),
+    WholeBalance(OutputKey),
+    File { rows: Vec<Row>, from_nonce: Option<u64> },
+}
+
+struct Order<'a> {
+    session: &'a Session,
+    wallet: Wallet,
+    store: Store,
+    request: Request,
+    fee: Amount,
     is_forced: bool,
 }
 
 pub async fn start_withdrawal(
     session: &Session,
-    arguments: WithdrawArguments,
+    WithdrawArguments { amount, file, file_options, terms }: WithdrawArguments,
 ) -> anyhow::Result<()> {
+    let rows = file.map(|path| read_file(&path, file_options.thousands_separator)).transpose()?;
     let (wallet, store) = session.open_wallet()?;
-    let WithdrawArguments { amount, terms } = arguments;
-    let order = Order { amount: Some(amount), terms, is_forced: false };
-    make_withdrawal(session, wallet, &store, &order).await
+    let (destination, fee) = terms.resolve_defaults(&wallet);
+    let request = match rows {
+        Some(rows) => Request::File { rows, from_nonce: file_options.from_nonce },
+        None => Request::Single((destination.0, amount.context("expected AMOUNT or --file")?)),
+    };
+    Order { session, wallet, store, request, fee, is_forced: false }.execute().await
 }
 
 pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::Result<()> {
-    let (wallet, store) = session.open_wallet()?;
-    let wallet =
-        Wallet::new(wallet.get_client().restrict_to_watchers()?, wallet.get_keys().clone());
-    let unfinished = store.list::<PendingWithdrawal>(WITHDRAWALS)?;
-    if arguments.amount.is_some() || unfinished.is_empty() {
-        let order = Order { amount: arguments.amount, terms: arguments.terms, is_forced: true };
-        return make_withdrawal(session, wallet, &store, &order).await;
-    }
-    for pending in unfinished {
-        store.save(
-            WITHDRAWALS,
-            &pending.nonce.to_string(),
-            &PendingWithdrawal { is_forced: true, ..pending },
-        )?;
-    }
-    resume_withdrawals(session, &wallet, &store).await
+    let (key_file, client) = (session.load_key_file()?, session.get_client()?);
+    let (store, client) = (session.open_store(&client), client.restrict_to_watchers()?);
+    let wallet = build_wallet(client.clone(), &key_file, session.unlock_seed(&key_file)?);
+    let (destination, fee) = arguments.terms.resolve_defaults(&wallet);
+    let request = match arguments.amount {
+        Some(amount) => Request::Single((destination.0, amount)),
+        None => {
+            let unpaid = client.list_unpaid_withdrawals(key_file.address, 1).await?;
+            let mut runs = recover_runs(session, &wallet, &store, unpaid).await?;
+            if !runs.is_empty() {
+                runs.iter_mut().try_for_each(|run| run.force_exit(&store))?;
+                return finish_runs(session, &wallet, &store, runs).await;
+            }
+            Request::WholeBalance(destination)
+        }
+    };
+    Order { session, wallet, store, request, fee, is_forced: true }.execute().await
 }
 
-pub async fn resume_withdrawals(
-    session: &Session,
-    wallet: &Wallet,
-    store: &Store,
-) -> anyhow::Result<()> {
-    let withdrawals = store.list(WITHDRAWALS)?;
-    let results = join_all(
-        withdrawals.iter().map(|pending| finish_withdrawal(session, wallet, store, pending)),
-    );
-    results.await.into_iter().collect()
+impl Terms {
+    fn resolve_defaults(&self, wallet: &Wallet) -> (OutputKey, Amount) {
+        let destination = self.destination.unwrap_or(wallet.get_base_key().get_output_key());
+        (destination, self.fee.unwrap_or(wallet.get_client().get_parameters().min_withdrawal_fee))
+    }
 }
 
-/// Reads the account, and fails if a withdrawal waits for its next nonce, because a new operation
-/// would cancel that withdrawal.
-pub async fn refresh_free_nonce(wallet: &mut Wallet, store: &Store) -> anyhow::Result<Account> {
-    wallet.advance_nonce(store.load_next_nonce()?);
-    let account = wallet.refresh_account().await?;
-    let waiting = store.load::<PendingWithdrawal>(WITHDRAWALS, &account.nonce.to_string())?;
+impl Order<'_> {
+    async fn execute(&self) -> anyhow::Result<()> {
+        let Self { session, wallet, store, .. } = self;
+        let Some(run) = self.prepare_run().await? else {
+            return session.console.print_result(&json!({}), "Every row was withdrawn earlier.");
+        };
+        tokio::join!(finish_runs(session, wallet, store, vec![run]), ensure_spare(wallet, store)).0
+    }
+
+    /// The store is unlocked during the wait for connectors, so that other commands go on.
+    /// Everything is therefore checked again before the signatures.
+    async fn prepare_run(&self) -> anyhow::Result<Option<Run>> {
+        let Self { session, store, .. } = self;
+        let (mut spare, mut connectors) = (None::<SpareConnector>, Vec::new());
+        loop {
+            let lock = session.lock_store(store).await?;
+            if let Some(run) = self.find_interrupted_run()? {
+                return Ok(Some(run));
+            }
+            let account = wait_for_free_nonce(session, self.wallet.get_client(), store).await?;
+            let rows = self.list_due_rows(&account).await?;
+            if rows.is_empty() {
+                return Ok(None);
+            }
+            let amounts: Vec<_> = rows.iter().map(|(_, amount)| *amount).collect();
+            let total = self.wallet.check_withdrawals(&account, &amounts, self.fee).await?;
+            if connectors.is_empty() {
+                self.confirm_rows(&rows, total)?;
+                spare = take_spare(store, account.nonce)?;
+            } else if spare.take().is_none_or(|spare| spare.is_usable_at(account.nonce)) {
+                return self.sign_run(&rows, account.nonce, connectors).await.map(Some);
+            }
+            drop(lock);
+            let obtained = self.obtain_connectors(spare, account.nonce, rows.len()).await;
+            connectors = obtained.context("the withdrawal was not made, and no money has moved")?;
+        }
+    }
+
+    /// Repeating an interrupted command finishes it.
+    fn find_interrupted_run(&self) -> anyhow::Result<Option<Run>> {
+        let (mut rows, is_file) = match &self.request {
+            Request::Single(row) => (vec![*row], false),
+            Request::File { rows, .. } => (rows.clone(), true),
+            Request::WholeBalance(_) => return Ok(None),
+        };
+        rows.sort_unstable();
+        let row_set: HashSet<_> = rows.iter().collect();
+        for mut run in Run::load_all(&self.store)? {
+            let mut signed: Vec<_> =
+                run.withdrawals.iter().map(|pending| get_row(&pending.withdrawal)).collect();
+            signed.sort_unstable();
+            let nonce = run.withdrawals[0].nonce;
+            if run.is_interrupted() && signed == rows && !has_payout_record(&self.store, nonce) {
+                self.session.console.print_progress(
+                    &json!({ "event": "resuming", "nonce": nonce }),
+                    "An interrupted command signed the same. Finishing it, and paying nothing more.",
+                );
+                if self.is_forced {
+                    run.force_exit(&self.store)?;
+                }
+                return Ok(Some(run));
+            }
+            // Two single withdrawals that run side by side are two payments.
+            ensure!(
+                !((is_file || run.is_interrupted())
+                    && signed.iter().any(|it| row_set.contains(it))),
+                "nothing was sent: an unfinished command has signed an equal withdrawal, from nonce \
+                 {nonce} on; run `tovana wallet resume` first"
+            );
+        }
+        Ok(None)
+    }
+
+    async fn list_due_rows(&self, account: &Account) -> anyhow::Result<Vec<Row>> {
+        let client = self.wallet.get_client();
+        match &self.request {
+            Request::WholeBalance(destination) => {
+                Ok(vec![(destination.0, account.balance.saturating_sub(self.fee).max(Amount(1)))])
+            }
+            Request::Single(row) => {
+                let vote_count = client.get_honest_threshold();
+                let unpaid = client.list_unpaid_withdrawals(account.address, vote_count).await?;
+                let untracked = select_untracked(&self.store, unpaid)?;
+                if let Some(equal) = untracked.iter().find(|it| get_row(&it.withdrawal) == *row) {
+                    bail!(
+                        "nothing was sent: the network has an equal withdrawal with nonce {}, which \
+                         is not paid yet; run `tovana wallet resume` first",
+                        equal.nonce
+                    );
+                }
+                Ok(vec![*row])
+            }
+            Request::File { rows, from_nonce } => {
+                let get_row = |action: &Action| match action {
+                    Action::Withdraw(withdrawal) => Some(get_row(withdrawal)),
+                    _ => None,
+                };
+                let (from_nonce, excluded) = (*from_nonce, NonceSet::default());
+                let search = Search { client, account, from_nonce, excluded, get_row };
+                let mut due_rows = Vec::new();
+                for (row, sent) in rows.iter().zip(search.match_rows(rows).await?) {
+                    match sent {
+                        Some(sent) if !self.is_refunded(sent.action.nonce).await? => {}
+                        _ => due_rows.push(*row),
+                    }
+                }
+                Ok(due_rows)
+            }
+        }
+    }
+
+    async fn is_refunded(&self, nonce: u64) -> anyhow::Result<bool> {
+        let state = self.wallet.get_client().get_withdrawal_state(self.wallet.get_address(), nonce);
+        Ok(state.await? == WithdrawalState::Refunded)
+    }
+
+    fn confirm_rows(&self, rows: &[Row], total: Amount) -> anyhow::Result<()> {
+        let (console, fee, row_count) = (&self.session.console, self.fee, rows.len());
+        let &[(key, amount)] = rows else {
+            return console.confirm_payment(
+                &json!({ "row_count": row_count, "fee": fee, "total": total }),
+                format!("Withdrawing to {row_count} rows. Fee: {fee} each. Total debit: {total}."),
+            );
+        };
+        let address = format_base_address(OutputKey(key));
+        console.confirm_payment(
+            &json!({ "amount": amount, "fee": fee, "destination": address }),
+            format!("Withdrawing {amount} to {address}. Fee: {fee}. Total debit: {total}."),
+        )
+    }
+
+    async fn obtain_connectors(
+        &self,
+        spare: Option<SpareConnector>,
+        nonce: u64,
+        count: usize,
+    ) -> anyhow::Result<Vec<FinalConnector>> {
+        let mut spares = Vec::from_iter(spare);
+        spares.resize_with(count, || SpareConnector::generate(nonce));
+        if !self.wallet.is_spare_final(&spares[count - 1]).await? {
+            let text = "Waiting up to 6 base blocks for the withdrawal connector to be final.";
+            self.session.console.print_progress(&json!({ "event": "requesting_connector" }), text);
+        }
+        Ok(try_join_all(spares.iter().map(|spare| self.wallet.obtain_connector(spare))).await?)
+    }
+
+    async fn sign_run(
+        &self,
+        rows: &[Row],
+        first_nonce: u64,
+        connectors: Vec<FinalConnector>,
+    ) -> anyhow::Result<Run> {
+        ensure!(rows.len() <= connectors.len(), "the account's history changed; try again");
+        let tip = self.wallet.get_client().get_base_tip().await?;
+        let mut withdrawals = Vec::new();
+        for ((&(key, amount), connector), nonce) in rows.iter().zip(connectors).zip(first_nonce..) {
+            let pending = self.wallet.sign_connector(
+                connector,
+                OutputKey(key),
+                amount,
+                self.fee,
+                nonce,
+                tip,
+            )?;
+            withdrawals.push(PendingWithdrawal { is_forced: self.is_forced, ..pending });
+        }
+        let run = Run::create(&self.store, withdrawals)?;
+        let console = &self.session.console;
+        let nonces = first_nonce..first_nonce + rows.len() as u64;
+        console.warn_on_error(skip_nonces(&self.store, nonces));
+        let text = "Signed. If interrupted, run `tovana wallet resume`.";
+        console.print_progress(&json!({ "event": "signed", "nonce": first_nonce }), text);
+        Ok(run)
+    }
+}
+
+fn get_row(withdrawal: &Withdrawal) -> Row {
+    (withdrawal.destination.0, withdrawal.amount)
+}
+
+fn read_file(path: &Path, thousands_separator: Option<char>) -> anyhow::Result<Vec<Row>> {
+    let rows = read_rows(path, &["destination", "amount"], |row| {
+        let destination = row.parse_cell_with("destination", parse_base_address)?;
+        Ok((destination.0, row.parse_grouped_amount("amount", thousands_separator)?))
+    })?;
+    let (path, row_count) = (path.display(), rows.len());
     ensure!(
-        waiting.is_none(),
-        "the withdrawal with nonce {} has not executed yet; wait for it, or run `tovana wallet \
-         resume`",
-        account.nonce
+        (1..=MAX_BATCH_OPERATIONS).contains(&row_count),
+        "{path} has {row_count} rows; expected 1 to {MAX_BATCH_OPERATIONS}"
     );
-    Ok(account)
-}
-
-async fn make_withdrawal(
-    session: &Session,
-    mut wallet: Wallet,
-    store: &Store,
-    order: &Order,
-) -> anyhow::Result<()> {
-    let pending = prepare_withdrawal(session, &mut wallet, store, order).await?;
-    let finish = finish_withdrawal(session, &wallet, store, &pending);
-    tokio::join!(finish, ensure_spare(&wallet, store)).0
-}
-
-async fn prepare_withdrawal(
-    session: &Session,
-    wallet: &mut Wallet,
-    store: &Store,
-    Order { amount, terms, is_forced }: &Order,
-) -> anyhow::Result<PendingWithdrawal> {
-    let _lock = store.lock().await?;
-    let Account { balance, nonce, .. } = refresh_free_nonce(wallet, store).await?;
-    let fee = terms.fee.unwrap_or(wallet.get_client().get_parameters().min_withdrawal_fee);
-    let amount = amount.unwrap_or(balance.saturating_sub(fee));
-    let required = amount.max(Amount(1)).saturating_add(fee);
-    ensure!(balance >= required, ClientError::InsufficientBalance { balance, required });
-    let destination = terms.destination.unwrap_or(wallet.get_keys().payout.get_output_key());
-    let address = format_base_address(destination);
-    let text = format!("Withdrawing {amount} to {address}. Fee: {fee}. Total debit: {required}.");
-    session
-        .console
-        .confirm_payment(&json!({ "amount": amount, "fee": fee, "destination": address }), text)?;
-
-    let spare = load_spare(store)?.filter(|spare| spare.is_usable_at(nonce));
-    let spare = spare.unwrap_or_else(|| SpareConnector::generate(nonce));
-    if !wallet.is_spare_final(&spare).await? {
-        let text = "Waiting up to 6 base blocks for the withdrawal connector to be final.";
-        session.console.print_progress(&json!({ "event": "requesting_connector" }), text);
-    }
-    let pending = wallet.prepare_withdrawal_with_spare(destination, amount, fee, Some(spare)).await;
-    let pending = PendingWithdrawal {
-        is_forced: *is_forced,
-        ..pending.context("the withdrawal was not made, and no money has moved")?
-    };
-    save_spare(store, &SpareConnector::generate(pending.nonce.saturating_add(1)))?;
-    store.save(WITHDRAWALS, &pending.nonce.to_string(), &pending)?;
-    let text = "Signed. If interrupted, run `tovana wallet resume`.";
-    session.console.print_progress(&json!({ "event": "signed", "nonce": pending.nonce }), text);
-    Ok(pending)
-}
-
-async fn finish_withdrawal(
-    session: &Session,
-    wallet: &Wallet,
-    store: &Store,
-    pending: &PendingWithdrawal,
-) -> anyhow::Result<()> {
-    let parameters = wallet.get_client().get_parameters();
-    let print_progress = |progress| {
-        session.console.print_progress(&progress, describe_progress(&progress, parameters))
-    };
-    let file_name = pending.nonce.to_string();
-    let txid = match wallet.complete_withdrawal(pending, print_progress).await {
-        Ok(txid) => txid,
-        Err(error @ (ClientError::Refused(_) | ClientError::Refunded { .. })) => {
-            store.remove(WITHDRAWALS, &file_name)?;
-            return Err(error.into());
-        }
-        Err(error) => {
-            return Err(error).context("the withdrawal is unfinished; run `tovana wallet resume`");
-        }
-    };
-    let (amount, fee) = (pending.withdrawal.amount, pending.withdrawal.fee);
-    let address = format_base_address(pending.withdrawal.destination);
-    let value = json!({
-        "txid": txid,
-        "amount": amount,
-        "fee": fee,
-        "destination": address,
-        "nonce": pending.nonce,
-    });
-    session
-        .console
-        .print_result(&value, format!("Paid {amount} to {address} in transaction {txid}"))?;
-    record_transaction(store, TransactionKind::Payout { nonce: pending.nonce }, txid, amount)?;
-    store.remove(WITHDRAWALS, &file_name)
-}
-
-fn describe_progress(progress: &WithdrawalProgress, parameters: &Parameters) -> String {
-    match progress {
-        WithdrawalProgress::Acknowledged { receipt } => {
-            format!("Debited on the side ledger by operation {}", receipt.operation.compute_id())
-        }
-        WithdrawalProgress::Escalating { tip } => format!("Forcing the exit at base height {tip}"),
-        WithdrawalProgress::Posted { txid } => format!(
-            "The exit is final in base transaction {txid}. With no operator left, payment takes \
-             about {} blocks.",
-            parameters.inclusion_timeout
-        ),
-        WithdrawalProgress::Paid { confirmation_count: 0, .. } => {
-            "A payment is in the base ledger's mempool".to_owned()
-        }
-        WithdrawalProgress::Paid { confirmation_count, .. } => {
-            format!("Confirmation {confirmation_count} of {}", parameters.confirmations)
-        }
-    }
+    Ok(rows)
 }

@@ -1,0 +1,144 @@
+//! Follows signed withdrawals until they are paid, and reports them.
+
+use anyhow::Context as _;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tovana_client::api::UnpaidWithdrawal;
+use tovana_client::{ClientError, PendingWithdrawal, Wallet, WithdrawalProgress};
+use tovana_protocol::Parameters;
+use tovana_protocol::base::Txid;
+
+use super::history::{TransactionKind, has_payout_record, record_transaction};
+use super::session::Session;
+use super::store::Store;
+use super::withdrawal_store::{Run, select_untracked};
+use crate::base_address::format_base_address;
+
+/// Stores those of `unpaid` that another device or an earlier directory signed. Returns all runs.
+pub async fn recover_runs(
+    session: &Session,
+    wallet: &Wallet,
+    store: &Store,
+    unpaid: Vec<UnpaidWithdrawal>,
+) -> anyhow::Result<Vec<Run>> {
+    let _lock = session.lock_store(store).await?;
+    let mut runs = Run::load_all(store)?;
+    let untracked = select_untracked(store, unpaid)?;
+    if !untracked.is_empty() {
+        runs.push(Run::create(store, wallet.recover_withdrawals(untracked).await?)?);
+    }
+    Ok(runs)
+}
+
+pub async fn resume_withdrawals(
+    session: &Session,
+    wallet: &Wallet,
+    store: &Store,
+    unpaid: Vec<UnpaidWithdrawal>,
+) -> anyhow::Result<()> {
+    let runs = recover_runs(session, wallet, store, unpaid).await?;
+    let (interrupted, running): (_, Vec<_>) = runs.into_iter().partition(Run::is_interrupted);
+    for nonce in running.iter().map(|run| run.withdrawals[0].nonce) {
+        let text = format!("Another process is following the withdrawal with nonce {nonce}.");
+        session.console.print_warning(text);
+    }
+    finish_runs(session, wallet, store, interrupted).await
+}
+
+pub async fn finish_runs(
+    session: &Session,
+    wallet: &Wallet,
+    store: &Store,
+    runs: Vec<Run>,
+) -> anyhow::Result<()> {
+    let results = join_all(runs.into_iter().map(|run| finish_run(session, wallet, store, run)));
+    results.await.into_iter().collect()
+}
+
+async fn finish_run(
+    session: &Session,
+    wallet: &Wallet,
+    store: &Store,
+    run: Run,
+) -> anyhow::Result<()> {
+    let parameters = wallet.get_client().get_parameters();
+    let print_progress = |nonce, progress| {
+        let (mut value, mut text) = (json!(progress), describe_progress(&progress, parameters));
+        value["nonce"] = json!(nonce);
+        if run.withdrawals.len() > 1 {
+            text = format!("Nonce {nonce}: {text}");
+        }
+        session.console.print_progress(&value, text)
+    };
+    let results = wallet.complete_withdrawals(&run.withdrawals, print_progress).await;
+    let mut errors = Vec::new();
+    for (pending, result) in run.withdrawals.iter().zip(results) {
+        match result {
+            Ok(txid) => report_payout(session, store, pending, txid)?,
+            Err(error) => errors.push(error),
+        }
+    }
+    let is_final = |error: &ClientError| {
+        matches!(error, ClientError::Refused(_) | ClientError::Refunded { .. })
+    };
+    errors.sort_by_key(|error| !is_final(error));
+    let last_error = errors.pop();
+    errors.iter().for_each(|error| session.console.print_warning(error));
+    match last_error {
+        Some(error) if !is_final(&error) => {
+            Err(error).context("the withdrawal is unfinished; run `tovana wallet resume`")
+        }
+        Some(error) => run.remove(store).and(Err(error.into())),
+        None => run.remove(store),
+    }
+}
+
+/// The record comes first, so that a second report of the payout says that it is one.
+fn report_payout(
+    session: &Session,
+    store: &Store,
+    PendingWithdrawal { nonce, withdrawal, .. }: &PendingWithdrawal,
+    txid: Txid,
+) -> anyhow::Result<()> {
+    let (amount, address) = (withdrawal.amount, format_base_address(withdrawal.destination));
+    let mut value = json!({
+        "txid": txid,
+        "amount": amount,
+        "fee": withdrawal.fee,
+        "destination": address,
+        "nonce": nonce,
+    });
+    let mut text = format!("Paid {amount} to {address} in transaction {txid}");
+    if has_payout_record(store, *nonce) {
+        mark_repeated_report(&mut value, &mut text);
+    } else {
+        let kind = TransactionKind::Payout { nonce: *nonce };
+        session.console.warn_on_error(record_transaction(store, kind, txid, amount));
+    }
+    session.console.print_result(&value, text)
+}
+
+pub fn mark_repeated_report(value: &mut Value, text: &mut String) {
+    value["is_repeat"] = true.into();
+    *text += "\nAn earlier command made this payment, and may have reported it already.";
+}
+
+fn describe_progress(progress: &WithdrawalProgress, parameters: &Parameters) -> String {
+    match progress {
+        WithdrawalProgress::Acknowledged { receipt } => {
+            format!("Debited on the side ledger by operation {}", receipt.operation.compute_id())
+        }
+        WithdrawalProgress::Escalating { tip } => format!("Forcing the exit at base height {tip}"),
+        WithdrawalProgress::Posted { txid } => format!(
+            "The exit is final in base transaction {txid}. With no operator left, payment takes \
+             about {} blocks.",
+            parameters.inclusion_timeout
+        ),
+        WithdrawalProgress::Paid { confirmation_count: 0, .. } => {
+            "A payment is in the base ledger's mempool".to_owned()
+        }
+        WithdrawalProgress::Paid { confirmation_count, .. } => {
+            format!("Confirmation {confirmation_count} of {}", parameters.confirmations)
+        }
+    }
+}

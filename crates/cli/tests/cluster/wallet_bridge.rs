@@ -1,0 +1,135 @@
+//! The wallet's deposits, withdrawals and base coins, across interruptions and restores.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+use tovana_client::{Client, Wallet};
+use tovana_harness::devnet::{Devnet, NodeId};
+use tovana_harness::wait::wait_until;
+use tovana_protocol::Amount;
+
+use crate::support::Fixture;
+use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient, start_devnet};
+
+/// Kills a withdrawal once it is debited. No base block is mined from its signature on.
+async fn interrupt_withdrawal(devnet: &Devnet, user: &User) {
+    let mut command = user.start_command(&["withdraw", "10000"]);
+    command.wait_for_event("signed").await;
+    devnet.base_admin.set_block_interval(None).await.unwrap();
+    command.wait_for_event("acknowledged").await;
+    command.child.kill().await.unwrap();
+}
+
+fn list_side_nodes(devnet: &Devnet) -> Vec<NodeId> {
+    [devnet.list_operators(), vec![NodeId::Watcher(0)]].concat()
+}
+
+async fn resume_mining(devnet: &Devnet) {
+    devnet.base_admin.set_block_interval(devnet.config.block_interval).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "original").await;
+    interrupt_withdrawal(&devnet, &user).await;
+    resume_mining(&devnet).await;
+    assert_eq!(user.run_wallet(&["withdraw", "10000"]).await["nonce"], 0);
+
+    interrupt_withdrawal(&devnet, &user).await;
+    let restored = User::restore_funded(&devnet, "restored").await;
+    let address = devnet.config.get_accounts().derive_account_key(0).get_address();
+    for node in list_side_nodes(&devnet) {
+        let (node, route) =
+            (devnet.connect_node(node).unwrap(), tovana_client::api::route::GET_ACCOUNT);
+        let is_debited = async || Ok(node.call(&route, &[&address], &()).await?.nonce == 2);
+        wait_until("every node has the debit", TIMEOUT, is_debited).await.unwrap();
+    }
+    assert_eq!(
+        restored.run_wallet(&["balance"]).await["unfinished"],
+        json!(["withdrawal of 10000"])
+    );
+    restored.expect_error(&["withdraw", "10000"], "an equal withdrawal with nonce 1").await;
+    let mut exit = restored.start_command(&["exit"]);
+    exit.wait_for_event("paid").await;
+    resume_mining(&devnet).await;
+    assert!(exit.child.wait().await.unwrap().success());
+    restored.wait_for_balance("balance", STARTING_BALANCE - 22_000).await;
+    restored.wait_for_balance("base_balance", 20_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_resumed_after_its_deadline_is_paid() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "user").await;
+    let keys = devnet.config.get_accounts().derive_account_keys(0);
+    let destination = keys.payout.get_output_key();
+    let mut wallet = Wallet::new(Client::new(devnet.network.clone()).unwrap(), keys);
+    let pending = wallet.prepare_withdrawal(destination, Amount(10_000), Amount(1_000)).await;
+
+    // The record has the form of older wallets.
+    let mut record = json!({ "version": "v1", "value": pending.unwrap() });
+    record["value"].as_object_mut().unwrap().remove("is_watch_only");
+    record["value"]["withdrawal"]["connector_deadline"] = json!(1);
+    let directory = user.find_store_directory().join("withdrawals");
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::write(directory.join("0.json"), record.to_string()).unwrap();
+    assert_eq!(user.run_wallet(&["resume"]).await["amount"], 10_000);
+    user.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
+
+    // The payment went to the key of older wallets. Spending it needs no node.
+    let payee = User { directory: devnet.config.directory.join("payee") };
+    let created = payee.run_wallet(&["new", "--no-passphrase"]).await;
+    devnet.kill_nodes(&list_side_nodes(&devnet));
+    let address = created["base_address"].as_str().unwrap();
+    user.run_wallet(&["send-base", address, "9000"]).await;
+    let coins = devnet.base.list_coins(&parse_script(address)).await.unwrap();
+    assert_eq!(coins[0].amount.to_sat(), 9_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_account_has_many_withdrawals_in_flight() {
+    const ROW_COUNT: u64 = 40;
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "exchange").await;
+    let results = join_all((0..4).map(|_| user.run_wallet(&["withdraw", "5000"]))).await;
+    assert_eq!(results.iter().map(|result| &result["nonce"]).collect::<HashSet<_>>().len(), 4);
+
+    let address = user.run_wallet(&["address"]).await["base_address"].take();
+    let row = format!("{},700\n", address.as_str().unwrap());
+    let file = user
+        .write_file("file.csv", &format!("destination,amount\n{}", row.repeat(ROW_COUNT as usize)));
+    user.kill_at_event(&["withdraw", "--file", &file], "signed").await;
+    assert_eq!(user.list_results(&["withdraw", "--file", &file]).await.len() as u64, ROW_COUNT);
+    user.expect_error(&["withdraw", "--file", &file], "pass --from-nonce 4 ").await;
+    user.run_wallet(&["withdraw", "--file", &file, "--from-nonce=4"]).await;
+    user.wait_for_balance("base_balance", 20_000 + ROW_COUNT * 700).await;
+    user.wait_for_balance("balance", STARTING_BALANCE - 24_000 - ROW_COUNT * 1_700).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deposit_merges_small_coins_and_gives_up_without_the_watcher() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, created) = User::create(&devnet, "user", &["--no-passphrase"]).await;
+    let script_pubkey = parse_script(created["base_address"].as_str().unwrap());
+    let coin = bitcoin::TxOut { value: bitcoin::Amount::from_sat(10_000), script_pubkey };
+    devnet.base_admin.request_coins(vec![coin; 100]).await.unwrap();
+    user.run_wallet(&["deposit", "900000"]).await;
+    user.wait_for_balance("balance", 900_000).await;
+
+    devnet.kill_nodes(&[NodeId::Watcher(0)]);
+    let mut deposit = user.start_command(&["deposit", "5000", "--timeout=1s"]);
+    // A coordinator itself gives up after 120 s.
+    let events = tokio::time::timeout(Duration::from_secs(60), deposit.wait_for_event("error"));
+    assert!(events.await.unwrap().contains(&"certifying".to_owned()));
+}
+
+fn parse_script(address: &str) -> bitcoin::ScriptBuf {
+    address.parse::<bitcoin::Address<_>>().unwrap().assume_checked().script_pubkey()
+}

@@ -1,0 +1,143 @@
+//! Each intended transfer is paid once and reported once, across processes, crashes and restores.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::future::join_all;
+use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
+use tovana_client::Network;
+use tovana_harness::devnet::NodeId;
+use tovana_protocol::Address;
+
+use crate::support::Fixture;
+use crate::wallet_user::{STARTING_BALANCE, User, derive_recipient, start_devnet};
+
+fn write_payroll(user: &User, name: &str, rows: &[(u8, u64)]) -> String {
+    let format_row =
+        |(index, amount): &(u8, u64)| format!("{},{amount}\n", derive_recipient(*index));
+    user.write_file(
+        name,
+        &format!("recipient,amount\n{}", String::from_iter(rows.iter().map(format_row))),
+    )
+}
+
+/// Forwards to `url`, and counts the connections. Returns the URL to use in its place.
+async fn start_counting_relay(url: &str, connection_count: &Arc<AtomicUsize>) -> String {
+    let (target, connection_count) = (url.replace("http://", ""), connection_count.clone());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            connection_count.fetch_add(1, Ordering::Relaxed);
+            if let Ok(mut server) = TcpStream::connect(&target).await {
+                tokio::spawn(async move {
+                    tokio::io::copy_bidirectional(&mut client, &mut server).await
+                });
+            }
+        }
+    });
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn network_record_decides_which_rows_are_paid() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "original").await;
+    let january = write_payroll(&user, "jan/payroll.csv", &[(1, 100), (2, 200), (2, 200)]);
+    user.run_wallet(&["send", "--file", &january]).await;
+
+    let restored = User::restore_funded(&devnet, "restored").await;
+    restored.wait_for_balance("nonce", 3).await;
+    for options in [&[][..], &["--name", "january"]] {
+        let arguments = [&["send", "--file", &january], options].concat();
+        restored.expect_error(&arguments, "already paid 3 of these 3 rows").await;
+    }
+    let corrected = write_payroll(&user, "payroll (1).csv", &[(1, 101), (2, 200), (2, 200)]);
+    user.expect_error(&["send", "--file", &corrected], "already paid 2 of these 3 rows").await;
+    user.expect_error(&["send", "--file", &corrected, "--from-nonce=0"], "the amount 101").await;
+
+    // February is interrupted after one row, and finished on the other device.
+    let february = write_payroll(&user, "feb/payroll.csv", &[(1, 100), (2, 200), (2, 200), (3, 7)]);
+    user.expect_error(&["send", "--file", &february], "again, pass --from-nonce 3").await;
+    user.run_wallet(&["send", &derive_recipient(2).to_string(), "200"]).await;
+    for (payer, next_nonce, paid_count) in [(&restored, 4, 3), (&restored, 7, 0), (&user, 7, 0)] {
+        payer.wait_for_balance("nonce", next_nonce).await;
+        let result = payer.run_wallet(&["send", "--file", &february, "--from-nonce=3"]).await;
+        assert_eq!(result["paid_count"], paid_count);
+    }
+    user.wait_for_balance("balance", STARTING_BALANCE - 1_007).await;
+
+    let workbook = user.write_file("payroll.xlsx", "PK\u{3}\u{4}");
+    user.expect_error(&["send", "--file", &workbook], "save the sheet as CSV").await;
+    user.expect_error(&["send", &Address([0; 32]).to_string(), "1"], "small order").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn processes_that_share_a_directory_report_each_transfer_once() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "shared").await;
+    let recipient = derive_recipient(1).to_string();
+    let send = ["send", &recipient, "5"];
+    let results = join_all((0..8).map(|_| user.run_wallet(&send))).await;
+    assert_eq!(results.iter().map(|result| &result["id"]).collect::<HashSet<_>>().len(), 8);
+
+    // This is what a process leaves if it is killed just after its report.
+    let entry = json!({ "recipient": recipient, "amount": 5, "nonce": results[0]["nonce"], "id": results[0]["id"] });
+    let record = json!({ "version": "v1", "value": { "name": null, "entries": [entry] } });
+    let store = user.find_store_directory();
+    std::fs::write(store.join("payrolls/transfer.json"), record.to_string()).unwrap();
+    user.expect_error(&send, "may have reported it").await;
+    assert_eq!(user.run_wallet(&["resume"]).await["is_repeat"], true);
+
+    // A payroll must not take the nonce, and so the receipt, of an equal unfinished transfer.
+    let stopped = [NodeId::Operator(0), NodeId::Operator(1)];
+    stopped.iter().for_each(|&node| devnet.pause_node(node).unwrap());
+    user.expect_error(&["send", &recipient, "5", "--timeout=5s"], "is unfinished").await;
+    let payroll = write_payroll(&user, "payroll.csv", &[(1, 5)]);
+    user.expect_error(&["send", "--file", &payroll, "--name=may"], "an equal transfer").await;
+    stopped.iter().for_each(|&node| devnet.resume_node(node).unwrap());
+
+    // Writes that fail after the payment do not hide it.
+    for name in ["account", "receipts"] {
+        std::fs::remove_dir_all(store.join(name)).unwrap();
+        std::os::unix::fs::symlink("missing", store.join(name)).unwrap();
+    }
+    assert_eq!(user.run_wallet(&send).await["nonce"], 8);
+    user.wait_for_balance("balance", STARTING_BALANCE - 45).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "phone").await;
+    let (path, connection_count) = (user.directory.join("network.toml"), Arc::default());
+    let mut network = Network::load(&path).unwrap();
+    for node in &mut network.nodes {
+        node.api_url = start_counting_relay(&node.api_url, &connection_count).await;
+    }
+    network.save(&path).unwrap();
+    let recipient = derive_recipient(1).to_string();
+    // A slow answer makes the wallet ask a second node, so this takes the fewest of several runs.
+    let count_connections = async |arguments: &[&str]| {
+        let mut fewest = usize::MAX;
+        for _ in 0..6 {
+            user.run_wallet(arguments).await;
+            fewest = fewest.min(connection_count.swap(0, Ordering::Relaxed));
+        }
+        fewest
+    };
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 1);
+    assert_eq!(count_connections(&["balance"]).await, 1);
+
+    let hints = std::fs::read_to_string(user.find_store_directory().join("account/hints.json"));
+    let (hints, mut remembered) = (hints.unwrap(), devnet.list_operators());
+    remembered.retain(|&node| hints.contains(&devnet.get_address(node).to_string()));
+    devnet.kill_nodes(&remembered);
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 1);
+    user.wait_for_balance("balance", STARTING_BALANCE - 12).await;
+}
