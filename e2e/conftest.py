@@ -69,6 +69,11 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
         yield devnet
 
 
+@pytest.fixture
+def network_id(devnet: Devnet) -> bytes:
+    return bytes.fromhex(devnet.run_wallet("address")["network_id"])
+
+
 @pytest.fixture(scope="session")
 def activity(devnet: Devnet) -> dict[str, Any]:
     """A finished payment and withdrawal of account 0."""

@@ -1,6 +1,8 @@
 """The Python client shares no code with the nodes, so it also tests docs/api.md."""
 
 import copy
+import http.server
+import threading
 from collections.abc import Iterator
 from typing import Any
 
@@ -12,16 +14,12 @@ from tovana_client import (
     Client,
     VerificationError,
     compute_operation_id,
+    encoding,
     get_address,
     sign_transfer,
 )
 
 RECIPIENT = get_address(Ed25519PrivateKey.from_private_bytes(bytes(32)))
-
-
-@pytest.fixture
-def network_id(devnet: Devnet) -> bytes:
-    return bytes.fromhex(devnet.run_wallet("address")["network_id"])
 
 
 @pytest.fixture
@@ -100,3 +98,37 @@ def test_refusals_have_stable_codes(
             client.submit_transfer(transfer)
         assert refusal.value.code == code
     assert client.get_account(get_address(key))["balance"] == 999
+
+
+@pytest.mark.parametrize(
+    ("public_key", "reason"),
+    [
+        ("00" * 32, "small order"),
+        ("01" + "00" * 31, "small order"),
+        ("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a", "small order"),
+        ("02" + "00" * 31, "not an Ed25519 public key"),
+        ("f0" + "ff" * 31, "not an Ed25519 public key"),
+    ],
+)
+def test_unsafe_recipient_is_refused(public_key: str, reason: str) -> None:
+    recipient = encoding.encode_address(bytes.fromhex(public_key))
+    with pytest.raises(ValueError, match=reason):
+        sign_transfer(bytes(32), Ed25519PrivateKey.generate(), 0, recipient, 1)
+
+
+@pytest.mark.parametrize(
+    ("status", "body"), [(502, b"<html>Bad Gateway</html>"), (200, b"\xff"), (500, b"[]")]
+)
+def test_response_from_a_gateway_is_an_api_error(status: int, body: bytes) -> None:
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", bytes(32), [RECIPIENT])
+        with pytest.raises(ApiError, match=f"HTTP status {status}") as error:
+            client.get_account(RECIPIENT)
+    assert error.value.code == "unavailable"

@@ -5,10 +5,14 @@ import urllib.error
 import urllib.request
 from typing import Any
 
-from . import formats
+from . import encoding, formats
 from .formats import Json, VerificationError
 
 TIMEOUT_SECONDS = 30
+MAX_RESPONSE_BYTES = 16 * 1024 * 1024
+
+# No Tovana client reads the proxy variables.
+_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class ApiError(Exception):
@@ -23,10 +27,10 @@ class Client:
         self._api_url = api_url.rstrip("/")
         self._network_id = network_id
         # Each committee by the first height that it certifies, in ascending order.
-        self._committees = {0: sorted(map(formats.decode_address, genesis_operators))}
+        self._committees = {0: sorted(map(encoding.decode_address, genesis_operators))}
 
     def get_account(self, address: str) -> Json:
-        formats.decode_address(address)
+        encoding.decode_address(address.lower())
         account: Json = self._send_request(f"/v1/accounts/{address}")
         return account
 
@@ -43,10 +47,11 @@ class Client:
     def verify_receipt(self, receipt: Json) -> None:
         """Sends a request only if the known committee did not certify the receipt."""
         try:
+            encoding.RECEIPT(receipt)
             formats.verify_inclusion(receipt)
             self._verify_header(receipt["certified_header"])
-        except (LookupError, OverflowError, TypeError, ValueError) as error:
-            raise VerificationError(f"the receipt is malformed: {error!r}") from error
+        except (IndexError, ValueError) as error:
+            raise VerificationError(f"the receipt is malformed: {error}") from error
 
     def _verify_header(self, certified_header: Json) -> None:
         height = certified_header["header"]["height"]
@@ -63,6 +68,7 @@ class Client:
     def _learn_committees(self) -> bool:
         """Returns whether the node had any later committee."""
         changes = self._send_request(f"/v1/committees?from_height={max(self._committees)}")
+        encoding.COMMITTEE_CHANGES(changes)
         for change in changes:
             start, committee = next(reversed(self._committees.items()))
             height = change["certified_header"]["header"]["height"]
@@ -79,8 +85,21 @@ class Client:
             self._api_url + path, data, {"Content-Type": "application/json"}
         )
         try:
-            with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
-                return json.load(response)
-        except urllib.error.HTTPError as response:
-            error = json.load(response)
-            raise ApiError(error["code"], error["message"]) from None
+            response = _OPENER.open(request, timeout=TIMEOUT_SECONDS)
+        except urllib.error.HTTPError as error:
+            response = error
+        with response:
+            content = response.read(MAX_RESPONSE_BYTES)
+        try:
+            answer = json.loads(content)
+            if response.status == 200:
+                return answer
+            code, message = answer["code"], answer["message"]
+        except (KeyError, RecursionError, TypeError, ValueError):
+            # A gateway's error page says nothing about the operation, so the caller retries.
+            code = "unavailable"
+            message = (
+                f"{request.full_url} answered HTTP status {response.status} with a body that is "
+                f"not the API's JSON: {content[:80]!r}"
+            )
+        raise ApiError(code, message)
