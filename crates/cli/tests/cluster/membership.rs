@@ -15,7 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const STAKE: Amount = Amount(1_000_000_000);
 
 /// Returns the standard output, or fails with the standard error.
-async fn run_member(devnet: &Devnet, node: NodeId, arguments: &str) -> anyhow::Result<String> {
+pub async fn run_member(devnet: &Devnet, node: NodeId, arguments: &str) -> anyhow::Result<String> {
     let output = tokio::process::Command::new(EXECUTABLE)
         .args(["member", "--admin", &devnet.get_listen_addresses(node).admin.to_string()])
         .args(arguments.split(' '))
@@ -27,7 +27,7 @@ async fn run_member(devnet: &Devnet, node: NodeId, arguments: &str) -> anyhow::R
 }
 
 /// Retries, because the node may be starting or a few blocks behind.
-async fn wait_for_output(devnet: &Devnet, node: NodeId, arguments: &str, expected: &str) {
+pub async fn wait_for_output(devnet: &Devnet, node: NodeId, arguments: &str, expected: &str) {
     let description = format!("`member {arguments}` on {node} prints {expected:?}");
     let poll = async || {
         let output =

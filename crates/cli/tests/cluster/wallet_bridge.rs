@@ -72,12 +72,10 @@ async fn withdrawal_resumed_after_its_deadline_is_paid() {
     let pending = wallet.prepare_withdrawal(destination, Amount(10_000), Amount(1_000)).await;
 
     // The record has the form of older wallets.
-    let mut record = json!({ "version": "v1", "value": pending.unwrap() });
-    record["value"].as_object_mut().unwrap().remove("is_watch_only");
-    record["value"]["withdrawal"]["connector_deadline"] = json!(1);
-    let directory = user.find_store_directory().join("withdrawals");
-    std::fs::create_dir_all(&directory).unwrap();
-    std::fs::write(directory.join("0.json"), record.to_string()).unwrap();
+    let mut record = json!(pending.unwrap());
+    record.as_object_mut().unwrap().remove("is_watch_only");
+    record["withdrawal"]["connector_deadline"] = json!(1);
+    user.write_record("withdrawals/0", record);
     assert_eq!(user.run_wallet(&["resume"]).await["amount"], 10_000);
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
 

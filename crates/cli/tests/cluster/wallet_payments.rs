@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bitcoin::hashes::{Hash as _, sha256};
 use futures::future::join_all;
 use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
@@ -76,6 +77,27 @@ async fn network_record_decides_which_rows_are_paid() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let laptop = User::restore_funded(&devnet, "laptop").await;
+    let server = User::restore_funded(&devnet, "server").await;
+    let file = write_payroll(&server, "sorted.csv", &[(2, 5), (1, 5)]);
+    server.run_wallet(&["send", "--file", &file]).await;
+
+    // The laptop was killed after it had saved its nonces.
+    laptop.wait_for_balance("nonce", 2).await;
+    let build_entry =
+        |index| json!({ "recipient": derive_recipient(index), "amount": 5, "nonce": index - 1 });
+    let payroll = json!({ "name": "may", "entries": [build_entry(1), build_entry(2)] });
+    laptop.write_record(&format!("payrolls/{}", sha256::Hash::hash(b"may")), payroll);
+    laptop.expect_error(&["resume"], "already paid 2 of these 2 rows").await;
+    laptop.run_wallet(&["send", "--file", &file, "--name=may", "--from-nonce=0"]).await;
+    let balance = laptop.run_wallet(&["balance"]).await;
+    assert_eq!((&balance["nonce"], &balance["unfinished"]), (&json!(2), &json!([])));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn processes_that_share_a_directory_report_each_transfer_once() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
@@ -87,9 +109,7 @@ async fn processes_that_share_a_directory_report_each_transfer_once() {
 
     // This is what a process leaves if it is killed just after its report.
     let entry = json!({ "recipient": recipient, "amount": 5, "nonce": results[0]["nonce"], "id": results[0]["id"] });
-    let record = json!({ "version": "v1", "value": { "name": null, "entries": [entry] } });
-    let store = user.find_store_directory();
-    std::fs::write(store.join("payrolls/transfer.json"), record.to_string()).unwrap();
+    user.write_record("payrolls/transfer", json!({ "name": null, "entries": [entry] }));
     user.expect_error(&send, "may have reported it").await;
     assert_eq!(user.run_wallet(&["resume"]).await["is_repeat"], true);
 
@@ -102,6 +122,7 @@ async fn processes_that_share_a_directory_report_each_transfer_once() {
     stopped.iter().for_each(|&node| devnet.resume_node(node).unwrap());
 
     // Writes that fail after the payment do not hide it.
+    let store = user.find_store_directory();
     for name in ["account", "receipts"] {
         std::fs::remove_dir_all(store.join(name)).unwrap();
         std::os::unix::fs::symlink("missing", store.join(name)).unwrap();

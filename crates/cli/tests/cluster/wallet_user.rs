@@ -6,9 +6,10 @@ use std::process::Stdio;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt as _, BufReader, Lines};
 use tokio::process::{Child, ChildStderr, Command};
+use tovana_client::Network;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
 use tovana_protocol::{Address, Amount, SecretKey};
@@ -60,8 +61,17 @@ impl User {
     }
 
     pub fn find_store_directory(&self) -> PathBuf {
-        let mut entries = self.directory.read_dir().unwrap().flatten();
-        entries.find(|it| it.file_name().to_string_lossy().starts_with("network-")).unwrap().path()
+        let genesis = Network::load(&self.directory.join("network.toml")).unwrap().genesis;
+        self.directory.join(format!("network-{:.16}", genesis.compute_network_id().to_string()))
+    }
+
+    /// Stores what a command leaves if it is killed at a point that a test cannot hit.
+    pub fn write_record(&self, name: &str, value: Value) {
+        let path = self.find_store_directory().join(name).with_extension("json");
+        self.write_file(
+            path.to_str().unwrap(),
+            &json!({ "version": "v1", "value": value }).to_string(),
+        );
     }
 
     pub fn build_command(&self, arguments: &[&str]) -> Command {

@@ -175,9 +175,10 @@ async fn vault_without_the_live_watcher_is_refused_despite_a_receipt() {
 }
 
 #[tokio::test]
-async fn committee_cannot_appoint_the_only_watcher() {
+async fn retired_committee_cannot_appoint_the_only_watcher() {
     let fixture = Fixture::start().await;
-    // The wallet cannot tell this from a retired committee that signs a history of its own.
+    // The genesis committee has retired, and its watcher is gone. It signs a history of its own,
+    // in which it hands over to accomplices.
     fixture.chain.lock().replace_committee(10..14);
     fixture.expire_leases().await;
     fixture.publish_join(IMPOSTOR, &[(0, 0), (1, 1), (2, 2), (0, WATCHER)]);

@@ -40,10 +40,11 @@ impl Hints {
             let unchanged = self.near_node.filter(|(known, _)| *known == address);
             unchanged.unwrap_or((address, SystemTime::now()))
         };
-        let hints = Self {
-            near_node: client.get_preferred_operator().map(add_time),
+        // A failure clears the changes too: those of a fork would make every honest node fail.
+        let hints = client.get_preferred_operator().map_or_else(Self::default, |address| Self {
+            near_node: Some(add_time(address)),
             committee_changes: client.get_verifier().list_changes(),
-        };
+        });
         if hints == *self { Ok(()) } else { store.save(ACCOUNT, FILE_NAME, &hints) }
     }
 }

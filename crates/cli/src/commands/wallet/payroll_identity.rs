@@ -62,6 +62,18 @@ pub async fn identify_payroll(
     Ok(Some(next_nonce))
 }
 
+/// Rows lose their nonces to another device's operations. Fails if that device may have paid them.
+pub async fn check_superseded_rows(
+    session: &Session,
+    store: &Store,
+    payroll: &mut Payroll,
+) -> anyhow::Result<()> {
+    if payroll.name.is_some() && payroll.has_unsigned_rows() {
+        match_network_record(session, store, payroll, true, None).await?;
+    }
+    Ok(())
+}
+
 async fn match_network_record(
     session: &Session,
     store: &Store,

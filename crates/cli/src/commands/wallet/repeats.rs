@@ -96,7 +96,7 @@ impl Search<'_> {
             return Ok(());
         };
         bail!(
-            "nothing was sent: this account has already paid {} of these {row_count} rows, with \
+            "this account has already paid {} of these {row_count} rows, with \
              nonces {first_nonce} to {last_nonce}, at {}, and the wallet cannot tell a repeat from \
              new payments. If those payments belong to this file, pass --from-nonce {first_nonce} \
              to pay only the other rows. To pay every row again, pass --from-nonce {}",

@@ -15,7 +15,7 @@ use super::FileOptions;
 use super::nonces::{NonceSet, read_own_account, wait_for_free_nonce};
 use super::payout::mark_repeated_report;
 use super::payroll::{Payroll, read_payroll_file};
-use super::payroll_identity::identify_payroll;
+use super::payroll_identity::{check_superseded_rows, identify_payroll};
 use super::payroll_store::{list_unfinished_payrolls, save_payroll};
 use super::receipts::save_receipt;
 use super::session::Session;
@@ -60,6 +60,10 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         return session.console.print_result(&quote, rows + &text);
     }
     if !payroll.is_unfinished() {
+        if checked_nonce.is_some() {
+            NonceSet::record_paid(&store, &payroll)?;
+            save_payroll(&store, &payroll)?;
+        }
         return report_payroll(session, &payroll, 0);
     }
     if payroll.count_unpaid() > 0 {
@@ -81,7 +85,8 @@ pub async fn resume_transfers(
     store: &Store,
 ) -> anyhow::Result<()> {
     let _lock = session.lock_store(store).await?;
-    for payroll in list_unfinished_payrolls(store)? {
+    for mut payroll in list_unfinished_payrolls(store)? {
+        check_superseded_rows(session, store, &mut payroll).await?;
         let account = read_payer_account(session, store, &payroll).await?;
         pay_payroll(session, wallet.clone(), store, account, payroll).await?;
     }
@@ -143,7 +148,7 @@ fn build_quote(payroll: &Payroll) -> anyhow::Result<(serde_json::Value, String)>
 
 async fn pay_payroll(
     session: &Session,
-    mut wallet: Wallet,
+    wallet: Wallet,
     store: &Store,
     account: Account,
     mut payroll: Payroll,
@@ -151,16 +156,7 @@ async fn pay_payroll(
     let (name, file_name, unpaid_count) =
         (payroll.name.clone(), payroll.get_file_name(), payroll.count_unpaid());
     let (console, first_nonce) = (&session.console, account.nonce);
-    let save = |entries: &[PayrollEntry]| {
-        let saved = Payroll { name: name.clone(), entries: entries.to_vec() };
-        print_payroll_progress(session, &saved);
-        // Once all is paid, a failed write must not hide that. The last save is below.
-        match saved.count_unpaid() {
-            0 => Ok(()),
-            _ => save_payroll(store, &saved).map_err(io::Error::other),
-        }
-    };
-    let receipt = match wallet.pay_payroll_from(Some(account), &mut payroll.entries, save).await {
+    let receipt = match submit_rows(session, wallet, store, account, &mut payroll).await? {
         Ok(receipt) => receipt,
         // The next operation takes the refused transfer's nonce, which cancels it.
         Err(error @ (ClientError::Refused(_) | ClientError::InsufficientBalance { .. }))
@@ -188,6 +184,36 @@ async fn pay_payroll(
     }
     console.warn_on_error(save_payroll(store, &payroll));
     report_payroll(session, &payroll, unpaid_count)
+}
+
+/// The inner result is the network's answer.
+async fn submit_rows(
+    session: &Session,
+    mut wallet: Wallet,
+    store: &Store,
+    mut account: Account,
+    payroll: &mut Payroll,
+) -> anyhow::Result<Result<Option<Receipt>, ClientError>> {
+    loop {
+        let mut is_superseded = false;
+        let save = |entries: &[PayrollEntry]| {
+            let saved = Payroll { name: payroll.name.clone(), entries: entries.to_vec() };
+            print_payroll_progress(session, &saved);
+            // Once all is paid, a failed write must not hide that, so the caller does the last one.
+            if saved.count_unpaid() > 0 {
+                save_payroll(store, &saved).map_err(io::Error::other)?;
+            }
+            // The error keeps superseded rows from being signed again before they are checked.
+            is_superseded = saved.name.is_some() && saved.has_unsigned_rows();
+            if is_superseded { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+        };
+        let result = wallet.pay_payroll_from(Some(account), &mut payroll.entries, save).await;
+        if !is_superseded {
+            return Ok(result);
+        }
+        account = read_payer_account(session, store, payroll).await?;
+        check_superseded_rows(session, store, payroll).await?;
+    }
 }
 
 fn print_payroll_progress(session: &Session, payroll: &Payroll) {
