@@ -59,14 +59,14 @@ pub enum WithdrawalProgress {
 }
 
 impl Wallet {
-    /// Withdraws at the minimum fee, and returns the final Payout.
+    /// Withdraws at the quoted fee, and returns the final Payout.
     pub async fn withdraw(
         &mut self,
         destination: OutputKey,
         amount: Amount,
         on_progress: impl FnMut(WithdrawalProgress) + Send,
     ) -> Result<Txid, ClientError> {
-        let fee = self.client.get_parameters().min_withdrawal_fee;
+        let fee = self.client.quote_withdrawal_fee(1).await?;
         let pending = self.prepare_withdrawal(destination, amount, fee).await?;
         let txid = self.complete_withdrawal(&pending, on_progress).await?;
         self.advance_nonce(pending.nonce + 1);

@@ -52,7 +52,7 @@ struct Terms {
     /// The base ledger address to pay, bcrt1p… [default: the wallet's]
     #[arg(long = "to", value_name = "ADDRESS", value_parser = parse_base_address)]
     destination: Option<OutputKey>,
-    /// What the payer of each withdrawal earns [default: the network's minimum]
+    /// What the payer of each withdrawal earns [default: the least that gets it paid]
     #[arg(long, value_parser = parse_amount)]
     fee: Option<Amount>,
 }
@@ -78,7 +78,11 @@ pub async fn start_withdrawal(
 ) -> anyhow::Result<()> {
     let rows = file.map(|path| read_file(&path, file_options.thousands_separator)).transpose()?;
     let (wallet, store) = session.open_wallet()?;
-    let (destination, fee) = terms.resolve_defaults(&wallet);
+    let destination = terms.get_destination(&wallet);
+    let fee = match terms.fee {
+        Some(fee) => fee,
+        None => wallet.get_client().quote_withdrawal_fee(rows.as_ref().map_or(1, Vec::len)).await?,
+    };
     let request = match rows {
         Some(rows) => Request::File { rows, from_nonce: file_options.from_nonce },
         None => Request::Single((destination.0, amount.context("expected AMOUNT or --file")?)),
@@ -90,7 +94,8 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     let (key_file, client) = (session.load_key_file()?, session.get_client()?);
     let (store, client) = (session.open_store(&client), client.restrict_to_watchers()?);
     let wallet = build_wallet(client.clone(), &key_file, session.unlock_seed(&key_file)?);
-    let (destination, fee) = arguments.terms.resolve_defaults(&wallet);
+    let destination = arguments.terms.get_destination(&wallet);
+    let fee = arguments.terms.fee.unwrap_or(client.get_parameters().min_withdrawal_fee);
     let request = match arguments.amount {
         Some(amount) => Request::Single((destination.0, amount)),
         None => {
@@ -107,9 +112,8 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
 }
 
 impl Terms {
-    fn resolve_defaults(&self, wallet: &Wallet) -> (OutputKey, Amount) {
-        let destination = self.destination.unwrap_or(wallet.get_base_key().get_output_key());
-        (destination, self.fee.unwrap_or(wallet.get_client().get_parameters().min_withdrawal_fee))
+    fn get_destination(&self, wallet: &Wallet) -> OutputKey {
+        self.destination.unwrap_or(wallet.get_base_key().get_output_key())
     }
 }
 
