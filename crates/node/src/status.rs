@@ -54,7 +54,7 @@ pub struct NodeStatus {
 
 impl Context {
     pub fn is_ready(&self) -> bool {
-        self.base.is_synced() && self.replica.is_synced() && self.health.list_failures().is_empty()
+        self.base.is_synced() && self.replica.is_current() && self.health.list_failures().is_empty()
     }
 
     pub fn get_status(&self) -> NodeStatus {

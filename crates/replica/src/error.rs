@@ -59,6 +59,10 @@ pub enum StoreError {
 pub enum Failure {
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(
+        "another process voted with this operator's key in view {view}; run only one node for each key"
+    )]
+    DuplicateOperator { view: u64 },
     #[error("replica task {task} stopped: {reason}")]
     Task { task: &'static str, reason: String },
 }

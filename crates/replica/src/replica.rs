@@ -121,8 +121,14 @@ impl Replica {
         self.wait_for_view(|view| self.chain.is_synced(view)).await;
     }
 
+    /// Whether the replica is synced, and its newest block is about as recent as the chain's.
+    pub fn is_current(&self) -> bool {
+        self.participation.is_current(&self.chain)
+    }
+
+    /// Whether the replica is current, and has just exchanged votes with other operators.
     pub fn is_voting(&self) -> bool {
-        self.participation.is_voting()
+        self.participation.is_voting(&self.chain)
     }
 
     /// Checks and queues `operation`. Submitting it again does no harm.

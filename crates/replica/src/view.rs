@@ -1,10 +1,13 @@
 //! An immutable view of the finalized chain, cheap to share.
 
+use std::time::Duration;
+
 use tovana_ledger::Queries;
 use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, StateCommitment};
 use tovana_state::Tree;
 
 use crate::execution::{ChainState, HeadState, LogState};
+use crate::get_unix_time_ms;
 use crate::segment::Position;
 use crate::store::{Cursor, HeaderRecord};
 
@@ -48,6 +51,11 @@ impl View {
             parent_tree,
             epoch,
         }
+    }
+
+    /// Returns the time since the block was proposed, by the system clock.
+    pub(crate) fn get_age(&self) -> Duration {
+        Duration::from_millis(get_unix_time_ms().saturating_sub(self.header.timestamp_ms))
     }
 
     pub(crate) fn get_chain_state(&self) -> ChainState {

@@ -48,7 +48,7 @@ async fn get_status(State(replica): State<Replica>) -> Json<Status> {
     let view = replica.get_view();
     Json(Status {
         network_id: replica.chain.network_id,
-        is_synced: replica.chain.is_synced(&view),
+        is_synced: replica.is_current(),
         height: view.header.height,
         epoch: view.epoch,
         timestamp_ms: view.header.timestamp_ms,

@@ -8,6 +8,7 @@ mod snapshots;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -25,7 +26,7 @@ use crate::mempool::Mempool;
 use crate::metrics::Metrics;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
-use crate::{Config, GenesisLoader, StoreError, Tuning, View, get_unix_time_ms, run_blocking};
+use crate::{Config, GenesisLoader, StoreError, Tuning, View, run_blocking};
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -58,7 +59,8 @@ pub struct Chain {
     writes: Arc<tokio::sync::RwLock<()>>,
     view: watch::Sender<Arc<View>>,
     committee_changes: RwLock<Vec<CommitteeChange>>,
-    start_time_ms: u64,
+    /// The start of the process, or its last rollback.
+    start: Mutex<Instant>,
     commit_lock: Mutex<()>,
 }
 
@@ -98,7 +100,7 @@ impl Chain {
             writes: Arc::default(),
             view: watch::Sender::new(Arc::new(view)),
             committee_changes: RwLock::new(committee_changes),
-            start_time_ms: get_unix_time_ms(),
+            start: Instant::now().into(),
             executor,
             log,
             index,
@@ -123,7 +125,8 @@ impl Chain {
 
     /// Whether a quorum certified `view` after this process started. No peer can fake that.
     pub fn is_synced(&self, view: &View) -> bool {
-        view.header.timestamp_ms >= self.start_time_ms
+        // The system clock may have been wrong at the start.
+        view.get_age() <= self.start.lock().elapsed()
     }
 
     /// Returns the change that ended `epoch`.

@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use tovana_protocol::SideHeight;
 
@@ -36,6 +37,7 @@ impl Chain {
             let changes = chain.log.list_committee_changes()?;
             let view = View::new(&chain.genesis, head, state.into(), changes.len() as u64);
             *chain.committee_changes.write() = changes;
+            *chain.start.lock() = Instant::now();
             chain.publish_view(view);
             chain.metrics.rollbacks.inc();
             Ok(())

@@ -7,16 +7,18 @@ use std::sync::Arc;
 
 use commonware_actor::Feedback;
 use commonware_codec::Encode;
-use commonware_consensus::simplex::types::{self, Attributable};
+use commonware_consensus::simplex::types::{self, Attributable, Proposal};
 use commonware_consensus::{Epochable, Reporter, Roundable, Viewable};
+use commonware_cryptography::certificate::Signers;
 use commonware_cryptography::sha256;
 use commonware_utils::Participant;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tovana_protocol::Committee;
 
-use super::blocks::BlockStore;
+use super::blocks::{BlockId, BlockStore};
 use super::convert::Finalization;
+use super::duplicates::DuplicateDetector;
 use super::guard::VoteReport;
 use super::journal::{Barrier, Journal};
 use super::leaders::Leaders;
@@ -47,6 +49,7 @@ pub struct ActivityRecorder {
     pub committee: Committee,
     pub own_index: u32,
     pub blocks: Arc<BlockStore>,
+    pub duplicates: Arc<DuplicateDetector>,
 }
 
 impl VoteLog {
@@ -103,6 +106,14 @@ impl ActivityRecorder {
         });
     }
 
+    fn check_signers(&self, proposal: &Proposal<sha256::Digest>, signers: &Signers) {
+        let is_own = |participant: Participant| participant.get() == self.own_index;
+        if is_own(self.leaders.elect(proposal.view())) {
+            let block = BlockId::new(proposal.view(), proposal.payload);
+            self.duplicates.record_certificate(block, signers.iter().any(is_own));
+        }
+    }
+
     fn report_conflict(&self, votes: &(impl Attributable + Debug)) {
         let signer = self.committee.get_operators().get(votes.signer().get() as usize);
         tracing::error!(?signer, ?votes, "an operator voted twice in one view");
@@ -118,13 +129,19 @@ impl Reporter for ActivityRecorder {
         match activity {
             Activity::Notarize(vote) => self.record_vote(vote.signer(), Vote::Notarize(vote)),
             Activity::Nullify(vote) => self.record_vote(vote.signer(), Vote::Nullify(vote)),
-            Activity::Finalize(vote) => self.record_vote(vote.signer(), Vote::Finalize(vote)),
+            Activity::Finalize(vote) => {
+                let is_own = vote.signer().get() == self.own_index;
+                self.operator.participation.record_finalize_vote(is_own);
+                self.record_vote(vote.signer(), Vote::Finalize(vote));
+            }
             Activity::Notarization(value) => {
                 tracing::debug!(view = value.view().get(), "notarized a block");
+                self.check_signers(&value.proposal, &value.certificate.signers);
                 self.publish_certificate(Certificate::Notarization(value));
             }
             Activity::Finalization(value) => {
                 tracing::debug!(view = value.view().get(), "finalized a block");
+                self.check_signers(&value.proposal, &value.certificate.signers);
                 self.publish_certificate(Certificate::Finalization(value));
             }
             Activity::Nullification(value) => {

@@ -31,6 +31,7 @@ const MIN_LAG_LIMIT: u32 = 32;
 const MAX_OPERATION_BYTES_PER_BLOCK: usize = MAX_BLOCK_BYTES - 4_096;
 /// A block from further in the future waits for its vote.
 const MAX_CLOCK_SKEW_MS: u64 = 1_000;
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 type Body = (ChainState, Vec<Arc<CheckedSegment>>);
 
@@ -216,10 +217,9 @@ impl Application {
             tracing::warn!(%leader, view, %violation, "refusing a proposal");
             self.chain.metrics.refused_blocks.inc();
         } else {
-            let latest_ms = get_unix_time_ms() + MAX_CLOCK_SKEW_MS;
-            let early_ms = block.header.timestamp_ms.saturating_sub(latest_ms);
-            if early_ms > 0 {
-                tokio::time::sleep(Duration::from_millis(early_ms)).await;
+            // One long sleep would outlast a correction of this node's own clock.
+            while block.header.timestamp_ms > get_unix_time_ms() + MAX_CLOCK_SKEW_MS {
+                tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
             }
         }
         Ok(Some(self.interceptor.edit_verdict(&block, executed.violation.is_none()).await))

@@ -21,6 +21,7 @@ use super::block::ConsensusContext;
 use super::blocks::{BlockId, BlockStore};
 use super::broadcast::Broadcaster;
 use super::convert::to_consensus_digest;
+use super::duplicates::DuplicateDetector;
 use super::leaders::Leaders;
 use crate::tasks::FailureSignal;
 
@@ -30,6 +31,7 @@ pub struct Automaton {
     pub leaders: Arc<Leaders>,
     pub blocks: Arc<BlockStore>,
     pub broadcaster: Broadcaster,
+    pub duplicates: Arc<DuplicateDetector>,
     pub failure: FailureSignal,
     /// The engine relays the first block of a term twice: when it is built, and with the vote.
     pub last_relayed: Option<BlockId>,
@@ -56,6 +58,7 @@ impl Automaton {
         let block = self.failure.check(self.application.build_block(context).await)??;
         let digest = to_consensus_digest(block.get_digest());
         tracing::debug!(view, timestamp_ms = block.header.timestamp_ms, "built a block");
+        self.duplicates.record_proposal(BlockId { view, digest: block.get_digest() });
         self.blocks.insert_block(view, Arc::new(block));
         Some(digest)
     }

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode, EncodeSize};
@@ -27,6 +27,7 @@ use tokio::task::spawn_blocking;
 use tovana_protocol::{Digest, decode, encode};
 
 use super::Block;
+use super::convert::to_address;
 use super::leaders::Leaders;
 use super::manifest::Manifest;
 use super::network::Sender;
@@ -41,6 +42,9 @@ const MAX_VIEWS_BEHIND: u64 = 10;
 const MAX_MESSAGES_PER_VIEW: u8 = 4;
 /// A batch took a shorter path than the manifest that names it, so it is rarely later.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(40);
+/// A batch that is this late was withheld, and not delayed by load.
+const REPORT_DELAY: Duration = Duration::from_millis(500);
+const MAX_REPORTED_BATCHES: usize = 256;
 /// The next request makes the leader send shards to all. So an operator that spreads a batch only
 /// to the leader cannot make it send the whole block to each of the others.
 const MAX_WHOLE_BLOCK_REPLIES: usize = 2;
@@ -59,6 +63,8 @@ enum Content {
     Manifest(Box<Manifest>),
     /// Asks the leader for the block of its manifest.
     Request,
+    /// Tells the leader which batches of its manifest never arrived.
+    MissingBatches(Vec<Digest>),
 }
 
 #[derive(Default)]
@@ -108,9 +114,11 @@ impl Broadcaster {
 
     pub async fn receive_messages(self, mut receiver: SubReceiver<PublicKey>) {
         while let Ok((peer, bytes)) = receiver.recv().await {
-            if let Ok(Message { view, content }) = decode(bytes.as_ref())
-                && self.admit(&peer, view)
-            {
+            let Ok(Message { view, content }) = decode(bytes.as_ref()) else { continue };
+            if let Content::MissingBatches(digests) = content {
+                // Its view has passed.
+                self.accept_report(&peer, &digests);
+            } else if self.admit(&peer, view) {
                 self.accept_content(peer, view, content);
             }
         }
@@ -131,7 +139,7 @@ impl Broadcaster {
             Content::Request => {
                 self.answer_request(peer, view);
             }
-            Content::Block(_) | Content::Manifest(_) => {}
+            Content::Block(_) | Content::Manifest(_) | Content::MissingBatches(_) => {}
         }
     }
 
@@ -169,9 +177,27 @@ impl Broadcaster {
         let batches = self.chain.mempool.batches.wait_for_batches(&manifest.batch_digests);
         let Ok(batches) = tokio::time::timeout(BATCH_TIMEOUT, batches).await else {
             self.chain.metrics.fetched_proposals.inc();
-            return self.send_content(Recipients::One(leader), view, Content::Request);
+            self.send_content(Recipients::One(leader.clone()), view, Content::Request);
+            return self.report_missing(leader, view, &manifest.batch_digests).await;
         };
         run_blocking(move || self.insert_block(view, manifest.rebuild_block(&batches))).await;
+    }
+
+    async fn report_missing(&self, leader: PublicKey, view: u64, digests: &[Digest]) {
+        tokio::time::sleep(REPORT_DELAY).await;
+        let mut missing = self.chain.mempool.batches.list_missing(digests);
+        missing.truncate(MAX_REPORTED_BATCHES);
+        if !missing.is_empty() {
+            self.send_content(Recipients::One(leader), view, Content::MissingBatches(missing));
+        }
+    }
+
+    fn accept_report(&self, voter: &PublicKey, digests: &[Digest]) {
+        let fault_count = (self.leaders.scheme.participants().len() - 1) / 3;
+        let (voter, now) = (to_address(voter), Instant::now());
+        for digest in digests.iter().take(MAX_REPORTED_BATCHES) {
+            self.chain.mempool.batches.report_missing(digest, voter, fault_count, now);
+        }
     }
 
     fn answer_request(&self, peer: PublicKey, view: u64) -> Option<()> {
@@ -216,7 +242,8 @@ impl Broadcaster {
 
     /// Returns the manifest's message, if sending it to all costs less than sending the block.
     fn encode_manifest(&self, view: u64, block: &Block) -> Option<Vec<u8>> {
-        let content = Content::Manifest(Box::new(Manifest::describe_block(block)?));
+        let may_name = |digest: &_| self.chain.mempool.batches.may_name(digest, Instant::now());
+        let content = Content::Manifest(Box::new(Manifest::describe_block(block, may_name)?));
         let message = encode(&Message { view, content });
         let shard_bytes = 3 * block.encode_size() / self.leaders.scheme.participants().len();
         let limit = shard_bytes.max(self.chain.tuning.min_coded_block_bytes);

@@ -15,6 +15,7 @@ use commonware_utils::ordered::Quorum;
 use tokio::time::{MissedTickBehavior, interval};
 use tovana_protocol::{decode, encode};
 
+use super::Operator;
 use super::leaders::Leaders;
 use super::network::Channel;
 use super::pacemaker::{HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
@@ -30,7 +31,7 @@ const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_LISTED_OBJECTIONS * size
 
 /// Exchanges objections, and fires the engine's timeout in each view of a term that is over.
 pub async fn enforce_deadlines(
-    chain: &Chain,
+    Operator { chain, participation, .. }: &Operator,
     leaders: &Leaders,
     speculation: &Speculation,
     (mut sender, mut receiver): Channel,
@@ -45,7 +46,11 @@ pub async fn enforce_deadlines(
             Ok((peer, bytes)) = receiver.recv() => drop(record_objections(leaders, &peer, bytes.as_ref())),
             Ok(()) = views.changed() => {}
             _ = check_timer.tick() => check_leader(chain, leaders, speculation),
-            _ = heartbeat_timer.tick() => sent_terms = None,
+            _ = heartbeat_timer.tick() => {
+                sent_terms = None;
+                leaders.set_sync_duration(participation.get_sync_duration());
+                chain.metrics.is_voting.set(participation.is_voting(chain).into());
+            }
         }
         // The view changes only under this lock, so the next leader's term cannot end by mistake.
         let pacemaker = leaders.pacemaker.lock();

@@ -25,7 +25,8 @@ use commonware_runtime::tokio::Context;
 use tokio::time::Instant;
 
 use super::activity::{Certificate, Vote};
-use super::clock::{EngineClock, EngineContext};
+use super::clock::EngineClock;
+use super::context::EngineContext;
 use super::journal::{JournalEntry, Sections};
 use super::session::TERM_LENGTH;
 use super::storage::{Storage, describe_failure};

@@ -109,6 +109,12 @@ impl Leaders {
         }
     }
 
+    pub fn set_sync_duration(&self, duration: Duration) {
+        let mut pacemaker = self.pacemaker.lock();
+        pacemaker.set_sync_duration(duration);
+        self.clock.set_slowdown(pacemaker.get_slowdown());
+    }
+
     /// Returns the next two leaders that are not skipped, without this operator.
     pub fn list_upcoming(&self) -> Vec<PublicKey> {
         let view = *self.current_view.borrow();

@@ -38,14 +38,14 @@ enum Part {
 }
 
 impl Manifest {
-    /// Returns `None` if no operation of the block is in a batch.
-    pub fn describe_block(block: &Block) -> Option<Self> {
+    /// Returns `None` if no operation of the block is in a batch that `may_name` accepts.
+    pub fn describe_block(block: &Block, may_name: impl Fn(&Digest) -> bool) -> Option<Self> {
         let mut positions = block.segments.iter().flat_map(|hashed| &hashed.batch_positions);
         positions.find(|position| position.is_some())?;
         let (mut batch_digests, mut indexes) = (Vec::new(), HashMap::new());
         let mut get_batch_index = |digest: Digest| {
             let add_digest = || {
-                batch_digests.push(digest);
+                batch_digests.push(may_name(&digest).then_some(digest)?);
                 u16::try_from(batch_digests.len() - 1).ok()
             };
             *indexes.entry(digest).or_insert_with(add_digest)
@@ -54,7 +54,12 @@ impl Manifest {
             .map(|hashed| describe_segment(hashed, &mut get_batch_index))
             .collect();
         let (header, epoch_height) = (block.header.clone(), block.epoch_height);
-        Some(Self { header, epoch_height, batch_digests, segments })
+        (!batch_digests.is_empty()).then_some(Self {
+            header,
+            epoch_height,
+            batch_digests,
+            segments,
+        })
     }
 
     /// Takes the batches of `batch_digests`. Returns `None` if a reference or the block is invalid.
@@ -158,7 +163,8 @@ mod tests {
         let header = Header::from_genesis(&TestNetwork::start().genesis);
         let block = Block::new(header, 5, segments).unwrap();
 
-        let (encoded, batches) = (encode(&Manifest::describe_block(&block).unwrap()), [batch]);
+        let (encoded, batches) =
+            (encode(&Manifest::describe_block(&block, |_| true).unwrap()), [batch]);
         let rebuild = |bytes: &[u8]| decode::<Manifest>(bytes).ok()?.rebuild_block(&batches);
         assert_eq!(rebuild(&encoded).unwrap().get_digest(), block.get_digest());
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);

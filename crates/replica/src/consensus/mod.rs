@@ -14,11 +14,14 @@ mod blocks;
 mod broadcast;
 mod certificates;
 mod clock;
+mod context;
 mod convert;
 mod deadlines;
 mod delivery;
+mod duplicates;
 mod gossip;
 pub mod guard;
+mod handshake;
 mod heads;
 mod interceptor;
 mod journal;
@@ -27,6 +30,7 @@ mod manifest;
 mod network;
 mod pacemaker;
 mod pacing;
+mod participation;
 mod session;
 mod shards;
 mod speculation;
@@ -34,23 +38,19 @@ mod storage;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use commonware_consensus::simplex;
 use commonware_runtime::tokio::{Config as RuntimeConfig, Context, Runner};
 use commonware_runtime::{Runner as _, Supervisor};
-use parking_lot::Mutex;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tovana_protocol::{Address, Committee, NetworkId, SecretKey, get_consensus_namespace};
 
-use self::activity::VoteLog;
 pub use self::block::{Block, MAX_BLOCK_BYTES};
 use self::convert::{to_private_key, to_public_key};
 pub use self::interceptor::Interceptor;
 pub use self::manifest::Manifest;
 use self::network::Network;
+pub use self::participation::Participation;
 pub use self::shards::{Coding, Commitment, ShardSets};
 use self::storage::{Storage, describe_failure};
 use crate::chain::Chain;
@@ -59,15 +59,6 @@ use crate::tasks::FailureSignal;
 use crate::{ConsensusConfig, Failure};
 
 type Scheme = simplex::scheme::ed25519::Scheme;
-
-/// What consensus shares with the tasks that stand in for it.
-#[derive(Default)]
-pub struct Participation {
-    is_voting: AtomicBool,
-    /// When consensus last delivered a block that was not far behind the chain.
-    last_delivery: Mutex<Option<Instant>>,
-    votes: VoteLog,
-}
 
 /// An operator's dependencies.
 pub struct Operator {
@@ -78,24 +69,6 @@ pub struct Operator {
     key: SecretKey,
     address: Address,
     interceptor: Arc<dyn Interceptor>,
-}
-
-impl Participation {
-    pub fn is_voting(&self) -> bool {
-        self.is_voting.load(Ordering::Relaxed)
-    }
-
-    pub fn is_stalled(&self, timeout: Duration) -> bool {
-        self.last_delivery.lock().is_none_or(|delivery| delivery.elapsed() >= timeout)
-    }
-
-    /// Returns once consensus has delivered nothing for `timeout`.
-    pub async fn wait_for_stall(&self, timeout: Duration) {
-        let get_deadline = || self.last_delivery.lock().map(|delivery| delivery + timeout);
-        while let Some(deadline) = get_deadline().filter(|deadline| *deadline > Instant::now()) {
-            tokio::time::sleep_until(deadline).await;
-        }
-    }
 }
 
 /// Runs until `cancellation`. Blocks the thread.
@@ -128,6 +101,7 @@ pub fn run_operator(
         if let Some(Err(failure)) = cancellation.run_until_cancelled(run).await {
             operator.failure.report(failure);
         }
+        operator.set_engine_running(false);
     });
 }
 
@@ -159,22 +133,21 @@ impl Operator {
                     guard::wait_until_safe(&context, self, &view, &scheme, &storage).await?;
                     is_cleared = true;
                 }
-                self.set_voting(true);
+                self.set_engine_running(true);
                 session::run_session(&context, self, &mut network, view, scheme, storage).await
             };
             tokio::select! {
                 biased;
-                _ = epoch_end => self.set_voting(false),
+                _ = epoch_end => self.set_engine_running(false),
                 result = participate => result?,
             }
         }
     }
 
-    fn set_voting(&self, is_voting: bool) {
-        tracing::info!(is_voting, epoch = self.chain.get_view().epoch, "consensus participation");
-        self.participation.is_voting.store(is_voting, Ordering::Relaxed);
-        *self.participation.last_delivery.lock() = is_voting.then(Instant::now);
-        self.chain.metrics.is_voting.set(is_voting.into());
+    fn set_engine_running(&self, is_running: bool) {
+        tracing::info!(is_running, epoch = self.chain.get_view().epoch, "consensus participation");
+        self.participation.set_engine_running(is_running);
+        self.chain.metrics.is_voting.set(0);
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_cryptography::ChaCha20Poly1305;
-use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::AddressableManager;
 use commonware_p2p::authenticated::lookup::{self, Oracle};
 use commonware_p2p::utils::mux::{self, MuxHandle, Muxer, SubReceiver, SubSender};
@@ -18,7 +18,10 @@ use commonware_utils::{NZU32, NZUsize};
 use tovana_protocol::{MAX_OPERATORS, get_consensus_namespace};
 
 use super::block::MAX_BLOCK_BYTES;
+use super::clock::EngineClock;
+use super::context::NetworkContext;
 use super::convert::{to_private_key, to_public_key};
+use super::handshake::SystemClockHandshake;
 use super::{Operator, gossip};
 use crate::Failure;
 
@@ -31,7 +34,7 @@ const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 4_096;
 /// long again as a partition lasted.
 pub const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub type Sender = lookup::Sender<PublicKey, Context>;
+pub type Sender = lookup::Sender<PublicKey, NetworkContext>;
 pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
 
 pub struct Network {
@@ -52,7 +55,8 @@ pub struct Channels {
 
 impl Network {
     pub fn start(context: Context, operator: &Arc<Operator>, listen_address: SocketAddr) -> Self {
-        let config = build_config(operator, listen_address);
+        let config = build_config(context.child("handshake"), operator, listen_address);
+        let context = NetworkContext::new(context, EngineClock::default(), ());
         let (mut network, oracle) = lookup::Network::new(context.child("network"), config);
         // Each mailbox holds one burst from every peer, so the burst size sets the memory use.
         let quota = Quota::per_second(NZU32!(512)).allow_burst(NZU32!(64));
@@ -89,9 +93,13 @@ impl Network {
     }
 }
 
-type Handshake = Cups<Sake<commonware_cryptography::ed25519::PrivateKey>, ChaCha20Poly1305>;
+type Handshake = Cups<SystemClockHandshake<Sake<PrivateKey>>, ChaCha20Poly1305>;
 
-fn build_config(operator: &Operator, listen_address: SocketAddr) -> lookup::Config<Handshake> {
+fn build_config(
+    context: Context,
+    operator: &Operator,
+    listen_address: SocketAddr,
+) -> lookup::Config<Handshake> {
     let handshake = Sake {
         signer: to_private_key(&operator.key),
         synchrony_bound: Duration::from_secs(10),
@@ -99,7 +107,10 @@ fn build_config(operator: &Operator, listen_address: SocketAddr) -> lookup::Conf
         version: sake::Version::V1,
     };
     let local = lookup::Config::local(
-        Cups::new(handshake, cups::Version::V1),
+        Cups::new(
+            SystemClockHandshake { inner: handshake, context: context.into() },
+            cups::Version::V1,
+        ),
         &get_consensus_namespace(&operator.chain.network_id),
         listen_address,
         NZUsize!(MAX_PEERS),

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Operator;
 use super::journal::{Journal, Record, Sections};
@@ -18,8 +19,13 @@ pub struct Storage {
 impl Storage {
     pub async fn open(operator: &Operator, directory: &Path, epoch: u64) -> Result<Self, Failure> {
         let sync_seconds = operator.chain.metrics.journal_sync_seconds.0.clone();
+        let participation = Arc::clone(&operator.participation);
+        let record_sync = move |duration: Duration| {
+            sync_seconds.observe(duration.as_secs_f64());
+            participation.record_sync(duration);
+        };
         let (path, failure) = (directory.to_owned(), operator.failure.clone());
-        let opened = run_blocking(move || Journal::open(&path, epoch, sync_seconds, failure)).await;
+        let opened = run_blocking(move || Journal::open(&path, epoch, record_sync, failure)).await;
         let (journal, records) = opened.map_err(describe_failure)?;
         let journal = Arc::new(journal);
         let sections = Arc::new(Sections::new(Arc::clone(&journal), &records));

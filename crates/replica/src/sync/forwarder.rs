@@ -46,7 +46,7 @@ async fn forward_to_peer(
 ) -> Result<(), RequestError> {
     let mut insertions = chain.mempool.watch_insertions();
     let mut is_first_request = true;
-    while !participation.is_voting() {
+    while !participation.is_engine_running() {
         let mut operations = chain.mempool.take_unsent();
         if is_first_request {
             let mut waiting = chain.mempool.list_owned();

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use commonware_codec::DecodeExt as _;
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender as _};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
@@ -10,7 +12,7 @@ use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::LeaseRenewal;
 use tovana_protocol::{Operation, Parameters, Segment, decode, encode, merkle};
-use tovana_replica::{Block, Interceptor};
+use tovana_replica::{Block, Failure, Interceptor};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::mock_operator::spawn_mock_operator;
@@ -37,6 +39,7 @@ async fn an_engine_learns_the_finalizations_that_arrive_only_over_http() {
         }
     })
     .await;
+    assert!(!cluster.get_replica(0).is_voting());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,4 +106,62 @@ async fn a_skipped_proposal_with_future_imports_retains_no_state() {
         past_views.push(Arc::downgrade(&views.borrow_and_update()));
     }
     wait_until(|| past_views.iter().all(|view| view.strong_count() == 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_stops_naming_the_batches_that_reach_only_itself() {
+    const ROUND_OPERATIONS: u64 = 200;
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    for index in 0..FAULTY_INDEX {
+        cluster.start_node(index).await;
+    }
+    let (queue, mut batches) = tokio::sync::mpsc::channel::<Vec<Vec<u8>>>(1);
+    let leader = PublicKey::decode(cluster.nodes[0].actor.get_address().0.to_vec()).unwrap();
+    spawn_mock_operator(&cluster, FAULTY_INDEX, async move |mut channels| {
+        while let Some(batch) = batches.recv().await {
+            let (sender, message) = (&mut channels[OPERATIONS_CHANNEL].0, encode(&(true, batch)));
+            while sender.send(Recipients::One(leader.clone()), message.clone(), false).is_empty() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
+    });
+    let sender = Actor::User(0).get_address();
+    let get_nonce = || cluster.get_replica(1).get_view().state.get_account(&sender).nonce;
+    // Returns whether the operations executed without a fetch by operator 1.
+    let run_round = async || {
+        let (first, fetched_count) = (get_nonce(), cluster.read_counter(1, "fetched_proposals"));
+        let nonces = first..first + ROUND_OPERATIONS;
+        let batch: Vec<_> =
+            nonces.clone().map(|it| encode(&cluster.sign_transfer(it, 1))).collect();
+        while get_nonce() < nonces.end {
+            queue.send(batch.clone()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        cluster.read_counter(1, "fetched_proposals") == fetched_count
+    };
+    wait_for(async { while run_round().await {} }).await;
+    wait_for(async { while !(run_round().await && run_round().await && run_round().await) {} })
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_is_current_or_voting_without_a_quorum() {
+    let mut cluster = Cluster::start().await;
+    wait_until(|| cluster.get_replica(0).is_voting() && cluster.get_replica(4).is_current()).await;
+    cluster.stop_node(2).await;
+    cluster.stop_node(3).await;
+    wait_until(|| !cluster.get_replica(0).is_voting() && !cluster.get_replica(4).is_current())
+        .await;
+    wait_until(|| cluster.read_metric(0, "is_voting") == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_two_copies_of_an_operator_stops() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    (cluster.tuning.block_interval_ms, cluster.tuning.idle_interval_ms) = (5, 10);
+    cluster.add_node(Actor::Operator(0));
+    cluster.start_all().await;
+    let failures = [0, 5].map(|index| Box::pin(cluster.get_replica(index).wait_for_failure()));
+    let (failure, ..) = wait_for(futures::future::select_all(failures)).await;
+    assert!(matches!(failure, Failure::DuplicateOperator { .. }), "{failure}");
 }

@@ -12,10 +12,8 @@ mod sections;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io};
-
-use prometheus_client::metrics::histogram::Histogram;
 
 use self::files::Files;
 pub use self::files::{Record, RecordKind};
@@ -25,6 +23,8 @@ use crate::tasks::FailureSignal;
 
 /// Past this, callers block until the disk catches up.
 const MAX_QUEUED_COMMANDS: usize = 1_024;
+const SLOW_SYNC_DURATION: Duration = Duration::from_millis(100);
+const SYNC_DURATION_PER_PAUSE: u32 = 16;
 const DIRECTORY_PREFIX: &str = "epoch-";
 
 /// What an action waits for. Actions run in the order of their submission.
@@ -55,14 +55,14 @@ impl Journal {
     pub fn open(
         directory: &Path,
         epoch: u64,
-        sync_seconds: Histogram,
+        record_sync: impl Fn(Duration) + Send + 'static,
         failure: FailureSignal,
     ) -> io::Result<(Self, Vec<Record>)> {
         let path = directory.join(format!("{DIRECTORY_PREFIX}{epoch}-journal-v1"));
         let (files, records) = Files::open(&path)?;
         let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
         let write = move || {
-            failure.check(execute_commands(files, &receiver, &sync_seconds).map_err(Into::into));
+            failure.check(execute_commands(files, &receiver, record_sync).map_err(Into::into));
         };
         let writer = std::thread::Builder::new().name("journal".to_owned()).spawn(write)?;
         Ok((Self { commands, writer: Some(writer) }, records))
@@ -98,7 +98,7 @@ impl Drop for Journal {
 fn execute_commands(
     mut files: Files,
     commands: &mpsc::Receiver<Command>,
-    sync_seconds: &Histogram,
+    record_sync: impl Fn(Duration),
 ) -> io::Result<()> {
     while let Ok(first) = commands.recv() {
         let mut waiting = Vec::new();
@@ -114,8 +114,13 @@ fn execute_commands(
         if !waiting.is_empty() {
             let start = Instant::now();
             files.sync()?;
-            sync_seconds.observe(start.elapsed().as_secs_f64());
+            let duration = start.elapsed();
+            record_sync(duration);
             waiting.into_iter().for_each(|action| action());
+            if duration >= SLOW_SYNC_DURATION {
+                // The votes that answer these would just miss the next sync, and wait for two.
+                std::thread::sleep(duration / SYNC_DURATION_PER_PAUSE);
+            }
         }
     }
     Ok(())
@@ -156,7 +161,7 @@ mod tests {
             commands.send(Command::Run(barrier, Box::new(observe))).unwrap();
         }
         drop(commands);
-        execute_commands(files, &receiver, &Histogram::new([])).unwrap();
+        execute_commands(files, &receiver, drop).unwrap();
         assert_eq!(Vec::from_iter(observations.try_iter()), [(0, 0), (1, 1), (2, 1)]);
     }
 }

@@ -23,8 +23,13 @@ impl Backoff {
         self.slowdown
     }
 
-    pub fn record_success(&mut self) {
+    /// `needed_slowdown` is the least with which the term would not have timed out.
+    pub fn record_success(&mut self, needed_slowdown: f64, now: Instant) {
         self.timeout_count = self.timeout_count.saturating_sub(1);
+        let halved = self.slowdown / 2;
+        if needed_slowdown.max(1.0) <= halved.into() && now >= self.last_change + HALVING_INTERVAL {
+            (self.slowdown, self.last_change) = (halved, now);
+        }
     }
 
     /// Returns whether the timeouts have doubled again. Faulty leaders that follow each other can
@@ -35,11 +40,5 @@ impl Backoff {
             (self.slowdown, self.last_change) = (MAX_SLOWDOWN.min(2 * self.slowdown), now);
         }
         self.timeout_count == 0 && self.slowdown > 2
-    }
-
-    pub fn record_finalization(&mut self, now: Instant) {
-        if self.slowdown > 1 && now >= self.last_change + HALVING_INTERVAL {
-            (self.slowdown, self.last_change) = (self.slowdown / 2, now);
-        }
     }
 }

@@ -7,7 +7,8 @@
 //! - **Suspension.** A leader whose term failed under load is skipped for some turns. See [`suspensions`].
 //! - **Heartbeats.** A leader that sends none is skipped without a timeout.
 //! - **Backoff.** When most terms time out, the timeouts are too short for the load or the network.
-//!   They double, and shrink again once blocks are final.
+//!   They double, and shrink again after a term that the shorter ones would have allowed. They
+//!   also follow this node's own disk, whose speed it knows before any term fails.
 
 mod backoff;
 mod heartbeats;
@@ -21,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use self::backoff::Backoff;
+use self::backoff::{Backoff, MAX_SLOWDOWN};
 pub use self::heartbeats::HEARTBEAT_INTERVAL;
 use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats};
 use self::suspensions::Suspensions;
@@ -31,9 +32,13 @@ pub const MAX_LISTED_OBJECTIONS: usize = 8;
 /// A term that fails longer than this after the last operations has harmed nobody.
 const LOAD_MEMORY: Duration = Duration::from_secs(3);
 const SAMPLE_COUNT: usize = 64;
-/// A leader may leave operations out if the median block holds this many, or the last one eight
-/// times as many: it is probably at its capacity.
+/// A leader may leave operations out if the median block holds this many: it is probably at its
+/// capacity.
 const BUSY_BLOCK_OPERATIONS: usize = 512;
+/// One such block may be the start of a burst, which the median does not show yet.
+const FULL_BLOCK_OPERATIONS: usize = 8 * BUSY_BLOCK_OPERATIONS;
+/// The proposal, the notarize vote and the finalize vote each wait for a sync.
+const SYNCS_PER_TIMEOUT: u32 = 3;
 /// For this many turns after one of its terms failed, this node does not rely on its predecessor.
 const DISTRUST_TURNS: u64 = 64;
 
@@ -62,7 +67,24 @@ struct Term {
     start: Instant,
     /// When its leader last certified operations, or else `start`.
     last_progress: Instant,
+    /// When a block last became final, or else `start`.
+    last_finalization: Instant,
+    max_finalization_interval: Duration,
     has_failed: bool,
+}
+
+impl Term {
+    fn new(index: u64, is_skipped: bool, start: Instant) -> Self {
+        Self {
+            index,
+            is_skipped,
+            start,
+            last_progress: start,
+            last_finalization: start,
+            max_finalization_interval: Duration::ZERO,
+            has_failed: false,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -83,6 +105,8 @@ pub struct Pacemaker {
     last_own_failure: Option<u64>,
     heartbeats: Heartbeats,
     backoff: Backoff,
+    /// The slowdown that this node's disk needs.
+    min_slowdown: u32,
 }
 
 impl Pacemaker {
@@ -96,13 +120,7 @@ impl Pacemaker {
         Self {
             own_index,
             base_timeout: operation_timeout / 2,
-            term: Term {
-                index: 0,
-                is_skipped: true,
-                start: now,
-                last_progress: now,
-                has_failed: false,
-            },
+            term: Term::new(0, true, now),
             objections: BTreeMap::new(),
             samples: vec![median; SAMPLE_COUNT].into(),
             median,
@@ -111,13 +129,19 @@ impl Pacemaker {
             last_own_failure: None,
             heartbeats: Heartbeats::new(leaders.len(), now),
             backoff: Backoff::new(now),
+            min_slowdown: 1,
             leaders,
         }
     }
 
     /// The factor by which all timeouts are longer than configured.
     pub fn get_slowdown(&self) -> u32 {
-        self.backoff.get_slowdown()
+        self.backoff.get_slowdown().max(self.min_slowdown)
+    }
+
+    pub fn set_sync_duration(&mut self, duration: Duration) {
+        let ratio = (SYNCS_PER_TIMEOUT * duration).div_duration_f64(self.base_timeout);
+        self.min_slowdown = (ratio.ceil() as u32).clamp(1, MAX_SLOWDOWN);
     }
 
     /// Whether the leader of `term` is suspended or offline.
@@ -139,11 +163,13 @@ impl Pacemaker {
         }
         if !self.term.has_failed {
             self.suspensions.record_success(self.term.index);
-            self.backoff.record_success();
+            let interval =
+                self.term.max_finalization_interval.max(now - self.term.last_finalization);
+            self.backoff.record_success(interval.div_duration_f64(2 * self.base_timeout), now);
         }
         self.objections.retain(|term, _| *term >= index);
         let is_skipped = self.should_skip(index);
-        self.term = Term { index, is_skipped, start: now, last_progress: now, has_failed: false };
+        self.term = Term::new(index, is_skipped, now);
     }
 
     pub fn record_operations(&mut self, term: u64, operation_count: usize, now: Instant) {
@@ -176,7 +202,7 @@ impl Pacemaker {
 
     pub fn detect_offline_operators(&mut self, now: Instant) {
         self.heartbeats.record_arrival(self.own_index, now);
-        self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.get_slowdown(), now);
+        self.heartbeats.detect_offline(HEARTBEAT_TIMEOUT * self.backoff.get_slowdown(), now);
     }
 
     pub fn record_own_objection(&mut self, term: u64) {
@@ -196,7 +222,8 @@ impl Pacemaker {
     }
 
     pub fn record_finalization(&mut self, now: Instant) {
-        self.backoff.record_finalization(now);
+        let interval = now - std::mem::replace(&mut self.term.last_finalization, now);
+        self.term.max_finalization_interval = self.term.max_finalization_interval.max(interval);
     }
 
     pub fn record_nullification(&mut self, term: u64, now: Instant) {
@@ -230,7 +257,10 @@ impl Pacemaker {
         }
         let timeout = self.base_timeout.max(3 * self.median.interval) * self.get_slowdown();
         let get_past = |quarters: u32| now.checked_sub(timeout * quarters / 4);
-        let is_late = get_past(4) >= Some(term.start) && !self.is_busy();
+        // A leader can pad its own blocks, so they excuse it only for as long as a busy term takes.
+        let grace_quarters = if self.is_last_block_full() { 16 } else { 4 };
+        let is_late = get_past(grace_quarters) >= Some(term.start)
+            && self.median.operation_count < BUSY_BLOCK_OPERATIONS;
         // An operation that several leaders have left out says nothing about this one.
         let unproposed_range = get_past(20).zip(get_past(7)).map(|(start, end)| start..end);
         Deadline {
@@ -252,9 +282,8 @@ impl Pacemaker {
                 .is_some_and(|objectors| objectors.contains(&self.own_index))
     }
 
-    fn is_busy(&self) -> bool {
-        let last_count = self.samples.back().map_or(0, |sample| sample.operation_count);
-        self.median.operation_count.max(last_count / 8) >= BUSY_BLOCK_OPERATIONS
+    fn is_last_block_full(&self) -> bool {
+        self.samples.back().is_some_and(|last| last.operation_count >= FULL_BLOCK_OPERATIONS)
     }
 
     fn find_median<T: Ord + Copy>(&self, read: impl Fn(&Sample) -> T) -> T {

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tovana_simulation::{Coverage, Random, run_schedules};
 
-use super::backoff::{HALVING_INTERVAL, MAX_SLOWDOWN};
+use super::backoff::HALVING_INTERVAL;
 use super::*;
 
 const OPERATION_TIMEOUT: Duration = Duration::from_millis(400);

@@ -1,4 +1,3 @@
-use super::backoff::{HALVING_INTERVAL, MAX_SLOWDOWN};
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_millis(200);
@@ -154,9 +153,38 @@ fn timeouts_grow_while_every_term_fails_and_shrink_afterwards() {
         assert!((1..=7).filter(|offset| fixture.pacemaker.should_skip(term + offset)).count() <= 3);
     }
     assert_eq!(fixture.pacemaker.get_slowdown(), MAX_SLOWDOWN);
-    for _ in 0..MAX_SLOWDOWN.ilog2() {
-        fixture.now += HALVING_INTERVAL;
-        fixture.pacemaker.record_finalization(fixture.now);
+    // A block every 3 s needs timeouts of more than 4 times 400 ms.
+    for (terms, interval, slowdown) in [(100..120, 15 * TIMEOUT, 8), (120..140, TIMEOUT, 1)] {
+        for term in terms {
+            fixture.enter_term(term);
+            for _ in 0..8 {
+                fixture.now += interval;
+                fixture.pacemaker.record_finalization(fixture.now);
+            }
+        }
+        assert_eq!(fixture.pacemaker.get_slowdown(), slowdown);
+    }
+}
+
+#[test]
+fn a_slow_disk_lengthens_the_deadlines_before_any_term_fails() {
+    let mut fixture = Fixture::new();
+    fixture.enter_term(1);
+    for (sync_ms, is_late) in [(1_000, false), (2_000, false), (5, true)] {
+        fixture.pacemaker.set_sync_duration(Duration::from_millis(sync_ms));
+        assert_eq!(fixture.check_after(Duration::from_secs(5)).waiting_limit.is_some(), is_late);
     }
     assert_eq!(fixture.pacemaker.get_slowdown(), 1);
+}
+
+#[test]
+fn a_leader_that_pads_its_own_blocks_is_excused_only_briefly() {
+    let mut fixture = Fixture::new();
+    fixture.certify_blocks(1, TIMEOUT / 10, 1);
+    fixture.enter_term(2);
+    for is_excused in [true, true, true, false] {
+        fixture.now += TIMEOUT;
+        fixture.pacemaker.record_operations(2, FULL_BLOCK_OPERATIONS, fixture.now);
+        assert_eq!(fixture.check_after(Duration::ZERO).unproposed_range.is_none(), is_excused);
+    }
 }

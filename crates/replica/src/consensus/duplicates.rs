@@ -1,0 +1,82 @@
+//! Detects a second process that votes with this operator's key.
+//!
+//! Two copies cast the same votes until they lead, and then propose different blocks. The first
+//! certificate of this operator's view can hold its signature only if it built that block. No other
+//! operator can fake that, so none can make an honest one stop.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+
+use super::blocks::BlockId;
+
+/// More than proposals run ahead of certificates, and than the engine keeps behind them.
+const MARGIN_VIEWS: u64 = 128;
+
+pub struct DuplicateDetector {
+    history: Mutex<History>,
+    detected_view: SetOnce<u64>,
+}
+
+struct History {
+    first_view: u64,
+    /// The blocks of this operator's views that this process has built, or seen certified.
+    blocks: BTreeSet<BlockId>,
+}
+
+impl DuplicateDetector {
+    /// `start_view` is the highest view that an earlier process is known to have reached.
+    pub fn new(start_view: u64) -> Self {
+        let history = History { first_view: start_view + MARGIN_VIEWS, blocks: BTreeSet::new() };
+        Self { history: history.into(), detected_view: SetOnce::new() }
+    }
+
+    pub fn record_proposal(&self, block: BlockId) {
+        self.history.lock().blocks.insert(block);
+    }
+
+    /// `block` is of a view that this operator leads.
+    pub fn record_certificate(&self, block: BlockId, has_own_signature: bool) {
+        let History { first_view, blocks } = &mut *self.history.lock();
+        if blocks.insert(block) && has_own_signature && block.view >= *first_view {
+            self.detected_view.set(block.view).ok();
+        }
+        *first_view = block.view.saturating_sub(MARGIN_VIEWS).max(*first_view);
+        blocks.retain(|block| block.view >= *first_view);
+    }
+
+    /// Returns the view in which another process signed with this operator's key.
+    pub async fn wait_for_duplicate(&self) -> u64 {
+        *self.detected_view.wait().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_protocol::Digest;
+
+    use super::*;
+
+    #[test]
+    fn only_a_signature_that_this_process_cannot_have_made_shows_a_duplicate() {
+        let detector = DuplicateDetector::new(1_000);
+        let build_id = |offset, byte| BlockId {
+            view: 999 + MARGIN_VIEWS + offset,
+            digest: Digest([byte; 32]),
+        };
+        detector.record_certificate(build_id(0, 0), true);
+        detector.record_proposal(build_id(1, 0));
+        detector.record_certificate(build_id(1, 0), true);
+        // The engine adds its vote to a block that a quorum certified without it.
+        detector.record_certificate(build_id(2, 0), false);
+        detector.record_certificate(build_id(2, 0), true);
+        detector.record_proposal(build_id(900, 0));
+        detector.record_certificate(build_id(900, 0), true);
+        detector.record_certificate(build_id(1, 0), true);
+        assert_eq!(detector.detected_view.get(), None);
+
+        detector.record_certificate(build_id(900, 1), true);
+        assert_eq!(detector.detected_view.get(), Some(&build_id(900, 1).view));
+    }
+}
