@@ -22,10 +22,7 @@ impl Chain {
         drop(self.writes.write().await);
         let head = self.log.find_last_header(self.log.get_settled_count()?, settled_height)?;
         let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
-        tracing::error!(
-            segment_count,
-            "the followed log is a fork of the settled one; rolling back"
-        );
+        tracing::warn!(segment_count, "rolling back to the settled log");
         let state = load_state(&self.snapshots, &self.load_genesis_state, segment_count).await?;
         let state = replay_log(&self.executor, state, segment_count).await?;
         self.run_write(move |chain| {
@@ -39,10 +36,23 @@ impl Chain {
             *chain.committee_changes.write() = changes;
             *chain.start.lock() = Instant::now();
             chain.publish_view(view);
+            chain.metrics.is_forked.set(0);
             chain.metrics.rollbacks.inc();
             Ok(())
         })
         .await
+    }
+
+    /// Whether the followed log can never settle.
+    pub fn is_forked(&self) -> bool {
+        self.metrics.is_forked.get() > 0
+    }
+
+    /// After a rollback, returns once the log has the settled segments again.
+    pub async fn wait_for_settled_log(&self) {
+        let position = self.settled_position.borrow().clone().filter(|_| self.has_rolled_back());
+        let segment_count = position.map_or(0, |position| position.log.get_leaf_count());
+        self.wait_for_view(|view| view.header.segment_count >= segment_count).await;
     }
 
     pub fn has_rolled_back(&self) -> bool {

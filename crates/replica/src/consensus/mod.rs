@@ -95,6 +95,8 @@ pub fn run_operator(
         drop(placeholder);
         let operator = Arc::new(operator);
         let run = async {
+            // The journal may hold a fork, which the engine would commit again.
+            operator.chain.wait_for_settled_log().await;
             let network = Network::start(context.child("p2p"), &operator, listen_address);
             operator.run_sessions(&context, network, directory).await
         };

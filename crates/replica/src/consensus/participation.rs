@@ -44,7 +44,9 @@ impl Participation {
 
     pub fn is_current(&self, chain: &Chain) -> bool {
         let view = chain.get_view();
-        chain.is_synced(&view) && view.get_age() <= self.get_max_age(&chain.tuning)
+        chain.is_synced(&view)
+            && !chain.is_forked()
+            && view.get_age() <= self.get_max_age(&chain.tuning)
     }
 
     /// An engine that is cut off still votes for the blocks that it gets over HTTP, so it must

@@ -154,6 +154,9 @@ fn check_availability(chain: &Chain, view: &View) -> Result<(), SubmitError> {
     if !chain.is_synced(view) {
         return Err(SubmitError::NotSynced);
     }
+    if chain.is_forked() {
+        return Err(SubmitError::ReceiptsSuspended("another log has settled".to_owned()));
+    }
     schedule::check_receipts_allowed(&view.state, &chain.genesis.parameters, &view.header)
         .map_err(|suspension| SubmitError::ReceiptsSuspended(suspension.to_string()))
 }

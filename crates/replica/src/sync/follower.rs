@@ -34,8 +34,9 @@ pub async fn follow_peers(
     peers: Peers,
     participation: Arc<Participation>,
 ) -> StoreError {
-    // A watcher trusts no quorum, so it executes everything itself.
+    // A watcher trusts no quorum, so it executes everything itself. So does a node that left a fork.
     if peers.is_operator()
+        && !chain.has_rolled_back()
         && let Err(error) = snapshot::jump_to_snapshot(&chain, &peers).await
     {
         return error;

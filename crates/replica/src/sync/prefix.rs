@@ -34,19 +34,29 @@ pub async fn check_prefix(
     prefix: LogId,
     log: LogId,
 ) -> Result<(), SyncError> {
-    let Some(start) = prefix.segment_count.checked_sub(1) else { return Ok(()) };
-    let actual = if prefix.segment_count >= log.segment_count {
-        log
-    } else {
-        let query = SegmentQuery { log_root: log.root, segment_count: log.segment_count, start };
-        let page: Vec<ProvedSegment> = peers.fetch_page(peer, SEGMENTS_PATH, &query).await?;
-        (page.first())
-            .and_then(|(segment, proof)| derive_prefix(log, segment.compute_digest(), proof))
-            .filter(|derived| derived.segment_count == prefix.segment_count)
-            .ok_or(SyncError::Unproved { log_root: log.root, index: start })?
+    let actual = match prefix.segment_count {
+        0 => return Ok(()),
+        count if count >= log.segment_count => log,
+        count => fetch_prefix(peers, peer, count, log).await?,
     };
     let fork = SyncError::Fork { log_root: log.root, segment_count: prefix.segment_count };
     (actual == prefix).then_some(()).ok_or(fork)
+}
+
+/// Returns the first `segment_count` segments of `log`, if `peer` follows that log.
+pub async fn fetch_prefix(
+    peers: &Peers,
+    peer: &Peer,
+    segment_count: u64,
+    log: LogId,
+) -> Result<LogId, SyncError> {
+    let start = segment_count.saturating_sub(1);
+    let query = SegmentQuery { log_root: log.root, segment_count: log.segment_count, start };
+    let page: Vec<ProvedSegment> = peers.fetch_page(peer, SEGMENTS_PATH, &query).await?;
+    (page.first())
+        .and_then(|(segment, proof)| derive_prefix(log, segment.compute_digest(), proof))
+        .filter(|derived| derived.segment_count == segment_count)
+        .ok_or(SyncError::Unproved { log_root: log.root, index: start })
 }
 
 /// Returns the prefix of `log` that ends with `leaf`. The left siblings cover its other leaves.

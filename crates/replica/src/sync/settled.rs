@@ -9,7 +9,7 @@ use tovana_protocol::{Header, Segment, SideHeight, merkle};
 
 use super::Peers;
 use super::download::SyncError;
-use super::prefix::{LogId, check_prefix};
+use super::prefix::{LogId, check_prefix, fetch_prefix};
 use crate::chain::Chain;
 use crate::consensus::MAX_BLOCK_BYTES;
 use crate::execution::ChainState;
@@ -25,8 +25,24 @@ pub fn get_settled_position(records: &tovana_state::Tree) -> LogPosition {
     first_pending.map_or_else(|| schedule::get_admitted_position(records), |record| record.start)
 }
 
-/// Returns the settled height, once the followed log provably conflicts with the settled one.
+/// Returns the settled height, once the followed log conflicts with the settled one and a peer
+/// follows the latter. Until then, a rollback would only lose data.
 pub async fn wait_for_fork(chain: &Arc<Chain>, peers: &Peers) -> Result<SideHeight, StoreError> {
+    let position = wait_for_conflict(chain, peers).await?;
+    let settled = LogId::from(&position.log);
+    tracing::error!(?settled, "the followed log is a fork of the settled one");
+    chain.metrics.is_forked.set(1);
+    loop {
+        for peer in peers.list_shuffled() {
+            if fetch_prefix(peers, &peer, settled.segment_count, settled).await.is_ok() {
+                return Ok(position.side_height);
+            }
+        }
+        tokio::time::sleep(PREFIX_CHECK_INTERVAL).await;
+    }
+}
+
+async fn wait_for_conflict(chain: &Arc<Chain>, peers: &Peers) -> Result<LogPosition, StoreError> {
     let mut positions = chain.settled_position.subscribe();
     loop {
         let (position, head) =
@@ -42,7 +58,7 @@ pub async fn wait_for_fork(chain: &Arc<Chain>, peers: &Peers) -> Result<SideHeig
         };
         if !has_root(&chain.log.get_extent()) {
             if proves_conflict(peers, &head, &position).await {
-                return Ok(position.side_height);
+                return Ok(position);
             }
             tokio::time::timeout(PREFIX_CHECK_INTERVAL, chain.log.wait_for_extent(has_root))
                 .await
@@ -50,7 +66,7 @@ pub async fn wait_for_fork(chain: &Arc<Chain>, peers: &Peers) -> Result<SideHeig
         } else if chain.run_write(move |chain| record_settled(chain, settled)).await? {
             positions.changed().await.ok();
         } else {
-            return Ok(position.side_height);
+            return Ok(position);
         }
     }
 }

@@ -6,6 +6,7 @@ use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::{
     FormatVersion, Header, Parameters, Segment, SideHeight, StateCommitment, encode, merkle,
 };
+use tovana_replica::SubmitError;
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::mock_peer::{MockPeer, certify_log};
@@ -151,4 +152,25 @@ async fn a_watcher_passes_over_certified_blocks_that_it_cannot_follow() {
     }
     peer.serve_commit(0, &certify_log(&cluster, &small, |_, _| {}), &small);
     wait_until(|| list_stored_segments(&cluster, 1) == small).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_leaves_its_own_fork_once_a_peer_follows_the_settled_log() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_node(0).await;
+    let receipts = cluster.execute_transfers(0, 1).await;
+    let (replica, log) = (cluster.get_replica(0), build_log(&cluster, &[7]));
+    settle_log(&cluster, 0, &log);
+    wait_until(|| cluster.read_metric(0, "is_forked") == 1).await;
+    let error = replica.submit(cluster.sign_transfer(1, 1)).await.unwrap_err();
+    assert!(matches!(error, SubmitError::ReceiptsSuspended(_)) && !replica.is_current());
+    cluster.assert_proved(0, &receipts).await;
+
+    let peer = MockPeer::start(&cluster, log.clone()).await;
+    wait_until(|| cluster.read_counter(0, "rollbacks") > 0).await;
+    // Long enough for the engine to resume from its journal.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    peer.serve_commit(0, &certify_log(&cluster, &log, |_, _| {}), &log);
+    wait_until(|| list_stored_segments(&cluster, 0) == log).await;
+    assert_eq!(cluster.read_counter(0, "rollbacks"), 1);
 }
