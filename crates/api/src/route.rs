@@ -2,7 +2,9 @@
 
 use std::marker::PhantomData;
 
-use tovana_protocol::{Address, Connector, Genesis, Operation, Receipt, SignedAction};
+use tovana_protocol::{
+    Address, CertifiedHeader, Connector, Genesis, Operation, Receipt, SideHeight, SignedAction,
+};
 
 use super::*;
 
@@ -72,6 +74,9 @@ routes! {
     /// Submits an operation, and answers once it is final. Submitting an executed operation
     /// again returns its receipt.
     SUBMIT_OPERATION: Post "/v1/operations" (Operation) -> Receipt;
+    /// Gives a watcher the certified header of a receipt, after the operators have vanished. The
+    /// watcher then settles that block and all before it. Returns the height of its log.
+    SUBMIT_CERTIFICATE: Post "/v1/certificates" (CertifiedHeader) -> SideHeight;
     /// Returns the receipt of an executed operation.
     GET_RECEIPT: Get "/v1/operations/{id}" (()) -> Receipt;
     /// Proves an executed operation against the newest certified state root.

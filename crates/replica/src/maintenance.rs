@@ -73,7 +73,10 @@ pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
             Ok(()) => chain.durable_header.send_replace(Some(header)),
             Err(error) => return error,
         };
-        tokio::time::sleep(MIN_SYNC_INTERVAL.max(SYNC_INTERVAL_PER_DURATION * start.elapsed()))
-            .await;
+        pause_after_sync(start).await;
     }
+}
+
+pub async fn pause_after_sync(start: Instant) {
+    tokio::time::sleep(MIN_SYNC_INTERVAL.max(SYNC_INTERVAL_PER_DURATION * start.elapsed())).await;
 }

@@ -66,7 +66,8 @@ impl Replica {
         let chain = Arc::clone(&self.chain);
         let finish = async {
             self.tasks.wait().await;
-            self.failure.check(run_blocking(move || chain.log.sync()).await);
+            let sync = move || chain.log.sync().and_then(|()| Ok(chain.proposals.save()?));
+            self.failure.check(run_blocking(sync).await);
         };
         // A write that waits for a failed compaction never returns.
         let give_up = async {

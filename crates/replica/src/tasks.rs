@@ -11,6 +11,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{Participation, run_operator};
+use crate::proposals::collect_proposals;
 use crate::sync::{self, Peers};
 use crate::{ConsensusConfig, Failure, StoreError, maintenance, mempool};
 
@@ -101,6 +102,8 @@ impl Tasks {
             tasks.spawn_thread("consensus", || {
                 run_operator(config, directory, shared, failure, cancellation);
             });
+        } else {
+            tasks.spawn("proposals", collect_proposals(chain(), peers()));
         }
     }
 }

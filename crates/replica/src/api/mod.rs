@@ -17,6 +17,7 @@ use tovana_protocol::{Genesis, MAX_OPERATION_BYTES};
 
 pub use self::accounts::LedgerWithoutQuorum;
 use crate::Replica;
+use crate::proposals::{PROPOSALS_PATH, stream_proposals};
 use crate::sync::build_sync_router;
 
 /// Returns the routes for clients, and those for other replicas.
@@ -40,6 +41,11 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::STREAM_PAYMENTS.path, get(accounts::stream_payments))
         .route(route::LIST_WITHDRAWALS.path, get(pending_withdrawals::list_withdrawals))
         .route(route::LIST_WATCHER_ACTIONS.path, watchers::build_route())
+        .route(
+            route::SUBMIT_CERTIFICATE.path,
+            post(operations::submit_certificate).layer(operation_limit),
+        )
+        .route(PROPOSALS_PATH, get(stream_proposals))
         .merge(build_sync_router())
         .with_state(replica)
 }

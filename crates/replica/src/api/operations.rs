@@ -13,11 +13,14 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tovana_api::batch::{BatchEvent, MAX_BATCH_OPERATIONS};
 use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{ApiError, ErrorCode, StateProof};
-use tovana_protocol::{Operation, OperationId, Receipt, decode};
+use tovana_protocol::{
+    CertifiedHeader, Header, Operation, OperationId, Receipt, SideHeight, decode,
+};
 
 use crate::chain::Chain;
 use crate::mempool::Submission;
 use crate::segment::Position;
+use crate::sync::{SyncError, commit_proposals};
 use crate::{Replica, SubmitError, run_blocking, run_unless_small};
 
 const MAX_INLINE_RECEIPTS: usize = 64;
@@ -101,6 +104,27 @@ fn encode_frames(
         frames.extend(BatchEvent::Refused(refused).encode_frame());
     }
     frames
+}
+
+pub async fn submit_certificate(
+    State(replica): State<Replica>,
+    Json(certified): Json<CertifiedHeader>,
+) -> ApiResult<SideHeight> {
+    let Header { height, epoch, log_root, segment_count, .. } = certified.header;
+    let view = replica.get_view();
+    if epoch == view.epoch && segment_count > view.header.segment_count {
+        commit_proposals(&replica.chain, certified).await.map_err(|error| match error {
+            SyncError::Store(error) => error.into(),
+            SyncError::Certificate(_) => ApiError::new(ErrorCode::InvalidSignature, error),
+            _ => ApiError::new(ErrorCode::Unavailable, error),
+        })?;
+    }
+    let head_height = replica.get_view().header.height;
+    let is_stored = run_blocking(move || replica.follows_log(log_root, segment_count)).await?;
+    let message = format!("this node lacks the block at height {height}, or one before it");
+    is_stored
+        .then_some(Json(head_height))
+        .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))
 }
 
 pub async fn get_receipt(

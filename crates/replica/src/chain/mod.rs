@@ -24,6 +24,7 @@ pub use self::snapshots::write_snapshots;
 use crate::execution::{Executor, HeadState};
 use crate::mempool::Mempool;
 use crate::metrics::Metrics;
+use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
 use crate::{Config, GenesisLoader, StoreError, Tuning, View, run_blocking};
@@ -46,6 +47,8 @@ pub struct Chain {
     pub mempool: Mempool,
     pub metrics: Metrics,
     pub snapshots: Snapshots,
+    pub proposal_feed: ProposalFeed,
+    pub proposals: ProposalPool,
     /// The number of segments that `index` covers.
     pub indexed_count: watch::Sender<u64>,
     /// The number of segments that readers of `index` wait for.
@@ -105,6 +108,8 @@ impl Chain {
             log,
             index,
             snapshots,
+            proposal_feed: ProposalFeed::default(),
+            proposals: ProposalPool::open(config.data_directory.join("proposals")),
             commit_lock: Mutex::default(),
         }))
     }

@@ -13,12 +13,12 @@ use commonware_cryptography::certificate::Signers;
 use commonware_cryptography::sha256;
 use commonware_utils::Participant;
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
 use tovana_protocol::Committee;
 
 use super::blocks::{BlockId, BlockStore};
 use super::convert::Finalization;
 use super::duplicates::DuplicateDetector;
+use super::finalizations::FinalizationGate;
 use super::guard::VoteReport;
 use super::journal::{Barrier, Journal};
 use super::leaders::Leaders;
@@ -43,7 +43,7 @@ struct Observations {
 #[derive(Clone)]
 pub struct ActivityRecorder {
     pub journal: Arc<Journal>,
-    pub finalizations: broadcast::Sender<Finalization>,
+    pub finalizations: Arc<FinalizationGate<Finalization>>,
     pub operator: Arc<Operator>,
     pub leaders: Arc<Leaders>,
     pub committee: Committee,
@@ -100,17 +100,21 @@ impl ActivityRecorder {
         let finalizations = self.finalizations.clone();
         self.journal.run_after(Barrier::Actions, move || {
             if let Certificate::Finalization(finalization) = &certificate {
-                finalizations.send(finalization.clone()).ok();
+                // The engine does not send a vote from before a restart again.
+                finalizations.release(finalization.view().get());
             }
             participation.votes.record_certificate(certificate);
         });
     }
 
+    fn has_own_vote(&self, signers: &Signers) -> bool {
+        signers.iter().any(|signer| signer.get() == self.own_index)
+    }
+
     fn check_signers(&self, proposal: &Proposal<sha256::Digest>, signers: &Signers) {
-        let is_own = |participant: Participant| participant.get() == self.own_index;
-        if is_own(self.leaders.elect(proposal.view())) {
+        if self.leaders.elect(proposal.view()).get() == self.own_index {
             let block = BlockId::new(proposal.view(), proposal.payload);
-            self.duplicates.record_certificate(block, signers.iter().any(is_own));
+            self.duplicates.record_certificate(block, self.has_own_vote(signers));
         }
     }
 
@@ -142,6 +146,8 @@ impl Reporter for ActivityRecorder {
             Activity::Finalization(value) => {
                 tracing::debug!(view = value.view().get(), "finalized a block");
                 self.check_signers(&value.proposal, &value.certificate.signers);
+                let has_own_vote = self.has_own_vote(&value.certificate.signers);
+                self.finalizations.submit(value.view().get(), has_own_vote, value.clone());
                 self.publish_certificate(Certificate::Finalization(value));
             }
             Activity::Nullification(value) => {

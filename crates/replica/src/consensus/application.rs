@@ -71,10 +71,11 @@ impl Application {
         let epoch_height = self.speculation.get_epoch_height(header.height);
         let Some(block) = Block::new(header, epoch_height, hashed) else { return Ok(None) };
         let mut executed = Executed::new(block.header.clone(), state);
-        (executed.segments, executed.parent_state) = (segments, Some(parent_state));
+        (executed.segments, executed.parent_state) = (segments, Some(parent_state.clone()));
         executed.parent_tree = Some(parent.state.tree.clone());
         self.speculation.insert(&block, executed);
-        Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)
+        let block = self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await;
+        Ok(block.inspect(|block| self.chain.proposal_feed.publish_block(block, parent_state)))
     }
 
     /// Paces blocks: operations wait for the pacer's interval, imports alone for twice that, and

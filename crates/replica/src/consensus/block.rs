@@ -83,6 +83,10 @@ impl Block {
         self.segments.iter().map(|hashed| hashed.operation_ids.len()).sum()
     }
 
+    pub(crate) fn get_hashed_segments(&self) -> &[Arc<HashedSegment>] {
+        &self.segments
+    }
+
     pub fn list_segments(&self) -> Vec<Segment> {
         self.segments.iter().map(|hashed| hashed.segment.clone()).collect()
     }

@@ -20,8 +20,6 @@ use crate::StoreError;
 use crate::execution::HeadState;
 use crate::store::{Commit, HeaderRecord};
 
-/// Older ones are dropped, because a later finalization covers them.
-pub const MAX_QUEUED_FINALIZATIONS: usize = 256;
 /// The views below the head whose blocks are kept for peers that are slightly behind.
 pub const RETAINED_VIEWS: u64 = 48;
 /// Consensus is keeping up if it finalizes views that are at most this far behind the chain.

@@ -169,3 +169,33 @@ fn verify_own_vote(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<Vote> {
     };
     (is_valid && signer == scheme.me()?.index() && vote.epoch().get() == epoch).then_some(vote)
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_consensus::simplex::types::Nullify;
+    use commonware_consensus::types::{Epoch, Round};
+    use commonware_cryptography::sha256;
+    use tovana_protocol::{NetworkId, SecretKey};
+
+    use super::super::build_scheme;
+    use super::*;
+
+    #[test]
+    fn only_an_own_open_vote_that_the_journal_lacks_bars_a_resumption() {
+        let keys = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
+        let committee = keys.iter().map(SecretKey::get_address).collect();
+        let [own, other] =
+            keys.map(|key| build_scheme(&NetworkId([0; 32]), &committee, &key).unwrap());
+        let round = Round::new(Epoch::new(3), ConsensusView::new(9));
+        let sign = |scheme| Nullify::sign::<sha256::Digest>(scheme, round).unwrap();
+        let verify =
+            |signer, epoch| verify_own_vote(&own, epoch, &Vote::Nullify(sign(signer)).encode());
+        assert!(verify(&other, 3).is_none() && verify(&own, 2).is_none());
+
+        let evidence =
+            Evidence { highest_view: round.view(), own_votes: vec![verify(&own, 3).unwrap()] };
+        assert!(!evidence.is_known_to(&[], 8));
+        assert!(evidence.is_known_to(&[], 9));
+        assert!(evidence.is_known_to(&[JournalEntry::Nullify(sign(&own))], 8));
+    }
+}

@@ -19,6 +19,7 @@ mod convert;
 mod deadlines;
 mod delivery;
 mod duplicates;
+mod finalizations;
 mod gossip;
 pub mod guard;
 mod handshake;

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tovana_protocol::{Header, SideHeight};
+use tovana_protocol::{CertifiedHeader, Header, SideHeight};
+use tovana_signatures::verify_certificates;
 
 use super::download::{SyncError, verify_response};
 use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
@@ -55,6 +56,27 @@ pub async fn follow_peers(
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+/// Commits the stored proposals up to the block of `certified`, if the node has all of them.
+pub async fn commit_proposals(
+    chain: &Arc<Chain>,
+    certified: CertifiedHeader,
+) -> Result<(), SyncError> {
+    let _exclusive = chain.proposals.commit_lock.lock().await;
+    let (view, reader) = (chain.get_view(), Arc::clone(chain));
+    let (cursor, committee) = (view.get_cursor(), view.committee.clone());
+    let segment_count = view.header.segment_count;
+    let assemble = move || {
+        verify_certificates([&certified], &reader.network_id, &committee)
+            .map(|()| reader.proposals.assemble_commit(certified, segment_count))
+    };
+    let Some((record, segments)) = run_blocking(assemble).await? else { return Ok(()) };
+    let response = vec![EncodedCommit { record, segments }];
+    let (commits, _) = verify_response(chain.network_id, cursor, response).await?;
+    let head = execute_commits(chain, view.get_chain_state(), &commits).await?;
+    chain.commit(view.header.height, None, commits, head).await?;
+    Ok(())
 }
 
 /// Begins with `peer`, and returns at the first error, empty response or end of an epoch.

@@ -18,7 +18,8 @@ mod snapshot;
 use std::time::Duration;
 
 pub use self::backfill::fill_gaps;
-pub use self::follower::follow_peers;
+pub use self::download::SyncError;
+pub use self::follower::{commit_proposals, follow_peers};
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
 pub use self::server::{build_segment_router, build_sync_router};

@@ -127,6 +127,11 @@ impl Peers {
         futures::future::join_all(requests).await.into_iter().flatten().collect()
     }
 
+    /// Opens a response that does not end.
+    pub async fn subscribe(&self, peer: &Peer, path: &str) -> reqwest::Result<reqwest::Response> {
+        self.client.get(build_url(peer, path)).send().await?.error_for_status()
+    }
+
     /// Hands operations to `peer`, without waiting for their receipts.
     pub async fn submit_batch(&self, peer: &Peer, batch: Vec<u8>) -> Result<(), RequestError> {
         let request = self.client.post(build_url(peer, SUBMIT_BATCH_PATH)).body(batch);

@@ -1,14 +1,18 @@
-//! An outage that outlasts the limit on the lag of imports.
+//! Outages of every operator.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::body::Body;
+use axum::routing::get;
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
+use tovana_api::route;
 use tovana_protocol::{Operation, Parameters};
 use tovana_replica::{Block, Interceptor};
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::{Cluster, wait_for, wait_until};
 
 /// Proposes no operation, and never finishes its verdict on a block that has one, or on its
 /// descendants.
@@ -57,4 +61,62 @@ async fn a_block_that_half_had_certified_is_final_after_a_long_outage() {
     cluster.start_all().await;
     let receipts = cluster.execute_transfers(2, 1).await;
     cluster.assert_proved(4, &receipts).await;
+}
+
+/// Forwards only the proposals of the node at `url`. Returns its own URL.
+async fn start_proposal_proxy(url: &str, subscriptions: Arc<Semaphore>) -> String {
+    const PATH: &str = "/v1/sync/proposals";
+    let url = format!("{url}{PATH}");
+    let forward = async move || {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let Ok(response) = client.get(url).send().await else { return Body::empty() };
+        subscriptions.add_permits(1);
+        Body::from_stream(response.bytes_stream())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().route(PATH, get(forward))).into_future());
+    own_url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served() {
+    const WATCHER: usize = 4;
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    for index in 0..WATCHER {
+        cluster.start_node(index).await;
+    }
+    let (mut proxies, subscriptions) =
+        (cluster.peers.borrow().clone(), Arc::new(Semaphore::new(0)));
+    for peer in &mut proxies {
+        peer.url = start_proposal_proxy(&peer.url, Arc::clone(&subscriptions)).await;
+    }
+    let _directory = std::mem::replace(&mut cluster.peers, watch::Sender::new(proxies));
+    cluster.start_node(WATCHER).await;
+    wait_for(subscriptions.acquire_many(4)).await.unwrap().forget();
+    let mut receipts = Vec::new();
+    for _ in 0..20 {
+        receipts.extend(cluster.execute_transfers(0, 3).await);
+    }
+    for index in 0..WATCHER {
+        cluster.stop_node(index).await;
+    }
+    wait_until(|| cluster.get_directory(WATCHER).join("proposals").exists()).await;
+    cluster.stop_node(WATCHER).await;
+    cluster.start_node(WATCHER).await;
+    let (client, watcher) = (cluster.build_client([WATCHER]), cluster.get_replica(WATCHER));
+    let submit =
+        async |header| client.get_nodes()[0].call(&route::SUBMIT_CERTIFICATE, &[], header).await;
+
+    let last = &receipts[receipts.len() - 1].certified_header;
+    let mut forged = last.clone();
+    forged.certificate.votes[0].1.0[0] ^= 1;
+    submit(&forged).await.unwrap_err();
+    assert_eq!(watcher.get_view().header.segment_count, 0);
+    for header in [&receipts[9].certified_header, last, &receipts[0].certified_header] {
+        submit(header).await.unwrap();
+    }
+    for receipt in &receipts {
+        assert!(watcher.get_receipt(receipt.operation.compute_id()).await.unwrap().is_some());
+    }
 }

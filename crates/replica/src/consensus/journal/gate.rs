@@ -68,3 +68,27 @@ impl CheckedSender for AddressedSender<'_> {
         Unreliable::new(Feedback::Ok)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_p2p::Sender as _;
+
+    use super::super::{Record, RecordKind};
+    use super::*;
+
+    #[test]
+    fn a_vote_leaves_only_after_its_record_is_in_the_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().to_owned();
+        let open = move || Journal::open(&path, 0, drop, Default::default()).unwrap();
+        let journal = Arc::new(open().0);
+        let (observer, observations) = std::sync::mpsc::channel();
+        let transmit = move |_, _, _| observer.send(open().1).unwrap();
+        let mut sender = GatedSender::new(&journal, Barrier::Records, transmit);
+
+        let record = Record { kind: RecordKind::Section, view: 1, payload: vec![1].into() };
+        journal.append(record.clone());
+        sender.send(Recipients::All, vec![1], true);
+        assert_eq!(observations.recv().unwrap(), [record]);
+    }
+}
