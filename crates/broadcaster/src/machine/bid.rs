@@ -69,7 +69,7 @@ impl Bid {
     /// Except for a move, a bid rises only after a whole block has paid as much. A lost upload or a
     /// conflict costs an attacker little, and so raises nothing.
     fn compute_next_rate(&self, rate: u64, class: Class, market: &Market) -> u64 {
-        let is_outbid = market.clearing_rate >= Some(rate);
+        let is_outbid = market.has_outbid(rate);
         let (doubled, median_rate) =
             (rate.saturating_mul(2).max(1), round_up(market.get_median_rate()));
         let waits_in_tie = market.clearing_rate == Some(rate)

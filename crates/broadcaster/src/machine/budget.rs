@@ -65,7 +65,10 @@ impl FeeMachine {
             offered_value,
             offered_fees,
             min_reserve: self.min_reserve,
-            fixed_reserve: self.min_reserve.min(self.wallet.peak_total / 2),
+            fixed_reserve: match self.wallet.peak_total {
+                total if total < self.min_reserve => total / 2,
+                _ => self.min_reserve,
+            },
             pending_reserves: ByClass::from_fn(|class| {
                 self.count_pending_slots(class).saturating_mul(slot_reserve)
             }),

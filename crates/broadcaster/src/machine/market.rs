@@ -32,6 +32,11 @@ impl Market {
         self.median_rates.iter().copied().min().unwrap_or(0)
     }
 
+    /// Whether the last block had no room for a package at `rate`.
+    pub fn has_outbid(&self, rate: u64) -> bool {
+        self.clearing_rate >= Some(rate)
+    }
+
     pub fn record_block(&mut self, tip: &Tip, is_own: impl Fn(&Txid, &Transaction) -> bool) {
         let slot_count = tip.block.txids.len().saturating_sub(1);
         let fees = tip.fees.as_deref().filter(|fees| fees.len() == slot_count);
@@ -40,12 +45,21 @@ impl Market {
         self.clearing_rate = (slot_count > CLEARING_INDEX)
             .then(|| rates.get(CLEARING_INDEX).copied().unwrap_or(u64::MAX));
 
-        // The node's own bids are no evidence of demand, so a block that they dominate says nothing.
         let transactions = tip.block.list_transactions().skip(1).zip(rates);
-        let mut others =
-            transactions.filter(|((txid, _, transaction), _)| !is_own(txid, transaction));
-        let median_rate = others.nth(MEDIAN_SLOT_COUNT - 1).map(|(_, rate)| rate);
-        self.median_rates.extend(if tip.needs_fees() { median_rate } else { Some(0) });
+        let others = transactions.filter(|((txid, _, transaction), _)| !is_own(txid, transaction));
+        let other_rates: Vec<_> = others.map(|(_, rate)| rate).collect();
+        let previous_rate = self.get_median_rate();
+        self.median_rates.push_back(match other_rates.get(MEDIAN_SLOT_COUNT - 1) {
+            Some(rate) => *rate,
+            None if !tip.needs_fees() => 0,
+            None if fees.is_none() => previous_rate,
+            // The node's own bids are no evidence of demand. The few other slots are cheap to buy, so
+            // they can only keep the estimate from falling.
+            None => {
+                let lowest_rate = other_rates.last().copied().min(self.clearing_rate).unwrap_or(0);
+                lowest_rate.clamp(previous_rate / 2, previous_rate)
+            }
+        });
         if self.median_rates.len() > MAX_SAMPLE_COUNT {
             self.median_rates.pop_front();
         }

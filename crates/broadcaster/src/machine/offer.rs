@@ -32,19 +32,38 @@ pub(super) enum Upload {
 pub(super) struct Payment {
     pub transaction: Transaction,
     pub txid: Txid,
-    pub rate: u64,
+
     pub fee: u64,
     /// What it pays out besides the fee.
     pub value: u64,
 }
 
-/// Members only ever leave it, so that its next payment replaces the last one and no other.
+/// The lowest has the first choice of coins.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    is_priced_out: bool,
+    class: Class,
+    /// Among moves, a lease or a demand has more time than a game does.
+    is_post: bool,
+}
+
+impl From<Class> for Rank {
+    fn from(class: Class) -> Self {
+        Self { is_priced_out: false, class, is_post: false }
+    }
+}
+
+/// It lasts from block to block, so that its next payment replaces the last one and no other.
 pub(super) struct Offer {
     pub class: Class,
+    /// Whether its cap is below the market, so that its coins are better used by any other offer.
+    pub is_priced_out: bool,
     /// Never empty.
     pub members: Vec<JobId>,
     /// The tip for which it was planned.
     pub height: BaseHeight,
+    /// The size of its package. The base ledger counts the ancestors that other offers pay for too.
+    pub slot_count: u64,
     pub coins: Vec<Coin>,
     pub payment: Option<Payment>,
     /// Whether it needed a payment for which the wallet had no coins.
@@ -60,8 +79,10 @@ impl Offer {
     pub fn new(class: Class, member: JobId, height: BaseHeight) -> Self {
         Self {
             class,
+            is_priced_out: false,
             members: vec![member],
             height,
+            slot_count: 1,
             coins: Vec::new(),
             payment: None,
             is_unfunded: false,
@@ -71,12 +92,16 @@ impl Offer {
         }
     }
 
-    pub fn is_post(&self) -> bool {
-        !matches!(self.members[0], JobId::Broadcast(_))
+    pub fn get_rank(&self) -> Rank {
+        Rank {
+            is_priced_out: self.is_priced_out,
+            class: self.class,
+            is_post: self.is_post() && self.class == Class::Move,
+        }
     }
 
-    pub fn count_slots(&self) -> u64 {
-        self.members.len() as u64 + u64::from(!self.is_post())
+    pub fn is_post(&self) -> bool {
+        !matches!(self.members[0], JobId::Broadcast(_))
     }
 
     pub fn retry_failed_upload(&mut self) {
@@ -102,14 +127,24 @@ impl Offer {
         }
     }
 
+    pub fn get_paid_rate(&self) -> Option<u64> {
+        self.payment.as_ref().map(|payment| payment.fee / self.slot_count)
+    }
+
     /// Returns the highest bid among its members.
     pub fn get_rate(&self, queue: &Queue) -> Option<u64> {
         self.members.iter().filter_map(|id| queue.get_job(*id)?.bid.rate).max()
     }
 
+    pub fn sum_fee_caps(&self, queue: &Queue) -> u64 {
+        let max_rates =
+            self.members.iter().filter_map(|id| Some(queue.get_job(*id)?.terms.max_rate));
+        max_rates.fold(0, u64::saturating_add).saturating_mul(if self.is_post() { 1 } else { 2 })
+    }
+
     /// Returns what its coins must cover at `rate`, or `None` if it has no anchor to pay through.
     pub fn compute_deficit(&self, queue: &Queue, rate: u64) -> Option<Amount> {
-        let fee = rate.saturating_mul(self.count_slots());
+        let fee = rate.saturating_mul(self.slot_count);
         if let Some(job) = queue.get_post(self.members[0]) {
             return Some(Amount::from_sat(job.value.saturating_add(fee)));
         }
@@ -126,7 +161,7 @@ impl Offer {
         rate: u64,
         change_count: u64,
     ) -> Payment {
-        let fee = rate.saturating_mul(self.count_slots());
+        let fee = rate.saturating_mul(self.slot_count);
         let (draft, anchor_keys) = self.build_draft(queue, fee);
         let mut funded = draft.sign(key, &self.coins, change_count);
         for (input_index, anchor_key) in anchor_keys.iter().enumerate() {
@@ -138,20 +173,23 @@ impl Offer {
         Payment {
             txid: funded.transaction.compute_txid(),
             transaction: funded.transaction,
-            rate,
             fee,
             value,
         }
     }
 
-    /// Returns its members, their ancestors in `ready`, and its payment, parents first.
-    pub fn list_transactions(&self, queue: &Queue, ready: &BTreeSet<JobId>) -> Vec<Transaction> {
+    /// Returns its broadcasts and their ancestors in `ready`, parents first.
+    pub fn list_broadcasts<'a>(
+        &self,
+        queue: &'a Queue,
+        ready: &BTreeSet<JobId>,
+    ) -> Vec<&'a Transaction> {
         let (mut transactions, mut visited) = (Vec::new(), BTreeSet::new());
         let mut stack: Vec<_> = self.list_parents().rev().map(|txid| (txid, false)).collect();
         while let Some((txid, are_ancestors_listed)) = stack.pop() {
             let Some(broadcast) = queue.get_broadcast(txid) else { continue };
             if are_ancestors_listed {
-                transactions.push(broadcast.transaction.clone());
+                transactions.push(&broadcast.transaction);
             } else if ready.contains(&JobId::Broadcast(txid)) && visited.insert(txid) {
                 stack.push((txid, true));
                 stack.extend(
@@ -163,7 +201,7 @@ impl Offer {
                 );
             }
         }
-        transactions.extend(self.payment.as_ref().map(|payment| payment.transaction.clone()));
+
         transactions
     }
 

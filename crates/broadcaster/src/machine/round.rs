@@ -181,6 +181,9 @@ impl FeeMachine {
         // While the coins last, each move has its own child, so that no opponent delays another game.
         let move_count = jobs.iter().filter(|((class, _), _)| *class == Class::Move).count();
         let (_, coin_count) = self.build_coin_pool().count_usable_coins(Class::Move);
+        if coin_count == 0 {
+            jobs.retain(|((class, _), id)| *class != Class::Move || !self.join_fee_child(*id));
+        }
         let moves_per_child = move_count.div_ceil(coin_count.max(1)).min(MAX_PARENTS_PER_CHILD);
         for equal_bids in jobs.chunk_by(|left, right| left.0 == right.0) {
             let (class, _) = equal_bids[0].0;
@@ -193,31 +196,57 @@ impl FeeMachine {
         }
     }
 
+    /// Adds a move to the fee child of another one, which it replaces at a higher rate.
+    fn join_fee_child(&mut self, id: JobId) -> bool {
+        let offer = self.offers.iter_mut().find(|offer| {
+            offer.get_rank() == Class::Move.into()
+                && offer.members.len() < MAX_PARENTS_PER_CHILD
+                && !offer.coins.is_empty()
+                && offer
+                    .members
+                    .iter()
+                    .all(|member| self.ready.iter().any(|ready| ready.id == *member))
+        });
+        let Some(offer) = offer else { return false };
+        offer.members.push(id);
+        let rate = offer.get_rate(&self.queue).max(offer.get_paid_rate().map(step_up));
+        self.queue.update_bids(&offer.members, |bid| bid.rate = rate);
+        (offer.payment, offer.upload) = (None, Upload::Due);
+        true
+    }
+
     fn send_offers(&mut self, ready: &BTreeSet<JobId>) {
         let is_due =
             |offer: &Offer| offer.upload == Upload::Due && ready.contains(&offer.members[0]);
         if !self.offers.iter().any(is_due) {
             return;
         }
+        for offer in &mut self.offers {
+            let job = self.queue.get_job(offer.members[0]);
+            offer.is_priced_out = job.is_some_and(|job| self.market.has_outbid(job.terms.max_rate));
+        }
         let (mut budget, mut pool) = (self.compute_budget(), self.build_coin_pool());
         let mut offers = std::mem::take(&mut self.offers);
-        offers.sort_by_key(|offer| offer.class);
+        offers.sort_by_key(Offer::get_rank);
         let active_count = offers.iter().filter(|offer| ready.contains(&offer.members[0])).count();
         let target_count = (MIN_COIN_COUNT + 2 * active_count).min(MAX_UNMERGED_COIN_COUNT * 3 / 4);
         let mut missing_coin_count =
             target_count.saturating_sub(pool.count_usable_coins(Class::Move).0) as u64;
 
         for offer in offers.iter_mut().filter(|offer| is_due(offer)) {
-            let class = offer.class;
+            let (class, rank) = (offer.class, offer.get_rank());
             // A post keeps its coins until another spend confirms, so that its versions conflict.
-            if offer.is_post() && offer.coins.iter().any(|coin| pool.is_preempted(coin, class)) {
+            if offer.is_post() && offer.coins.iter().any(|coin| pool.is_preempted(coin, rank)) {
                 continue;
             }
             if let Some(payment) = &offer.payment {
                 budget.offered_value -= payment.value;
                 budget.offered_fees[class] -= payment.fee;
             }
-            offer.retain_coins(|coin| !pool.is_preempted(coin, class));
+            offer.retain_coins(|coin| !pool.is_preempted(coin, rank));
+            let mut transactions: Vec<_> =
+                offer.list_broadcasts(&self.queue, ready).into_iter().cloned().collect();
+            offer.slot_count = transactions.len() as u64 + 1;
             let split_count = missing_coin_count.min(if offer.is_post() { 1 } else { 3 });
             let is_funded = self.fund_offer(offer, &budget, &pool, 1 + split_count);
             pool.hold_coins(offer);
@@ -228,10 +257,12 @@ impl FeeMachine {
             }
             offer.is_unfunded = !is_funded && offer.coins.is_empty();
             // A bid rises only from what was really offered.
-            let paid_rate = offer.payment.as_ref().map(|payment| payment.rate);
+
             let fee = offer.payment.as_ref().map_or(0, |payment| payment.fee);
-            let (rate, fee_share) =
-                (paid_rate.or(is_funded.then_some(0)), fee / offer.members.len() as u64);
+            let (rate, fee_share) = (
+                offer.get_paid_rate().or(is_funded.then_some(0)),
+                fee / offer.members.len() as u64,
+            );
             self.queue
                 .update_bids(&offer.members, |bid| (bid.rate, bid.fee_share) = (rate, fee_share));
             if offer.is_post() && offer.payment.is_none() {
@@ -239,8 +270,8 @@ impl FeeMachine {
             }
             // Without a fee child, the parents still confirm in a block that has room.
             self.package_count += 1;
-            let (id, transactions) =
-                (PackageId(self.package_count), offer.list_transactions(&self.queue, ready));
+            let id = PackageId(self.package_count);
+            transactions.extend(offer.payment.as_ref().map(|payment| payment.transaction.clone()));
             offer.upload = Upload::InFlight(id);
             self.output.actions.push(Action::Send(Package { id, class, transactions }));
         }
@@ -262,12 +293,10 @@ impl FeeMachine {
             return false;
         }
         let Some(bid_rate) = offer.get_rate(&self.queue) else { return false };
-        let caps =
-            offer.members.iter().filter_map(|id| Some(self.queue.get_job(*id)?.terms.max_rate));
-        let max_rate =
-            caps.fold((budget.get_share(offer.class) - value) / offer.count_slots(), u64::min);
+        let max_fee = offer.sum_fee_caps(&self.queue).min(budget.get_share(offer.class) - value);
+        let max_rate = max_fee / offer.slot_count;
         let mut rate = bid_rate.min(max_rate);
-        if offer.payment.as_ref().is_some_and(|payment| payment.rate >= rate) {
+        if offer.get_paid_rate() >= Some(rate) {
             return true;
         }
         if rate == 0 && !offer.is_post() {

@@ -60,7 +60,7 @@ impl FeeMachine {
                         break;
                     }
                     if let Some(job) = queue.get_job(id)
-                        && is_priced_out == (self.market.clearing_rate >= Some(job.terms.max_rate))
+                        && is_priced_out == self.market.has_outbid(job.terms.max_rate)
                     {
                         scanner.visit_job(id, &job.terms, 0);
                     }

@@ -11,14 +11,14 @@ use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_coins};
 use tovana_protocol::BaseHeight;
 
 use super::FeeMachine;
-use super::offer::Offer;
+use super::offer::{Offer, Rank};
 use super::queue::JobId;
 use crate::Class;
 
 /// The transaction that spends a coin, or is about to.
 #[derive(Clone, Copy)]
 struct Holder {
-    class: Class,
+    rank: Rank,
     rate: u64,
     /// Whether its txid is fixed, so that it cannot be funded again.
     is_fixed: bool,
@@ -26,7 +26,8 @@ struct Holder {
 
 impl Holder {
     fn yields_to(self, offer: &Offer) -> bool {
-        offer.class < self.class && (!self.is_fixed || offer.class.is_dispute() && !offer.is_post())
+        offer.get_rank() < self.rank
+            && (!self.is_fixed || offer.class.is_dispute() && !offer.is_post())
     }
 }
 
@@ -44,14 +45,14 @@ impl FeeMachine {
             let spender = self.queue.find_spender(outpoint);
             if let Some(job) = spender.and_then(|txid| self.queue.get_job(JobId::Broadcast(txid))) {
                 return Some(Holder {
-                    class: job.terms.class,
+                    rank: job.terms.class.into(),
                     rate: job.bid.rate.unwrap_or(0),
                     is_fixed: true,
                 });
             }
             let is_fixed = self.reserved.contains_key(&outpoint);
             (is_fixed || self.wallet.contested.contains(&outpoint)).then_some(Holder {
-                class: Class::Routine,
+                rank: Class::Routine.into(),
                 rate: 0,
                 is_fixed,
             })
@@ -83,22 +84,24 @@ impl CoinPool {
     pub fn count_usable_coins(&self, class: Class) -> (usize, usize) {
         let coins = self.coins.iter().take_while(|coin| coin.amount >= self.dust_limit);
         let is_available = |coin: &&Coin| {
-            self.holders.get(&coin.outpoint).is_none_or(|holder| holder.class > class)
+            self.holders.get(&coin.outpoint).is_none_or(|holder| holder.rank > class.into())
         };
         (coins.clone().count(), coins.filter(is_available).count())
     }
 
-    /// Whether a higher class has taken `coin` from `class`.
-    pub fn is_preempted(&self, coin: &Coin, class: Class) -> bool {
-        self.holders.get(&coin.outpoint).is_some_and(|holder| holder.class < class)
+    /// Whether a higher class has taken `coin` from an offer of `rank`.
+    pub fn is_preempted(&self, coin: &Coin, rank: Rank) -> bool {
+        self.holders.get(&coin.outpoint).is_some_and(|holder| holder.rank < rank)
     }
 
     pub fn hold_coins(&mut self, offer: &Offer) {
-        let rate = offer.payment.as_ref().map_or(0, |payment| payment.rate);
+        let rate = offer.get_paid_rate().unwrap_or(0);
         for coin in &offer.coins {
-            if !self.is_preempted(coin, offer.class) {
-                self.holders
-                    .insert(coin.outpoint, Holder { class: offer.class, rate, is_fixed: false });
+            if !self.is_preempted(coin, offer.get_rank()) {
+                self.holders.insert(
+                    coin.outpoint,
+                    Holder { rank: offer.get_rank(), rate, is_fixed: false },
+                );
             }
         }
     }
