@@ -205,3 +205,58 @@ impl Broadcaster {
         self.requests.send(request).ok();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::ErrorKind;
+
+    use bitcoin::OutPoint;
+    use tovana_base::{BaseConfig, BaseNode};
+    use tovana_chain::{BaseClient, Coin, fund_transaction};
+    use tovana_protocol::base::OutputKey;
+
+    use super::*;
+    use crate::{BroadcastFailure, Class};
+
+    #[tokio::test]
+    async fn move_is_sent_while_the_disk_hangs_and_a_failed_write_is_reported() {
+        let (key, directory) = (BaseKey::from_secret(&[1; 32]), tempfile::tempdir().unwrap());
+        let output = TxOut { value: Amount::ONE_SAT, script_pubkey: key.build_script() };
+        let config = BaseConfig::for_test(vec![output]);
+        let node = BaseNode::start(config.clone()).await.unwrap();
+        let (client, hash) = (BaseClient::new(&node.get_url()), config.genesis.block_hash());
+        let finality_key = OutputKey(config.finality_key.get_public_key().serialize());
+        let follower = Follower::start_with(client.clone(), hash, finality_key, directory.path());
+        let broadcaster =
+            Broadcaster::start(follower.await.unwrap(), key, Amount::ZERO, directory.path())
+                .unwrap();
+
+        let (shared, (sender, receiver)) = (Arc::clone(&broadcaster.shared), oneshot::channel());
+        std::thread::spawn(move || {
+            shared.store.write_batch(|_| {
+                let (release, released) = oneshot::channel::<()>();
+                sender.send(release).unwrap();
+                released.blocking_recv().ok();
+                Err(std::io::Error::from(ErrorKind::StorageFull).into())
+            });
+        });
+        let hung_write = receiver.await.unwrap();
+
+        let outpoint = OutPoint::new(config.genesis.txdata[0].compute_txid(), 0);
+        let coin = Coin { outpoint, amount: Amount::ONE_SAT, height: None };
+        let funded = fund_transaction(&key, &[coin], Vec::new(), Amount::ZERO).unwrap();
+        let check = async {
+            broadcaster.submit(vec![Broadcast::new(Class::Move, funded.transaction)]).await;
+            let mut statuses = broadcaster.watch_status();
+            while client.get_spend(outpoint).await.unwrap().is_none() {
+                statuses.changed().await.unwrap();
+            }
+            drop(hung_write);
+            let is_reported = |status: &BroadcasterStatus| {
+                matches!(status.failure, Some(BroadcastFailure::Store(_)))
+            };
+            statuses.wait_for(is_reported).await.unwrap();
+        };
+        tokio::time::timeout(Duration::from_secs(60), check).await.unwrap();
+    }
+}

@@ -90,7 +90,7 @@ impl Store {
         });
     }
 
-    fn write_batch(&self, fill: impl FnOnce(&mut Batch) -> Result<(), StorageError>) {
+    pub fn write_batch(&self, fill: impl FnOnce(&mut Batch) -> Result<(), StorageError>) {
         if let Err(error) = self.database.write(fill) {
             self.failure.get_or_init(|| StoreError::from(error).to_string());
         }
@@ -124,4 +124,53 @@ fn decode_broadcast(record: Record, priority: Option<&Priority>) -> Result<Broad
         class: priority.map_or(default_class, |priority| priority.class),
         fee_cap: priority.and_then(|priority| priority.fee_cap).map(Amount::from_sat),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Transaction, TxIn, absolute, transaction};
+
+    use super::*;
+
+    fn build_transaction(lock_height: u32) -> Transaction {
+        let (version, lock_time) =
+            (transaction::Version::TWO, absolute::LockTime::from_consensus(lock_height));
+        Transaction { version, lock_time, input: vec![TxIn::default()], output: Vec::new() }
+    }
+
+    #[test]
+    fn records_of_the_first_release_load_beside_those_with_a_priority() {
+        type ReleasedRecord = (Vec<u8>, Option<(u32, Option<[u8; 32]>)>, Option<u32>);
+        const RELEASED: Table<base::Txid, ReleasedRecord> = Table::new("broadcasts");
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path()).unwrap();
+        for (lock_height, deadline) in [(0, None), (1, Some(90))] {
+            let transaction = build_transaction(lock_height);
+            let record = (serialize(&transaction), Some((1, Some([7; 32]))), deadline);
+            store.write_batch(|batch| {
+                batch.put(RELEASED, &transaction.compute_txid().to_protocol(), &record)
+            });
+        }
+        let key = BaseKey::from_secret(&[7; 32]);
+        let broadcast = Broadcast::new(Class::Move, build_transaction(2)).with_anchor(1, key);
+        store.insert_broadcasts(&[(
+            broadcast.transaction.compute_txid(),
+            broadcast.with_fee_cap(Amount::ONE_SAT),
+        )]);
+        drop(store);
+
+        let mut broadcasts = Store::open(directory.path()).unwrap().list_broadcasts().unwrap();
+        broadcasts.sort_by_key(|broadcast| broadcast.transaction.lock_time.to_consensus_u32());
+        let terms: Vec<_> =
+            broadcasts.iter().map(|item| (item.class, item.deadline, item.fee_cap)).collect();
+        let expected = [
+            (Class::Routine, None, None),
+            (Class::Reject, Some(BaseHeight(90)), None),
+            (Class::Move, None, Some(Amount::ONE_SAT)),
+        ];
+        assert_eq!(terms, expected);
+        for anchor in broadcasts.iter().map(|broadcast| broadcast.anchor.unwrap()) {
+            assert_eq!((anchor.vout, anchor.key.unwrap().build_script()), (1, key.build_script()));
+        }
+    }
 }
