@@ -2,12 +2,14 @@
 //!
 //! Renewal needs only the base ledger, so a watcher that lags behind the side ledger keeps its lease.
 
-use tovana_broadcaster::{Class, Post};
+use anyhow::bail;
+use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_ledger::{MemberRecord, Queries};
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{Address, BaseHeight, Parameters, Role};
 use tovana_state::Tree;
 
+use crate::health::Duty;
 use crate::{Guard, NodeKind, Service};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
@@ -32,13 +34,30 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
 
         let is_seated = is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address());
         // The next renewal supersedes one that is still unconfirmed, so the handle ends with it.
-        let _handle = is_seated.then(|| {
+        let mut handle = is_seated.then(|| {
             let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);
             guard.broadcaster.post(
                 Post::from_tag(Class::Move, &Tag::LeaseRenewal(renewal)).with_deadline(next_height),
             )
         });
+        guard
+            .health
+            .report(Duty::Lease, confirm_renewal(&guard, handle.as_mut(), next_height).await);
         guard.base.wait_for_tip(next_height).await;
+    }
+}
+
+async fn confirm_renewal(
+    guard: &Guard,
+    handle: Option<&mut PostHandle>,
+    deadline: BaseHeight,
+) -> anyhow::Result<()> {
+    let Some(handle) = handle else { return Ok(()) };
+    tokio::select! {
+        result = handle.wait_for_confirmation() => Ok(result.map(drop)?),
+        () = guard.base.wait_for_tip(deadline) => {
+            bail!("the lease renewal is unconfirmed at height {deadline}; check the base coins")
+        }
     }
 }
 

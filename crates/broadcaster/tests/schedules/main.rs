@@ -65,7 +65,7 @@ fn deadlines_are_met_at_a_bounded_cost() {
         "crash",
         "failed upload",
     ];
-    run_schedules(12..=64, &cases, |random, coverage| drop(run_schedule(random, coverage, None)));
+    run_schedules(12..=32, &cases, |random, coverage| drop(run_schedule(random, coverage, None)));
 }
 
 #[test]

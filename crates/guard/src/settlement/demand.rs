@@ -4,32 +4,33 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
-use tovana_broadcaster::{Class, Post};
+use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
 use tovana_ledger::{Queries, Rules};
 use tovana_protocol::base::{DemandGrant, Tag, WatcherDemand};
-use tovana_protocol::{BaseHeight, Genesis};
+use tovana_protocol::{BaseHeight, Genesis, Parameters};
 
 use super::SettledView;
 use crate::Guard;
+
+/// The demand for one checkpoint whose data is missing.
+enum Demand {
+    /// The tip at which it is due.
+    Scheduled(BaseHeight),
+    Posted {
+        _handle: PostHandle,
+    },
+}
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     // Until then the tip races ahead, and a new node would pay for data before it tried a download.
     guard.base.wait_until_synced().await;
     let mut heights = guard.base.subscribe();
     let mut views = guard.settlement.watch_view();
-    let mut demand_heights = BTreeMap::new();
+    let mut demands = BTreeMap::new();
     loop {
-        let demands = build_demands(&guard, &guard.settlement.get_view(), &mut demand_heights)?;
-        let confirmations = try_join_all(demands.into_iter().map(|demand| {
-            let mut post = guard.broadcaster.post(demand);
-            async move { post.wait_for_finality().await }
-        }));
-        for confirmation in confirmations.await? {
-            guard.settlement.wait_for_height(confirmation.position.height).await;
-        }
+        update_demands(&guard, &guard.settlement.get_view(), &mut demands);
         // Settlement may lag while the deadline comes closer, so both are watched.
         tokio::select! {
             result = heights.changed() => result?,
@@ -63,32 +64,33 @@ pub(super) async fn grant_free_demands(guard: Guard) -> anyhow::Result<()> {
 
 /// Returns the tip at which to demand a checkpoint that was first found missing at `first_tip`.
 ///
-/// A cosigning watcher demands halfway through the window. Any other node pays, so it lets the
-/// watchers go first. A node that has been away gets an eighth of the window to download, except
-/// that a cosigning watcher never risks the last eighth.
+/// A cosigning watcher demands so early that it can be away for `challenge_window` blocks from just
+/// before, download for an eighth of the window, and still have a move's time left. It never risks
+/// the last eighth. Any other node pays, so it lets the watchers go first.
 fn choose_demand_height(
     checkpoint_height: BaseHeight,
     first_tip: BaseHeight,
-    window: u32,
+    parameters: &Parameters,
     is_free: bool,
 ) -> BaseHeight {
-    let after_eighths = |count: u32| checkpoint_height.add_blocks(window * count / 8);
-    let download_end = first_tip.add_blocks(window / 8);
-    match is_free {
-        true => download_end.clamp(after_eighths(4), after_eighths(7)),
-        false => download_end.max(after_eighths(6)),
-    }
+    let count_eighths = |count: u32| parameters.availability_window * count / 8;
+    let absence_blocks = parameters.challenge_window + parameters.select_timeout;
+    // In a shorter window, no demand is early enough for such an absence.
+    let free_delay_blocks =
+        count_eighths(7).checked_sub(absence_blocks).unwrap_or(u32::MAX).min(count_eighths(4));
+    let download_end = first_tip.count_blocks_since(checkpoint_height) + count_eighths(1);
+    checkpoint_height.add_blocks(match is_free {
+        true => download_end.clamp(free_delay_blocks, count_eighths(7)),
+        false => download_end.max(count_eighths(6)),
+    })
 }
 
-/// `demand_heights` holds the result of [`choose_demand_height`] for each missing checkpoint.
-fn build_demands(
-    guard: &Guard,
-    view: &SettledView,
-    demand_heights: &mut BTreeMap<u64, BaseHeight>,
-) -> anyhow::Result<Vec<Post>> {
+/// No demand waits for another. Each is cancelled once its data arrives, another node's demand is
+/// final, or its window ends.
+fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64, Demand>) {
     let (parameters, tip) = (&guard.genesis.parameters, guard.base.get_tip_height());
     let is_free = schedule::has_free_demands(&view.records, &guard.keys.get_address());
-    let (previous_heights, mut missing) = (std::mem::take(demand_heights), Vec::new());
+    let (mut previous, mut due) = (std::mem::take(demands), Vec::new());
     for checkpoint in view.list_pending_checkpoints() {
         if checkpoint.availability != Availability::NotDemanded
             || tip.next() >= checkpoint.get_window_end(parameters)
@@ -96,25 +98,42 @@ fn build_demands(
         {
             continue;
         }
-        let height = previous_heights.get(&checkpoint.index).copied().unwrap_or_else(|| {
-            choose_demand_height(checkpoint.height, tip, parameters.availability_window, is_free)
+        let demand = previous.remove(&checkpoint.index).unwrap_or_else(|| {
+            Demand::Scheduled(choose_demand_height(checkpoint.height, tip, parameters, is_free))
         });
-        demand_heights.insert(checkpoint.index, height);
-        missing.extend((height <= tip).then_some(checkpoint));
+        match demand {
+            Demand::Scheduled(height) if height <= tip => due.push(checkpoint),
+            demand => drop(demands.insert(checkpoint.index, demand)),
+        }
     }
-    let (Some(first), Some(last)) = (missing.first(), missing.last()) else {
-        return Ok(Vec::new());
+    // A free demand covers a bounded range. A paid one names one checkpoint.
+    let get_range_index = |checkpoint: &CheckpointRecord| {
+        checkpoint.index / schedule::MAX_DEMANDED_CHECKPOINTS as u64
     };
-    tracing::warn!(first = first.index, last = last.index, "demanding the data of checkpoints");
-    let posts = if is_free {
-        let demand =
-            WatcherDemand::sign(&guard.network_id, &guard.keys.identity, first.index, last.index);
-        vec![Post::from_tag(Class::Move, &Tag::WatcherDemand(demand))]
-    } else {
-        missing.iter().map(|checkpoint| build_paid_demand(&guard.genesis, checkpoint)).collect()
-    };
-    let deadline = BaseHeight(first.get_window_end(parameters).0 - 1);
-    Ok(posts.into_iter().map(|post| post.with_deadline(deadline)).collect())
+    for checkpoints in
+        due.chunk_by(|left, right| is_free && get_range_index(left) == get_range_index(right))
+    {
+        let (first, last) = (&checkpoints[0], &checkpoints[checkpoints.len() - 1]);
+        tracing::warn!(first = first.index, last = last.index, "demanding the data of checkpoints");
+        let post = if is_free {
+            let demand = WatcherDemand::sign(
+                &guard.network_id,
+                &guard.keys.identity,
+                first.index,
+                last.index,
+            );
+            Post::from_tag(Class::Move, &Tag::WatcherDemand(demand))
+        } else {
+            build_paid_demand(&guard.genesis, first)
+        };
+        let deadline = BaseHeight(first.get_window_end(parameters).0 - 1);
+        let handle = guard.broadcaster.post(post.with_deadline(deadline));
+        demands.extend(
+            checkpoints
+                .iter()
+                .map(|checkpoint| (checkpoint.index, Demand::Posted { _handle: handle.clone() })),
+        );
+    }
 }
 
 fn build_paid_demand(genesis: &Genesis, checkpoint: &CheckpointRecord) -> Post {
@@ -127,13 +146,29 @@ fn build_paid_demand(genesis: &Genesis, checkpoint: &CheckpointRecord) -> Post {
 mod tests {
     use super::*;
 
+    fn choose_height(first_tip: u32, is_free: bool) -> u32 {
+        choose_demand_height(BaseHeight(0), BaseHeight(first_tip), &Parameters::default(), is_free)
+            .0
+    }
+
     #[test]
     fn returning_node_downloads_before_it_demands() {
-        for (first_tip, expected) in [(6, [360, 540]), (400, [490, 540]), (600, [630, 690])] {
-            let choose = |is_free| {
-                choose_demand_height(BaseHeight(0), BaseHeight(first_tip), 720, is_free).0
-            };
-            assert_eq!([true, false].map(choose), expected);
+        for (first_tip, expected) in [(6, [120, 540]), (400, [490, 540]), (600, [630, 690])] {
+            assert_eq!([true, false].map(|is_free| choose_height(first_tip, is_free)), expected);
+        }
+    }
+
+    #[test]
+    fn watcher_that_is_away_for_the_challenge_window_demands_in_time() {
+        let Parameters { challenge_window, availability_window, select_timeout, .. } =
+            Parameters::default();
+        // It leaves just before its demand is due, returns, and does the same again.
+        for first_absence in 0..=challenge_window {
+            let first_return = choose_height(5, true) - 1 + first_absence;
+            let second_departure = choose_height(first_return, true).max(first_return + 1) - 1;
+            let second_return = second_departure + challenge_window - first_absence;
+            let height = choose_height(second_return, true).max(second_return);
+            assert!(height + select_timeout < availability_window, "it demands at {height}");
         }
     }
 }

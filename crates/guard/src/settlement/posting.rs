@@ -1,26 +1,58 @@
 //! Posts demanded data on the base ledger.
 //!
+//! Only an operator posts, and only the checkpoints of its own log, on which its receipts and its
+//! fronted Payouts depend. Any other checkpoint may as well be void, so a quorum cannot make a node
+//! pay for data of its choice.
+//!
 //! A checkpoint is cut into stripes, and each stripe is a task with its own operator on duty. So
 //! the operators share the cost, and rarely spend block space on the same segment twice.
 
 use std::collections::HashMap;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use bitcoin::hashes::siphash24;
+use futures::future::try_join_all;
 use tokio::sync::mpsc;
 use tovana_broadcaster::{Class, Post};
+use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
+use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Tag;
+use tovana_transport::run_blocking;
 
 use super::SettledView;
 use super::duty::{Duty, get_round_blocks};
-use crate::Guard;
-use tovana_transport::run_blocking;
+use crate::{Guard, NodeKind};
 
 /// The last post of a stripe is only partly filled, so a stripe spans many.
 const STRIPE_BYTES: u64 = 16 * MAX_POST_BYTES as u64;
+/// The slots of a block that all posters share. Below a whole block, none outbids another.
+const SHARED_SLOT_COUNT: usize = 250;
 /// Bounds the memory that unconfirmed posts take to 50 MB.
-const MAX_UNCONFIRMED_POSTS: usize = 128;
+const MAX_QUOTA: usize = 128;
+
+/// A post, and the last height at which it counts.
+type DataPost = (Post, BaseHeight);
+
+/// This node's part of the shared slots.
+struct Quota {
+    slot_count: usize,
+    min_slot_count: usize,
+}
+
+impl Quota {
+    fn new(operator_count: usize) -> Self {
+        let slot_count = (SHARED_SLOT_COUNT / operator_count.max(1)).clamp(1, MAX_QUOTA);
+        Self { slot_count, min_slot_count: slot_count }
+    }
+
+    /// Takes over the slots of absent operators, and returns them. `used_slot_count` is what all
+    /// nodes took in the block that confirmed this node's whole quota.
+    fn adjust_to_block(&mut self, used_slot_count: usize) {
+        let scaled =
+            self.slot_count * SHARED_SLOT_COUNT / used_slot_count.max(SHARED_SLOT_COUNT / 2);
+        self.slot_count = scaled.clamp(self.min_slot_count, MAX_QUOTA);
+    }
+}
 
 fn list_demanded(view: &SettledView) -> impl Iterator<Item = CheckpointRecord> {
     (view.list_pending_checkpoints())
@@ -28,59 +60,85 @@ fn list_demanded(view: &SettledView) -> impl Iterator<Item = CheckpointRecord> {
 }
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
+    if guard.kind != NodeKind::Operator {
+        return std::future::pending().await;
+    }
     let mut rounds = HashMap::<u64, u32>::new();
     loop {
         guard.settlement.wait_for_view(|view| list_demanded(view).next().is_some()).await;
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
-        let tasks: Vec<_> = list_demanded(&view)
-            .map(|checkpoint| {
-                (rounds.get(&checkpoint.index).map_or(0, |round| round + 1), checkpoint)
-            })
-            .collect();
+        let (demanded, committee) =
+            (Vec::from_iter(list_demanded(&view)), view.ledger.get_committee());
         drop(view);
+        let mut tasks = Vec::new();
+        for checkpoint in demanded {
+            if guard.settlement.data.is_stored(&checkpoint)
+                && is_in_own_log(&guard, &checkpoint).await
+            {
+                tasks
+                    .push((rounds.get(&checkpoint.index).map_or(0, |round| round + 1), checkpoint));
+            }
+        }
         rounds = tasks.iter().map(|(round, checkpoint)| (checkpoint.index, *round)).collect();
 
+        let duty = Duty::new(&committee, &guard.keys.get_address());
         let (sender, receiver) = mpsc::channel(1);
         let produce = run_blocking(&guard, move |guard| {
-            tasks
-                .iter()
-                .try_for_each(|(round, checkpoint)| build_posts(guard, checkpoint, *round, &sender))
+            tasks.iter().try_for_each(|(round, checkpoint)| {
+                build_posts(guard, checkpoint, duty, *round, &sender)
+            })
         });
-        tokio::try_join!(produce, confirm_posts(&guard, receiver))?;
+        let quota = Quota::new(committee.get_operators().len());
+        tokio::try_join!(produce, confirm_posts(&guard, receiver, quota))?;
 
-        let round_end = guard
-            .base
-            .get_finalized_height()
-            .add_blocks(get_round_blocks(&guard.genesis.parameters));
-        guard.settlement.wait_for_height(round_end).await;
+        let round_blocks = get_round_blocks(&guard.genesis.parameters);
+        guard
+            .settlement
+            .wait_for_height(guard.base.get_finalized_height().add_blocks(round_blocks))
+            .await;
     }
+}
+
+async fn is_in_own_log(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
+    let last_index = checkpoint.segment_count.saturating_sub(1);
+    !guard.segments.read_segments(checkpoint.into(), last_index).await.is_empty()
+}
+
+/// Each later round shuffles the stripes, which spreads those of an absent operator over all the
+/// others. A second operator on a stripe wastes slots, so their number doubles every other round.
+fn is_on_stripe(duty: Duty, checkpoint_index: u64, stripe_index: u64, round: u32) -> bool {
+    let task_index = match round {
+        0 => checkpoint_index + stripe_index,
+        _ => siphash24::Hash::hash_to_u64_with_keys(
+            checkpoint_index,
+            stripe_index,
+            &round.to_le_bytes(),
+        ),
+    };
+    duty.is_on_duty(task_index, round / 2)
 }
 
 /// Sends the posts for this node's stripes, without the segments that are already posted.
 fn build_posts(
     guard: &Guard,
     checkpoint: &CheckpointRecord,
+    duty: Duty,
     round: u32,
-    sender: &mpsc::Sender<Post>,
+    sender: &mpsc::Sender<DataPost>,
 ) -> anyhow::Result<()> {
-    if !guard.settlement.data.is_stored(checkpoint) {
-        return Ok(());
-    }
-    let checkpoint_index = checkpoint.index;
     let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
     let stripe_length = (range.end - range.start).div_ceil(weight.div_ceil(STRIPE_BYTES));
-    let duty = Duty::new(&guard.side_chain.get_head().committee, &guard.keys.get_address());
     let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
     let log = guard.settlement.data.load_log(checkpoint)?;
 
     let mut segments = (range.clone())
         .filter(|index| {
-            duty.is_on_duty(checkpoint_index + (index - range.start) / stripe_length, round)
+            is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
         })
         .filter(|index| {
             !schedule::is_segment_posted(
                 &guard.settlement.get_view().records,
-                checkpoint_index,
+                checkpoint.index,
                 *index,
             )
         })
@@ -89,26 +147,117 @@ fn build_posts(
         })
         .peekable();
     while guard.base.get_tip_height() < deadline
-        && let Some(post) = schedule::pack_post(checkpoint_index, &log, &mut segments)
+        && let Some(post) = schedule::pack_post(checkpoint.index, &log, &mut segments)
     {
-        sender.blocking_send(
-            Post::from_tag(Class::Routine, &Tag::PostedSegments(post)).with_deadline(deadline),
-        )?;
+        // Near a deadline a bid follows the last block, which here holds mostly other posters' bids.
+        sender.blocking_send((
+            Post::from_tag(Class::Routine, &Tag::PostedSegments(post)),
+            deadline,
+        ))?;
     }
     Ok(())
 }
 
 /// A post that a reorg drops is missing in the next round, and is posted again.
-async fn confirm_posts(guard: &Guard, mut posts: mpsc::Receiver<Post>) -> anyhow::Result<()> {
-    let mut unconfirmed = FuturesUnordered::new();
+async fn confirm_posts(
+    guard: &Guard,
+    mut posts: mpsc::Receiver<DataPost>,
+    mut quota: Quota,
+) -> anyhow::Result<()> {
     loop {
-        tokio::select! {
-            Some(post) = posts.recv(), if unconfirmed.len() < MAX_UNCONFIRMED_POSTS => {
-                let mut post = guard.broadcaster.post(post);
-                unconfirmed.push(async move { post.wait_for_confirmation().await });
+        let mut confirmations = Vec::new();
+        while confirmations.len() < quota.slot_count
+            && let Some((post, deadline)) = posts.recv().await
+        {
+            let mut post = guard.broadcaster.post(post);
+            confirmations.push(async move {
+                tokio::select! {
+                    result = post.wait_for_confirmation() => result.map(|found| found.position.height),
+                    () = guard.base.wait_for_tip(deadline) => Ok(deadline),
+                }
+            });
+        }
+        let heights = try_join_all(confirmations).await?;
+        if heights.len() < quota.slot_count {
+            return Ok(());
+        }
+        if let Some(block) = guard.base.get_block(heights[heights.len() / 2])? {
+            let last_outputs = block
+                .block
+                .txdata
+                .iter()
+                .skip(1)
+                .filter_map(|transaction| transaction.output.last());
+            quota.adjust_to_block(
+                last_outputs.filter(|output| output.script_pubkey.is_op_return()).count(),
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use tovana_protocol::{Address, Parameters};
+
+    use super::*;
+
+    /// 720 blocks of 3,000 transfers a second, in 72 checkpoints.
+    const POST_COUNT: usize = 51_500;
+    const POSTS_PER_CHECKPOINT: usize = POST_COUNT.div_ceil(72);
+
+    /// Returns the blocks until every post is confirmed, and the most slots that one block gave them.
+    fn simulate_posting(live_count: u8) -> (u32, usize) {
+        let (parameters, committee) =
+            (Parameters::default(), (0..40).map(|byte| Address([byte; 32])).collect());
+        let mut posters: Vec<_> = (0..live_count)
+            .map(|byte| {
+                (Duty::new(&committee, &Address([byte; 32])), 0, 0, VecDeque::new(), Quota::new(40))
+            })
+            .collect();
+        let (mut final_heights, mut height, mut max_slot_count) =
+            (vec![u32::MAX; POST_COUNT], 0, 0);
+        while final_heights.contains(&u32::MAX) {
+            let mut slot_count = 0;
+            for (duty, round, start_height, posts, quota) in &mut posters {
+                if height == *start_height {
+                    posts.extend((0..POST_COUNT).filter(|index| {
+                        let (checkpoint, offset) =
+                            (index / POSTS_PER_CHECKPOINT, index % POSTS_PER_CHECKPOINT);
+                        is_on_stripe(*duty, checkpoint as u64, offset as u64 / 16, *round)
+                    }));
+                    (*round, *quota) = (*round + 1, Quota::new(40));
+                }
+                let unposted = std::iter::from_fn(|| posts.pop_front())
+                    .filter(|index| final_heights[*index] >= height);
+                let batch: Vec<usize> = unposted.take(quota.slot_count).collect();
+                for index in &batch {
+                    final_heights[*index] =
+                        final_heights[*index].min(height + parameters.get_finality_depth());
+                }
+                slot_count += batch.len();
+                if height >= *start_height && batch.len() < quota.slot_count {
+                    *start_height = height + 1 + get_round_blocks(&parameters);
+                }
             }
-            Some(confirmation) = unconfirmed.next() => drop(confirmation?),
-            else => return Ok(()),
+            posters.iter_mut().for_each(|(.., quota)| quota.adjust_to_block(slot_count));
+            (height, max_slot_count) = (height + 1, max_slot_count.max(slot_count));
+        }
+        (height, max_slot_count)
+    }
+
+    #[test]
+    fn quorum_posts_a_window_of_peak_load_in_time_and_never_fills_a_block() {
+        for live_count in [40, 39, 27, 14, 5, 1] {
+            let (block_count, max_slot_count) = simulate_posting(live_count);
+            println!(
+                "{live_count} operators take {block_count} blocks of up to {max_slot_count} posts"
+            );
+            // An operator that starts a round adds its slots before the others return them.
+            // Bids rise only after a block with 292 of them.
+            assert!(max_slot_count < 292);
+            assert!(live_count < 27 || block_count <= Parameters::default().max_availability_delay);
         }
     }
 }
