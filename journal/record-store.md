@@ -49,7 +49,9 @@ alternating runs:
 | Without saved answers | 0.18 to 0.20 s | 5.5 to 6.3 s |
 | With | 0.19 to 0.22 s | 0.026 to 0.028 s |
 
-A stage that asks for new step digests still replays, from the state that the previous stage saved.
+A stage that asks for new step digests still replays, from the state that the previous stage saved. In
+`a_watcher_wins_through_crashes_and_the_loss_of_its_disk`, with 4 operators, five restarts took 0.46 to
+0.66 s from opening the store to the Select.
 
 ## redb's quick repair stays off
 

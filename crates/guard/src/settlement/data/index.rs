@@ -10,11 +10,11 @@ use super::page::PageKey;
 
 /// Pages may overlap, because posts on the base ledger do.
 #[derive(Default)]
-pub(super) struct PageIndex(BTreeMap<(Digest, u64, u64, u64), u64>);
+pub(super) struct PageIndex(BTreeMap<(Digest, u64, u64, u64), PageKey>);
 
 impl PageIndex {
-    pub fn insert(&mut self, PageKey { log, start, end, byte_count }: PageKey) {
-        self.0.insert((log.root, log.segment_count, start, end), byte_count);
+    pub fn insert(&mut self, key @ PageKey { log, start, end, .. }: PageKey) {
+        self.0.insert((log.root, log.segment_count, start, end), key);
     }
 
     pub fn remove(&mut self, PageKey { log, start, end, .. }: PageKey) {
@@ -49,6 +49,6 @@ impl PageIndex {
     fn list_pages(&self, log: LogId, max_start: u64) -> impl DoubleEndedIterator<Item = PageKey> {
         let LogId { root, segment_count } = log;
         (self.0.range((root, segment_count, 0, 0)..=(root, segment_count, max_start, u64::MAX)))
-            .map(move |(&(.., start, end), &byte_count)| PageKey { log, start, end, byte_count })
+            .map(|(_, key)| *key)
     }
 }

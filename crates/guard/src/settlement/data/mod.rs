@@ -62,8 +62,9 @@ impl CheckpointData {
         Ok(data)
     }
 
+    /// Data that does not continue the previous checkpoint's log counts as withheld.
     pub fn is_stored(&self, checkpoint: &CheckpointRecord) -> bool {
-        self.find_missing(checkpoint.into(), checkpoint.get_segment_range()).is_none()
+        self.has_extension(&checkpoint.start.log, checkpoint.into())
     }
 
     /// Returns once one copy is durable. A mirror that fails must not stop settlement.
@@ -127,6 +128,13 @@ impl CheckpointData {
             .partition(|key| self.find_missing(key.log, key.get_range()).is_some());
         replaced.iter().try_for_each(|key| self.store.remove(PAGES, key))?;
         Ok(missing.iter().map(|key| (key.log, key.get_range())).collect())
+    }
+
+    fn has_extension(&self, prefix: &merkle::Accumulator, log: LogId) -> bool {
+        let start = prefix.get_leaf_count();
+        let first_page = self.find_page(log, start).filter(|key| key.start == start);
+        first_page.is_none_or(|key| key.prefix_root == prefix.compute_root())
+            && self.find_missing(log, start..log.segment_count).is_none()
     }
 
     fn load_index(&self) -> Result<(), StoreError> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_protocol::merkle::{Proof, RangeProof};
+use tovana_protocol::merkle::{Proof, RangeProof, hash_node};
 use tovana_protocol::{Digest, NetworkId, Operation, Segment, decode, encode};
 use tovana_settlement::LogId;
 use tovana_signatures::verify_actions;
@@ -20,6 +20,8 @@ pub(super) struct PageKey {
     pub start: u64,
     pub end: u64,
     pub byte_count: u64,
+    /// The root of the log's segments before `start`.
+    pub prefix_root: Digest,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -68,7 +70,11 @@ impl VerifiedSegments {
             .compute_root(start, &digests, log.segment_count)
             .filter(|root| *root == log.root)?;
         let byte_count = segments.iter().map(|segment| segment.count_bytes() as u64).sum();
-        let key = PageKey { log, start, end: start + segments.len() as u64, byte_count };
+        let peaks = left_siblings.iter().rev().copied();
+        let prefix_root =
+            peaks.reduce(|right, left| hash_node(&left, &right)).unwrap_or(Digest::ZERO);
+        let key =
+            PageKey { log, start, end: start + segments.len() as u64, byte_count, prefix_root };
         Some(Self { key, segments, digests, left_siblings, right_siblings })
     }
 

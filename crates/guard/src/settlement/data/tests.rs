@@ -105,6 +105,17 @@ fn every_range_is_stored_with_its_proofs_and_signature_verdicts() {
 }
 
 #[test]
+fn stored_segments_extend_only_their_own_prefix() {
+    let (log, data) = (TestLog::new(1), open_data(&MemoryDisk::new(0)));
+    log.insert_into(&data, 7..SEGMENT_COUNT);
+    for (source, expected) in [(log.clone(), true), (TestLog::new(2), false)] {
+        let mut prefix = merkle::Accumulator::default();
+        source.proved[..7].iter().for_each(|(segment, _)| prefix.append(segment.compute_digest()));
+        assert_eq!(data.has_extension(&prefix, log.id), expected);
+    }
+}
+
+#[test]
 fn overlapping_pages_cover_a_range() {
     let (log, data) = (TestLog::new(1), open_data(&MemoryDisk::new(0)));
     for (range, expected) in [(5..7, Some(2)), (2..12, Some(12)), (13..21, Some(12)), (9..15, None)]
