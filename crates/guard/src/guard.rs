@@ -11,6 +11,7 @@ use tovana_broadcaster::Broadcaster;
 use tovana_chain::{BaseClient, Follower, Keys, ToBitcoin};
 use tovana_ledger::Queries;
 use tovana_protocol::{Action, Address, Genesis, NetworkId, Receipt, SignedAction};
+use tovana_state::Tree;
 use tovana_storage::{Database, Store, Table};
 use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
@@ -19,6 +20,7 @@ use crate::cosign::{Cosigner, GraphStore};
 use crate::dispute::Channels;
 use crate::dispute::backup::import_backups;
 use crate::health::Health;
+use crate::payout::FrontingOffers;
 use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{ExecuteError, SegmentSource, SideChain};
 use crate::store::{open_peer_store, open_store};
@@ -66,6 +68,7 @@ pub struct Shared {
     pub peers: Peers,
     pub metrics: Metrics,
     pub health: Health,
+    pub fronting_offers: FrontingOffers,
     pub(crate) side_chain: Arc<dyn SideChain>,
     pub(crate) segments: Arc<dyn SegmentSource>,
     pub settlement: SettlementHandle,
@@ -145,6 +148,7 @@ impl GuardBuilder {
             segments,
             settlement,
             nonce_lock: Mutex::default(),
+            fronting_offers: FrontingOffers::default(),
         })))
     }
 }
@@ -162,6 +166,12 @@ impl Guard {
             error = self.base.wait_for_failure() => anyhow!("{error}"),
             error = self.database.wait_for_failure() => anyhow!("node store: {error}"),
         }
+    }
+
+    /// Returns the replica's copy and the settled one. The first is normally the newer, but a
+    /// colluding quorum can feed the replica a fork.
+    pub fn list_ledgers(&self) -> [Tree; 2] {
+        [self.side_chain.get_head().ledger, self.settlement.get_view().ledger.clone()]
     }
 
     /// Signs `action` with the node's own account, and waits for its receipt. After a timeout it

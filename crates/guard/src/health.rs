@@ -15,6 +15,7 @@ pub enum Duty {
     FeeReserve,
     Settlement,
     SettlementFiles,
+    Checkpoint,
     CheckpointData,
     Store,
     Mirror,

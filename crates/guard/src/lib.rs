@@ -9,7 +9,6 @@ pub mod dispute;
 mod guard;
 pub mod health;
 pub mod lease;
-mod ledgers;
 pub mod payout;
 pub mod peer_requests;
 pub mod repayment;

@@ -9,5 +9,4 @@ pub use crate::dispute::loan::{BorrowChannel, FindSpare};
 pub use crate::dispute::messages::{ConfirmChannel, OpenChannel, SignRejects};
 pub use crate::dispute::rejects::FetchRejects;
 pub use crate::dispute::relay::RelayCall;
-pub use crate::payout::handover::Handover;
 pub use crate::repayment::sharing::ShareRepays;

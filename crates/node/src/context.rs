@@ -6,6 +6,8 @@ use std::sync::Arc;
 use tokio::task::block_in_place;
 use tovana_api::ApiError;
 use tovana_guard::{Guard, GuardBuilder};
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::Mode;
 use tovana_replica::{ConsensusConfig, Replica};
 use tovana_state::Tree;
 use tovana_transport::peer::Peers;
@@ -55,6 +57,27 @@ impl Context {
             block_in_place(|| builder.build(local.clone(), local, genesis_state.load.clone()))?;
         replica.set_settled_ledger(Arc::new(guard.settlement.build_ledger_reader()));
         Ok(Self { guard, replica, deposits: Arc::default() })
+    }
+
+    /// Returns the settled ledger if it is the network's current state: settlement has read the
+    /// whole base chain, and no quorum is extending the side chain.
+    pub fn get_ledger_without_quorum(&self) -> Option<Tree> {
+        let settled = self.settlement.get_view();
+        let lag_blocks = self.base.get_finalized_height().count_blocks_since(settled.height);
+        let is_current =
+            self.base.is_synced() && lag_blocks <= self.genesis.parameters.select_timeout;
+        let has_no_quorum = match settled.progress.mode {
+            Mode::Normal => {
+                !self.replica.is_synced()
+                    && settled.progress.segment_count > 0
+                    && settled.list_pending_checkpoints().next().is_none()
+            }
+            Mode::Forced { .. } | Mode::Resuming { .. } => {
+                self.replica.get_view().state.get_imported_height()
+                    < settled.ledger.get_imported_height()
+            }
+        };
+        (is_current && has_no_quorum).then(|| settled.ledger.clone())
     }
 
     /// Returns the ledger from which public queries are answered, unless both copies may be stale.

@@ -4,12 +4,14 @@
 //! lives in the pure crates below this one; a service feeds it events, persists, then dispatches.
 
 mod admin;
+mod budget;
 mod checkpoint;
 mod config;
 mod context;
 pub mod deposit;
 mod exits;
 mod explorer;
+mod fronting;
 pub mod genesis;
 pub mod key_file;
 pub mod membership;

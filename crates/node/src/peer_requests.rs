@@ -3,4 +3,5 @@
 pub use tovana_guard::peer_requests::*;
 
 pub use crate::deposit::bootstrap::WaitUntilReady;
+pub use crate::fronting::handover::Handover;
 pub use crate::membership::directory::Ping;

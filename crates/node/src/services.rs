@@ -14,6 +14,7 @@ const TOPICS: &[fn(&Context) -> Vec<Service>] = &[
     crate::membership::build_services,
     crate::admin::build_services,
     crate::exits::build_services,
+    crate::fronting::build_services,
     crate::query::build_services,
     crate::explorer::build_services,
     crate::checkpoint::build_services,

@@ -1,4 +1,4 @@
-//! A wallet's request, with the proof of ownership that lets a node limit requests per coin.
+//! A wallet's request, with the proof of ownership that lets a node budget requests by coin.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};

@@ -33,7 +33,7 @@ pub use coordinator::{Coordinator, Progress, StartError};
 pub use graph::{BatchGraph, ChannelRejects, MAX_CLAIMANT_CHANNELS};
 pub use message::{MAX_MESSAGE_BYTES, Objection, Refusal, Request, Response};
 pub use musig::{NonceBytes, PartialBytes};
-pub use reservation::Reservation;
+pub use reservation::{COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK, Reservation};
 pub use roster::Roster;
 pub use signer::{Environment, Record, Signer};
 

@@ -18,8 +18,8 @@ use tovana_protocol::{
 use super::MAX_BATCH_VAULTS;
 
 /// Each coordinator's token bucket of indexes: 46,080 a day with 60-second blocks.
-const COORDINATOR_BURST: u32 = 16_384;
-const COORDINATOR_INDEXES_PER_BLOCK: u32 = 32;
+pub const COORDINATOR_BURST: u32 = 16_384;
+pub const COORDINATOR_INDEXES_PER_BLOCK: u32 = 32;
 /// More than 13 faulty coordinators can use up, and little enough to last 2^21 blocks.
 const NETWORK_INDEXES_PER_BLOCK: u32 = 512;
 /// Older ranges than these are merged into the floor.

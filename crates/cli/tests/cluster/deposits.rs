@@ -210,11 +210,7 @@ async fn a_bad_request_gets_a_specific_error() -> anyhow::Result<()> {
     ] {
         assert_eq!(request_deposit(terms, keys).await, Some(code));
     }
-    // Refused requests cost the coin nothing. Nine requests overfill one of any two windows.
-    let codes =
-        futures::future::join_all((0..9).map(|_| request_deposit(terms.clone(), &user.keys))).await;
-    assert!(codes.iter().filter(|code| code.is_none()).count() >= 4);
-    assert!(codes.contains(&Some(ErrorCode::RateLimited)));
+    assert_eq!(request_deposit(terms, &user.keys).await, None);
     Ok(())
 }
 

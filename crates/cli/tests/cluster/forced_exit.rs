@@ -97,9 +97,10 @@ async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_cr
     const AMOUNT: Amount = Amount(600_000);
     let fixture = Fixture::acquire().await;
     let mut config = configure_operators(fixture.options.build_devnet_config(), "without:payer");
-    // Enough for the stake, the fee reserve and two withdrawals.
-    let capital =
-        config.parameters.watcher_stake.0 + config.parameters.challenge_reward.0 + AMOUNT.0 * 5 / 2;
+    // Enough for the stake, the coins kept for fees, and two withdrawals.
+    let capital = config.parameters.watcher_stake.0
+        + config.parameters.challenge_reward.0 * 5 / 4
+        + AMOUNT.0 * 5 / 2;
     config.capital.insert(NodeId::Watcher(0), Amount(capital));
     let script = async |run: &Run| {
         run.set_block_interval(BLOCK_INTERVAL_MS).await?;

@@ -12,7 +12,8 @@ use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::{OutPoint, Tag, TxOut};
 use tovana_protocol::{
-    Action, Address, Amount, Connector, Operation, Signature, SignedAction, Withdrawal, encode,
+    Action, Address, Amount, BaseHeight, Connector, Operation, Signature, SignedAction, Withdrawal,
+    encode,
 };
 
 pub const AMOUNT: Amount = Amount(500_000);
@@ -158,12 +159,19 @@ impl Network {
 
     pub async fn post_forced_exit(&self, request: &Request) -> Result<()> {
         let operation = encode(&Operation::from(request.signed.clone()));
-        let tag = Tag::Operations(vec![operation.clone(), operation]).to_output().to_bitcoin();
-        Ok(self
-            .devnet
-            .base
-            .broadcast(&self.build_transaction(Vec::new(), vec![tag], 10).await?)
-            .await?)
+        self.post_tag(&Tag::Operations(vec![operation.clone(), operation]), 10).await
+    }
+
+    pub async fn list_tags(&self, height: u32) -> Result<Vec<Tag>> {
+        let block = self.devnet.base.get_block(BaseHeight(height)).await?;
+        let transactions = block.into_iter().flat_map(|block| block.txdata);
+        Ok(transactions.filter_map(|it| Tag::from_transaction(&it.to_protocol())).collect())
+    }
+
+    pub async fn post_tag(&self, tag: &Tag, fee: u64) -> Result<()> {
+        let outputs = vec![tag.to_output().to_bitcoin()];
+        let transaction = self.build_transaction(Vec::new(), outputs, fee).await?;
+        Ok(self.devnet.base.broadcast(&transaction).await?)
     }
 
     /// Mines until the withdrawal is resolved, and checks both ledgers against `expected`.

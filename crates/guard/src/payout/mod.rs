@@ -1,24 +1,36 @@
 //! Paying withdrawals.
 //!
-//! Operators front acknowledged withdrawals in turns. A cosigning watcher pays whatever is still
-//! pending once it has settled, which needs no operator.
+//! ```text
+//! settled ledger ─► tracker ─┬─► payer ─► Payout
+//! the replica's offers ──────┘
+//! ```
+//!
+//! Every member pays what is pending in its settled ledger, which needs no replica and no quorum.
+//! An operator also fronts what its replica offers, up to a cap.
 
-pub(crate) mod handover;
+mod connector;
+mod offers;
 mod pacer;
 mod payer;
 mod proofs;
-mod selection;
+mod service;
+mod tracker;
 mod transaction;
 mod turns;
 
+pub use self::connector::{ConnectorCheck, ConnectorState, get_last_payable_height};
+pub use self::offers::{FrontingOffer, FrontingOffers, MAX_OFFER_COUNT};
 pub use self::pacer::Pacer;
+pub use self::proofs::{MAX_PROOFS_PER_BLOCK, build_proof};
+pub use self::tracker::WithdrawalTracker;
 pub use self::transaction::build_payout;
-pub(crate) use self::turns::list_successors;
-use crate::{Guard, Service};
+pub use self::turns::{compute_turn, list_successors};
+use crate::{Guard, NodeKind, Service};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
-    vec![
-        payer::build_service(guard),
-        Service::from_task("connector-proofs", proofs::prove_connectors),
-    ]
+    let mut services = vec![service::build_service(guard)];
+    if guard.kind == NodeKind::Watcher {
+        services.push(Service::from_task("posted-proofs", proofs::post_proofs));
+    }
+    services
 }

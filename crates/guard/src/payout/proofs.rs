@@ -1,128 +1,100 @@
 //! Connector proofs, for the withdrawals that stay unpaid.
 //!
 //! A proof of the connector's creation stops the withdrawal from expiring and starts its premium.
-//! A proof of a spend that preceded the withdrawal refunds it.
-//!
-//! A watcher proves whatever nobody fronts in time. An operator proves only what is about to expire:
-//! a Payout cannot be recalled, and one that confirmed after the refund would earn no credit.
+//! A proof of a spend that preceded the withdrawal refunds it. The replica submits both to the
+//! operators. A watcher posts on the base ledger those that its settled ledger still lacks.
 
-use std::collections::HashMap;
+use tokio::task::block_in_place;
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::StoreError;
+use tovana_ledger::{MAX_PROOFS_PER_HEIGHT, PendingWithdrawal, Queries, WithdrawalId};
+use tovana_protocol::base::Tag;
+use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, encode};
 
-use futures::future::join_all;
-use tokio::task::JoinSet;
-use tovana_chain::{StoreError, ToBitcoin};
-use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
-use tovana_protocol::base::TransactionPosition;
-use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Parameters, Withdrawal};
+use super::{ConnectorCheck, ConnectorState, WithdrawalTracker, get_last_payable_height};
+use crate::Guard;
 
-use crate::{Guard, NodeKind};
+/// The ledger refuses any more at one height.
+pub const MAX_PROOFS_PER_BLOCK: usize = MAX_PROOFS_PER_HEIGHT as usize;
 
-/// Whether the withdrawal could be refunded before a Payout that is sent now confirms. The payer
-/// would then lose the payment. `challenge_window` is how long a node may be away.
-pub(super) fn may_expire(
+#[derive(Default)]
+struct ProofState {
+    connector: ConnectorCheck,
+    /// The block that holds this node's last proof.
+    posted_height: BaseHeight,
+}
+
+/// Returns the proof that would change `pending`, which is from a ledger at `imported_height`, if
+/// it executes at `execution_height` or later.
+pub fn build_proof(
     pending: &PendingWithdrawal,
-    parameters: &Parameters,
-    tip: BaseHeight,
-) -> bool {
-    let remaining_blocks = pending.withdrawal.connector_deadline.count_blocks_since(tip);
-    pending.verified_height.is_none() && remaining_blocks < parameters.challenge_window
+    connector: ConnectorState,
+    imported_height: BaseHeight,
+    execution_height: BaseHeight,
+) -> Option<Operation> {
+    let (position, max_height) = match connector {
+        // A later spend needs no proof, because its import resolves the withdrawal.
+        ConnectorState::Spent { spend } => (spend.position, imported_height),
+        ConnectorState::Spendable { creation } if pending.verified_height.is_none() => {
+            (creation.position, execution_height)
+        }
+        _ => return None,
+    };
+    let WithdrawalId { sender, nonce } = pending.id;
+    (position.height <= max_height).then_some(Operation::ProveConnector { sender, nonce, position })
 }
 
-/// Whether the connector is as stated and is signed into the payment; `None` while unconfirmed.
-pub(super) fn check_connector(
-    guard: &Guard,
-    withdrawal: &Withdrawal,
-) -> Result<Option<bool>, StoreError> {
-    let output = guard.base.get_output(&withdrawal.connector.outpoint.to_bitcoin())?;
-    Ok(output.map(|output| {
-        output == withdrawal.connector.to_output().to_bitcoin()
-            && withdrawal.verify_connector_signature()
-    }))
-}
-
-pub(super) async fn prove_connectors(guard: Guard) -> anyhow::Result<()> {
-    let parameters = &guard.genesis.parameters;
-    // The tip at which each pending withdrawal is looked at next.
-    let mut due_heights = HashMap::new();
-    let mut submissions = JoinSet::new();
+pub(super) async fn post_proofs(guard: Guard) -> anyhow::Result<()> {
+    let mut tracker = WithdrawalTracker::default();
     loop {
-        let (tip, ledger) = (guard.base.get_tip_height(), guard.get_latest_ledger());
-        let previous = std::mem::take(&mut due_heights);
-        let mut operations = Vec::new();
-        for pending in ledger.list_pending_withdrawals() {
-            let delay = match (may_expire(&pending, parameters, tip), guard.kind) {
-                (true, _) => 0,
-                (false, NodeKind::Watcher) => parameters.fronting_timeout,
-                (false, NodeKind::Operator) => continue,
-            };
-            let mut due_height =
-                previous.get(&pending.id).copied().unwrap_or(tip.add_blocks(delay));
-            if due_height <= tip && operations.len() < MAX_SEGMENT_OPERATIONS {
-                due_height = tip.add_blocks(parameters.confirmations);
-                if let Some(position) = find_proof(&guard, &pending, ledger.get_imported_height())?
-                {
-                    due_height = tip.add_blocks(match guard.kind {
-                        NodeKind::Operator => parameters.fronting_timeout,
-                        // By then, a proof has executed on either route.
-                        NodeKind::Watcher => {
-                            parameters.inclusion_timeout + parameters.challenge_window
-                        }
-                    });
-                    let (sender, nonce) = (pending.id.sender, pending.id.nonce);
-                    operations.push(Operation::ProveConnector { sender, nonce, position });
-                }
+        guard.base.wait_until_synced().await;
+        guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
+        let tip = guard.base.get_tip_height();
+        let proofs = block_in_place(|| collect_proofs(&guard, &mut tracker, tip))?;
+        let deadline = tip.add_blocks(guard.genesis.parameters.fronting_timeout);
+        let posts = proofs.chunks(MAX_SEGMENT_OPERATIONS).map(|chunk| {
+            let tag = Tag::Operations(chunk.iter().map(|(_, proof)| encode(proof)).collect());
+            (
+                chunk,
+                guard.broadcaster.post(Post::from_tag(Class::Exit, &tag).with_deadline(deadline)),
+            )
+        });
+        // The next proofs wait for these, so that no block holds more than the ledger accepts.
+        for (chunk, mut handle) in posts.collect::<Vec<_>>() {
+            let posted_height = handle.wait_for_confirmation().await?.position.height;
+            handle.detach();
+            for (id, _) in chunk {
+                tracker.get_state(*id).expect("it was just visited").posted_height = posted_height;
             }
-            due_heights.insert(pending.id, due_height);
         }
-        if !operations.is_empty() {
-            submissions.spawn(submit_proofs(guard.clone(), operations));
-        }
-        while let Some(result) = submissions.try_join_next() {
-            result??;
-        }
-        drop(ledger);
         guard.base.wait_for_tip(tip.next()).await;
     }
 }
 
-/// Returns the imported transaction that would change the withdrawal's state, if there is one.
-fn find_proof(
+fn collect_proofs(
     guard: &Guard,
-    pending: &PendingWithdrawal,
-    imported_height: BaseHeight,
-) -> Result<Option<TransactionPosition>, StoreError> {
-    let outpoint = pending.withdrawal.connector.outpoint.to_bitcoin();
-    let confirmation = match guard.base.get_spend(&outpoint)? {
-        // A later spend needs no proof, because its import resolves the withdrawal.
-        Some(spend) => Some(spend),
-        None if pending.verified_height.is_none()
-            && check_connector(guard, &pending.withdrawal)? == Some(true) =>
-        {
-            guard.base.get_confirmation(&outpoint.txid)?
-        }
-        None => None,
-    };
-    Ok(confirmation
-        .map(|found| found.position)
-        .filter(|position| position.height <= imported_height))
-}
-
-/// Tries the operators first. A watcher posts on the base ledger whatever they leave unexecuted.
-async fn submit_proofs(guard: Guard, mut operations: Vec<Operation>) -> anyhow::Result<()> {
-    let executions = operations.iter().map(|operation| guard.side_chain.execute(operation.clone()));
-    tokio::select! {
-        _ = join_all(executions) => {}
-        () = guard.wait_for_side_route_timeout() => {}
+    tracker: &mut WithdrawalTracker<ProofState>,
+    tip: BaseHeight,
+) -> Result<Vec<(WithdrawalId, Operation)>, StoreError> {
+    let (ledger, parameters) = (&guard.settlement.get_view().ledger, &guard.genesis.parameters);
+    if !ledger.get_member(&guard.keys.get_address()).is_some_and(|record| record.has_seat()) {
+        return Ok(Vec::new());
     }
-    // Copies from every operator would use up the ledger's limit of proofs at one height.
-    if guard.kind == NodeKind::Operator {
-        return Ok(());
-    }
-    let ledger = guard.get_latest_ledger();
-    operations.retain(|operation| {
-        let Operation::ProveConnector { sender, nonce, .. } = *operation else { return false };
-        let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce });
-        pending.is_some_and(|pending| pending.verified_height.is_none())
+    // Most are paid at once, or their proof is in one of the next checkpoints.
+    let due_height = tip.add_blocks(3 * parameters.fronting_timeout);
+    tracker.add_new_withdrawals(ledger, |pending| {
+        get_last_payable_height(pending, parameters).next().min(due_height)
     });
-    guard.post_operations(&operations).await.map(drop)
+    let (imported, finalized) = (ledger.get_imported_height(), guard.base.get_finalized_height());
+    let mut proofs = Vec::new();
+    while proofs.len() < MAX_PROOFS_PER_BLOCK
+        && let Some((pending, state)) = tracker.visit_next(ledger, tip)
+    {
+        if state.posted_height <= imported {
+            let connector = state.connector.read_state(&guard.base, &pending.withdrawal)?;
+            let proof = build_proof(&pending, connector, imported, finalized);
+            proofs.extend(proof.map(|proof| (pending.id, proof)));
+        }
+    }
+    Ok(proofs)
 }

@@ -1,30 +1,23 @@
-//! Whose turn it is to front a withdrawal.
+//! Whose turn it is to pay a withdrawal.
 //!
-//! All withdrawals of one base height start at the same operator, so they share a Payout. Each turn
+//! All withdrawals of one group start at the same operator, so that they share a Payout. Each turn
 //! admits four times as many operators as the last, so even a long run of dead ones costs at most
 //! three turns. Turns only avoid wasted effort: the connector is what prevents a second payment.
 
-use tovana_protocol::{Address, BaseHeight};
+use tovana_protocol::Address;
 
 const TURN_GROWTH: usize = 4;
 
 /// Returns the first turn in which `operator` may pay, or `None` if it is not among `operators`.
-pub(super) fn compute_turn(
-    operators: &[Address],
-    operator: Address,
-    created_height: BaseHeight,
-) -> Option<u32> {
+pub fn compute_turn(operators: &[Address], operator: Address, group_index: u64) -> Option<u32> {
     let index = operators.iter().position(|other| *other == operator)?;
-    let first_index = created_height.0 as usize % operators.len();
+    let first_index = (group_index % operators.len() as u64) as usize;
     let rank = (index + operators.len() - first_index) % operators.len();
     Some(rank.checked_ilog(TURN_GROWTH).map_or(0, |exponent| exponent + 1))
 }
 
 /// Returns the other operators in ring order, starting after `address`.
-pub(crate) fn list_successors(
-    operators: &[Address],
-    address: Address,
-) -> impl Iterator<Item = Address> {
+pub fn list_successors(operators: &[Address], address: Address) -> impl Iterator<Item = Address> {
     let (earlier, later) = operators.split_at(operators.partition_point(|other| *other < address));
     later.iter().chain(earlier).copied().filter(move |other| *other != address)
 }
@@ -39,14 +32,12 @@ mod tests {
         for height in 0..80 {
             let mut counts = [0; 4];
             for operator in &operators {
-                counts
-                    [compute_turn(&operators, *operator, BaseHeight(height)).unwrap() as usize] +=
-                    1;
+                counts[compute_turn(&operators, *operator, height).unwrap() as usize] += 1;
             }
             assert_eq!(counts, [1, 3, 12, 24]);
         }
-        assert_eq!(compute_turn(&operators, operators[7], BaseHeight(47)), Some(0));
-        assert_eq!(compute_turn(&[], operators[7], BaseHeight(47)), None);
+        assert_eq!(compute_turn(&operators, operators[7], 47), Some(0));
+        assert_eq!(compute_turn(&[], operators[7], 47), None);
     }
 
     #[test]

@@ -5,14 +5,22 @@
 //! ```
 //!
 //! Capital is idle for that whole time, so a claimant redeems as soon as it can afford a vault.
+//! All of it runs on the settled ledger. An operator's replica can only bring a Redeem forward.
 
+mod assigned_vaults;
 mod batch;
 mod claim;
+mod free_vaults;
 mod redeem;
+mod redeemer;
 pub(crate) mod sharing;
+#[cfg(test)]
+mod tests;
 
+pub(crate) use self::assigned_vaults::AssignedVaults;
 pub use self::batch::ClaimBatch;
-
+pub use self::free_vaults::{Criteria, FreeVault, FreeVaults};
+pub use self::redeem::{accept_redeem_offer, build_criteria};
 use crate::{Guard, Service};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {

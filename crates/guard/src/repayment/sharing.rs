@@ -58,17 +58,17 @@ impl PeerRequest for ShareRepays {
 
 /// Best effort: the claimant also keeps the Repays, and shares them again after a restart.
 pub(super) async fn share_repays(guard: Guard, repays: Vec<SharedRepay>) {
-    let (address, head) = (guard.keys.get_address(), guard.side_chain.get_head());
-    let watchers = head
+    let (address, view) = (guard.keys.get_address(), guard.settlement.get_view());
+    let committee = view.ledger.get_committee();
+    let watchers = view
         .ledger
         .list_members()
         .filter(|record| record.has_seat() && record.member.role == Role::CosigningWatcher);
     let watchers =
         watchers.map(|record| record.member.address).filter(|watcher| *watcher != address);
-    let operators =
-        list_successors(head.committee.get_operators(), address).take(OPERATOR_COPY_COUNT);
+    let operators = list_successors(committee.get_operators(), address).take(OPERATOR_COPY_COUNT);
     let peers: Vec<_> = operators.chain(watchers).collect();
-    drop(head);
+    drop(view);
     for chunk in repays.chunks(REPAYS_PER_REQUEST) {
         let request = ShareRepays(chunk.to_vec());
         join_all(peers.iter().map(|peer| deliver_repays(&guard, peer, &request))).await;
@@ -97,7 +97,7 @@ fn store_repays(guard: &Guard, sender: Address, repays: &[SharedRepay]) -> anyho
         "{} Repays exceed {REPAYS_PER_REQUEST}",
         repays.len()
     );
-    let ledger = guard.get_latest_ledger();
+    let ledger = guard.settlement.get_view().ledger.clone();
     let claimant =
         ledger.get_member(&sender).with_context(|| format!("{sender} is not a member"))?.member;
     for repay in repays {

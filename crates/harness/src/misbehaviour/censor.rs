@@ -17,5 +17,5 @@ impl Interceptor for Censor {
 pub(super) async fn open_node(address: &str, config: Config) -> anyhow::Result<Node> {
     let interceptor = Some(Arc::new(Censor(address.parse()?)) as _);
     let node = Node::open(Config { interceptor, ..config }).await?;
-    super::remove_services(node, "payer,exit-relay,connector-supply,spare-connectors")
+    super::remove_services(node, "payer,exit-relay")
 }

@@ -1,40 +1,35 @@
 //! The public deposit routes.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use tovana_api::server::{ApiResult, Json};
 use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES, SignerFault, route};
 use tovana_bridge::{DepositError, DepositRequest, DepositResponse, DepositTerms};
 use tovana_chain::{Follower, ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
-use tovana_protocol::DepositPurpose;
 use tovana_protocol::base::{OutPoint, TxOut};
+use tovana_protocol::{Amount, BaseHeight, DepositPurpose};
 
-use super::rate_limit::{CoinRateLimiter, RateLimitError};
 use crate::Context;
+use crate::budget::USAGE_WINDOW_BLOCKS;
 use tovana_guard::cosign::get_roster;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
-type ApiState = State<(Context, Arc<Mutex<CoinRateLimiter>>)>;
-
 pub(super) fn build_routes(context: &Context) -> Router {
-    let limiter = Arc::new(Mutex::new(CoinRateLimiter::new(Instant::now())));
     Router::new()
         .route(route::REQUEST_DEPOSIT.path, post(request_deposit))
         .route(route::LIST_SIGNER_FAULTS.path, get(list_signer_faults))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .with_state((context.clone(), limiter))
+        .with_state(context.clone())
 }
 
 async fn request_deposit(
-    State((context, limiter)): ApiState,
+    State(context): State<Context>,
     Json(request): Json<DepositRequest>,
 ) -> ApiResult<DepositResponse> {
     let terms = &request.terms;
@@ -42,12 +37,12 @@ async fn request_deposit(
     check_availability(&context, terms)?;
     let coins = try_join_all(terms.inputs.iter().map(|input| fetch_coin(&context, input))).await?;
     request.verify(&context.network_id, &coins).map_err(convert_error)?;
-    limiter.lock().admit_request(&terms.inputs, Instant::now()).map_err(|error| match error {
-        RateLimitError::Coin(_) => ApiError::new(ErrorCode::RateLimited, error),
-        RateLimitError::TableFull => ApiError::new(ErrorCode::Overloaded, error),
-    })?;
-    let response = (context.deposits.queue.push_deposit(request.terms, vault_count))
-        .map_err(|error| ApiError::new(ErrorCode::Overloaded, error))?;
+    let (queue, tip) = (&context.deposits.queue, context.base.get_tip_height());
+    let weights: Vec<_> = (terms.inputs.iter().zip(&coins))
+        .map(|(input, coin)| (*input, weigh_coin(&context.base, input, coin.amount, tip)))
+        .collect();
+    let response = (queue.push_request(request.terms, vault_count, &weights, tip))
+        .map_err(|error| ApiError::new(ErrorCode::RateLimited, error))?;
     match tokio::time::timeout(REQUEST_TIMEOUT, response).await {
         Ok(Ok(response)) => Ok(Json(response)),
         Ok(Err(_)) => Err(ApiError::new(ErrorCode::Unavailable, "the coordinator restarted")),
@@ -58,7 +53,17 @@ async fn request_deposit(
     }
 }
 
-async fn list_signer_faults(State((context, _)): ApiState) -> Json<Vec<SignerFault>> {
+/// Moving money gives it a new outpoint with no usage, so a coin earns its weight with age.
+fn weigh_coin(base: &Follower, outpoint: &OutPoint, amount: Amount, tip: BaseHeight) -> Amount {
+    let Ok(Some(creation)) = base.get_confirmation(&outpoint.txid.to_bitcoin()) else {
+        return Amount::ZERO;
+    };
+    let age_blocks =
+        tip.next().count_blocks_since(creation.position.height).min(USAGE_WINDOW_BLOCKS);
+    Amount(amount.0 / u64::from(USAGE_WINDOW_BLOCKS) * u64::from(age_blocks))
+}
+
+async fn list_signer_faults(State(context): State<Context>) -> Json<Vec<SignerFault>> {
     Json(context.deposits.faults.list_faults())
 }
 

@@ -3,12 +3,12 @@
 use anyhow::Context as _;
 use futures::future::try_join_all;
 use tovana_bridge::DepositTerms;
-use tovana_broadcaster::{Broadcast, Class};
+use tovana_broadcaster::{Broadcast, Class, Post};
 use tovana_chain::{FundedTransaction, ToBitcoin, ToProtocol};
-use tovana_protocol::base::TxOut;
-use tovana_protocol::{Amount, DepositPurpose, Operation};
+use tovana_protocol::base::{Tag, TxOut};
+use tovana_protocol::{Amount, DepositPurpose, Operation, encode};
 
-use crate::Context;
+use crate::{Context, NodeKind};
 
 /// Certifies and registers vaults for `amount` with this node as recipient, and returns once the
 /// broadcaster has the deposit on disk. After an error, no coin has moved.
@@ -32,14 +32,11 @@ pub async fn deposit_funds(
         change_amount: funded.transaction.output[funded.change_vout as usize].value.to_protocol(),
     };
     let vault_count = terms.count_vaults(parameters)?;
-    let response = context.deposits.queue.push_deposit(terms.clone(), vault_count)?;
+    let response = context.deposits.queue.push_own_deposit(terms.clone(), vault_count);
     let response = response.await.context("the coordinator restarted")?;
     let mut deposit = response.verify(&context.network_id, parameters, &terms)?;
-    try_join_all(response.certificates.into_iter().map(|certificate| {
-        context.replica.execute(Operation::RegisterVault(Box::new(certificate)))
-    }))
-    .await
-    .context("the ledger did not register the vault")?;
+    let certificates = response.certificates.into_iter().map(Box::new);
+    register_vaults(context, certificates.map(Operation::RegisterVault).collect(), purpose).await?;
 
     for input_index in 0..deposit.input.len() {
         key.sign_input(&mut deposit, input_index, &funded.spent);
@@ -51,6 +48,21 @@ pub async fn deposit_funds(
         .await;
     coins.is_spent = true;
     Ok(txid)
+}
+
+async fn register_vaults(
+    context: &Context,
+    registrations: Vec<Operation>,
+    purpose: DepositPurpose,
+) -> anyhow::Result<()> {
+    let tag = Tag::Operations(registrations.iter().map(encode).collect());
+    let executions = registrations.into_iter().map(|operation| context.replica.execute(operation));
+    try_join_all(executions).await.context("the ledger did not register the vault")?;
+    // The receipts may be from a fork that never settles, and a watcher trusts no quorum.
+    if context.kind == NodeKind::Watcher && purpose == DepositPurpose::Balance {
+        context.broadcaster.post(Post::from_tag(Class::Routine, &tag)).wait_for_finality().await?;
+    }
+    Ok(())
 }
 
 /// Releases the coins after an error, and also if the caller drops the future.

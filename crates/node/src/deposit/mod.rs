@@ -11,7 +11,6 @@ mod coordinator;
 mod faults;
 mod funding;
 mod queue;
-mod rate_limit;
 mod round;
 
 pub use funding::deposit_funds;

@@ -1,16 +1,14 @@
-//! Deposits that wait for the coordinator.
-
-use std::collections::VecDeque;
+//! Deposits that wait for the coordinator. A request uses up vault indexes and every signer's CPU
+//! time even if it is never funded, so it comes out of a budget.
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tovana_bridge::presign::{COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK};
 use tovana_bridge::{DepositResponse, DepositTerms};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::{Amount, BaseHeight};
 
-const MAX_QUEUED_DEPOSITS: usize = 8_192;
-
-#[derive(Debug, thiserror::Error)]
-#[error("the queue already holds the limit of {MAX_QUEUED_DEPOSITS} deposits")]
-pub(super) struct QueueFull;
+use crate::budget::{BudgetedQueue, OverBudget};
 
 pub(super) struct QueuedDeposit {
     pub terms: DepositTerms,
@@ -19,34 +17,56 @@ pub(super) struct QueuedDeposit {
     pub reply: oneshot::Sender<DepositResponse>,
 }
 
-#[derive(Default)]
 pub(super) struct DepositQueue {
-    deposits: Mutex<VecDeque<QueuedDeposit>>,
+    deposits: Mutex<BudgetedQueue<OutPoint, QueuedDeposit>>,
     arrival: Notify,
 }
 
+impl Default for DepositQueue {
+    /// An eighth of what the allocator allows is left for failed attempts and the node's deposits.
+    fn default() -> Self {
+        let [capacity, refill_per_block] = [COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK]
+            .map(|count| u64::from(count) / 8 * 7);
+        Self {
+            deposits: Mutex::new(BudgetedQueue::new(capacity, refill_per_block)),
+            arrival: Notify::new(),
+        }
+    }
+}
+
 impl DepositQueue {
-    pub fn push_deposit(
+    /// `coins` are the inputs with their weights. The caller has verified their ownership.
+    pub fn push_request(
         &self,
         terms: DepositTerms,
         vault_count: u32,
-    ) -> Result<oneshot::Receiver<DepositResponse>, QueueFull> {
-        let mut deposits = self.deposits.lock();
-        if deposits.len() >= MAX_QUEUED_DEPOSITS {
-            return Err(QueueFull);
-        }
+        coins: &[(OutPoint, Amount)],
+        tip: BaseHeight,
+    ) -> Result<oneshot::Receiver<DepositResponse>, OverBudget> {
         let (reply, receiver) = oneshot::channel();
-        deposits.push_back(QueuedDeposit { terms, vault_count, reply });
+        let deposit = QueuedDeposit { terms, vault_count, reply };
+        self.deposits.lock().push(deposit, vault_count.into(), coins, tip)?;
         self.arrival.notify_one();
         Ok(receiver)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.deposits.lock().is_empty()
+    pub fn push_own_deposit(
+        &self,
+        terms: DepositTerms,
+        vault_count: u32,
+    ) -> oneshot::Receiver<DepositResponse> {
+        let (reply, receiver) = oneshot::channel();
+        self.deposits.lock().push_unbudgeted(QueuedDeposit { terms, vault_count, reply });
+        self.arrival.notify_one();
+        receiver
     }
 
-    /// Waits for a deposit, and returns the oldest ones: at least one, and more up to
-    /// the limit. There is no batching delay; batches form while the last one is signed.
+    pub fn is_empty(&self) -> bool {
+        self.deposits.lock().len() == 0
+    }
+
+    /// Waits for a deposit, and returns the next ones: at least one, and more up to the limit.
+    /// There is no batching delay; batches form while the last one is signed.
     pub async fn take_batch(&self, get_max_vault_count: impl Fn() -> u32) -> Vec<QueuedDeposit> {
         loop {
             let batch = self.pop_batch(get_max_vault_count());
@@ -58,14 +78,14 @@ impl DepositQueue {
     }
 
     fn pop_batch(&self, max_vault_count: u32) -> Vec<QueuedDeposit> {
-        let mut deposits = self.deposits.lock();
-        deposits.retain(|deposit| !deposit.reply.is_closed());
-        let (mut batch, mut vault_count) = (Vec::new(), 0);
-        while let Some(deposit) = deposits.pop_front_if(|deposit| {
+        let (mut deposits, mut batch, mut vault_count) = (self.deposits.lock(), Vec::new(), 0);
+        while let Some(deposit) = deposits.pop_if(|deposit| {
             vault_count == 0 || vault_count + deposit.vault_count <= max_vault_count
         }) {
-            vault_count += deposit.vault_count;
-            batch.push(deposit);
+            if !deposit.reply.is_closed() {
+                vault_count += deposit.vault_count;
+                batch.push(deposit);
+            }
         }
         batch
     }

@@ -1,15 +1,17 @@
 //! Supplies connectors and relays forced exits, for users who own no base coin.
 
-mod batcher;
+mod fee_budget;
+mod relay;
 mod routes;
-mod spare_connectors;
 
+use std::sync::Arc;
+
+use self::relay::Relay;
 use crate::{Context, Service};
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
-    vec![
-        routes::build_connector_service(context),
-        routes::build_relay_service(context),
-        spare_connectors::build_service(),
-    ]
+    let relay = Arc::new(Relay::new(&context.genesis.parameters));
+    let routes = routes::build_routes(context.clone(), Arc::clone(&relay));
+    let run = move |context| Arc::clone(&relay).post_requests(context);
+    vec![Service::from_task("exit-relay", run).with_routes(routes)]
 }

@@ -6,101 +6,67 @@
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::State;
 use axum::routing::post;
 use tovana_api::server::{ApiResult, Json};
-use tovana_api::{ApiError, ConnectorRequest, ErrorCode, RelayResponse, route};
-use tovana_broadcaster::{Class, Post};
-use tovana_chain::ToProtocol;
+use tovana_api::{
+    ApiError, ConnectorRequest, ErrorCode, RelayResponse, SpareConnectorRequest, route,
+};
+use tovana_chain::ToBitcoin;
 use tovana_ledger::{Host, Ledger, Origin, Queries, WithdrawalId};
-use tovana_protocol::base::{OutPoint, OutputKey, Tag, Transaction, TransactionPosition};
+use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, Connector, MAX_OPERATION_BYTES, Operation, SignedAction,
     encode,
 };
 use tovana_state::Tree;
 
-use super::batcher::{Batcher, Request};
-use super::spare_connectors::build_connectors;
-use crate::{Context, Service};
+use super::relay::{Relay, Request};
+use crate::Context;
 
 /// How far a relayed withdrawal's nonce may be ahead of its account's.
 const MAX_NONCE_GAP: u64 = 64;
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct ConnectorKey(OutputKey);
+type ApiState = State<(Context, Arc<Relay>)>;
 
-impl Request for ConnectorKey {
-    fn count_bytes(&self) -> usize {
-        size_of::<Self>()
-    }
-
-    fn build_post(batch: Vec<Self>) -> Post {
-        build_connectors(batch.iter().map(|key| key.0))
-    }
+pub(super) fn build_routes(context: Context, relay: Arc<Relay>) -> Router {
+    Router::new()
+        .route(route::REQUEST_SPARE_CONNECTOR.path, post(supply_spare_connector))
+        .route(route::REQUEST_CONNECTOR.path, post(supply_connector))
+        .route(route::RELAY_EXIT.path, post(relay_operation))
+        .with_state((context, relay))
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct EncodedOperation(Arc<[u8]>);
-
-impl Request for EncodedOperation {
-    fn count_bytes(&self) -> usize {
-        self.0.len()
-    }
-
-    fn build_post(batch: Vec<Self>) -> Post {
-        Post::from_tag(
-            Class::Routine,
-            &Tag::Operations(batch.iter().map(|operation| operation.0.to_vec()).collect()),
-        )
-    }
-}
-
-pub(super) fn build_connector_service(context: &Context) -> Service {
-    let (context, batcher) = (context.clone(), Arc::new(Batcher::new()));
-    let service = build_batching_service("connector-supply", &batcher);
-    let handler = async move |Json(request)| supply_connector(&context, &batcher, request).await;
-    service.with_routes(Router::new().route(route::REQUEST_CONNECTOR.path, post(handler)))
-}
-
-pub(super) fn build_relay_service(context: &Context) -> Service {
-    let (context, batcher) = (context.clone(), Arc::new(Batcher::new()));
-    let service = build_batching_service("exit-relay", &batcher);
-    let handler = async move |Json(operation)| relay_operation(&context, &batcher, operation).await;
-    service.with_routes(Router::new().route(route::RELAY_EXIT.path, post(handler)))
-}
-
-fn build_batching_service<R: Request + Send + Sync + 'static>(
-    name: &'static str,
-    batcher: &Arc<Batcher<R>>,
-) -> Service {
-    let batcher = Arc::clone(batcher);
-    Service::from_task(name, move |context| {
-        let batcher = Arc::clone(&batcher);
-        async move { batcher.run(context).await }
-    })
+/// A wallet requests one long before it withdraws, and a new one has no balance, so anyone may ask.
+async fn supply_spare_connector(
+    State((context, relay)): ApiState,
+    Json(request): Json<SpareConnectorRequest>,
+) -> ApiResult<()> {
+    relay.submit_request(Request::Connector(request.key), None, context.base.get_tip_height())?;
+    Ok(Json(()))
 }
 
 /// The outpoint changes if the fee is raised, so the wallet finds its connector by the key.
 async fn supply_connector(
-    context: &Context,
-    batcher: &Batcher<ConnectorKey>,
-    request: ConnectorRequest,
+    State((context, relay)): ApiState,
+    Json(request): Json<ConnectorRequest>,
 ) -> ApiResult<Connector> {
     if !request.verify_signature(&context.network_id) {
         let message = format_args!("signature is not by sender {}", request.sender);
         return Err(ApiError::new(ErrorCode::InvalidSignature, message));
     }
     let fee = context.genesis.parameters.min_withdrawal_fee;
-    check_either_ledger(context, |ledger| check_balance(ledger, &request.sender, fee))?;
-    let (txid, vout) = batcher.submit(request.sender, ConnectorKey(request.key)).await?;
-    let outpoint = OutPoint { txid: txid.to_protocol(), vout };
+    check_either_ledger(&context, |ledger| check_balance(ledger, &request.sender, fee))?;
+    let (sender, tip) =
+        (read_settled_balance(&context, request.sender), context.base.get_tip_height());
+    let ticket = relay.submit_request(Request::Connector(request.key), Some(sender), tip)?;
+    let outpoint = ticket.wait_for_outpoint().await?;
     Ok(Json(Connector { outpoint, key: request.key, amount: Amount::ZERO }))
 }
 
 async fn relay_operation(
-    context: &Context,
-    batcher: &Batcher<EncodedOperation>,
-    operation: Operation,
+    State((context, relay)): ApiState,
+    Json(operation): Json<Operation>,
 ) -> ApiResult<RelayResponse> {
     let encoded = encode(&operation);
     if encoded.len() > MAX_OPERATION_BYTES {
@@ -110,16 +76,27 @@ async fn relay_operation(
         );
         return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
     }
-    let account = match &operation {
-        Operation::Signed(signed) => check_withdrawal(context, signed).map(|()| signed.sender)?,
+    let sender = match &operation {
+        Operation::Signed(signed) => {
+            check_withdrawal(&context, signed)?;
+            Some(read_settled_balance(&context, signed.sender))
+        }
         Operation::RegisterVault(certificate) => {
-            check_either_ledger(context, |ledger| check_registration(ledger, &operation))?;
-            certificate.vault.recipient
+            check_either_ledger(&context, |ledger| check_registration(ledger, &operation))?;
+            let vault = &certificate.vault;
+            let deposit = context.base.get_confirmation(&vault.outpoint.txid.to_bitcoin());
+            matches!(deposit, Ok(Some(_))).then_some((vault.recipient, vault.amount))
         }
         _ => return Err(refuse_operation()),
     };
-    let (txid, _) = batcher.submit(account, EncodedOperation(encoded.into())).await?;
-    Ok(Json(RelayResponse { txid: txid.to_protocol() }))
+    let (request, tip) = (Request::Operation(encoded.into()), context.base.get_tip_height());
+    let outpoint = relay.submit_request(request, sender, tip)?.wait_for_outpoint().await?;
+    Ok(Json(RelayResponse { txid: outpoint.txid }))
+}
+
+/// Transfers are free, so one balance in the head ledger could back any number of accounts in turn.
+fn read_settled_balance(context: &Context, address: Address) -> (Address, Amount) {
+    (address, context.settlement.get_view().ledger.get_account(&address).balance)
 }
 
 fn refuse_operation() -> ApiError {
@@ -133,8 +110,8 @@ fn check_either_ledger(
     context: &Context,
     check: impl Fn(&Tree) -> Result<(), ApiError>,
 ) -> Result<(), ApiError> {
-    let [head, settled] = context.list_ledgers();
-    check(&head).or_else(|error| check(&settled).or(Err(error)))
+    check(&context.replica.get_view().state)
+        .or_else(|error| check(&context.settlement.get_view().ledger).or(Err(error)))
 }
 
 fn check_balance(ledger: &Tree, address: &Address, required: Amount) -> Result<(), ApiError> {

@@ -2,38 +2,41 @@
 
 use tovana_broadcaster::{Class, Post};
 use tovana_ledger::{MemberRecord, Queries};
-use tovana_protocol::Operation;
 use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::{BaseHeight, Operation};
 
-use super::wait_for_import;
+use super::MIN_CHECK_INTERVAL;
 use crate::Context;
 
-/// Sends a heartbeat after a quarter of `silence_timeout`. If the other operators have not
-/// included it after half, posts it on the base ledger, where they cannot censor it.
+/// Sends a heartbeat after a quarter of `silence_timeout`. If the ledger has none after half, posts
+/// it on the base ledger, which needs no quorum. Silence is measured at the base tip, because
+/// the ledger will import all of an outage's blocks when it ends.
 pub(super) async fn send_heartbeats(context: Context) -> anyhow::Result<()> {
-    let silence_timeout = context.genesis.parameters.silence_timeout;
-    context.replica.wait_until_synced().await;
+    let quarter_blocks = context.genesis.parameters.silence_timeout / 4;
+    let sign_heartbeat =
+        |height| LeaseRenewal::sign(&context.network_id, &context.keys.identity, height);
+    // The next post supersedes one that is still unconfirmed, so the handle ends with it.
+    let (mut posted_height, mut _handle) = (BaseHeight(0), None);
     loop {
-        let view = wait_for_import(&context).await;
-        let height = view.header.base_height;
+        context.base.wait_until_synced().await;
+        let (tip, view) = (context.base.get_tip_height(), context.replica.get_view());
         let record = view.state.get_member(&context.keys.get_address());
+        let imported_height = view.header.base_height;
         drop(view);
-        let Some(record) = record.filter(MemberRecord::has_seat) else { continue };
-        let silent_blocks = height.count_blocks_since(record.last_seen);
-        if silent_blocks < silence_timeout / 4 {
-            continue;
+        if let Some(MemberRecord { last_seen, .. }) = record.filter(MemberRecord::has_seat) {
+            if tip.count_blocks_since(last_seen.max(posted_height)) >= 2 * quarter_blocks {
+                tracing::warn!(%last_seen, "posting a heartbeat on the base ledger");
+                let post = Post::from_tag(Class::Routine, &Tag::LeaseRenewal(sign_heartbeat(tip)));
+                let post = post.with_deadline(tip.add_blocks(quarter_blocks));
+                (posted_height, _handle) = (tip, Some(context.broadcaster.post(post)));
+            }
+            if imported_height.count_blocks_since(last_seen) >= quarter_blocks {
+                let heartbeat = Operation::Heartbeat(sign_heartbeat(imported_height));
+                if let Err(error) = context.replica.submit(heartbeat).await {
+                    tracing::debug!(%error, "cannot submit a heartbeat");
+                }
+            }
         }
-        let heartbeat = LeaseRenewal::sign(&context.network_id, &context.keys.identity, height);
-        let result = context.replica.execute(Operation::Heartbeat(heartbeat.clone())).await;
-        if let Err(error) = result
-            && silent_blocks >= silence_timeout / 2
-        {
-            tracing::warn!(%error, silent_blocks, "posting a heartbeat on the base ledger");
-            let mut post = context
-                .broadcaster
-                .post(Post::from_tag(Class::Move, &Tag::LeaseRenewal(heartbeat)));
-            let posted_height = post.wait_for_finality().await?.position.height;
-            context.replica.wait_for_view(|view| view.header.base_height >= posted_height).await;
-        }
+        tokio::join!(context.base.wait_for_tip(tip.next()), tokio::time::sleep(MIN_CHECK_INTERVAL));
     }
 }

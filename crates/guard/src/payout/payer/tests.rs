@@ -1,0 +1,163 @@
+use tovana_protocol::base::OutputKey;
+use tovana_protocol::{Address, Connector, Signature};
+
+use super::*;
+
+const TIP: BaseHeight = BaseHeight(100);
+const FEE: u64 = 1_000;
+const VAULT: u64 = 10_000_000_000;
+
+fn build_pending(index: u32, amount: u64) -> PendingWithdrawal {
+    let (key, outpoint) = (OutputKey([0; 32]), OutPoint { txid: Txid([0; 32]), vout: index });
+    PendingWithdrawal {
+        id: WithdrawalId { sender: Address([0; 32]), nonce: index.into() },
+        sequence: index.into(),
+        withdrawal: Withdrawal {
+            destination: key,
+            amount: Amount(amount),
+            fee: Amount(FEE),
+            connector: Connector { outpoint, key, amount: Amount::ZERO },
+            connector_deadline: BaseHeight(5_000),
+            connector_signature: Signature([0; 64]),
+        },
+        created_height: BaseHeight(0),
+        is_forced: false,
+        verified_height: None,
+    }
+}
+
+fn build_payer(source: Source, amounts: &[u64]) -> Payer {
+    let mut payer = Payer::new(Parameters::default(), Vec::new());
+    for (index, amount) in (0..).zip(amounts) {
+        payer.add_withdrawal(build_pending(index, *amount), source, 0, TIP);
+    }
+    payer
+}
+
+fn build_liquidity(available: u64, incoming: u64, base_fee: u64) -> Liquidity {
+    Liquidity {
+        available: Amount(available),
+        incoming: Amount(incoming),
+        base_fee: Amount(base_fee),
+    }
+}
+
+fn run_round(payer: &mut Payer, liquidity: Liquidity, tip: BaseHeight) -> (Selection, Vec<Payout>) {
+    let selection = payer.select_withdrawals(liquidity, tip);
+    let spends = selection.connectors.iter().map(|connector| (*connector, None));
+    let payouts = payer.build_payouts(spends, liquidity.base_fee, tip);
+    (selection, payouts)
+}
+
+fn list_amounts(payouts: &[Payout]) -> Vec<u64> {
+    payouts.iter().flat_map(|payout| &payout.withdrawals).map(|it| it.amount.0).collect()
+}
+
+#[test]
+fn older_withdrawal_waits_for_repayments_ahead_of_younger_ones() {
+    let mut payer = build_payer(Source::Settled, &[4, 9, 1]);
+    let (selection, payouts) = run_round(&mut payer, build_liquidity(10, 3, 0), TIP);
+    assert_eq!((list_amounts(&payouts), selection.unaffordable_count), (vec![4], 2));
+}
+
+#[test]
+fn withdrawal_beyond_all_capital_blocks_nobody_and_is_counted_in_every_round() {
+    let mut payer = build_payer(Source::Settled, &[4, 9, 1, u64::MAX, 5]);
+    assert_eq!(list_amounts(&run_round(&mut payer, build_liquidity(10, 2, 0), TIP).1), [4, 1, 5]);
+    for tip in [TIP, TIP, TIP.next()] {
+        let selection = payer.select_withdrawals(build_liquidity(0, 2, 0), tip);
+        assert_eq!(
+            (selection.unaffordable_count, selection.min_unpayable_amount),
+            (2, Some(Amount(9)))
+        );
+    }
+    payer.remove_connector(&build_pending(1, 9).withdrawal.connector.outpoint);
+    assert_eq!(payer.select_withdrawals(build_liquidity(0, 2, 0), TIP).unaffordable_count, 1);
+}
+
+#[test]
+fn offers_wait_until_their_fees_cover_the_base_fee() {
+    let (mut payer, liquidity) =
+        (build_payer(Source::Offered, &[1, 2]), build_liquidity(9, 0, 3 * FEE));
+    assert!(run_round(&mut payer, liquidity, TIP).1.is_empty());
+    payer.add_withdrawal(build_pending(2, 3), Source::Offered, 0, TIP);
+    let (_, payouts) = run_round(&mut payer, liquidity, TIP);
+    assert_eq!(
+        (list_amounts(&payouts), payouts[0].fee_cap),
+        (vec![1, 2, 3], Some(Amount(3 * FEE)))
+    );
+}
+
+#[test]
+fn settled_withdrawal_is_paid_at_any_base_fee_whatever_is_offered() {
+    let mut payer = build_payer(Source::Offered, &[1; 2 * MAX_OFFER_COUNT]);
+    assert_eq!(payer.queue.len(), MAX_OFFER_COUNT);
+    payer.add_withdrawal(build_pending(0, 7), Source::Settled, 3, TIP);
+    payer.add_withdrawal(build_pending(0, 1), Source::Offered, 0, TIP);
+    let (_, payouts) = run_round(&mut payer, build_liquidity(100, 0, u64::MAX), TIP);
+    assert_eq!((list_amounts(&payouts), payouts[0].fee_cap), (vec![7], None));
+}
+
+#[test]
+fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
+    let mut payer = build_payer(Source::Offered, &[VAULT; 10]);
+    let (selection, payouts) = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), TIP);
+    assert_eq!((list_amounts(&payouts).len(), selection.declined.len()), (5, 5));
+
+    let mut payer = Payer::new(Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
+    payer.add_withdrawal(build_pending(5, VAULT), Source::Offered, 0, TIP);
+    assert!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.is_empty());
+    payer.record_settled_import(TIP.next());
+    assert_eq!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.len(), 1);
+}
+
+#[test]
+fn lapsed_offer_and_expiring_withdrawal_are_not_paid() {
+    for (source, last_height) in [(Source::Offered, TIP.0 + 10), (Source::Settled, 5_000 - 480)] {
+        for (tip, payout_count) in [(last_height, 1), (last_height + 1, 0)] {
+            let mut payer = build_payer(source, &[1]);
+            let (_, payouts) = run_round(&mut payer, build_liquidity(1, 0, 0), BaseHeight(tip));
+            assert_eq!((payouts.len(), payer.ranks.len()), (payout_count, payout_count));
+        }
+    }
+}
+
+#[test]
+fn failed_payouts_shrink_and_an_open_one_is_not_repeated() {
+    let (mut payer, liquidity) =
+        (build_payer(Source::Settled, &[1; 16]), build_liquidity(99, 0, 0));
+    for payout_count in [1, 2, 16] {
+        let (_, payouts) = run_round(&mut payer, liquidity, TIP);
+        assert_eq!(payouts.len(), payout_count);
+        payer.add_withdrawal(build_pending(0, 1), Source::Settled, 0, TIP);
+        assert!(run_round(&mut payer, liquidity, TIP).1.is_empty());
+        for payout in payouts {
+            assert!(!payer.record_progress(payout.id, PayoutProgress::Failed, TIP));
+        }
+    }
+}
+
+#[test]
+fn unconfirmed_conflict_gets_one_block() {
+    let mut payer = build_payer(Source::Settled, &[1]);
+    let payout_counts = [TIP, TIP, TIP.next()].map(|tip| {
+        let connectors = payer.select_withdrawals(build_liquidity(1, 0, 0), tip).connectors;
+        let spends = connectors.into_iter().map(|it| (it, Some(Spend::Unconfirmed(Txid([1; 32])))));
+        payer.build_payouts(spends, Amount::ZERO, tip).len()
+    });
+    assert_eq!(payout_counts, [0, 0, 1]);
+}
+
+#[test]
+fn mass_exit_is_paid_in_order_at_8192_withdrawals_a_round() {
+    let amounts: Vec<_> = (1..=100_000).collect();
+    let (mut payer, mut paid) = (build_payer(Source::Settled, &amounts), Vec::new());
+    for _ in 0..amounts.len().div_ceil(8_192) {
+        let (_, payouts) = run_round(&mut payer, build_liquidity(u64::MAX, 0, 0), TIP);
+        paid.extend(list_amounts(&payouts));
+        for payout in payouts {
+            payer.record_progress(payout.id, PayoutProgress::Final(TIP), TIP);
+        }
+    }
+    assert!(paid == amounts && payer.ranks.is_empty());
+}

@@ -1,0 +1,274 @@
+//! Feeds the [`Payer`] from the settled ledger, the base chain and the offers, and posts its Payouts.
+
+use std::collections::HashMap;
+
+use anyhow::ensure;
+use futures::{StreamExt, TryStreamExt, stream};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::task::block_in_place;
+use tovana_broadcaster::PostHandle;
+use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
+use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::{Amount, BaseHeight};
+use tovana_storage::Table;
+
+use super::offers::Call;
+use super::payer::{
+    Liquidity, MAX_PAYOUT_LENGTH, Payer, Payout, PayoutId, PayoutProgress, Selection, Source, Spend,
+};
+use super::{
+    ConnectorCheck, ConnectorState, FrontingOffer, Pacer, WithdrawalTracker, build_payout,
+    compute_turn,
+};
+use crate::health::Duty;
+use crate::repayment::AssignedVaults;
+use crate::settlement::SettledView;
+use crate::{Guard, NodeKind, Service};
+
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// Lets the oldest withdrawals of a backlog be paid before all signatures are checked.
+const MAX_VISITS_PER_ROUND: usize = 16_384;
+
+const UNSETTLED_PAYOUTS: Table<(), Vec<(BaseHeight, Amount)>> = Table::new("unsettled_payouts_v1");
+
+struct Driver {
+    guard: Guard,
+    payer: Payer,
+    tracker: WithdrawalTracker<ConnectorCheck>,
+    assigned_vaults: AssignedVaults,
+    handles: HashMap<PayoutId, PostHandle>,
+    /// The last final block whose spends the payer has seen.
+    scanned_height: BaseHeight,
+}
+
+pub(super) fn build_service(guard: &Guard) -> Service {
+    let help = "Withdrawals that this node is due to pay and has no base coins for";
+    let gauge = guard.metrics.register_gauge("unaffordable_withdrawals", help);
+    Service::from_task("payer", move |guard| pay_withdrawals(guard, gauge.clone()))
+}
+
+async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Result<()> {
+    let unsettled_payouts = block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?;
+    let mut driver = Driver {
+        guard: guard.clone(),
+        payer: Payer::new(guard.genesis.parameters.clone(), unsettled_payouts.unwrap_or_default()),
+        tracker: WithdrawalTracker::default(),
+        assigned_vaults: AssignedVaults::new(guard.keys.get_address()),
+        handles: HashMap::new(),
+        scanned_height: guard.base.get_finalized_height(),
+    };
+    let (mut heights, mut views) = (guard.base.subscribe(), guard.settlement.watch_view());
+    let mut calls = guard.fronting_offers.receiver.lock().await;
+    let (mut pacer, mut call) = (Pacer::new(guard.base.get_tip_height()), None::<Call>);
+    loop {
+        guard.base.wait_until_synced().await;
+        let (tip, view) = (heights.borrow_and_update().tip, views.borrow_and_update().clone());
+        let (offers, reply) = call.take().unzip();
+        // Returning would drop the Payouts, which must outlive an outage of the base ledger.
+        let result = driver.run_round(&view, offers.unwrap_or_default(), tip).await;
+        drop(view);
+        match result {
+            Ok((selection, has_posted)) => {
+                unaffordable_gauge.set(selection.unaffordable_count as i64);
+                guard.health.report(Duty::Payout, check_capital(&guard, &selection));
+                if let Some(reply) = reply {
+                    let _ = reply.send(selection.declined);
+                }
+                if has_posted {
+                    pacer.pause(tip).await;
+                }
+                if driver.tracker.has_due_withdrawal(tip) {
+                    continue;
+                }
+            }
+            Err(error) => {
+                drop(reply);
+                guard.health.report(Duty::Payout, Err(error));
+            }
+        }
+        tokio::select! {
+            result = heights.changed() => result?,
+            result = views.changed() => result?,
+            received = calls.recv() => call = received,
+        }
+    }
+}
+
+/// A watcher is the payer of last resort for any withdrawal of up to one vault.
+fn check_capital(guard: &Guard, selection: &Selection) -> anyhow::Result<()> {
+    let Some(amount) = selection.min_unpayable_amount else { return Ok(()) };
+    ensure!(
+        guard.kind == NodeKind::Operator || amount > guard.genesis.parameters.max_vault_amount,
+        "a settled withdrawal of {amount} exceeds the base coins and the repayments under way; \
+         send coins to the node's payout address"
+    );
+    Ok(())
+}
+
+impl Driver {
+    /// Also returns whether it posted a Payout.
+    async fn run_round(
+        &mut self,
+        view: &SettledView,
+        offers: Vec<FrontingOffer>,
+        tip: BaseHeight,
+    ) -> anyhow::Result<(Selection, bool)> {
+        self.handles
+            .retain(|id, handle| self.payer.record_progress(*id, read_progress(handle), tip));
+        let record = view.ledger.get_member(&self.guard.keys.get_address());
+        // Such a node could not redeem its credit, or is taking its capital out.
+        if record.as_ref().is_some_and(|record| {
+            matches!(record.status, MemberStatus::Slashed | MemberStatus::Left { .. })
+        }) {
+            self.tracker = WithdrawalTracker::default();
+            return Ok(Default::default());
+        }
+        block_in_place(|| {
+            self.remove_spent_connectors()?;
+            self.payer.record_settled_import(view.ledger.get_imported_height());
+            self.assigned_vaults.update(&view.ledger, view.progress);
+            if record.is_some_and(|record| record.has_seat()) {
+                self.add_settled_withdrawals(view, tip)?;
+            }
+            self.add_offers(view, offers, tip)
+        })?;
+        if !self.payer.has_queued_withdrawals() {
+            return Ok(Default::default());
+        }
+        let Some(liquidity) = self.fetch_liquidity(view).await else {
+            return Ok(Default::default());
+        };
+        let selection = block_in_place(|| self.payer.select_withdrawals(liquidity, tip));
+        let spends = fetch_spends(&self.guard, selection.connectors.clone()).await?;
+        let payouts = self.payer.build_payouts(spends, liquidity.base_fee, tip);
+        payouts.iter().for_each(|payout| self.post_payout(payout, tip));
+        if !payouts.is_empty() && self.guard.kind == NodeKind::Operator {
+            let unsettled = self.payer.list_unsettled_payouts(tip).collect();
+            block_in_place(|| self.guard.database.put(UNSETTLED_PAYOUTS, &(), &unsettled))?;
+        }
+        Ok((selection, !payouts.is_empty()))
+    }
+
+    fn remove_spent_connectors(&mut self) -> Result<(), StoreError> {
+        let finalized_height = self.guard.base.get_finalized_height();
+        while self.payer.has_queued_withdrawals()
+            && let Some(block) = self.guard.base.get_finalized_block(self.scanned_height.next())?
+        {
+            for input in block.block.txdata.iter().flat_map(|transaction| &transaction.input) {
+                self.payer.remove_connector(&input.previous_output.to_protocol());
+            }
+            self.scanned_height = block.height;
+        }
+        self.scanned_height = self.scanned_height.max(finalized_height);
+        Ok(())
+    }
+
+    /// Watchers pay at once. Operators follow in turns, each at its own part of the backlog.
+    fn add_settled_withdrawals(
+        &mut self,
+        view: &SettledView,
+        tip: BaseHeight,
+    ) -> Result<(), StoreError> {
+        let (guard, committee) = (&self.guard, view.ledger.get_committee());
+        let (address, turn_blocks) =
+            (guard.keys.get_address(), guard.genesis.parameters.fronting_timeout);
+        let get_turn = |pending: &PendingWithdrawal| {
+            let group_index = pending.sequence / MAX_PAYOUT_LENGTH as u64;
+            compute_turn(committee.get_operators(), address, group_index).map_or(0, |turn| turn + 1)
+        };
+        self.tracker.add_new_withdrawals(&view.ledger, |pending| {
+            tip.add_blocks(get_turn(pending) * turn_blocks)
+        });
+        for _ in 0..MAX_VISITS_PER_ROUND {
+            let Some((pending, check)) = self.tracker.visit_next(&view.ledger, tip) else { break };
+            if let ConnectorState::Spendable { .. } =
+                check.read_state(&guard.base, &pending.withdrawal)?
+            {
+                let turn = get_turn(&pending);
+                self.payer.add_withdrawal(pending, Source::Settled, turn, tip);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_offers(
+        &mut self,
+        view: &SettledView,
+        mut offers: Vec<FrontingOffer>,
+        tip: BaseHeight,
+    ) -> Result<(), StoreError> {
+        // A watcher's coins back the forced exits, so it risks none of them on a quorum's log.
+        offers.retain(|offer| {
+            self.guard.kind == NodeKind::Operator
+                && view.ledger.get_withdrawal(&offer.pending.id).is_none()
+        });
+        for FrontingOffer { pending, turn } in offers {
+            let withdrawal = &pending.withdrawal;
+            if self.payer.is_queued(withdrawal)
+                || matches!(
+                    ConnectorCheck::default().read_state(&self.guard.base, withdrawal)?,
+                    ConnectorState::Spendable { .. }
+                )
+            {
+                self.payer.add_withdrawal(pending, Source::Offered, turn, tip);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` until the broadcaster has found all of its coins.
+    async fn fetch_liquidity(&self, view: &SettledView) -> Option<Liquidity> {
+        let (guard, parameters) = (&self.guard, &self.guard.genesis.parameters);
+        let status = guard.broadcaster.fetch_status().await;
+        let balance = view.ledger.get_account(&guard.keys.get_address()).balance;
+        let credit = balance.saturating_add(self.payer.sum_unsettled_payouts());
+        // A smaller credit may be too little for any vault.
+        let redeemable = if credit >= parameters.max_vault_amount { credit } else { Amount::ZERO };
+        let incoming = match guard.kind {
+            NodeKind::Watcher => self.assigned_vaults.get_total().saturating_add(redeemable),
+            // One large withdrawal would otherwise stop all fronting for a repayment cycle.
+            NodeKind::Operator => Amount::ZERO,
+        };
+        let (available, base_fee) = (status.liquidity.to_protocol(), Amount(status.fee_rate));
+        status.is_wallet_loaded.then_some(Liquidity { available, incoming, base_fee })
+    }
+
+    fn post_payout(&mut self, payout: &Payout, tip: BaseHeight) {
+        tracing::debug!(count = payout.withdrawals.len(), "paying withdrawals");
+        let post = build_payout(self.guard.keys.get_address(), &payout.withdrawals)
+            .with_deadline(tip.add_blocks(self.guard.genesis.parameters.fronting_timeout));
+        let post = match payout.fee_cap {
+            Some(fee_cap) => post.with_fee_cap(fee_cap.to_bitcoin()),
+            None => post,
+        };
+        self.handles.insert(payout.id, self.guard.broadcaster.post(post));
+    }
+}
+
+fn read_progress(handle: &PostHandle) -> PayoutProgress {
+    match handle.get_progress() {
+        Ok(None) => PayoutProgress::Unconfirmed,
+        Ok(Some(found)) if found.is_final => PayoutProgress::Final(found.position.height),
+        Ok(Some(_)) => PayoutProgress::Confirmed,
+        Err(error) => {
+            tracing::debug!(%error, "Payout failed");
+            PayoutProgress::Failed
+        }
+    }
+}
+
+async fn fetch_spends(
+    guard: &Guard,
+    connectors: Vec<OutPoint>,
+) -> anyhow::Result<Vec<(OutPoint, Option<Spend>)>> {
+    let lookups = stream::iter(connectors).map(|connector| async move {
+        let spend = guard.base.get_client().get_spend(connector.to_bitcoin()).await?;
+        let spend = spend.map(|spend| match spend.height {
+            Some(_) => Spend::Confirmed,
+            None => Spend::Unconfirmed(spend.txid.to_protocol()),
+        });
+        Ok((connector, spend))
+    });
+    lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
+}

@@ -1,0 +1,223 @@
+//! The vault index and the redeemer, against the real ledger.
+
+use std::cell::Cell;
+use std::time::Instant;
+
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{Mode, Progress};
+use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_protocol::{
+    Action, Amount, BaseHeight, DepositPurpose, Operation, Parameters, SignedAction, VaultIndex,
+};
+use tovana_state::{Key, ReadStore, Tree};
+
+use super::redeemer::{Redeem, Redeemer};
+use super::{Criteria, FreeVault, FreeVaults};
+
+const WATCHER: Actor = Actor::Watcher(0);
+const RIVAL: Actor = Actor::Operator(0);
+const VAULT_AMOUNT: u64 = 10_000;
+
+struct CountingStore<'a>(&'a Tree, Cell<usize>);
+
+impl ReadStore for CountingStore<'_> {
+    fn read<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        self.1.set(self.1.get() + 1);
+        self.0.read(key, read)
+    }
+}
+
+fn build_criteria(parameters: &Parameters, base_fee: u64) -> Criteria<'_> {
+    Criteria { parameters, base_fee: Amount(base_fee), has_repay: Box::new(|_| true) }
+}
+
+fn deposit_vaults(
+    network: &mut TestNetwork,
+    recipient: Actor,
+    amounts: impl IntoIterator<Item = u64>,
+    signers: &[Actor],
+) -> Vec<VaultIndex> {
+    let register = |amount| {
+        let (vault, transaction) =
+            network.build_deposit(recipient.get_address(), Amount(amount), DepositPurpose::Balance);
+        network
+            .execute_operation(&network.certify_vault(&vault, signers, network.get_height()))
+            .unwrap();
+        (vault.index, transaction)
+    };
+    let (indexes, transactions) = amounts.into_iter().map(register).unzip();
+    network.mine_block(transactions);
+    indexes
+}
+
+fn deposit_equal_vaults(
+    network: &mut TestNetwork,
+    recipient: Actor,
+    count: usize,
+) -> Vec<VaultIndex> {
+    let signers = network.list_seated_actors();
+    deposit_vaults(network, recipient, vec![VAULT_AMOUNT; count], &signers)
+}
+
+fn select_indexes(
+    vaults: &mut FreeVaults,
+    ledger: &impl Queries,
+    balance: u64,
+    base_fee: u64,
+) -> Vec<VaultIndex> {
+    vaults.update(ledger);
+    let parameters = Parameters::default();
+    let selected =
+        vaults.select_vaults(ledger, &build_criteria(&parameters, base_fee), Amount(balance), 64);
+    selected.into_iter().map(FreeVault::get_index).collect()
+}
+
+fn plan_redeems(redeemer: &mut Redeemer, network: &TestNetwork, mode: Mode) -> Vec<Redeem> {
+    let progress = Progress { height: network.get_height(), mode, ..Progress::default() };
+    redeemer.process_ledger(
+        &network.state,
+        progress,
+        &build_criteria(&network.config.parameters, 0),
+    )
+}
+
+fn post_redeems(redeemer: &mut Redeemer, network: &mut TestNetwork, redeems: Vec<Redeem>) {
+    let (network_id, key) = (network.config.network_id, WATCHER.derive_key());
+    let sign = |Redeem { nonce, vault_indexes }| {
+        Operation::from(SignedAction::sign(
+            &network_id,
+            &key,
+            nonce,
+            Action::Redeem { vault_indexes },
+        ))
+    };
+    let post = network.build_posted(&redeems.into_iter().map(sign).collect::<Vec<_>>());
+    redeemer.record_post(network.mine_block(vec![post]).height);
+}
+
+#[test]
+fn one_post_redeems_more_vaults_than_one_redeem_holds() {
+    let (mut network, mut redeemer) =
+        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+    deposit_equal_vaults(&mut network, WATCHER, 1_000);
+    let redeems = plan_redeems(&mut redeemer, &network, Mode::Normal);
+    assert!(plan_redeems(&mut redeemer, &network, Mode::Normal).is_empty());
+    post_redeems(&mut redeemer, &mut network, redeems);
+    assert_eq!(network.get_member(WATCHER).assignment_count, 1_000);
+}
+
+/// The rival sees each post, and takes the vaults that its first nonce names.
+#[test]
+fn rival_must_take_hundreds_of_vaults_to_stall_four_posts() {
+    for (vault_count, rival_vault_count, max_post_count) in
+        [(1, 200, 1), (64, 1, 1), (200, 1, 2), (64, 300, 4)]
+    {
+        let (mut network, mut redeemer) =
+            (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+        deposit_equal_vaults(&mut network, WATCHER, vault_count);
+        deposit_equal_vaults(&mut network, RIVAL, rival_vault_count);
+        let mut stalled_count = 0;
+        while network.get_balance(WATCHER) != Amount::ZERO {
+            let (redeems, balance) =
+                (plan_redeems(&mut redeemer, &network, Mode::Normal), network.get_balance(WATCHER));
+            for redeem in redeems.iter().filter(|redeem| redeem.nonce == redeems[0].nonce) {
+                let vault_indexes = vec![redeem.vault_indexes[0]];
+                let _ = network.execute_action(RIVAL, Action::Redeem { vault_indexes });
+            }
+            post_redeems(&mut redeemer, &mut network, redeems);
+            stalled_count += usize::from(network.get_balance(WATCHER) == balance);
+            assert!(stalled_count < max_post_count, "{stalled_count} posts stalled");
+        }
+    }
+}
+
+#[test]
+fn replica_gets_a_grace_period_unless_progress_is_forced() {
+    let mut network = TestNetwork::start();
+    deposit_equal_vaults(&mut network, WATCHER, 1);
+    let [mut normal, mut forced] = [(); 2].map(|()| Redeemer::new(WATCHER.get_address(), 3));
+    assert!(!plan_redeems(&mut forced, &network, Mode::Forced { since: BaseHeight(0) }).is_empty());
+    for is_expected in [false, false, false, true] {
+        assert_eq!(!plan_redeems(&mut normal, &network, Mode::Normal).is_empty(), is_expected);
+        network.mine_block(Vec::new());
+    }
+}
+
+#[test]
+fn vault_that_is_not_worth_its_base_fees_is_left() {
+    let (mut network, mut vaults) = (TestNetwork::start(), FreeVaults::new(WATCHER.get_address()));
+    let signers = network.list_seated_actors();
+    let indexes = deposit_vaults(&mut network, RIVAL, [1, 5_000, 500_000], &signers);
+    assert_eq!(select_indexes(&mut vaults, &network.state, 600_000, 0), [indexes[2], indexes[1]]);
+    assert_eq!(select_indexes(&mut vaults, &network.state, 600_000, 2_000), [indexes[2]]);
+}
+
+#[test]
+fn vault_rolls_over_once_no_seated_watcher_has_signed_it() {
+    let mut network = TestNetwork::from_parameters(Parameters::default(), 4, 2);
+    network.fund_genesis();
+    // The other watcher's lease lapses, so the vault does not need its signature.
+    network.mine_until(BaseHeight(network.config.parameters.cosigner_lease + 20));
+    let mut signers = network.list_seated_actors();
+    signers.retain(|signer| *signer != Actor::Watcher(1));
+    let indexes = deposit_vaults(&mut network, Actor::User(0), [VAULT_AMOUNT], &signers);
+    let mut vaults = FreeVaults::new(RIVAL.get_address());
+    let mut list_rollovers = |network: &TestNetwork| -> Vec<_> {
+        vaults.update(&network.state);
+        let criteria = build_criteria(&network.config.parameters, 0);
+        vaults
+            .list_rollovers(&network.state, &criteria, Amount(u64::MAX))
+            .map(FreeVault::get_index)
+            .collect()
+    };
+    assert_eq!(list_rollovers(&network), []);
+    network.execute_action(WATCHER, Action::Leave).unwrap();
+    network.mine_until(network.get_height().add_blocks(network.config.parameters.epoch_length));
+    assert_eq!(list_rollovers(&network), indexes);
+}
+
+/// A block credits, assigns and frees vaults. The index must equal a new one, after few reads.
+fn check_incremental_update(vault_count: u64) {
+    let (mut network, address) = (TestNetwork::start(), WATCHER.get_address());
+    let signers = network.list_seated_actors();
+    let indexes = deposit_vaults(
+        &mut network,
+        RIVAL,
+        (0..vault_count).map(|index| VAULT_AMOUNT + index),
+        &signers,
+    );
+    let mut vaults = FreeVaults::new(address);
+    for (round, index) in indexes.iter().copied().take(4).enumerate() {
+        vaults.update(&network.state);
+        let fresh = deposit_equal_vaults(&mut network, RIVAL, 4);
+        network
+            .execute_action(RIVAL, Action::Redeem { vault_indexes: vec![index, fresh[3]] })
+            .unwrap();
+        if let Some(previous) = round.checked_sub(1).map(|round| indexes[round]) {
+            let transactions =
+                vec![network.build_claim(RIVAL, previous), network.build_reject(RIVAL, previous)];
+            network.mine_block(transactions);
+        }
+        network.settle_log();
+
+        let [incremental, rebuilt] = [&mut vaults, &mut FreeVaults::new(address)].map(|vaults| {
+            let (store, start) = (CountingStore(&network.state, Cell::new(0)), Instant::now());
+            let selected = select_indexes(vaults, &store, VAULT_AMOUNT + round as u64, 0);
+            println!("{} reads in {:?}", store.1.get(), start.elapsed());
+            (selected, store.1.get())
+        });
+        assert_eq!(incremental.0, rebuilt.0);
+        assert!(incremental.1 <= 40, "the update took {} reads", incremental.1);
+    }
+}
+
+#[test]
+fn update_reads_only_the_vaults_that_changed() {
+    check_incremental_update(200);
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes to set up"]
+fn update_reads_only_the_vaults_that_changed_among_200_000() {
+    check_incremental_update(200_000);
+}

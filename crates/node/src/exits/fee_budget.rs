@@ -1,0 +1,84 @@
+//! The base fees and slots that a node spends on free requests.
+
+use tovana_protocol::{Amount, BaseHeight, Parameters};
+
+use crate::budget::Bucket;
+
+/// The node spends at most `challenge_reward` in this many blocks, and a tenth of it at once.
+const BUDGET_BLOCKS: u64 = 1_440;
+const BURST_DIVISOR: u64 = 10;
+/// Unconfirmed posts while slots are cheap, so that a request need not wait for a block.
+const MAX_CHEAP_POSTS: usize = 32;
+/// Otherwise the posts of all nodes must fit in a block, or they would outbid each other.
+const MAX_FULL_POSTS: usize = 6;
+const MAX_PARTIAL_POSTS: usize = 2;
+
+pub(super) struct FeeBudget {
+    bucket: Bucket,
+    min_fee_cap: u64,
+    max_fee_cap: u64,
+}
+
+impl FeeBudget {
+    pub fn new(parameters: &Parameters) -> Self {
+        let (budget, min_fee_cap) =
+            (parameters.challenge_reward.0, parameters.min_withdrawal_fee.0);
+        let max_fee_cap = (budget / BURST_DIVISOR).max(min_fee_cap);
+        let bucket = Bucket::new(max_fee_cap, (budget / BUDGET_BLOCKS).max(min_fee_cap));
+        Self { bucket, min_fee_cap, max_fee_cap }
+    }
+
+    /// Returns the fee cap of one more post, or `None` if its requests must wait. So as `base_fee`
+    /// rises, posts get rarer and fuller.
+    pub fn reserve_post(
+        &mut self,
+        unconfirmed_count: usize,
+        is_full: bool,
+        base_fee: Amount,
+        tip: BaseHeight,
+    ) -> Option<Amount> {
+        let max_count = match (self.compute_fee_cap(base_fee) == self.min_fee_cap, is_full) {
+            (true, _) => MAX_CHEAP_POSTS,
+            (false, true) => MAX_FULL_POSTS,
+            (false, false) => MAX_PARTIAL_POSTS,
+        };
+        (unconfirmed_count < max_count).then(|| self.raise_fee_cap(Amount::ZERO, base_fee, tip))?
+    }
+
+    /// Returns a cap of at least `fee_cap` that suits `base_fee`, if the budget covers the increase.
+    pub fn raise_fee_cap(
+        &mut self,
+        fee_cap: Amount,
+        base_fee: Amount,
+        tip: BaseHeight,
+    ) -> Option<Amount> {
+        self.bucket.refill_to(tip);
+        let raised = self.compute_fee_cap(base_fee).max(fee_cap.0);
+        self.bucket.try_take(raised - fee_cap.0).then_some(Amount(raised))
+    }
+
+    fn compute_fee_cap(&self, base_fee: Amount) -> u64 {
+        base_fee.0.saturating_mul(2).clamp(self.min_fee_cap, self.max_fee_cap)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_requests_spend_one_budget_a_day_and_are_posted_at_any_base_fee() {
+        let parameters = Parameters::default();
+        for base_fee in [0, 5_000, 1_000_000, u64::MAX].map(Amount) {
+            let (mut budget, mut fee_caps) = (FeeBudget::new(&parameters), Vec::new());
+            for tip in (0..BUDGET_BLOCKS as u32).map(BaseHeight) {
+                fee_caps.extend(
+                    (0..).map_while(|count| budget.reserve_post(count, true, base_fee, tip)),
+                );
+            }
+            assert!(fee_caps.len() >= 10, "{} posts at base_fee {base_fee}", fee_caps.len());
+            let total = Amount::checked_sum(fee_caps).unwrap();
+            assert!(total.0 <= parameters.challenge_reward.0 / 10 * 11, "total is {total}");
+        }
+    }
+}

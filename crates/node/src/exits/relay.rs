@@ -1,0 +1,208 @@
+//! Gathers what users ask the node to put on the base ledger into shared transactions.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tovana_api::{ApiError, ErrorCode};
+use tovana_broadcaster::{Class, Post, PostHandle};
+use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_guard::payout::Pacer;
+use tovana_protocol::base::{OutPoint, OutputKey, Tag, TxOut};
+use tovana_protocol::{Address, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Parameters};
+
+use super::fee_budget::FeeBudget;
+use crate::Context;
+use crate::budget::BudgetedQueue;
+
+/// A request costs one unit, and one more for each of this many bytes.
+const BYTES_PER_UNIT: usize = 1_024;
+const BUDGET_UNITS: u64 = 32_768;
+/// One node alone carries a connector and an exit for each of 2,000,000 users in 2 days.
+const UNITS_PER_BLOCK: u64 = 1_536;
+const MAX_BATCH_UNITS: u64 = MAX_SEGMENT_OPERATIONS as u64;
+/// How long a posted request is not posted again, in multiples of `fronting_timeout`.
+const RETENTION_FACTOR: u32 = 10;
+const REPLY_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Request {
+    Connector(OutputKey),
+    Operation(Arc<[u8]>),
+}
+
+/// A request's transaction, and a connector's output index in it.
+type Assignment = Option<(PostHandle, u32)>;
+
+pub(super) struct Ticket(watch::Receiver<Assignment>);
+
+struct State {
+    queue: BudgetedQueue<Address, Request>,
+    fee_budget: FeeBudget,
+    /// Covers the queued and the recently posted requests.
+    assignments: HashMap<Request, watch::Sender<Assignment>>,
+    /// Oldest first.
+    batches: VecDeque<Batch>,
+}
+
+struct Batch {
+    requests: Vec<Request>,
+    handle: PostHandle,
+    fee_cap: Amount,
+    expiry_height: BaseHeight,
+}
+
+pub(super) struct Relay {
+    state: Mutex<State>,
+    arrival: Notify,
+}
+
+impl Request {
+    fn count_units(&self) -> u64 {
+        match self {
+            Self::Connector(_) => 1,
+            Self::Operation(bytes) => 1 + (bytes.len() / BYTES_PER_UNIT) as u64,
+        }
+    }
+}
+
+impl Ticket {
+    /// The txid changes if the fee is raised.
+    pub async fn wait_for_outpoint(mut self) -> Result<OutPoint, ApiError> {
+        let wait = async {
+            let (mut handle, vout) = self.0.wait_for(Option::is_some).await.ok()?.clone()?;
+            Some(OutPoint { txid: handle.wait_for_txid().await.ok()?.to_protocol(), vout })
+        };
+        let outpoint = tokio::time::timeout(REPLY_TIMEOUT, wait).await.ok().flatten();
+        let message = "the request is queued, but its base transaction is not sent yet";
+        outpoint.ok_or_else(|| ApiError::new(ErrorCode::Timeout, message))
+    }
+}
+
+impl Relay {
+    pub fn new(parameters: &Parameters) -> Self {
+        let state = State {
+            queue: BudgetedQueue::new(BUDGET_UNITS, UNITS_PER_BLOCK),
+            fee_budget: FeeBudget::new(parameters),
+            assignments: HashMap::new(),
+            batches: VecDeque::new(),
+        };
+        Self { state: Mutex::new(state), arrival: Notify::new() }
+    }
+
+    /// A repeated request is free, and gets the same transaction.
+    pub fn submit_request(
+        &self,
+        request: Request,
+        sender: Option<(Address, Amount)>,
+        tip: BaseHeight,
+    ) -> Result<Ticket, ApiError> {
+        let state = &mut *self.state.lock();
+        if !state.assignments.contains_key(&request) {
+            (state.queue.push(request.clone(), request.count_units(), sender.as_slice(), tip))
+                .map_err(|error| ApiError::new(ErrorCode::RateLimited, error))?;
+            self.arrival.notify_one();
+        }
+        Ok(Ticket(state.assignments.entry(request).or_default().subscribe()))
+    }
+
+    pub async fn post_requests(self: Arc<Self>, context: Context) -> anyhow::Result<()> {
+        let mut pacer = Pacer::new(context.base.get_tip_height());
+        loop {
+            let tip = context.base.get_tip_height();
+            if self.state.lock().run_round(&context, tip) {
+                pacer.pause(tip).await;
+            }
+            tokio::select! {
+                () = self.arrival.notified() => {}
+                () = context.base.wait_for_tip(tip.next()) => {}
+                () = self.wait_for_confirmation() => {}
+            }
+        }
+    }
+
+    /// The broadcaster learns of a confirmation after the tip moves, and it frees a slot.
+    async fn wait_for_confirmation(&self) {
+        let handle = self.state.lock().list_unconfirmed().next().map(|batch| batch.handle.clone());
+        match handle {
+            Some(mut handle) => drop(handle.wait_for_confirmation().await),
+            None => std::future::pending().await,
+        }
+    }
+}
+
+impl Batch {
+    fn is_unconfirmed(&self) -> bool {
+        self.handle.get_progress() == Ok(None)
+    }
+}
+
+impl State {
+    fn list_unconfirmed(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().filter(|batch| batch.is_unconfirmed())
+    }
+
+    /// Returns whether it posted anything.
+    fn run_round(&mut self, context: &Context, tip: BaseHeight) -> bool {
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.expiry_height <= tip) {
+            batch.requests.iter().for_each(|request| drop(self.assignments.remove(request)));
+        }
+        let base_fee = Amount(context.broadcaster.get_status().fee_rate);
+        for batch in self.batches.iter_mut().filter(|batch| batch.is_unconfirmed()) {
+            // Older posts get the budget first.
+            let Some(fee_cap) = self.fee_budget.raise_fee_cap(batch.fee_cap, base_fee, tip) else {
+                return false;
+            };
+            if std::mem::replace(&mut batch.fee_cap, fee_cap) < fee_cap {
+                batch.handle.raise_fee_cap(fee_cap.to_bitcoin());
+            }
+        }
+        let batch_count = self.batches.len();
+        for unconfirmed_count in self.list_unconfirmed().count().. {
+            let is_full = self.queue.len() as u64 >= MAX_BATCH_UNITS;
+            if self.queue.len() > 0
+                && let Some(fee_cap) =
+                    self.fee_budget.reserve_post(unconfirmed_count, is_full, base_fee, tip)
+            {
+                self.post_batch(context, fee_cap, tip);
+            } else {
+                break;
+            }
+        }
+        self.batches.len() > batch_count
+    }
+
+    fn post_batch(&mut self, context: &Context, fee_cap: Amount, tip: BaseHeight) {
+        let (mut requests, mut unit_count) = (Vec::new(), 0);
+        while let Some(request) =
+            self.queue.pop_if(|request| unit_count + request.count_units() <= MAX_BATCH_UNITS)
+        {
+            unit_count += request.count_units();
+            requests.push(request);
+        }
+        requests.sort_by_key(|request| matches!(request, Request::Operation(_)));
+        let timeout_blocks = context.genesis.parameters.fronting_timeout;
+        let post = build_post(&requests).with_deadline(tip.add_blocks(timeout_blocks));
+        let handle = context.broadcaster.post(post.with_fee_cap(fee_cap.to_bitcoin()));
+        for (request, index) in requests.iter().zip(0..) {
+            self.assignments[request].send_replace(Some((handle.clone(), index)));
+        }
+        let expiry_height = tip.add_blocks(RETENTION_FACTOR * timeout_blocks);
+        self.batches.push_back(Batch { requests, handle, fee_cap, expiry_height });
+    }
+}
+
+/// Returns a transaction with the connectors in order, then one tag with the operations.
+fn build_post(requests: &[Request]) -> Post {
+    let (mut outputs, mut operations) = (Vec::new(), Vec::new());
+    for request in requests {
+        match request {
+            Request::Connector(key) => outputs.push(TxOut::to_key(*key, Amount::ZERO)),
+            Request::Operation(bytes) => operations.push(bytes.to_vec()),
+        }
+    }
+    outputs.extend((!operations.is_empty()).then(|| Tag::Operations(operations).to_output()));
+    Post::from_outputs(Class::Routine, outputs.iter().map(ToBitcoin::to_bitcoin).collect())
+}
