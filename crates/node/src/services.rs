@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::Extension;
-use tovana_replica::{LedgerWithoutQuorum, get_settled_position};
+use tovana_ledger::schedule::get_settled_position;
+use tovana_replica::LedgerWithoutQuorum;
 
 use crate::{Context, Service};
 

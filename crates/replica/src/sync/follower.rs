@@ -219,7 +219,7 @@ async fn execute_commits(
         chain.executor.execute_after(parent.state, ancestors, own),
     );
     let execution = execution?;
-    settled::check_unsettled_data(chain, &execution.state)?;
+    settled::check_unsettled_data(chain, &execution.state, header)?;
     let violation = (parent.violation.or(execution.violation))
         .or(Violation::check_field("parent_state_root", header.parent_state_root, state_root).err())
         .or(execution.state.check_header(header).err());

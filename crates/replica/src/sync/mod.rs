@@ -23,7 +23,7 @@ pub use self::follower::{commit_proposals, follow_peers};
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
 pub use self::server::{build_segment_router, build_sync_router};
-pub use self::settled::{get_settled_position, wait_for_fork};
+pub use self::settled::wait_for_fork;
 
 /// The pause after a failed request, before the next peer is asked.
 const RETRY_DELAY: Duration = Duration::from_millis(20);

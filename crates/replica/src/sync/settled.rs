@@ -19,12 +19,6 @@ use crate::{Peer, StoreError};
 /// A node that is behind the settled log asks a peer this often whether it is on that log.
 const PREFIX_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns the end of the last checkpoint that has fully executed.
-pub fn get_settled_position(records: &tovana_state::Tree) -> LogPosition {
-    let first_pending = schedule::list_pending_checkpoints(records).next();
-    first_pending.map_or_else(|| schedule::get_admitted_position(records), |record| record.start)
-}
-
 /// Returns the settled height, once the followed log conflicts with the settled one and a peer
 /// follows the latter. Until then, a rollback would only lose data.
 pub async fn wait_for_fork(chain: &Arc<Chain>, peers: &Peers) -> Result<SideHeight, StoreError> {
@@ -116,12 +110,16 @@ pub(super) async fn check_commits(
 }
 
 /// Refuses more unsettled data than honest operators vote for, so a quorum cannot fill the disk.
-pub(super) fn check_unsettled_data(chain: &Chain, state: &ChainState) -> Result<(), SyncError> {
-    let weigh = |segment_count: u64, byte_count: u64| {
-        byte_count + segment_count * (schedule::MAX_POST_BYTES / schedule::MAX_POST_SEGMENTS) as u64
+pub(super) fn check_unsettled_data(
+    chain: &Chain,
+    state: &ChainState,
+    header: &Header,
+) -> Result<(), SyncError> {
+    let weigh = |segment_count, byte_count| {
+        schedule::weigh_log(&Header { segment_count, byte_count, ..header.clone() })
     };
     let byte_count = weigh(state.log.get_segment_count(), state.log.byte_count)
-        .saturating_sub(get_settled_position(&state.tree).weight);
+        .saturating_sub(schedule::get_settled_position(&state.tree).weight);
     // The block that reaches the limit may be a full one, and imports go on after it.
     let height = state.tree.get_imported_height();
     let import_weight = weigh(1, Segment::Import(height).count_bytes() as u64);
