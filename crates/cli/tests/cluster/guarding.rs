@@ -134,6 +134,25 @@ async fn a_restarted_watcher_moves_with_no_peer_and_no_new_block() -> Result<()>
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_closes_and_replaces_a_channel_whose_acceptance_is_lost() -> Result<()> {
+    let (fixture, operator) = (Fixture::acquire().await, NodeId::Operator(1));
+    let config = DevnetConfig { has_challenging_operators: true, ..build_config(&fixture) };
+    let devnet = Devnet::start(config).await?;
+    let lost_txid = wait_for_channel(&devnet, operator, WATCHER).await?;
+    devnet.kill_nodes(&[operator]);
+    let store_directory = devnet.config.get_data_directory(operator).join("records");
+    std::fs::remove_dir_all(store_directory.join("channel-acceptances"))?;
+    devnet.start_node(operator)?;
+    let node = devnet.connect_node(operator)?;
+    wait_until("the damaged channel is deleted", TIMEOUT, async || {
+        let channels = node.call(&route::LIST_CHANNELS, &[], &()).await?;
+        Ok(channels.iter().all(|channel| channel.challenge_txid.to_bitcoin() != lost_txid))
+    })
+    .await?;
+    wait_for_channel(&devnet, operator, WATCHER).await.map(drop)
+}
+
 /// Answers in the cheater's place, with other labels than its node would use, until the watcher has
 /// confirmed a channel of each kind.
 async fn accept_with_other_labels(devnet: &Devnet) -> Result<()> {

@@ -111,6 +111,7 @@ fn find_own_channel(guard: &Guard, claimant: &Member) -> anyhow::Result<Option<F
     channels.retain(|held| {
         held.channel.get_claim_tree() == claimant.get_claim_tree()
             && held.channel.kind == ChannelKind::Primary
+            && guard.channels.is_intact(&held.channel.id)
     });
     channels.sort_by_key(|held| held.channel.get_start_height());
     for held in channels.iter().rev() {

@@ -44,6 +44,7 @@ fn find_spare(guard: &Guard, claim: &FinalClaim) -> anyhow::Result<Option<Arc<He
         if held.channel.kind == ChannelKind::Spare
             && !held.is_borrowed()
             && held.channel.get_claim_tree() == claim.tree
+            && guard.channels.is_intact(&held.channel.id)
             && !guard.channels.is_lent(&held.channel.id)
             && chain.is_live(&held.channel)?
             && find_reject_signature(guard, &held, claim)?.is_some()
@@ -146,11 +147,14 @@ fn settle_loan(guard: &Guard, loan: &Loan) -> anyhow::Result<Option<Broadcast>> 
     Ok(action.and_then(|action| match action {
         LoanAction::ReturnBond => pay_bond(loan.refund_key),
         LoanAction::KeepBond => pay_bond(guard.keys.payout.get_output_key()),
-        LoanAction::CloseChannel => held.map(|held| {
-            let key = held.derive_seed(&guard.keys).derive_key();
-            build_sweep(held.channel.get_root(), Amount::ZERO, &key, key.get_output_key())
-        }),
+        LoanAction::CloseChannel => held.map(|held| build_root_spend(guard, &held)),
     }))
+}
+
+/// Closes an unused channel, so that it no longer counts toward the claimant's limit.
+pub fn build_root_spend(guard: &Guard, held: &HeldChannel) -> Broadcast {
+    let key = held.derive_seed(&guard.keys).derive_key();
+    build_sweep(held.channel.get_root(), Amount::ZERO, &key, key.get_output_key())
 }
 
 /// Earlier versions promised the bond back unless the game was lost or the lender was charged.

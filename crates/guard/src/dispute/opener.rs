@@ -155,6 +155,7 @@ impl Opener {
             let channel = &held.channel;
             if chain.height.count_blocks_since(channel.get_start_height()) < REPLACEMENT_AGE_BLOCKS
                 && chain.is_live(channel)?
+                && guard.channels.is_intact(&channel.id)
                 && !guard.channels.is_lent(&channel.id)
             {
                 let slot = Slot { claim_tree: channel.get_claim_tree(), kind: channel.kind };

@@ -1,11 +1,13 @@
 //! Deletes finished channels, so that a challenger that opens one after another fills no disk, and
 //! indexes the records that return from a mirror.
 
+use tovana_broadcaster::Broadcast;
 use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
+use super::lender::build_root_spend;
 use super::prefetcher::remove_pages;
-use crate::Guard;
+use crate::{Guard, NodeKind};
 
 pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
     let mut heights = guard.base.subscribe();
@@ -16,10 +18,15 @@ pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
             if needs_reload {
                 guard.channels.load_records()?;
             }
-            retire_finished_channels(guard)
+            guard.channels.handle_lost_records()?;
+            retire_finished_channels(guard)?;
+            close_damaged_channels(guard)
         });
         match result.await {
-            Ok(()) => needs_reload = false,
+            Ok(root_spends) => {
+                needs_reload = false;
+                guard.broadcaster.submit(root_spends).await;
+            }
             Err(error) => tracing::warn!("cannot prune channels: {error:#}"),
         }
         tokio::select! {
@@ -44,4 +51,26 @@ fn retire_finished_channels(guard: &Guard) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the root spends of the damaged channels that neither a peer nor the mirror can restore.
+/// One against a guilty claimant stays open, because it has no replacement.
+fn close_damaged_channels(guard: &Guard) -> anyhow::Result<Vec<Broadcast>> {
+    let (chain, settled) = (ChainView::new(guard), guard.settlement.get_view());
+    let mut root_spends = Vec::new();
+    for held in guard.channels.list_held() {
+        let channel = &held.channel;
+        let has_backup = guard.kind == NodeKind::Watcher && held.is_irreplaceable();
+        if !(has_backup
+            || guard.channels.is_intact(&channel.id)
+            || guard.channels.is_lent(&channel.id))
+            && guard.store.check_mirror().is_ok()
+            && settled.get_first_false_claim(&channel.get_claim_tree().root).is_none()
+            && chain.is_live(channel)?
+            && guard.channels.read_acceptance(&channel.id).is_err()
+        {
+            root_spends.push(build_root_spend(guard, &held));
+        }
+    }
+    Ok(root_spends)
 }

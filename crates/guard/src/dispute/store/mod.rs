@@ -47,6 +47,8 @@ pub struct Channels {
     loans: IndexedTable<Txid, Loan>,
     /// Held from choosing a spare until its loan is stored, so that a seed is lent once.
     lending_lock: Mutex<()>,
+    /// The held channels whose acceptance was lost or absent at the last check.
+    damaged_ids: RwLock<HashSet<ChannelId>>,
     retired_ids: RwLock<HashSet<ChannelId>>,
     announced: RwLock<BTreeMap<(Address, Address), ChannelReceipt>>,
     /// The relayed calls that have not been answered, by claimant and standing watcher.
@@ -74,6 +76,7 @@ impl Channels {
             held: IndexedTable::new(store, HELD),
             loans: IndexedTable::new(store, LOANS),
             lending_lock: Mutex::default(),
+            damaged_ids: RwLock::default(),
             retired_ids: RwLock::default(),
             announced: RwLock::new(database.list(ANNOUNCED)?.into_iter().collect()),
             refusals: RwLock::default(),
@@ -97,7 +100,27 @@ impl Channels {
         self.held.load_records()?;
         self.pending.load_records()?;
         self.accepted.load_records()?;
+        // An acceptance is stored before its channel, so listing channels first misses none.
+        let mut ids: HashSet<_> = self.list_held().iter().map(|held| held.channel.id).collect();
+        for id in self.store.list_keys(ACCEPTANCES)? {
+            ids.remove(&id);
+        }
+        *self.damaged_ids.write() = ids;
         self.changes.send_replace(());
+        Ok(())
+    }
+
+    /// Remembers lost acceptances, which the store forgets once their files are deleted. Removes
+    /// lost pending channels, on which nothing relies.
+    pub(super) fn handle_lost_records(&self) -> anyhow::Result<()> {
+        self.damaged_ids.write().extend(self.store.list_lost_keys(ACCEPTANCES));
+        let lost_ids = [self.store.list_lost_keys(PENDING), self.store.list_lost_keys(ACCEPTANCES)];
+        for id in lost_ids.concat() {
+            self.remove_pending(&id)?;
+            if self.held.get(&id).is_none() && self.store.is_lost(ACCEPTANCES, &id) {
+                self.store.remove(ACCEPTANCES, &id)?;
+            }
+        }
         Ok(())
     }
 
@@ -140,11 +163,11 @@ impl Channels {
         Ok(self.pending.insert(pending.channel.id, pending)?)
     }
 
-    /// Makes a pending channel a held one, on which vault signatures may then rely.
+    /// Makes a pending channel a held one, on which vault signatures may then rely. Without
+    /// its acceptance, the channel is dropped.
     pub fn complete_pending(&self, held: Arc<HeldChannel>) -> anyhow::Result<()> {
         let id = held.channel.id;
-        if self.held.get(&id).is_none() {
-            self.read_acceptance(&id)?;
+        if self.held.get(&id).is_none() && self.store.get(ACCEPTANCES, &id)?.is_some() {
             self.held.insert(id, held)?;
             self.changes.send_replace(());
         }
@@ -167,6 +190,7 @@ impl Channels {
     /// with another Challenge.
     pub fn restore_held(&self, held: HeldChannel, acceptance: &Acceptance) -> anyhow::Result<()> {
         self.store.insert_best_effort(ACCEPTANCES, &held.channel.id, acceptance)?;
+        self.damaged_ids.write().remove(&held.channel.id);
         self.held.insert_best_effort(held.channel.id, held.into())?;
         self.changes.send_replace(());
         Ok(())
@@ -179,7 +203,9 @@ impl Channels {
     /// Whether the channel is known, and none of its records was found to be lost.
     pub(super) fn is_intact(&self, id: &ChannelId) -> bool {
         self.accepted.is_intact(id)
-            || (self.held.is_intact(id) && !self.store.is_lost(ACCEPTANCES, id))
+            || (self.held.is_intact(id)
+                && !self.store.is_lost(ACCEPTANCES, id)
+                && !self.damaged_ids.read().contains(id))
     }
 
     /// Deletes a channel in which this node will never move again.
@@ -215,6 +241,11 @@ impl Channels {
         let _lock = self.lending_lock.lock();
         // An insertion that failed may have reached one copy. Repeating it completes the other.
         self.loans.load_records()?;
+        let lost_count = self.store.list_lost_keys(LOANS).len();
+        anyhow::ensure!(
+            lost_count == 0,
+            "{lost_count} loans are unreadable, so any spare may be lent"
+        );
         let loan = self.loans.get(&bond_txid).map_or_else(|| create_loan().map(Arc::new), Ok)?;
         self.loans.insert(bond_txid, loan.clone())?;
         Ok(loan)
