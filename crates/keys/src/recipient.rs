@@ -3,6 +3,8 @@
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use tovana_protocol::{Address, AddressError};
 
+const CHECKSUM_LENGTH: usize = 6;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecipientError {
     #[error(transparent)]
@@ -18,16 +20,20 @@ pub enum RecipientError {
 /// Accepts only the canonical spelling, in either letter case, of an address that is safe to pay.
 pub fn parse_recipient(text: &str) -> Result<Address, RecipientError> {
     let address: Address = text.parse()?;
-    if !address.to_string().eq_ignore_ascii_case(text) {
+    // That character has the key's last bit, then 4 bits of padding: `q` is 00000, and `s` is 10000.
+    if !text[..text.len() - CHECKSUM_LENGTH].ends_with(['q', 's', 'Q', 'S']) {
         return Err(RecipientError::Padding(text.to_owned()));
     }
     check_recipient(address).map(|()| address)
 }
 
 pub fn check_recipient(address: Address) -> Result<(), RecipientError> {
+    // A `y` coordinate of 2^255 - 19 or more is a second encoding of a point.
+    let [low, middle @ .., high] = address.0;
+    let is_reduced = low < 0xed || middle != [0xff; 30] || high & 0x7f != 0x7f;
     match CompressedEdwardsY(address.0).decompress() {
         Some(point) if point.is_small_order() => Err(RecipientError::SmallOrder(address)),
-        Some(point) if point.compress().0 == address.0 => Ok(()),
+        Some(_) if is_reduced => Ok(()),
         _ => Err(RecipientError::NotAKey(address)),
     }
 }
