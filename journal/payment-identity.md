@@ -16,7 +16,7 @@ The cost is a read of 62 days of history when neither `--name` nor `--from-nonce
 Two mistakes on the way:
 
 - The first version signed superseded rows again unchecked, so two devices with one file in different orders paid twice.
-- Checking each recipient by encoding it again delayed a 100,000-row file by 2 s. Bit tests replaced that.
+- Checking each recipient by encoding it again delayed a 100,000-row file by 2 s. With bit tests it is 0.8 to 1.6 s.
 
 Eight processes in one directory ran 320 equal sends, and 179 were killed at random. 142 transfers were
 reported, each once, and 142 were paid. Equal transfers from two directories at one nonce remain one operation.

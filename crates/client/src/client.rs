@@ -177,6 +177,17 @@ impl Client {
         Ok(resolution.map_err(ClientError::Refused)?.into_receipt(operation.clone()))
     }
 
+    /// Offers a receipt's header to each node, and ignores failures. If the operators died just after
+    /// that receipt, a watcher needs it to settle their last blocks.
+    pub async fn offer_certificate(&self, certified: &CertifiedHeader) {
+        const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+        let offer = |node| {
+            let call = NodeClient::call(node, &route::SUBMIT_CERTIFICATE, &[], certified);
+            tokio::time::timeout(OFFER_TIMEOUT, call)
+        };
+        futures::future::join_all(self.get_nodes().iter().map(offer)).await;
+    }
+
     pub(crate) async fn verify_receipt(
         &self,
         node: &NodeClient,

@@ -80,6 +80,11 @@ impl Verifier {
         SideHeight(self.newest_height.load(Ordering::Relaxed))
     }
 
+    /// Returns the highest of the recently verified headers.
+    pub fn get_newest_header(&self) -> Option<Arc<CertifiedHeader>> {
+        self.verified_headers.lock().iter().max_by_key(|it| it.header.height).cloned()
+    }
+
     /// Lists the verified changes, oldest first, for a later verifier to apply.
     pub fn list_changes(&self) -> Vec<CommitteeChange> {
         self.changes.read().values().cloned().collect()

@@ -10,7 +10,7 @@ use tovana_protocol::{OperationId, Receipt};
 
 use super::history::{describe_operation, format_time};
 use super::session::Session;
-use super::store::{RECEIPTS, write_json};
+use super::store::{RECEIPTS, Store, write_json};
 use crate::files::read_json;
 
 #[derive(clap::Args)]
@@ -52,6 +52,13 @@ pub async fn save_receipt(
     let receipt = if receipt.is_some() { receipt } else { client.get_receipt(id).await? };
     let receipt = receipt.with_context(|| format!("operation {id} has not executed"))?;
     write_json(path, &client.get_verifier().export_receipt(receipt))
+}
+
+/// Returns the receipt that was saved last.
+pub fn load_newest_receipt(store: &Store) -> anyhow::Result<Option<Receipt>> {
+    let paths = store.list_names(RECEIPTS)?.into_iter().map(|name| store.get_path(RECEIPTS, &name));
+    let newest = paths.max_by_key(|path| path.metadata().and_then(|it| it.modified()).ok());
+    newest.map(|path| Ok(read_json::<OfflineReceipt>(&path)?.receipt)).transpose()
 }
 
 pub fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow::Result<()> {

@@ -17,6 +17,7 @@ use super::FileOptions;
 use super::history::has_payout_record;
 use super::nonces::{NonceSet, wait_for_free_nonce};
 use super::payout::{finish_runs, recover_runs};
+use super::receipts::load_newest_receipt;
 use super::repeats::{Row, Search};
 use super::session::{Session, build_wallet};
 use super::spare::{ensure_spare, skip_nonces, take_spare};
@@ -94,6 +95,9 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     let (key_file, client) = (session.load_key_file()?, session.get_client()?);
     let (store, client) = (session.open_store(&client), client.restrict_to_watchers()?);
     let wallet = build_wallet(client.clone(), &key_file, session.unlock_seed(&key_file)?);
+    if let Some(receipt) = session.console.warn_on_error(load_newest_receipt(&store)).flatten() {
+        client.offer_certificate(&receipt.certified_header).await;
+    }
     let destination = arguments.terms.get_destination(&wallet);
     let fee = arguments.terms.fee.unwrap_or(client.get_parameters().min_withdrawal_fee);
     let request = match arguments.amount {
