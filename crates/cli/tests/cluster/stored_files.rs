@@ -11,7 +11,7 @@ use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_until;
 use tovana_node::NodeStatus;
 
-use crate::dispute_steps::TIMEOUT;
+use crate::dispute_steps::{BLOCK_INTERVAL, TIMEOUT};
 use crate::support::{EXECUTABLE, Fixture};
 use crate::watcher_disk_loss::*;
 
@@ -45,6 +45,21 @@ fn corrupt_files(
         Ok((path, bytes))
     };
     roots.iter().flat_map(|root| list_files(root)).map(corrupt_file).collect()
+}
+
+/// Peers keep no backup of a spare.
+fn is_spare_channel(devnet: &Devnet, path: &Path) -> bool {
+    let path = path.to_string_lossy();
+    let Some((table, id)) = path.rsplit_once("/record-") else { return false };
+    let list_backups =
+        |node| list_files(&devnet.config.get_data_directory(node).join("peer-records"));
+    let mut backups = devnet.list_operators().into_iter().flat_map(list_backups);
+    ["held-channel-records", "channel-acceptances"].iter().any(|name| table.ends_with(name))
+        && !backups.any(|backup| {
+            backup
+                .to_string_lossy()
+                .contains(&format!("{}{id}", hex::encode(devnet.get_address(WATCHER).0)))
+        })
 }
 
 async fn wait_for_repair(
@@ -82,6 +97,38 @@ async fn a_watcher_repairs_every_corrupt_file_and_then_wins() -> anyhow::Result<
     }
     devnet.kill_nodes(&[WATCHER]);
     corrupt_files(&[data.join("records"), data.join("settlement")], flip_bit)?;
+    defeat_false_claim_alone(&devnet, vault).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -> anyhow::Result<()>
+{
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await?;
+    let vault = deposit_vault(&devnet).await?;
+    settle_checkpoint(&devnet).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    devnet.kill_nodes(&devnet.config.list_members());
+    let data = devnet.config.get_data_directory(WATCHER);
+    fs::remove_dir_all(data.with_added_extension("mirror"))?;
+    fs::remove_dir_all(data.join("replica"))?;
+    let mut paths = list_files(&data.join("records"));
+    paths.retain(|path| !is_spare_channel(&devnet, path));
+    let corrupt_contents = corrupt_files(&paths, flip_bit)?;
+
+    devnet.start_node(WATCHER)?;
+    let names_file = |status: &NodeStatus| {
+        status.failing_duties.get(&Duty::Store).is_some_and(|message| message.contains("/records/"))
+    };
+    let status = wait_for_watcher_status(&devnet, "the loss is reported", names_file).await?;
+    assert!(!status.is_signing && !status.is_ready, "{status:?}");
+
+    devnet.list_operators().into_iter().try_for_each(|node| devnet.start_node(node))?;
+    // A node looks for missing Reject signatures once a block.
+    devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
+    wait_for_repair(&devnet, corrupt_contents).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    devnet.kill_nodes(&[WATCHER]);
     defeat_false_claim_alone(&devnet, vault).await
 }
 
