@@ -51,7 +51,6 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 | Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. The checker has no fees, so scenarios set them to zero. |
 | One withdrawal for each connector | A wallet must sign again with the same connector, and take a new one after a refund. |
 | Quota of posted operations | The exit relay must batch by `Rules::count_postable`. |
-| Snapshots | They are spaced by steps, not by cost. |
 
 ## Known gaps in the rules
 

@@ -27,6 +27,7 @@ only between checkpoints, because replicas then adopt the settled ledger.
 
 A height can exceed its budget by its last import, which the next height makes up. Scanning the current block
 is not in the budget. A successful Redeem costs more than its bytes, but only once for each vault.
+Snapshots follow measured time as well as steps, which also covers such errors of the model, and era 1.
 
 ## Posted operations
 

@@ -4,6 +4,7 @@ mod maintenance;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tovana_protocol::{BaseHeight, Digest};
@@ -21,6 +22,8 @@ use crate::{Archive, HistoryError, Position, State};
 const MIN_SNAPSHOT_INTERVAL: u64 = 1 << 19;
 /// Reading a base block costs about as much as this many steps.
 const STEPS_PER_HEIGHT: u64 = 32;
+/// The most execution time between two snapshots of finished heights.
+const MAX_UNSAVED_DURATION: Duration = Duration::from_secs(30);
 /// Six states of 2,000,000 accounts that share only their keys.
 const MAX_CACHED_BYTES: usize = 512 << 20;
 /// Each may copy a whole state.
@@ -103,6 +106,7 @@ impl History {
         let mut state = self.get_head();
         let snapshot_interval = self.get_snapshot_interval(&state);
         let mut target = Position { height: state.get_height().next(), step_count: 0 };
+        let start_time = Instant::now();
         loop {
             target.step_count += snapshot_interval;
             state = self.advance_state(state, target)?;
@@ -112,7 +116,10 @@ impl History {
             *self.last_save_result.lock() = self.snapshots.save(&state, Kind::Recent);
         }
         self.results.insert(&state);
-        *unsaved_step_count += STEPS_PER_HEIGHT + state.get_step_count();
+        // One step can take a thousand times as long as a transfer, so time counts too.
+        let interval_share = start_time.elapsed().div_duration_f64(MAX_UNSAVED_DURATION);
+        let timed_step_count = (interval_share * snapshot_interval as f64) as u64;
+        *unsaved_step_count += timed_step_count.max(STEPS_PER_HEIGHT + state.get_step_count());
         if *unsaved_step_count >= snapshot_interval {
             *self.last_save_result.lock() = self.save_head(&state, Kind::Recent);
             *unsaved_step_count = 0;
