@@ -56,7 +56,7 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
 - A slashed quorum that keeps checkpointing never causes forced progress, and so keeps the side chain. Exits
   still execute. Overriding `next_committee` at settlement would void honest checkpoints after a rollback.
-- Stalling still earns up to 0.01% of the stallers' own withdrawals, less their share of the premium.
+- Stallers that include a cosigning watcher still earn up to 0.01% of their own withdrawals.
 - Each of several paid demands for one checkpoint burns the price, and nobody repays the posters.
 - An applicant does not prove that it owns `claim_root`. It needs approvals to take another's.
 - A posted Redeem still depends on the nonce, and so does a posted `Pay`.

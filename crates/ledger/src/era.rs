@@ -161,6 +161,12 @@ impl Rules {
         self.era_2.map_or(reward, |_| reward.min(Amount(value.0 / VALUE_PER_REWARD)))
     }
 
+    /// Whether only a cosigning watcher earns premiums. Operators could otherwise stall the side
+    /// chain, and then pay withdrawals of their own.
+    pub(crate) fn pays_premiums_only_to_watchers(&self) -> bool {
+        self.era_2.is_some()
+    }
+
     /// Whether a challenger is rewarded only after its Forfeit, and only for false Claims.
     pub(crate) fn rewards_only_won_games(&self) -> bool {
         self.era_2.is_some()

@@ -125,8 +125,13 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if premium == Amount::ZERO {
             return premium;
         }
-        let operators = SEATS.get(self.store).operators;
-        self.pay_from_stakes(payer, premium, &operators, Self::take_unretained_stake)
+        let seats = SEATS.get(self.store);
+        if self.config.rules.pays_premiums_only_to_watchers()
+            && !seats.cosigning_watchers.contains(payer)
+        {
+            return Amount::ZERO;
+        }
+        self.pay_from_stakes(payer, premium, &seats.operators, Self::take_unretained_stake)
     }
 
     /// Charges the vault's departed signers equally, and returns what they could pay.

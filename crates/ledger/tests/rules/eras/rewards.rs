@@ -180,8 +180,8 @@ fn rollover_fees_follow_the_amount_and_stop_at_a_floor() {
 }
 
 #[test]
-fn late_payment_earns_one_premium_in_proportion_to_its_amount() {
-    let sum_premiums = |era, amount| {
+fn late_payment_earns_a_watcher_one_premium_in_proportion_to_its_amount() {
+    let sum_premiums = |era, payer, amount| {
         let mut network = start_network(era, 4);
         let (withdrawal, connector) = network.build_withdrawal(User(0), Amount(amount));
         let position = network.mine_block(vec![connector]);
@@ -197,10 +197,16 @@ fn late_payment_earns_one_premium_in_proportion_to_its_amount() {
         let proof = Operation::ProveConnector { sender: User(7).get_address(), nonce: 0, position };
         let total = 8 * (amount + withdrawal.fee.0);
         let block =
-            vec![network.build_posted(&[proof]), network.build_payout(User(9), &[withdrawal])];
+            vec![network.build_posted(&[proof]), network.build_payout(payer, &[withdrawal])];
         network.mine_block(block);
-        network.get_balance(User(9)).0 - total
+        network.get_balance(payer).0 - total
     };
-    assert_eq!(Era::ALL.map(|era| sum_premiums(era, 1)), [80_000, 0]);
-    assert_eq!([30_000_000, 900_000_000].map(|it| sum_premiums(Era::Two, it)), [3_000, 10_000]);
+    for (payer, amount, expected) in [
+        (Watcher(0), 1, 0),
+        (Watcher(0), 30_000_000, 3_000),
+        (Watcher(0), 900_000_000, 10_000),
+        (User(9), 900_000_000, 0),
+    ] {
+        assert_eq!(Era::ALL.map(|era| sum_premiums(era, payer, amount)), [80_000, expected]);
+    }
 }
