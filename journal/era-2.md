@@ -42,7 +42,7 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
 | Rule | What is missing |
 |---|---|
-| Eviction by a majority | **Operators must post heartbeats on the base ledger in an outage**, or 21 can evict 19. Replicas must then start an epoch with the settled ledger's committee, under an unused epoch number, from the longest certified log. Their own ledger can have another committee, and then misjudges that checkpoint. |
+| Eviction by a majority | Operators post their heartbeats, and the ledger evicts. Replicas must then start an epoch with the settled ledger's committee, under an unused epoch number, from the longest certified log. Their own ledger can have another committee, and then misjudges that checkpoint. |
 | Prefix checked with the data | A guard must treat a log that does not continue `start.log` as missing, and demand it. |
 | `CancelRegistration` | Nothing sends it, and deposits have no input of a watcher. So an unfunded vault locks leavers' stakes. |
 | `LockBond`, `ReleaseBond` | Challengers do not lock bonds, and claimants do not require `find_bond_owner`. Until then frivolous Challenges can still be free. |
@@ -50,7 +50,6 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 | `Pay` | The wallet, the SDK, the Python client and the explorer neither send nor show it. |
 | Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. The checker has no fees, so scenarios set them to zero. |
 | One withdrawal for each connector | A wallet must sign again with the same connector, and take a new one after a refund. |
-| Quota of posted operations | The exit relay must batch by `Rules::count_postable`. |
 
 ## Known gaps in the rules
 

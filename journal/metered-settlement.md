@@ -55,14 +55,16 @@ height_cost -- --ignored --nocapture`, in the test profile, on a shared 32-core 
 
 | Input | Logged, s | Posted, s |
 |---|---|---|
-| Failing certificates | 38 | 19 |
-| Failing Redeems | 33 | 19 |
-| Failing transfers | 4 | 6 |
-| Failing proofs of a 400,000-byte transaction | 4 | 9 |
-| Empty operations | 8 | 0.1 |
-| Transactions with 40,000 outputs | | 20 |
+| Failing certificates | 38, 42 | 19, 20 |
+| Failing Redeems | 33, 40 | 19, 26 |
+| Failing transfers | 4, 5 | 6, 7 |
+| Failing proofs of a 400,000-byte transaction | 4, 6 | 9, 14 |
+| Empty operations | 8, 14 | 0.1, 0.2 |
+| Transactions with 40,000 outputs | | 20, 29 |
 
-One run, at a load average of 60.
+Two runs, at load averages of 60 and 15. The goal is 30 s, and the test profile misses it. A release build is
+not measured. The inequality for a watcher's catch-up assumes that goal, so measure it before era 2 is the
+default, and lower `MAX_HEIGHT_COST` if needed.
 
 With every key at depth 96, the step that starts forced progress and voids 1,200 checkpoints traps after 638
 million instructions in era 1. It takes 26 million in era 2, which leaves those records in the store. The

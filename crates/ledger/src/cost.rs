@@ -55,7 +55,7 @@ pub(crate) fn compute_proof_cost(transaction: &Transaction) -> u64 {
 }
 
 /// Returns the cost of a posted operation, without that of a transaction that it reads.
-pub(crate) fn compute_posted_cost(operation: &[u8]) -> u64 {
+pub fn compute_posted_cost(operation: &[u8]) -> u64 {
     ITEM_COST + operation.len() as u64
 }
 

@@ -76,13 +76,18 @@ impl Rules {
         self.era_2.is_some()
     }
 
+    /// Returns what the operations of one base transaction may cost.
+    pub fn get_max_posted_cost(&self) -> u64 {
+        if self.meters_settlement() { cost::MAX_POSTED_COST } else { u64::MAX }
+    }
+
     /// Returns how many of the first `operations` execute from one base transaction. It assumes
     /// that no proof names a transaction of more than 16 KiB.
     pub fn count_postable<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) -> usize {
         let mut total = 0;
         let is_within_limit = |operation: &&Operation| {
             total += cost::estimate_posted_cost(operation);
-            !self.meters_settlement() || total <= cost::MAX_POSTED_COST
+            total <= self.get_max_posted_cost()
         };
         operations.into_iter().take(MAX_SEGMENT_OPERATIONS).take_while(is_within_limit).count()
     }

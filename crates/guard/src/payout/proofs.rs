@@ -7,9 +7,9 @@
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::StoreError;
-use tovana_ledger::{MAX_PROOFS_PER_HEIGHT, PendingWithdrawal, Queries, WithdrawalId};
+use tovana_ledger::{MAX_PROOFS_PER_HEIGHT, PendingWithdrawal, Queries, Rules, WithdrawalId};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, encode};
+use tovana_protocol::{BaseHeight, Operation, encode};
 
 use super::{ConnectorCheck, ConnectorState, WithdrawalTracker, get_last_payable_height};
 use crate::Guard;
@@ -52,7 +52,10 @@ pub(super) async fn post_proofs(guard: Guard) -> anyhow::Result<()> {
         let tip = guard.base.get_tip_height();
         let proofs = block_in_place(|| collect_proofs(&guard, &mut tracker, tip))?;
         let deadline = tip.add_blocks(guard.genesis.parameters.fronting_timeout);
-        let posts = proofs.chunks(MAX_SEGMENT_OPERATIONS).map(|chunk| {
+        // All proofs have the same estimated cost.
+        let operations = proofs.iter().map(|(_, proof)| proof);
+        let chunk_length = Rules::from_genesis(&guard.genesis).count_postable(operations).max(1);
+        let posts = proofs.chunks(chunk_length).map(|chunk| {
             let tag = Tag::Operations(chunk.iter().map(|(_, proof)| encode(proof)).collect());
             (
                 chunk,

@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use tovana_bridge::DepositTerms;
 use tovana_broadcaster::{Broadcast, Class, Post};
 use tovana_chain::{FundedTransaction, ToBitcoin, ToProtocol};
+use tovana_ledger::Rules;
 use tovana_protocol::base::{Tag, TxOut};
 use tovana_protocol::{Amount, DepositPurpose, Operation, encode};
 
@@ -55,12 +56,19 @@ async fn register_vaults(
     registrations: Vec<Operation>,
     purpose: DepositPurpose,
 ) -> anyhow::Result<()> {
-    let tag = Tag::Operations(registrations.iter().map(encode).collect());
-    let executions = registrations.into_iter().map(|operation| context.replica.execute(operation));
+    let executions =
+        registrations.iter().cloned().map(|operation| context.replica.execute(operation));
     try_join_all(executions).await.context("the ledger did not register the vault")?;
     // The receipts may be from a fork that never settles, and a watcher trusts no quorum.
     if context.kind == NodeKind::Watcher && purpose == DepositPurpose::Balance {
-        context.broadcaster.post(Post::from_tag(Class::Routine, &tag)).wait_for_finality().await?;
+        for run in Rules::from_genesis(&context.genesis).split_into_posts(&registrations) {
+            let tag = Tag::Operations(run.iter().map(encode).collect());
+            context
+                .broadcaster
+                .post(Post::from_tag(Class::Routine, &tag))
+                .wait_for_finality()
+                .await?;
+        }
     }
     Ok(())
 }

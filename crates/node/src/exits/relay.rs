@@ -10,6 +10,7 @@ use tovana_api::{ApiError, ErrorCode};
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_guard::payout::Pacer;
+use tovana_ledger::{Rules, cost};
 use tovana_protocol::base::{OutPoint, OutputKey, Tag, TxOut};
 use tovana_protocol::{Address, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Parameters};
 
@@ -64,6 +65,13 @@ impl Request {
         match self {
             Self::Connector(_) => 1,
             Self::Operation(bytes) => 1 + (bytes.len() / BYTES_PER_UNIT) as u64,
+        }
+    }
+
+    fn compute_posted_cost(&self) -> u64 {
+        match self {
+            Self::Connector(_) => 0,
+            Self::Operation(bytes) => cost::compute_posted_cost(bytes),
         }
     }
 }
@@ -176,10 +184,13 @@ impl State {
 
     fn post_batch(&mut self, context: &Context, fee_cap: Amount, tip: BaseHeight) {
         let (mut requests, mut unit_count) = (Vec::new(), 0);
-        while let Some(request) =
-            self.queue.pop_if(|request| unit_count + request.count_units() <= MAX_BATCH_UNITS)
-        {
+        let mut remaining_cost = Rules::from_genesis(&context.genesis).get_max_posted_cost();
+        while let Some(request) = self.queue.pop_if(|request| {
+            unit_count + request.count_units() <= MAX_BATCH_UNITS
+                && request.compute_posted_cost() <= remaining_cost
+        }) {
             unit_count += request.count_units();
+            remaining_cost -= request.compute_posted_cost();
             requests.push(request);
         }
         requests.sort_by_key(|request| matches!(request, Request::Operation(_)));
