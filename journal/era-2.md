@@ -46,6 +46,7 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 | Prefix checked with the data | A guard must treat a log that does not continue `start.log` as missing, and demand it. |
 | `CancelRegistration` | Nothing sends it, and deposits have no input of a watcher. So an unfunded vault locks leavers' stakes. |
 | `LockBond`, `ReleaseBond` | Challengers do not lock bonds, and claimants do not require `find_bond_owner`. Until then frivolous Challenges can still be free. |
+| Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
 | `ReportEquivocation` | Replicas do not collect evidence. |
 | `Pay` | The wallet, the SDK, the Python client and the explorer neither send nor show it. |
 | Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. The checker has no fees, so scenarios set them to zero. |
