@@ -3,7 +3,8 @@
 use std::marker::PhantomData;
 
 use tovana_protocol::{
-    Address, CertifiedHeader, Connector, Genesis, Operation, Receipt, SideHeight, SignedAction,
+    Address, CertifiedHeader, Connector, Equivocation, Genesis, Operation, Receipt, SideHeight,
+    SignedAction,
 };
 
 use super::*;
@@ -97,6 +98,8 @@ routes! {
     /// Lists up to 64 committee changes, oldest first.
     LIST_COMMITTEE_CHANGES: Get "/v1/committees" (CommitteeQuery) -> Vec<CommitteeChange>;
 
+    /// Lists the first two conflicting votes that this node received from each operator.
+    LIST_EQUIVOCATIONS: Get "/v1/equivocations" (()) -> Vec<Equivocation>;
     /// Lists the `Join` and `Leave` actions of cosigning watchers, in log order.
     LIST_WATCHER_ACTIONS: Get "/v1/watcher-actions" (()) -> Vec<SignedAction>;
     /// Presigns the vaults of a deposit, and answers with their certificates.

@@ -13,7 +13,7 @@ use axum::routing::{get, post};
 use tovana_api::batch::MAX_BATCH_BYTES;
 use tovana_api::server::{Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
-use tovana_protocol::{Genesis, MAX_OPERATION_BYTES};
+use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 
 pub use self::accounts::LedgerWithoutQuorum;
 use crate::Replica;
@@ -29,6 +29,7 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::GET_STATUS.path, get(get_status))
         .route(route::GET_GENESIS.path, get(get_genesis))
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_committee_changes))
+        .route(route::LIST_EQUIVOCATIONS.path, get(list_equivocations))
         .route(route::SUBMIT_OPERATION.path, post(operations::submit).layer(operation_limit))
         .route(route::SUBMIT_BATCH_PATH, post(operations::submit_batch).layer(batch_limit))
         .route(route::GET_RECEIPT.path, get(operations::get_receipt))
@@ -77,4 +78,8 @@ async fn list_committee_changes(
             .partition_point(|change| change.certified_header.header.height < query.from_height);
         changes[start..].iter().take(MAX_COMMITTEE_CHANGES).cloned().collect()
     }))
+}
+
+async fn list_equivocations(State(replica): State<Replica>) -> Json<Vec<Equivocation>> {
+    Json(replica.chain.equivocations.list_entries())
 }

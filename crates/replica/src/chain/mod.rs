@@ -21,6 +21,7 @@ use tovana_protocol::{Genesis, Header, NetworkId, SideHeight};
 use self::recovery::recover_state;
 use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
+use crate::consensus::EquivocationLog;
 use crate::execution::{Executor, HeadState};
 use crate::mempool::Mempool;
 use crate::metrics::Metrics;
@@ -49,6 +50,7 @@ pub struct Chain {
     pub snapshots: Snapshots,
     pub proposal_feed: ProposalFeed,
     pub proposals: ProposalPool,
+    pub equivocations: Arc<EquivocationLog>,
     /// The number of segments that `index` covers.
     pub indexed_count: watch::Sender<u64>,
     /// The number of segments that readers of `index` wait for.
@@ -94,6 +96,10 @@ impl Chain {
             mempool: Mempool::new(config.tuning.max_pending_operations),
             tuning: config.tuning.clone(),
             metrics: Metrics::default(),
+            equivocations: EquivocationLog::open(
+                config.data_directory.join("equivocations"),
+                executor.config.network_id,
+            ),
             // After a power loss the index may be ahead. The log grows back to the same segments.
             indexed_count: watch::Sender::new(index.get_segment_count()?),
             requested_count: watch::Sender::new(0),

@@ -2,7 +2,6 @@
 //! about its past.
 
 use std::collections::{HashMap, VecDeque};
-use std::fmt::Debug;
 use std::sync::Arc;
 
 use commonware_actor::Feedback;
@@ -18,6 +17,7 @@ use tovana_protocol::Committee;
 use super::blocks::{BlockId, BlockStore};
 use super::convert::Finalization;
 use super::duplicates::DuplicateDetector;
+use super::equivocations::to_equivocation;
 use super::finalizations::FinalizationGate;
 use super::guard::VoteReport;
 use super::journal::{Barrier, Journal};
@@ -118,9 +118,10 @@ impl ActivityRecorder {
         }
     }
 
-    fn report_conflict(&self, votes: &(impl Attributable + Debug)) {
-        let signer = self.committee.get_operators().get(votes.signer().get() as usize);
-        tracing::error!(?signer, ?votes, "an operator voted twice in one view");
+    fn report_conflict(&self, activity: &Activity) {
+        let Some(equivocation) = to_equivocation(activity, &self.committee) else { return };
+        tracing::error!(?equivocation, "an operator voted twice in one view");
+        self.operator.chain.equivocations.insert(equivocation);
         self.operator.chain.metrics.conflicting_votes.inc();
     }
 }
@@ -155,9 +156,9 @@ impl Reporter for ActivityRecorder {
                 self.operator.chain.metrics.skipped_terms.inc();
                 self.publish_certificate(Certificate::Nullification(value));
             }
-            Activity::ConflictingNotarize(votes) => self.report_conflict(&votes),
-            Activity::ConflictingFinalize(votes) => self.report_conflict(&votes),
-            Activity::NullifyFinalize(votes) => self.report_conflict(&votes),
+            Activity::ConflictingNotarize(_)
+            | Activity::ConflictingFinalize(_)
+            | Activity::NullifyFinalize(_) => self.report_conflict(&activity),
             Activity::Certification(_) => {}
         }
         Feedback::Ok

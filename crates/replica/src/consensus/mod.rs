@@ -19,6 +19,7 @@ mod convert;
 mod deadlines;
 mod delivery;
 mod duplicates;
+mod equivocations;
 mod finalizations;
 mod gossip;
 pub mod guard;
@@ -48,6 +49,7 @@ use tovana_protocol::{Address, Committee, NetworkId, SecretKey, get_consensus_na
 
 pub use self::block::{Block, MAX_BLOCK_BYTES};
 use self::convert::{to_private_key, to_public_key};
+pub use self::equivocations::EquivocationLog;
 pub use self::interceptor::Interceptor;
 pub use self::manifest::Manifest;
 use self::network::Network;
