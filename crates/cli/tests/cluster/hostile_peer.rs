@@ -1,9 +1,11 @@
 //! A seated operator signs well-formed peer requests with arbitrary contents.
 
+use std::collections::BTreeSet;
 use std::io::Read;
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use rand_chacha::ChaCha8Rng;
@@ -19,8 +21,44 @@ use crate::support::{Fixture, assert_passed};
 const SENDER: NodeId = NodeId::Operator(0);
 const RECIPIENTS: [NodeId; 2] = [NodeId::Operator(1), WATCHER];
 const REQUESTS_PER_CALL: usize = 200;
-/// A handler may wait for a height or a vault that never comes.
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A handler that waits for a height or a vault must give up by itself before this.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Declares the list of names and the calls from one table.
+macro_rules! peer_requests {
+    ($($name:ident,)+) => {
+        const REQUEST_TYPES: &[&str] = &[$(stringify!($name)),+];
+
+        async fn fuzz_all_calls(peer: &mut HostilePeer<'_>) -> Result<()> {
+            $(peer.fuzz_call::<requests::$name>().await?;)+
+            Ok(())
+        }
+    };
+}
+
+peer_requests! {
+    AnnounceChannels,
+    Backup,
+    BorrowChannel,
+    ConfirmChannel,
+    DeleteBackup,
+    FetchBackup,
+    FetchLabels,
+    FetchRejects,
+    FindSpare,
+    GetGraph,
+    GetHighestReservation,
+    Handover,
+    ListBackups,
+    OpenChannel,
+    Ping,
+    PresignCall,
+    RelayCall,
+    ShareRepays,
+    SignRejects,
+    StoreLabels,
+    WaitUntilReady,
+}
 
 /// Borsh reads one field at a time, so the length of a read tells which values are worth trying.
 struct FieldGenerator {
@@ -73,15 +111,39 @@ impl<'a> HostilePeer<'a> {
         let recipients = RECIPIENTS.map(|node| self.run.devnet.get_address(node));
         let calls = (requests.iter().zip(recipients.iter().cycle()))
             .map(|(request, recipient)| self.peers.call(recipient, request, CALL_TIMEOUT));
+        let mut is_served = false;
         for result in futures::future::join_all(calls).await {
             match result {
-                Ok(_) | Err(PeerError::Refused { status: 404 | 409, .. }) => {}
-                Err(PeerError::Unreachable(error)) if error.is_timeout() => {}
+                Ok(_) | Err(PeerError::Refused { status: 409, .. }) => is_served = true,
+                // Some calls go only to operators, or only to watchers.
+                Err(PeerError::Refused { status: 404, .. }) => {}
                 Err(error) => bail!("a {} request got no proper answer: {error}", R::NAME),
             }
         }
+        ensure!(is_served, "no recipient has a handler for {}", R::NAME);
         Ok(())
     }
+}
+
+/// Lists the types that implement [`PeerRequest`] under `path`, outside the harness and the tests.
+fn find_request_types(path: &Path) -> BTreeSet<String> {
+    if ["harness", "tests", "tests.rs", "node_modules"].iter().any(|name| path.ends_with(name)) {
+        BTreeSet::new()
+    } else if let Ok(entries) = std::fs::read_dir(path) {
+        entries.flat_map(|entry| find_request_types(&entry.unwrap().path())).collect()
+    } else {
+        let source = std::fs::read_to_string(path).unwrap_or_default();
+        let suffixes = source.split("PeerRequest for ").skip(1);
+        suffixes
+            .map(|text| text.chars().take_while(char::is_ascii_alphanumeric).collect())
+            .collect()
+    }
+}
+
+#[test]
+fn every_peer_request_is_fuzzed() {
+    let implemented = find_request_types(&Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    assert_eq!(Vec::from_iter(implemented), REQUEST_TYPES, "update the table of peer_requests!");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,23 +154,7 @@ async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
     let report = Run::execute(&fixture.options, config, async |run| {
         run.set_block_interval(200).await?;
         let mut peer = HostilePeer::connect(run)?;
-        peer.fuzz_call::<requests::AnnounceChannels>().await?;
-        peer.fuzz_call::<requests::Backup>().await?;
-        peer.fuzz_call::<requests::BorrowChannel>().await?;
-        peer.fuzz_call::<requests::ConfirmChannel>().await?;
-        peer.fuzz_call::<requests::DeleteBackup>().await?;
-        peer.fuzz_call::<requests::FetchBackup>().await?;
-        peer.fuzz_call::<requests::FetchLabels>().await?;
-        peer.fuzz_call::<requests::FetchRejects>().await?;
-        peer.fuzz_call::<requests::FindSpare>().await?;
-        peer.fuzz_call::<requests::GetGraph>().await?;
-        peer.fuzz_call::<requests::Handover>().await?;
-        peer.fuzz_call::<requests::OpenChannel>().await?;
-        peer.fuzz_call::<requests::PresignCall>().await?;
-        peer.fuzz_call::<requests::RelayCall>().await?;
-        peer.fuzz_call::<requests::ShareRepays>().await?;
-        peer.fuzz_call::<requests::SignRejects>().await?;
-        peer.fuzz_call::<requests::StoreLabels>().await?;
+        fuzz_all_calls(&mut peer).await?;
         deposit_vaults(run, &[(0, Amount(5_000))]).await.map(drop)
     });
     assert_eq!(assert_passed(report.await.unwrap()).deposits_credited, Some(1));
