@@ -12,12 +12,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context as _;
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use scopeguard::ScopeGuard;
 use serde::{Deserialize, Serialize};
+use tokio_util::task::task_tracker::{TaskTracker, TrackedFuture};
 use tovana_client::api::ApiError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{
-    Address, Amount, BaseHeight, Digest, Header, InclusionProof, OperationId, Receipt, SideHeight,
-    Vault, Withdrawal,
+    Address, Amount, BaseHeight, CertifiedHeader, Digest, Header, InclusionProof, OperationId,
+    Receipt, SideHeight, Vault, Withdrawal,
 };
 
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
@@ -60,8 +62,7 @@ pub struct Acknowledgement {
     /// The height of the certified header, which may follow the operation's block.
     pub height: SideHeight,
     /// Commits to the whole order up to that height. The header's digest would not do, because the
-    /// empty blocks that close an epoch repeat its last height. Version 0.1 recorded that digest.
-    #[serde(alias = "header_digest")]
+    /// empty blocks that close an epoch repeat its last height.
     pub log_root: Digest,
     pub segment_index: u64,
     pub operation_index: u64,
@@ -118,6 +119,10 @@ impl Acknowledgement {
             operation_index: proof.operation_proof.leaf_index,
         }
     }
+
+    pub fn get_position(&self) -> (u64, u64) {
+        (self.segment_index, self.operation_index)
+    }
 }
 
 impl From<&Receipt> for Acknowledgement {
@@ -165,7 +170,13 @@ impl WithdrawalRecord {
 
 /// Appends records to one file. Clones share it.
 #[derive(Clone)]
-pub struct HistoryWriter(Arc<Mutex<File>>);
+pub struct HistoryWriter {
+    file: Arc<Mutex<File>>,
+    /// The background tasks that have records left to write.
+    tasks: TaskTracker,
+    /// Of the receipt with the longest log.
+    newest_certificate: Arc<Mutex<Option<CertifiedHeader>>>,
+}
 
 impl HistoryWriter {
     /// Creates `output_directory`, and an empty history in it.
@@ -174,7 +185,45 @@ impl HistoryWriter {
         let file = std::fs::create_dir_all(output_directory)
             .and_then(|()| File::create(&path))
             .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self(Arc::new(Mutex::new(file))))
+        Ok(Self {
+            file: Arc::new(file.into()),
+            tasks: TaskTracker::new(),
+            newest_certificate: Arc::default(),
+        })
+    }
+
+    /// Makes [`Self::wait_for_tasks`] wait until `task` has ended or is dropped.
+    pub(crate) fn track_task<F: Future>(&self, task: F) -> TrackedFuture<F> {
+        self.tasks.track_future(task)
+    }
+
+    pub(crate) async fn wait_for_tasks(&self) {
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    /// Holds a record until its request ends. If the request is dropped first, the record is written
+    /// as it stands, because the operation may still take effect.
+    pub(crate) fn guard_record<T>(
+        &self,
+        record: T,
+        abandon: fn(T) -> Record,
+    ) -> ScopeGuard<T, impl FnOnce(T)> {
+        // The run is already failing, and the checker reports the effects of a missing record.
+        scopeguard::guard(record, move |record| drop(self.append_records(&[abandon(record)])))
+    }
+
+    /// Keeps the certificate of a receipt, as its wallet would.
+    pub(crate) fn keep_certificate(&self, certified: &CertifiedHeader) {
+        let mut newest = self.newest_certificate.lock();
+        if newest.as_ref().is_none_or(|it| it.header.segment_count < certified.header.segment_count)
+        {
+            *newest = Some(certified.clone());
+        }
+    }
+
+    pub fn get_newest_certificate(&self) -> Option<CertifiedHeader> {
+        self.newest_certificate.lock().clone()
     }
 
     /// Encodes outside the lock and writes once, so callers should pass whole batches.
@@ -184,7 +233,7 @@ impl HistoryWriter {
             serde_json::to_writer(&mut lines, record)?;
             lines.push(b'\n');
         }
-        self.0.lock().write_all(&lines).context("cannot append to the history")
+        self.file.lock().write_all(&lines).context("cannot append to the history")
     }
 
     /// Appends the history in `directory`, without its audit.

@@ -8,7 +8,7 @@ use anyhow::{Context as _, ensure};
 use humantime::{parse_duration, parse_rfc3339_weak};
 use tovana_client::{Client, Devnet, Network};
 use tovana_harness::audit::{Coverage, audit_devnet};
-use tovana_harness::check::check_directory;
+use tovana_harness::check::{check_directory, mark_unaudited};
 use tovana_harness::history::HistoryWriter;
 use tovana_harness::load::{
     BridgeWorkload, HotAccount, Load, LoadOptions, Request, Workload, read_trace,
@@ -118,6 +118,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     if arguments.audit {
         audit_devnet(&client, &arguments.output_directory, &history, Coverage::Partial).await?;
+    } else {
+        mark_unaudited(&arguments.output_directory)?;
     }
     let report = check_directory(&arguments.output_directory)?;
     report.save(&arguments.output_directory)?;

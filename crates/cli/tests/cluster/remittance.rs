@@ -1,62 +1,136 @@
 //! The main job, and faults planted in its record that the checker must catch.
 
+use tempfile::TempDir;
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_client::api::{ApiError, ErrorCode, WithdrawalState};
-use tovana_harness::check::{Evidence, check_evidence};
+use tovana_harness::audit::{AccountAudit, LedgerAudit};
+use tovana_harness::check::{
+    ChainTransaction, Check, Commit, Evidence, SIDE_LOG_FILE_NAME, check_evidence, read_commits,
+};
+use tovana_harness::devnet::{DevnetConfig, NodeId};
 use tovana_harness::history::{Acknowledgement, Outcome};
-use tovana_protocol::base::{Tag, TxOut};
-use tovana_protocol::{Amount, BaseHeight, Digest, Operation, encode};
+use tovana_protocol::base::{Tag, TxOut, WatcherDemand};
+use tovana_protocol::merkle::Accumulator;
+use tovana_protocol::{
+    Action, Address, Amount, Digest, Equivocation, Operation, OperationId, Proposal, SecretKey,
+    Segment, Signature, SignedAction, Vote, encode,
+};
 
 use crate::support::Fixture;
 
 type Fault = fn(&mut Evidence);
 
-const FAULTS: &[(Fault, &str)] = &[
-    (lose_transfer, "is not at its position"),
-    (undo_transfer, "its history adds up to"),
-    (credit_deposit_twice, "its history adds up to"),
-    (credit_deposit_early, "credited at 5 confirmations"),
-    (fork_side_chain, "fork at side height"),
-    (reorder_in_time, "was sent after the receipt"),
-    (refuse_executed_transfer, "refused with nonce_used"),
-    (pay_withdrawal_twice, "a second time"),
-    (drop_redemptions, "was repaid"),
-    (drop_redemptions, "keeps a stake"),
-    (forfeit_stakes, "lost its stake"),
-    (delay_redemptions, "was repaid"),
-    (post_failed_redemptions, "was repaid"),
-    (refund_valid_withdrawal, "although it could be paid"),
-    (mint_balance, "the side ledger owes"),
+/// Each fault, with a part of each violation that it must cause.
+const FAULTS: &[(Fault, &[&str])] = &[
+    (|it| *it = Evidence { chain: it.chain.take(), ..Evidence::default() }, &["has no audit"]),
+    (|it| it.chain = None, &["has no base-blocks.hex"]),
+    (|it| it.network = None, &["has no network.toml"]),
+    (|it| it.directory.push("empty"), &["has no side-log.bin"]),
+    (|it| it.accounts.clear(), &["the audit lacks"]),
+    (|it| it.transfers.clear(), &["the audit saw", "its history adds up to"]),
+    (|it| it.transfers[0].amount.0 += 1, &["its history adds up to"]),
+    (|it| get_ledger(it).members.clear(), &["reports the members"]),
+    (|it| get_ledger(it).seated_members.clear(), &["reports the stake and seat"]),
+    (|it| get_ledger(it).withdrawals.clear(), &["reports the state of withdrawal"]),
+    (|it| get_ledger(it).totals.balances.0 += 1, &["the side ledger owes", "reports the totals"]),
+    (|it| set_stakes(it, Amount(10u64.pow(13))), &["reports the stake and seat"]),
+    (|it| set_stakes(it, Amount::ZERO), &["lost its stake"]),
+    (|it| edit_log(it, |commits| commits.truncate(9)), &["before the audit began"]),
+    (inflate_operator_account, &["reports the account"]),
+    (lose_transfer, &["is not at its position under"]),
+    (lose_last_receipt, &["is not at its position in the certified log"]),
+    (undo_transfer, &["reports the account"]),
+    (credit_deposit_twice, &["reports the account"]),
+    (credit_deposit_early, &["credited at 5 confirmations"]),
+    (fork_side_chain, &["fork at side height"]),
+    (reorder_in_time, &["was sent after the receipt"]),
+    (refuse_executed_transfer, &["refused with nonce_used"]),
+    (pay_withdrawal_twice, &["a second time"]),
+    (pay_exit_late, &["was paid late"]),
+    (refund_valid_withdrawal, &["although it could be paid"]),
+    (zero_redeem_signatures, &["do not match log_root"]),
+    (certify_zeroed_signatures, &["an invalid signature", "has settled, but is in neither"]),
+    (zero_certificate_vote, &["has an invalid vote"]),
+    (zero_repay_signatures, &["base transaction"]),
+    (zero_checkpoint_votes, &["was repaid", "keeps a stake", "which fails with"]),
+    (withhold_checkpoint_data, &["was repaid"]),
+    (vote_twice, &["voted twice"]),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittance_passes_and_planted_faults_are_caught() {
     let fixture = Fixture::acquire().await;
-    fixture.pass_scenario("remittance").await;
-    let evidence = Evidence::load(&fixture.options.output_directory).unwrap();
-    for (plant_fault, expected) in FAULTS {
-        let mut evidence = evidence.clone();
+    assert_eq!(fixture.pass_scenario("remittance").await.checks, Check::ALL);
+    let original = Evidence::load(&fixture.options.output_directory).unwrap();
+    for (index, (plant_fault, expected_parts)) in FAULTS.iter().enumerate() {
+        let directory = TempDir::new().unwrap();
+        let mut evidence = Evidence { directory: directory.path().into(), ..original.clone() };
+        let [source, target] =
+            [&original, &evidence].map(|it| it.directory.join(SIDE_LOG_FILE_NAME));
+        std::fs::copy(source, target).unwrap();
         plant_fault(&mut evidence);
         let violations = check_evidence(&evidence).violations;
-        assert!(
-            violations.iter().any(|text| text.contains(expected)),
-            "{expected:?} is not in {violations:?}"
-        );
+        for expected in *expected_parts {
+            let is_reported = violations.iter().any(|text| text.contains(expected));
+            assert!(is_reported, "fault {index}: {expected:?} is not in {violations:#?}");
+        }
     }
+}
+
+fn get_ledger(evidence: &mut Evidence) -> &mut LedgerAudit {
+    evidence.ledger.as_mut().unwrap()
+}
+
+fn get_account(evidence: &mut Evidence, address: Address) -> &mut AccountAudit {
+    evidence.accounts.iter_mut().find(|account| account.address == address).unwrap()
+}
+
+fn get_transactions(evidence: &mut Evidence) -> &mut [ChainTransaction] {
+    evidence.chain.as_mut().unwrap().list_transactions_mut()
+}
+
+fn derive_key(evidence: &Evidence, node: NodeId) -> SecretKey {
+    let seed = evidence.network.as_ref().unwrap().devnet.unwrap().seed;
+    DevnetConfig { seed, ..DevnetConfig::new("", "") }.derive_keys(node).identity
+}
+
+fn compute_network_id(evidence: &Evidence) -> tovana_protocol::NetworkId {
+    evidence.network.as_ref().unwrap().genesis.compute_network_id()
+}
+
+fn edit_log(evidence: &Evidence, edit: impl FnOnce(&mut Vec<Commit>)) {
+    let path = evidence.directory.join(SIDE_LOG_FILE_NAME);
+    let mut commits = read_commits(&path).unwrap().map(Result::unwrap).collect();
+    edit(&mut commits);
+    std::fs::write(path, commits.iter().flat_map(encode).collect::<Vec<_>>()).unwrap();
+}
+
+fn set_stakes(evidence: &mut Evidence, amount: Amount) {
+    get_ledger(evidence).member_stakes.values_mut().for_each(|stake| *stake = amount);
+}
+
+fn inflate_operator_account(evidence: &mut Evidence) {
+    let address = derive_key(evidence, NodeId::Operator(0)).get_address();
+    get_account(evidence, address).balance = Amount(10u64.pow(12));
 }
 
 fn lose_transfer(evidence: &mut Evidence) {
     evidence.ledger.as_mut().unwrap().unproven_operations.insert(evidence.transfers[0].id);
 }
 
+fn lose_last_receipt(evidence: &mut Evidence) {
+    let last = evidence.transfers.iter_mut().max_by_key(|transfer| transfer.completed_us).unwrap();
+    last.id = OperationId([1; 32]);
+}
+
 fn undo_transfer(evidence: &mut Evidence) {
-    let transfer = &evidence.transfers[0];
-    evidence.accounts.get_mut(&transfer.recipient).unwrap().balance.0 -= transfer.amount.0;
+    let transfer = evidence.transfers[0].clone();
+    get_account(evidence, transfer.recipient).balance.0 -= transfer.amount.0;
 }
 
 fn credit_deposit_twice(evidence: &mut Evidence) {
-    let deposit = &evidence.deposits[0];
-    evidence.accounts.get_mut(&deposit.recipient).unwrap().balance.0 += deposit.amount.0;
+    let deposit = evidence.deposits[0].clone();
+    get_account(evidence, deposit.recipient).balance.0 += deposit.amount.0;
 }
 
 fn credit_deposit_early(evidence: &mut Evidence) {
@@ -82,7 +156,6 @@ fn reorder_in_time(evidence: &mut Evidence) {
 fn refuse_executed_transfer(evidence: &mut Evidence) {
     let transfer = &mut evidence.transfers[0];
     transfer.outcome = Outcome::Refused(ApiError::new(ErrorCode::NonceUsed, "planted"));
-    evidence.ledger.as_mut().unwrap().unacknowledged_operations.insert(transfer.id);
 }
 
 fn pay_withdrawal_twice(evidence: &mut Evidence) {
@@ -94,32 +167,98 @@ fn pay_withdrawal_twice(evidence: &mut Evidence) {
     chain.append_transaction(payout.height, copy);
 }
 
-fn drop_redemptions(evidence: &mut Evidence) {
-    evidence.ledger.as_mut().unwrap().member_actions.clear();
+fn pay_exit_late(evidence: &mut Evidence) {
+    let record = &mut evidence.withdrawals[0];
+    let (txid, tip) = (record.payout_txid.unwrap(), record.request.as_ref().unwrap().submitted_tip);
+    record.forced_tip = Some(tip);
+    let payout = get_transactions(evidence).iter_mut().find(|it| it.txid == txid.to_bitcoin());
+    payout.unwrap().height = tip.add_blocks(2_881);
 }
 
-fn forfeit_stakes(evidence: &mut Evidence) {
-    let stakes = &mut evidence.ledger.as_mut().unwrap().member_stakes;
-    stakes.values_mut().for_each(|stake| *stake = Amount::ZERO);
+fn zero_redeem_signatures(evidence: &mut Evidence) {
+    edit_log(evidence, |commits| {
+        for segment in commits.iter_mut().flat_map(|commit| &mut commit.segments) {
+            let Segment::Operations(operations) = segment else { continue };
+            for bytes in operations {
+                if let Ok(Operation::Signed(signed)) = Operation::decode(bytes)
+                    && matches!(signed.action, Action::Redeem { .. })
+                {
+                    let forged = SignedAction { signature: Signature([0; 64]), ..signed };
+                    *bytes = encode(&Operation::from(forged));
+                }
+            }
+        }
+    });
 }
 
-fn delay_redemptions(evidence: &mut Evidence) {
-    let segments = &mut evidence.ledger.as_mut().unwrap().action_segments;
-    let last_index =
-        evidence.chain.as_ref().unwrap().list_transactions().iter().rev().find_map(|it| {
-            let Some(Tag::Checkpoint(checkpoint)) = &it.tag else { return None };
-            Some(checkpoint.certified_header.header.segment_count - 1)
-        });
-    segments.values_mut().for_each(|index| *index = last_index.unwrap());
+/// The operators certify the changed log, so that only the Redeems' own signatures are wrong.
+fn certify_zeroed_signatures(evidence: &mut Evidence) {
+    zero_redeem_signatures(evidence);
+    let mut keys = [0, 1, 2, 3].map(|index| derive_key(evidence, NodeId::Operator(index)));
+    keys.sort_by_key(SecretKey::get_address);
+    let (network_id, mut log, mut roots) =
+        (compute_network_id(evidence), Accumulator::default(), vec![Digest::ZERO]);
+    edit_log(evidence, |commits| {
+        for Commit { certified, parent_state, segments } in commits {
+            for segment in segments {
+                log.append(segment.compute_digest());
+                roots.push(log.compute_root());
+            }
+            parent_state.log_root = roots[parent_state.segment_count as usize];
+            let (header, certificate) = (&mut certified.header, &mut certified.certificate);
+            header.log_root = log.compute_root();
+            header.parent_state_root = parent_state.compute_root();
+            let message = certificate.build_vote_message(&network_id, &header.compute_digest());
+            certificate.votes =
+                (0..).zip(keys.iter().map(|it| it.sign_message(&message))).collect();
+        }
+    });
 }
 
-/// Moves the members' actions to the base ledger, where none of them takes its nonce.
-fn post_failed_redemptions(evidence: &mut Evidence) {
-    let ledger = evidence.ledger.as_mut().unwrap();
-    let operations = ledger.member_actions.drain(..).map(|signed| encode(&Operation::from(signed)));
-    let transaction = build_transaction(vec![Tag::Operations(operations.collect()).to_output()]);
-    evidence.chain.as_mut().unwrap().append_transaction(BaseHeight(1), transaction);
-    ledger.member_nonces.values_mut().for_each(|nonce| *nonce = 0);
+fn zero_certificate_vote(evidence: &mut Evidence) {
+    edit_log(evidence, |commits| commits[5].certified.certificate.votes[0].1 = Signature([0; 64]));
+}
+
+fn zero_repay_signatures(evidence: &mut Evidence) {
+    let timeout = evidence.network.as_ref().unwrap().genesis.parameters.claim_timeout;
+    for entry in get_transactions(evidence) {
+        if let [vault, connector] = entry.transaction.input.as_mut_slice()
+            && connector.sequence.0 == timeout
+        {
+            vault.witness = bitcoin::Witness::from_slice(&[[0; 64]]);
+        }
+    }
+}
+
+/// No checkpoint is admitted, so no Redeem settles.
+fn zero_checkpoint_votes(evidence: &mut Evidence) {
+    for entry in get_transactions(evidence) {
+        if let Some(Tag::Checkpoint(checkpoint)) = &mut entry.tag {
+            checkpoint.certified_header.certificate.votes[0].1 = Signature([0; 64]);
+        }
+    }
+}
+
+/// The watcher demands the first checkpoint, and nobody posts it.
+fn withhold_checkpoint_data(evidence: &mut Evidence) {
+    let key = derive_key(evidence, NodeId::Watcher(0));
+    let demand = WatcherDemand::sign(&compute_network_id(evidence), &key, 0, 0);
+    let mut checkpoints = (get_transactions(evidence).iter_mut())
+        .filter(|entry| matches!(entry.tag, Some(Tag::Checkpoint(_))));
+    checkpoints.nth(1).unwrap().tag = Some(Tag::WatcherDemand(demand));
+}
+
+fn vote_twice(evidence: &mut Evidence) {
+    let (key, network_id) =
+        (derive_key(evidence, NodeId::Operator(1)), compute_network_id(evidence));
+    let votes =
+        [Vote::Nullify, Vote::Finalize(Proposal { parent_view: 6, header_digest: Digest::ZERO })]
+            .map(|vote| (vote, key.sign_message(&vote.build_message(&network_id, 0, 7))));
+    let equivocation = Equivocation { operator: key.get_address(), epoch: 0, view: 7, votes };
+    // Signatures for another view prove nothing.
+    get_ledger(evidence).equivocations.push(Equivocation { view: 8, ..equivocation.clone() });
+    assert_eq!(check_evidence(evidence).violation_count, 0);
+    get_ledger(evidence).equivocations.push(equivocation);
 }
 
 fn refund_valid_withdrawal(evidence: &mut Evidence) {
@@ -138,9 +277,4 @@ fn build_transaction(outputs: Vec<TxOut>) -> bitcoin::Transaction {
         input: Vec::new(),
         output: outputs.iter().map(ToBitcoin::to_bitcoin).collect(),
     }
-}
-
-fn mint_balance(evidence: &mut Evidence) {
-    let totals = &mut evidence.ledger.as_mut().unwrap().totals;
-    totals.balances = totals.balances.saturating_add(Amount(1));
 }

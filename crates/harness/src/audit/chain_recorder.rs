@@ -10,6 +10,7 @@ use futures::{StreamExt as _, stream};
 use tovana_chain::BaseClient;
 use tovana_protocol::BaseHeight;
 
+use super::requests::retry_request;
 use crate::check::{BASE_BLOCKS_FILE_NAME, Chain};
 
 const CONCURRENT_BLOCK_REQUESTS: usize = 16;
@@ -35,7 +36,7 @@ impl ChainRecorder {
         last_height: BaseHeight,
     ) -> anyhow::Result<()> {
         let mut blocks = stream::iter(self.next_height.0..=last_height.0)
-            .map(|height| base.get_block(BaseHeight(height)))
+            .map(|height| retry_request(move || base.get_block(BaseHeight(height))))
             .buffered(CONCURRENT_BLOCK_REQUESTS);
         while let Some(block) = blocks.next().await {
             let block = block?.with_context(|| format!("no base block {}", self.next_height))?;

@@ -1,14 +1,45 @@
-//! Every credit and debit happened exactly once: the final accounts equal a model's.
+//! Every credit and debit happened exactly once: each user's requests add up to its account.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tovana_client::api::WithdrawalState;
-use tovana_protocol::Address;
+use tovana_protocol::{Address, BaseHeight, OperationId};
 
 use super::deposits::find_confirmation_height;
-use super::{Evidence, Report};
-use crate::audit::LedgerAudit;
-use crate::history::Outcome;
+use super::model::Account;
+use super::{AuditedRun, Report};
+use crate::audit::AccountAudit;
+
+/// The ledger at the end of the run, as far as the history concerns it.
+pub(super) struct FinalState {
+    /// The last imported base block.
+    pub base_height: BaseHeight,
+    pub accounts: Vec<(Address, Account)>,
+    pub withdrawals: BTreeMap<OperationId, WithdrawalState>,
+    /// Later segments of the certified log have not executed, or a settled fork replaces them.
+    pub segment_count: u64,
+    /// The error code of each operation that failed, by position.
+    pub failures: BTreeMap<(u64, u64), &'static str>,
+}
+
+impl FinalState {
+    /// Takes the nodes' readings as true, and every certified operation as successful.
+    pub fn from_audit(&AuditedRun { evidence, ledger, .. }: &AuditedRun) -> Self {
+        Self {
+            base_height: ledger.totals.base_height,
+            accounts: evidence.accounts.iter().map(|audit| (audit.address, audit.into())).collect(),
+            withdrawals: ledger.withdrawals.clone(),
+            segment_count: u64::MAX,
+            failures: BTreeMap::new(),
+        }
+    }
+}
+
+impl From<&AccountAudit> for Account {
+    fn from(audit: &AccountAudit) -> Self {
+        Self { balance: audit.balance.0, nonce: audit.nonce }
+    }
+}
 
 /// What the recorded operations did to one account.
 #[derive(Clone, Copy, Default)]
@@ -17,18 +48,25 @@ struct Change {
     action_count: u64,
 }
 
-pub(super) fn check_balances(evidence: &Evidence, report: &mut Report) {
-    let Some(ledger) = &evidence.ledger else { return };
-    let changes = compute_changes(evidence, ledger);
-    for (address, account) in &evidence.accounts {
-        // A node's account also moves by fees, rewards and redemptions, which no client records.
-        if ledger.members.iter().any(|member| member.address == *address) {
+/// `executed` holds the ids of the recorded operations that took effect.
+pub(super) fn check_balances(
+    run: &AuditedRun,
+    state: &FinalState,
+    executed: HashSet<OperationId>,
+    report: &mut Report,
+) {
+    let changes = compute_changes(run, state, executed);
+    let members: HashSet<_> = run.ledger.members.iter().map(|member| member.address).collect();
+    for (address, account) in &state.accounts {
+        // Only the replay knows a member's fees, rewards and redemptions.
+        if members.contains(address) {
             continue;
         }
         let change = changes.get(address).copied().unwrap_or_default();
-        let expected = i128::from(account.starting_balance.0) + change.balance;
+        let initial_balance = run.initial_balances.get(address).copied().unwrap_or_default();
+        let expected = i128::from(initial_balance.0) + change.balance;
         report.require(
-            i128::from(account.balance.0) == expected,
+            i128::from(account.balance) == expected,
             format_args!(
                 "P1/P2: {address} holds {}, but its history adds up to {expected}",
                 account.balance
@@ -44,7 +82,11 @@ pub(super) fn check_balances(evidence: &Evidence, report: &mut Report) {
     }
 }
 
-fn compute_changes(evidence: &Evidence, ledger: &LedgerAudit) -> HashMap<Address, Change> {
+fn compute_changes(
+    &AuditedRun { evidence, chain, .. }: &AuditedRun,
+    state: &FinalState,
+    mut executed: HashSet<OperationId>,
+) -> HashMap<Address, Change> {
     let mut changes = HashMap::<Address, Change>::new();
     let mut debit = |sender, amount: i128| {
         let change = changes.entry(sender).or_default();
@@ -55,10 +97,7 @@ fn compute_changes(evidence: &Evidence, ledger: &LedgerAudit) -> HashMap<Address
     let mut seen_ids = HashSet::new();
     let mut credits = Vec::new();
     for transfer in &evidence.transfers {
-        let is_executed = matches!(transfer.outcome, Outcome::Acknowledged(_))
-            && !ledger.stranded_operations.contains(&transfer.id)
-            || ledger.unacknowledged_operations.contains(&transfer.id);
-        if is_executed && seen_ids.insert(transfer.id) {
+        if executed.remove(&transfer.id) {
             debit(transfer.sender, transfer.amount.0.into());
             credits.push((transfer.recipient, transfer.amount));
         }
@@ -69,19 +108,14 @@ fn compute_changes(evidence: &Evidence, ledger: &LedgerAudit) -> HashMap<Address
             continue;
         };
         let total = i128::from(request.withdrawal.amount.0) + i128::from(request.withdrawal.fee.0);
-        match ledger.withdrawals.get(&request.id) {
+        match state.withdrawals.get(&request.id) {
             Some(WithdrawalState::Refunded) => debit(record.sender, 0),
             Some(_) => debit(record.sender, total),
             None => {}
         }
     }
     for deposit in &evidence.deposits {
-        let is_imported = match &evidence.chain {
-            Some(chain) => find_confirmation_height(chain, deposit)
-                .is_some_and(|height| height <= ledger.totals.base_height),
-            None => deposit.credited_tip.is_some(),
-        };
-        if is_imported {
+        if find_confirmation_height(chain, deposit).is_some_and(|it| it <= state.base_height) {
             credits.push((deposit.recipient, deposit.amount));
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context as _, ensure};
@@ -28,8 +29,9 @@ pub struct Chain {
     transactions: Vec<ChainTransaction>,
     indexes: HashMap<Txid, usize>,
     spenders: HashMap<OutPoint, usize>,
-    /// By height, without the coinbase.
-    transaction_counts: Vec<usize>,
+    /// The indexes of each block's transactions, by height.
+    blocks: Vec<Range<usize>>,
+    pub(super) genesis_hash: Option<BlockHash>,
     tip_hash: Option<BlockHash>,
     /// Outputs that the chain spends more than once. A valid chain has none.
     pub double_spends: Vec<OutPoint>,
@@ -55,10 +57,14 @@ impl Chain {
             self.tip_hash.is_none_or(|tip| tip == parent),
             "its parent {parent} is not the previous block"
         );
-        ensure!(block.check_merkle_root(), "its transactions do not match its header");
-        let height = BaseHeight(self.transaction_counts.len().try_into()?);
+        ensure!(
+            block.check_merkle_root() && block.check_witness_commitment(),
+            "its transactions do not match its header"
+        );
+        let height = BaseHeight(self.blocks.len().try_into()?);
         self.tip_hash = Some(block.block_hash());
-        self.transaction_counts.push(block.txdata.len() - 1);
+        self.genesis_hash = self.genesis_hash.or(self.tip_hash);
+        self.blocks.push(self.transactions.len()..self.transactions.len() + block.txdata.len());
         for transaction in block.txdata {
             self.append_transaction(height, transaction);
         }
@@ -82,16 +88,26 @@ impl Chain {
     }
 
     pub fn get_tip_height(&self) -> BaseHeight {
-        BaseHeight(self.transaction_counts.len().saturating_sub(1) as u32)
+        BaseHeight(self.blocks.len().saturating_sub(1) as u32)
     }
 
     pub fn list_transactions(&self) -> &[ChainTransaction] {
         &self.transactions
     }
 
+    /// Leaves the indexes as they are. Tests use it to plant a fault.
+    pub fn list_transactions_mut(&mut self) -> &mut [ChainTransaction] {
+        &mut self.transactions
+    }
+
     /// Leaves out the coinbase.
     pub fn count_transactions(&self, height: BaseHeight) -> usize {
-        self.transaction_counts.get(height.0 as usize).copied().unwrap_or(0)
+        self.get_block(height).len().saturating_sub(1)
+    }
+
+    /// Starts with the coinbase. It is empty above the tip.
+    pub fn get_block(&self, height: BaseHeight) -> &[ChainTransaction] {
+        self.blocks.get(height.0 as usize).map_or(&[], |range| &self.transactions[range.clone()])
     }
 
     pub fn get_transaction(&self, txid: &Txid) -> Option<&ChainTransaction> {

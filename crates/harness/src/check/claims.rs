@@ -1,15 +1,14 @@
 //! P3: a vault is released once, in full, and only to a claimant that redeemed it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bitcoin::{OutPoint, Txid};
 use tovana_protocol::base::{self, MAX_BLOCK_TRANSACTIONS, Tag};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, BaseHeight, VaultIndex};
 
-use super::redemptions::Redemptions;
-use super::{Chain, ChainTransaction, Evidence, Report};
-use crate::audit::LedgerAudit;
+use super::base_rules::sum_values;
+use super::{AuditedRun, Chain, ChainTransaction, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClaimOutcome {
@@ -60,26 +59,19 @@ pub fn list_claims(chain: &Chain) -> Vec<Claim> {
     chain.list_transactions().iter().filter_map(build_claim).collect()
 }
 
-pub(super) fn check_claims(evidence: &Evidence, report: &mut Report) {
-    let Some(chain) = &evidence.chain else { return };
-    for outpoint in &chain.double_spends {
-        report.add_violation(format!("P3: the chain spends {outpoint} twice"));
-    }
-    let (claims, vaults) = (list_claims(chain), list_vaults(chain));
-    let claim_timeout = evidence.get_parameters().claim_timeout;
-    check_vault_spends(chain, &vaults, &claims, claim_timeout, report);
-    let Some(ledger) = &evidence.ledger else { return };
-    check_invariant(chain, &vaults, ledger, report);
-
-    let redemptions = Redemptions::collect(evidence, chain, ledger);
+/// Returns the false claims.
+pub(super) fn check_claims(
+    run: &AuditedRun,
+    true_txids: &HashSet<Txid>,
+    report: &mut Report,
+) -> Vec<Claim> {
     let (true_claims, false_claims): (Vec<Claim>, Vec<Claim>) =
-        claims.iter().partition(|claim| redemptions.is_true(claim));
+        list_claims(run.chain).iter().partition(|claim| true_txids.contains(&claim.txid));
     let is_repaid = |claim: &&Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
-    measure_false_claims(chain, &false_claims, claim_timeout, report);
-    super::stakes::check_stakes(chain, ledger, &false_claims, report);
-    super::disputes::measure_defence(chain, &false_claims, &evidence.get_parameters(), report);
+    measure_false_claims(run.chain, &false_claims, run.get_parameters().claim_timeout, report);
+    false_claims
 }
 
 /// Every output that a deposit tag marks as a vault.
@@ -95,15 +87,11 @@ fn list_vaults(chain: &Chain) -> HashMap<OutPoint, VaultOutput> {
     vaults
 }
 
-fn check_vault_spends(
-    chain: &Chain,
-    vaults: &HashMap<OutPoint, VaultOutput>,
-    claims: &[Claim],
-    claim_timeout: u32,
-    report: &mut Report,
-) {
-    let claims: HashMap<_, _> = claims.iter().map(|claim| (claim.txid, claim)).collect();
-    for (outpoint, vault) in vaults {
+pub(super) fn check_vault_spends(run: &AuditedRun, report: &mut Report) {
+    let (chain, claim_timeout) = (run.chain, run.get_parameters().claim_timeout);
+    let claims: HashMap<_, _> =
+        list_claims(chain).into_iter().map(|claim| (claim.txid, claim)).collect();
+    for (outpoint, vault) in &list_vaults(chain) {
         let Some(ChainTransaction { txid, height, transaction, .. }) = chain.get_spender(outpoint)
         else {
             continue;
@@ -116,8 +104,7 @@ fn check_vault_spends(
                 "P3: {txid} spends vault {outpoint} without a Claim of age {claim_timeout}"
             ),
         );
-        let released: u128 =
-            transaction.output.iter().map(|output| u128::from(output.value.to_sat())).sum();
+        let released = sum_values(&transaction.output);
         report.require(
             released == u128::from(vault.amount.0),
             format_args!(
@@ -129,14 +116,9 @@ fn check_vault_spends(
 }
 
 /// What the side ledger owes equals the base ledger's unspent vaults, at the imported height.
-fn check_invariant(
-    chain: &Chain,
-    vaults: &HashMap<OutPoint, VaultOutput>,
-    ledger: &LedgerAudit,
-    report: &mut Report,
-) {
+pub(super) fn check_solvency(&AuditedRun { chain, ledger, .. }: &AuditedRun, report: &mut Report) {
     let (totals, base_height) = (&ledger.totals, &ledger.totals.base_height);
-    let locked: u128 = (vaults.iter())
+    let locked: u128 = (list_vaults(chain).iter())
         .filter(|(_, vault)| vault.height <= *base_height)
         .filter(|(outpoint, _)| {
             chain.get_spender(outpoint).is_none_or(|spender| spender.height > *base_height)

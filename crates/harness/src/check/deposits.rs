@@ -4,10 +4,10 @@ use tovana_chain::ToBitcoin;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, BaseHeight};
 
-use super::{Chain, Evidence, Report};
+use super::{AuditedRun, Chain, Evidence, Report};
 use crate::history::DepositRecord;
 
-pub(super) fn check_deposits(evidence: &Evidence, report: &mut Report) {
+pub(super) fn measure_deposits(evidence: &Evidence, report: &mut Report) {
     let deposits = &evidence.deposits;
     if deposits.is_empty() {
         return;
@@ -21,9 +21,11 @@ pub(super) fn check_deposits(evidence: &Evidence, report: &mut Report) {
             .filter(|member| certified().any(|deposit| !deposit.signers.contains(&member.address)));
         report.signer_dropout_count = Some(dropouts.count());
     }
-    let Some(chain) = &evidence.chain else { return };
-    let required = evidence.get_parameters().confirmations;
-    for deposit in deposits {
+}
+
+pub(super) fn check_confirmations(run: &AuditedRun, report: &mut Report) {
+    let (chain, required) = (run.chain, run.get_parameters().confirmations);
+    for deposit in &run.evidence.deposits {
         let (Some(tip), recipient) = (deposit.credited_tip, deposit.recipient) else { continue };
         let confirmations = find_confirmation_height(chain, deposit)
             .map_or(0, |height| tip.next().count_blocks_since(height));

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use anyhow::Context as _;
 use bitcoin::OutPoint;
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_dispute::graph::{SOLE_ANCHOR_VOUT, assert, challenge, forfeit};
@@ -14,7 +15,7 @@ use tovana_protocol::base::{self, Tag};
 use tovana_protocol::graph::FAN_OUT_ANCHOR_VOUT;
 use tovana_protocol::{BaseHeight, Parameters};
 
-use super::{Chain, ChainTransaction, Claim, ClaimOutcome, Report};
+use super::{AuditedRun, Chain, ChainTransaction, Claim, ClaimOutcome, Report};
 
 #[derive(Clone, Debug)]
 pub struct Game {
@@ -46,24 +47,28 @@ impl FinalizedChain for Chain {
     }
 }
 
+/// For a scenario that waits on games. If one is unreadable it sees none, and its check fails.
 pub fn list_games(chain: &Chain) -> Vec<Game> {
-    let read_game = |transaction: &ChainTransaction| {
-        let Some(Tag::Challenge { claim_root, .. }) = transaction.tag else { return None };
-        Some(Game {
-            claim_root,
-            transcript: Transcript::read(chain, to_inclusion(transaction)).ok()?,
-        })
+    read_games(chain).unwrap_or_default()
+}
+
+/// Returns one game for each Challenge, and fails if any cannot be read.
+fn read_games(chain: &Chain) -> anyhow::Result<Vec<Game>> {
+    let read_game = |challenge: &ChainTransaction| {
+        let Some(Tag::Challenge { claim_root, .. }) = challenge.tag else { return None };
+        let transcript = Transcript::read(chain, to_inclusion(challenge))
+            .with_context(|| format!("cannot read the game of Challenge {}", challenge.txid));
+        Some(transcript.map(|transcript| Game { claim_root, transcript }))
     };
     chain.list_transactions().iter().filter_map(read_game).collect()
 }
 
-pub(super) fn measure_defence(
-    chain: &Chain,
+pub(super) fn check_games(
+    run: &AuditedRun,
     false_claims: &[Claim],
-    parameters: &Parameters,
     report: &mut Report,
-) {
-    let games = list_games(chain);
+) -> anyhow::Result<()> {
+    let (chain, parameters, games) = (run.chain, run.get_parameters(), read_games(run.chain)?);
     let mut defence =
         Defence { chain, parameters, txids: BTreeSet::new(), margins: HashMap::new() };
     for Game { claim_root, transcript } in &games {
@@ -90,7 +95,7 @@ pub(super) fn measure_defence(
         }
     }
     if games.is_empty() {
-        return;
+        return Ok(());
     }
     let transactions = defence.txids.iter().filter_map(|txid| chain.get_transaction(txid));
     report.watcher_fee_total =
@@ -111,6 +116,7 @@ pub(super) fn measure_defence(
         "disprove_count",
         games.iter().filter_map(|it| it.transcript.disprove).count(),
     );
+    Ok(())
 }
 
 impl Defence<'_> {

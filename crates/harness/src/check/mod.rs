@@ -1,38 +1,46 @@
 //! Checks a recorded run against the promises, and measures it.
 //!
-//! The inputs are what clients recorded and the base chain. The checker shares the data formats
-//! with the nodes, and none of their logic: it keeps its own model of balances and vaults.
-//!
-//! | Module | Promise |
-//! |---|---|
-//! | `deposits` | P1: credited after 6 confirmations |
-//! | `transfers` | P2: acknowledged operations survive, in one total order |
-//! | `balances` | P1 and P2: every credit and debit happened exactly once |
-//! | `claims` | P3: no vault releases more than it locked, or to a false claim |
-//! | `redemptions` | P3: which claims are false |
-//! | `stakes` | A false claim costs its claimant the stake, and nobody else |
-//! | `withdrawals` | P4: paid once and in time |
+//! The inputs are what clients recorded, the base chain, the certified log, and what nodes reported
+//! at the end. Only the clients' records and the genesis are trusted. The checker shares data formats
+//! and cryptography with the nodes, and none of their ledger logic. [`Check`] lists what it does.
 
 mod balances;
+mod base_rules;
 mod chain;
 mod claims;
 mod deposits;
 mod disputes;
 mod evidence;
 mod latency;
+mod log;
+mod model;
+mod readings;
 mod redemptions;
+mod replay;
 mod report;
+mod schedule;
 mod stakes;
 mod transfers;
+mod votes;
 mod withdrawals;
 
 use std::path::Path;
 
+use anyhow::{Context as _, ensure};
 pub use chain::{BASE_BLOCKS_FILE_NAME, Chain, ChainTransaction};
 pub use claims::{Claim, ClaimOutcome, list_claims};
 pub use disputes::{Game, list_games};
-pub use evidence::Evidence;
-pub use report::{REPORT_FILE_NAME, Report};
+use evidence::AuditedRun;
+pub use evidence::{Evidence, mark_unaudited};
+pub(crate) use log::Prefixes;
+use log::VerifiedLog;
+pub use log::{Commit, SIDE_LOG_FILE_NAME, read_commits};
+pub use replay::SETTLED_FORK_FILE_NAME;
+pub use report::{Check, REPORT_FILE_NAME, Report};
+pub(crate) use schedule::Schedule;
+use tovana_protocol::{Fees, Role};
+
+use crate::audit::Coverage;
 
 /// Checks the output directory of a scenario or a benchmark.
 pub fn check_directory(directory: &Path) -> anyhow::Result<Report> {
@@ -42,15 +50,82 @@ pub fn check_directory(directory: &Path) -> anyhow::Result<Report> {
 pub fn check_evidence(evidence: &Evidence) -> Report {
     let mut report = Report::default();
     if let Some(network) = &evidence.network {
-        let operators = network.genesis.list_members(tovana_protocol::Role::Operator);
-        report.operator_count = Some(operators.count());
+        report.operator_count = Some(network.genesis.list_members(Role::Operator).count());
         report.account_count = network.devnet.map(|devnet| devnet.account_count);
     }
     latency::measure_transfers(&evidence.transfers, &mut report);
-    transfers::check_order(evidence, &mut report);
-    deposits::check_deposits(evidence, &mut report);
-    withdrawals::check_withdrawals(evidence, &mut report);
-    balances::check_balances(evidence, &mut report);
-    claims::check_claims(evidence, &mut report);
+    deposits::measure_deposits(evidence, &mut report);
+    withdrawals::count_withdrawals(evidence, &mut report);
+    transfers::check_order(evidence, report.start_check(Check::ReceiptOrder));
+
+    if evidence.is_unaudited {
+        report.skip_other_checks("the run was not audited");
+    } else if let Err(error) = AuditedRun::new(evidence).and_then(|it| check_run(&it, &mut report))
+    {
+        report.add_cause(format!("{error:#}"));
+        report.skip_other_checks("the evidence is missing or invalid");
+    }
     report
+}
+
+/// Fails if the evidence is too damaged for the remaining checks.
+fn check_run(run: &AuditedRun, report: &mut Report) -> anyhow::Result<()> {
+    run.check_completeness(report.start_check(Check::Completeness));
+    base_rules::check_base_chain(run, report.start_check(Check::BaseChain));
+    deposits::check_confirmations(run, report.start_check(Check::DepositConfirmations));
+    withdrawals::check_withdrawals(run, report.start_check(Check::Withdrawals));
+    claims::check_vault_spends(run, report.start_check(Check::VaultSpends));
+    claims::check_solvency(run, report.start_check(Check::Solvency));
+    votes::check_votes(run, report.start_check(Check::DoubleVotes));
+    let log = check_log(run, report.start_check(Check::CertifiedLog))
+        .with_context(|| format!("invalid {SIDE_LOG_FILE_NAME}"))?;
+
+    let era_2 = run.network.genesis.era_2;
+    let (state, true_claims) = if era_2.is_none() {
+        replay::replay_ledger(run, &log, report.start_check(Check::LedgerReplay))
+            .context("the replay failed")?
+    } else {
+        let reason = "the model has only the rules of era 1, so members' balances, stakes and the \
+                      totals are as a node reported them, and a signed Redeem counts as successful";
+        report.skipped_checks.insert(Check::LedgerReplay, reason);
+        (balances::FinalState::from_audit(run), redemptions::list_redeemed_claims(run, &log))
+    };
+
+    let executed =
+        transfers::check_inclusion(run, &log, &state, report.start_check(Check::ReceiptInclusion));
+    if run.ledger.coverage == Coverage::Partial {
+        report
+            .skipped_checks
+            .insert(Check::HistoryBalances, "the audit was partial, and read no account");
+    } else if era_2.is_some_and(|era| era.fees != Fees::default()) {
+        report.skipped_checks.insert(Check::HistoryBalances, "the fees of era 2 are not modelled");
+    } else {
+        balances::check_balances(run, &state, executed, report.start_check(Check::HistoryBalances));
+    }
+    let false_claims = claims::check_claims(run, &true_claims, report.start_check(Check::Claims));
+    stakes::check_stakes(run, &log, &false_claims, report.start_check(Check::Stakes));
+    disputes::check_games(run, &false_claims, report.start_check(Check::Games))
+}
+
+fn check_log(run: &AuditedRun, report: &mut Report) -> anyhow::Result<VerifiedLog> {
+    let path = run.evidence.directory.join(SIDE_LOG_FILE_NAME);
+    let log = VerifiedLog::verify(&path, &run.network.genesis, &run.ledger.committees)?;
+    let (head, start_height, tip) =
+        (log.get_head(), run.ledger.start_height, run.chain.get_tip_height());
+    ensure!(
+        head.height >= start_height,
+        "it ends at side block {}, before the audit began at {start_height}",
+        head.height
+    );
+    ensure!(
+        head.base_height.add_blocks(run.get_parameters().get_finality_depth()) <= tip,
+        "P1: it imports base block {}, which is not final in a chain that ends at {tip}",
+        head.base_height
+    );
+    for index in &log.forged_segments {
+        report.add_violation(format!(
+            "P2: certified segment {index} has a malformed operation or an invalid signature"
+        ));
+    }
+    Ok(log)
 }

@@ -11,7 +11,55 @@ use serde_json::Value;
 pub const REPORT_FILE_NAME: &str = "report.json";
 
 /// One fault can break thousands of records, and the first ones explain it.
-const MAX_LISTED_VIOLATIONS: usize = 100;
+const MAX_LISTED_VIOLATIONS_PER_CHECK: usize = 25;
+
+/// Declares the enum and the list of its variants from one table.
+macro_rules! checks {
+    ($($(#[$description:meta])+ $name:ident,)+) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Check {
+            $($(#[$description])+ $name,)+
+        }
+
+        impl Check {
+            pub const ALL: &[Self] = &[$(Self::$name),+];
+        }
+    };
+}
+
+checks! {
+    /// P2: receipts agree on one total order, which agrees with nonces and real time.
+    ReceiptOrder,
+    /// The record has every request and account that the audit saw.
+    Completeness,
+    /// The base chain is the network's, and its transactions are valid.
+    BaseChain,
+    /// P1: no deposit is credited before 6 confirmations.
+    DepositConfirmations,
+    /// P4: each withdrawal is paid once and in time, or rightly refunded.
+    Withdrawals,
+    /// P3: a vault is spent for its amount, after a Claim's timeout.
+    VaultSpends,
+    /// P3: what the side ledger owes equals the unspent vaults.
+    Solvency,
+    /// No honest operator signs conflicting votes.
+    DoubleVotes,
+    /// The log's certificates, roots and signatures hold, and it imports only final blocks.
+    CertifiedLog,
+    /// Every certified operation succeeds in the model, and the nodes' state equals the model's.
+    LedgerReplay,
+    /// P2: each acknowledged operation took effect at the position of its receipt.
+    ReceiptInclusion,
+    /// P1 and P2: each user's requests add up to its balance and nonce.
+    HistoryBalances,
+    /// P3: no false Claim is repaid, or outlives its timeout.
+    Claims,
+    /// A false Claim costs its claimant the stake, and no other member loses its own.
+    Stakes,
+    /// P3: the honest side wins each game, and moves in time.
+    Games,
+}
 
 /// A field is absent if it does not apply to the run.
 #[serde_with::skip_serializing_none]
@@ -53,19 +101,38 @@ pub struct Report {
     /// Measurements that only one scenario takes.
     #[serde(flatten)]
     pub extra: BTreeMap<String, Value>,
+    /// The checks that ran.
+    pub checks: Vec<Check>,
+    /// The others, each with the reason.
+    pub skipped_checks: BTreeMap<Check, &'static str>,
     pub violation_count: usize,
     pub violations: Vec<String>,
+    /// The length of `violations` when the last check started.
+    #[serde(skip)]
+    earlier_listed_count: usize,
 }
 
 impl Report {
+    pub(super) fn start_check(&mut self, check: Check) -> &mut Self {
+        self.checks.push(check);
+        self.earlier_listed_count = self.violations.len();
+        self
+    }
+
+    pub(super) fn skip_other_checks(&mut self, reason: &'static str) {
+        for check in Check::ALL.iter().filter(|check| !self.checks.contains(check)) {
+            self.skipped_checks.entry(*check).or_insert(reason);
+        }
+    }
+
     pub fn add_violation(&mut self, violation: impl Into<String>) {
         self.violation_count += 1;
-        if self.violations.len() < MAX_LISTED_VIOLATIONS {
+        if self.violations.len() < self.earlier_listed_count + MAX_LISTED_VIOLATIONS_PER_CHECK {
             self.violations.push(violation.into());
         }
     }
 
-    /// Lists first what ended a run early. Its unrecorded requests may explain the other violations.
+    /// Lists first what ended a run or its check early, since that may explain the other violations.
     pub fn add_cause(&mut self, violation: String) {
         self.violation_count += 1;
         self.violations.insert(0, violation);

@@ -4,18 +4,20 @@ use std::collections::HashSet;
 
 use tovana_protocol::{Action, Amount};
 
+use super::log::VerifiedLog;
 use super::redemptions::list_posted_actions;
-use super::{Chain, Claim, Report};
-use crate::audit::LedgerAudit;
+use super::{AuditedRun, Claim, Report};
 
 pub(super) fn check_stakes(
-    chain: &Chain,
-    ledger: &LedgerAudit,
+    run: &AuditedRun,
+    log: &VerifiedLog,
     false_claims: &[Claim],
     report: &mut Report,
 ) {
-    let posted = list_posted_actions(chain).map(|(signed, _)| signed);
-    let releasers: HashSet<_> = (posted.chain(ledger.member_actions.iter().cloned()))
+    let (ledger, posted) = (run.ledger, list_posted_actions(run).map(|(signed, _)| signed));
+    let logged = log.member_actions.iter().map(|(signed, _)| signed.clone());
+    let releasers: HashSet<_> = posted
+        .chain(logged)
         .filter(|signed| signed.action == Action::ReleaseStake)
         .map(|signed| signed.sender)
         .collect();

@@ -1,15 +1,15 @@
 //! P2: acknowledged operations survive, in one total order.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use rayon::prelude::*;
 use tovana_client::api::ErrorCode;
 use tovana_protocol::{Address, OperationId};
 
-use super::{Evidence, Report};
+use super::balances::FinalState;
+use super::log::VerifiedLog;
+use super::{AuditedRun, Evidence, Report};
 use crate::history::{Acknowledgement, Outcome, TransferRecord};
-
-/// A connected watcher holds every block but the last few.
-const MAX_STRANDED_AGE_US: u64 = 10_000_000;
 
 struct Acknowledged {
     id: OperationId,
@@ -23,19 +23,57 @@ pub(super) fn check_order(evidence: &Evidence, report: &mut Report) {
     check_forks(&operations, report);
     check_nonce_order(&operations, report);
     check_real_time_order(evidence, report);
-    if let Some(ledger) = &evidence.ledger {
-        if !ledger.stranded_operations.is_empty() {
-            report.add_measurement("stranded_operation_count", ledger.stranded_operations.len());
-            check_stranded_age(evidence, &ledger.stranded_operations, report);
-        }
-        check_used_nonces(evidence, &ledger.unacknowledged_operations, report);
-        for Acknowledged { id, .. } in &operations {
-            report.require(
-                !ledger.unproven_operations.contains(id),
-                format_args!("P2: acknowledged operation {id} is not at its position under the newest state root"),
-            );
-        }
+}
+
+/// Returns the ids of the recorded operations that took effect, with or without a receipt.
+pub(super) fn check_inclusion(
+    run: &AuditedRun,
+    log: &VerifiedLog,
+    state: &FinalState,
+    report: &mut Report,
+) -> HashSet<OperationId> {
+    let mut executed = find_unacknowledged_executions(run.evidence, log, state);
+    check_used_nonces(run.evidence, &executed, report);
+    for Acknowledged { id, acknowledgement, .. } in list_acknowledged(run.evidence) {
+        let position @ (segment_index, _) = acknowledgement.get_position();
+        let is_logged = log.get_operation_id(position) == Some(id)
+            && log.prefixes.find_segment_count(&acknowledgement.log_root) > Some(segment_index);
+        let fault = if !is_logged {
+            "is not at its position in the certified log".into()
+        } else if segment_index >= state.segment_count {
+            "is not in the settled log".into()
+        } else if let Some(code) = state.failures.get(&position) {
+            format!("fails with {code}")
+        } else if run.ledger.unproven_operations.contains(&id) {
+            "is not at its position under a node's newest state root".into()
+        } else {
+            executed.insert(id);
+            continue;
+        };
+        report.add_violation(format!("P2: acknowledged operation {id} {fault}"));
     }
+    executed
+}
+
+fn find_unacknowledged_executions(
+    evidence: &Evidence,
+    log: &VerifiedLog,
+    state: &FinalState,
+) -> HashSet<OperationId> {
+    let unacknowledged: HashSet<_> = (evidence.transfers.iter())
+        .filter(|transfer| !matches!(transfer.outcome, Outcome::Acknowledged(_)))
+        .map(|transfer| transfer.id)
+        .collect();
+    let segments = log.operation_ids.par_iter().take(state.segment_count as usize).enumerate();
+    let successful = segments.flat_map_iter(|(segment_index, ids)| {
+        let has_succeeded =
+            move |index| !state.failures.contains_key(&(segment_index as u64, index));
+        (0..)
+            .zip(ids)
+            .filter(move |(index, _)| has_succeeded(*index))
+            .map(|(_, id)| OperationId(id.0))
+    });
+    successful.filter(|id| unacknowledged.contains(id)).collect()
 }
 
 fn list_acknowledged(evidence: &Evidence) -> Vec<Acknowledged> {
@@ -64,8 +102,8 @@ fn list_acknowledged(evidence: &Evidence) -> Vec<Acknowledged> {
 fn check_forks(operations: &[Acknowledged], report: &mut Report) {
     let (mut log_roots, mut ids, mut positions) = (HashMap::new(), HashMap::new(), HashMap::new());
     for Acknowledged { id, acknowledgement, .. } in operations {
-        let Acknowledgement { height, log_root, segment_index, operation_index } = *acknowledgement;
-        let position = (segment_index, operation_index);
+        let Acknowledgement { height, log_root, .. } = *acknowledgement;
+        let position = acknowledgement.get_position();
         let first_root = *log_roots.entry(height).or_insert(log_root);
         report.require(
             first_root == log_root,
@@ -87,10 +125,7 @@ fn check_forks(operations: &[Acknowledged], report: &mut Report) {
 /// The total order agrees with each sender's nonces.
 fn check_nonce_order(operations: &[Acknowledged], report: &mut Report) {
     let by_position: BTreeMap<_, _> = (operations.iter())
-        .map(|operation| {
-            let Acknowledgement { segment_index, operation_index, .. } = operation.acknowledgement;
-            ((segment_index, operation_index), operation)
-        })
+        .map(|operation| (operation.acknowledgement.get_position(), operation))
         .collect();
     let mut last_nonces = HashMap::new();
     for Acknowledged { id, sender, nonce, .. } in by_position.into_values() {
@@ -111,7 +146,7 @@ fn check_real_time_order(evidence: &Evidence, report: &mut Report) {
     let mut events = Vec::new();
     for transfer in &evidence.transfers {
         if let Outcome::Acknowledged(acknowledgement) = transfer.outcome {
-            let position = (acknowledgement.segment_index, acknowledgement.operation_index);
+            let position = acknowledgement.get_position();
             events.extend([
                 (transfer.scheduled_us, false, position),
                 (transfer.completed_us, true, position),
@@ -132,7 +167,7 @@ fn check_real_time_order(evidence: &Evidence, report: &mut Report) {
 }
 
 /// After `nonce_used` a client may sign the payment again, so the refused one must never execute.
-fn check_used_nonces(evidence: &Evidence, executed: &BTreeSet<OperationId>, report: &mut Report) {
+fn check_used_nonces(evidence: &Evidence, executed: &HashSet<OperationId>, report: &mut Report) {
     for TransferRecord { id, outcome, .. } in &evidence.transfers {
         if matches!(outcome, Outcome::Refused(error) if error.code == ErrorCode::NonceUsed) {
             report.require(
@@ -140,25 +175,5 @@ fn check_used_nonces(evidence: &Evidence, executed: &BTreeSet<OperationId>, repo
                 format_args!("transfer {id} executed, although it was refused with nonce_used"),
             );
         }
-    }
-}
-
-/// The boundary of P2 excuses only the receipts from just before the operators stopped.
-fn check_stranded_age(evidence: &Evidence, stranded: &BTreeSet<OperationId>, report: &mut Report) {
-    let acknowledged = evidence
-        .transfers
-        .iter()
-        .filter(|transfer| matches!(transfer.outcome, Outcome::Acknowledged(_)));
-    let last_receipt_us =
-        acknowledged.clone().map(|transfer| transfer.completed_us).max().unwrap_or(0);
-    for transfer in acknowledged.filter(|transfer| stranded.contains(&transfer.id)) {
-        let age_us = last_receipt_us - transfer.completed_us;
-        report.require(
-            age_us <= MAX_STRANDED_AGE_US,
-            format_args!(
-                "P2: transfer {} is lost, although its receipt came {age_us} µs before the last",
-                transfer.id
-            ),
-        );
     }
 }

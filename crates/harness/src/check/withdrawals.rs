@@ -8,32 +8,43 @@ use tovana_protocol::base::Tag;
 use tovana_protocol::{Parameters, Withdrawal};
 
 use super::report::get_percentile;
-use super::{Chain, ChainTransaction, Evidence, Report};
+use super::{AuditedRun, Chain, ChainTransaction, Evidence, Report};
 use crate::history::{WithdrawalRecord, WithdrawalRequest};
 
 /// Two days of 60-second blocks.
 const FORCED_EXIT_LIMIT_BLOCKS: u32 = 2_880;
 
-pub(super) fn check_withdrawals(evidence: &Evidence, report: &mut Report) {
+/// Counts what the wallets saw. [`check_withdrawals`] replaces that with what the chain shows.
+pub(super) fn count_withdrawals(evidence: &Evidence, report: &mut Report) {
     let records = &evidence.withdrawals;
+    if !records.is_empty() {
+        report.withdrawal_count = Some(records.len());
+        report.withdrawals_paid = Some(records.iter().filter_map(|it| it.payout_txid).count());
+    }
+}
+
+pub(super) fn check_withdrawals(run: &AuditedRun, report: &mut Report) {
+    let (records, chain) = (&run.evidence.withdrawals, run.chain);
     if records.is_empty() {
         return;
     }
-    report.withdrawal_count = Some(records.len());
-    let Some(chain) = &evidence.chain else {
-        report.withdrawals_paid =
-            Some(records.iter().filter(|record| record.payout_txid.is_some()).count());
-        return;
-    };
     let (mut fronting_blocks, mut forced_blocks) = (Vec::new(), Vec::new());
     for record in records {
         let Some(request) = &record.request else { continue };
         let payout = find_payout(chain, &request.withdrawal);
-        check_outcome(evidence, chain, record, request, payout.is_some(), report);
+        check_outcome(run, record, request, payout.is_some(), report);
         if let Some(payout) = payout {
             let delays =
                 if record.forced_tip.is_some() { &mut forced_blocks } else { &mut fronting_blocks };
-            delays.push(payout.height.count_blocks_since(request.submitted_tip));
+            let delay_blocks = payout.height.count_blocks_since(request.submitted_tip);
+            delays.push(delay_blocks);
+            report.require(
+                delay_blocks <= FORCED_EXIT_LIMIT_BLOCKS,
+                format_args!(
+                    "P4: withdrawal {} was paid late, after {delay_blocks} blocks",
+                    request.id
+                ),
+            );
         }
     }
     fronting_blocks.sort_unstable();
@@ -57,20 +68,18 @@ fn find_payout<'a>(chain: &'a Chain, withdrawal: &Withdrawal) -> Option<&'a Chai
 
 /// The chain and the side ledger agree on whether the user was paid, and nothing is left unpaid.
 fn check_outcome(
-    evidence: &Evidence,
-    chain: &Chain,
+    run: &AuditedRun,
     record: &WithdrawalRecord,
     request: &WithdrawalRequest,
     is_paid: bool,
     report: &mut Report,
 ) {
-    let id = request.id;
+    let (id, chain) = (request.id, run.chain);
     report.require(
         is_paid || record.payout_txid.is_none(),
         format_args!("P4: the wallet saw withdrawal {id} paid, but the chain has no payout"),
     );
-    let state = evidence.ledger.as_ref().and_then(|ledger| ledger.withdrawals.get(&id));
-    match (state, is_paid) {
+    match (run.ledger.withdrawals.get(&id), is_paid) {
         (Some(WithdrawalState::Refunded), true) => {
             report.add_violation(format!("P4: withdrawal {id} was both paid and refunded"));
         }
@@ -80,7 +89,7 @@ fn check_outcome(
             ));
         }
         (Some(WithdrawalState::Refunded), false) => report.require(
-            is_unpayable(chain, &request.withdrawal, &evidence.get_parameters()),
+            is_unpayable(chain, &request.withdrawal, run.get_parameters()),
             format_args!("P4: withdrawal {id} was refunded, although it could be paid"),
         ),
         (_, true) => {}

@@ -64,7 +64,7 @@ pub struct LoadOptions {
     pub start_time: Option<SystemTime>,
 }
 
-/// A running load. Dropping it abandons the requests in flight, unrecorded.
+/// A running load. Dropping it abandons the requests in flight, which are recorded as unanswered.
 pub struct Load {
     stop: CancellationToken,
     task: AbortOnDropHandle<anyhow::Result<()>>,
@@ -72,6 +72,7 @@ pub struct Load {
 
 struct Generator {
     options: LoadOptions,
+    history: HistoryWriter,
     sender: Arc<TransferSender>,
     users: Users,
     deposit_coins: VecDeque<Coin>,
@@ -107,6 +108,7 @@ impl Load {
         let operator_count = client.get_network().list_nodes(Role::Operator).count();
         let generator = Generator {
             options,
+            history: history.clone(),
             sender,
             deposit_coins: users.fund_deposits(&deposits).await?.into(),
             users,
@@ -114,8 +116,8 @@ impl Load {
             tasks: JoinSet::new(),
         };
         let stop = CancellationToken::new();
-        let task = AbortOnDropHandle::new(tokio::spawn(generator.run(requests, stop.clone())));
-        Ok(Self { stop, task })
+        let task = tokio::spawn(history.track_task(generator.run(requests, stop.clone())));
+        Ok(Self { stop, task: AbortOnDropHandle::new(task) })
     }
 
     /// Waits until every request of the schedule is recorded. It is cancellation safe.
@@ -142,6 +144,7 @@ impl Generator {
             })?;
             stop.run_until_cancelled(tokio::time::sleep(delay)).await;
         }
+        let _retries = self.sender.guard_retries();
         let (start, start_us) = (Instant::now(), get_unix_time_us());
         let mut ticks = tokio::time::interval(self.options.batch_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -155,14 +158,17 @@ impl Generator {
             }
             (0..self.batches.len()).for_each(|affinity| self.send_batch(affinity));
             for (fillers, affinity) in self.sender.take_fillers() {
-                self.tasks.spawn(self.sender.clone().send_transfers(fillers, affinity));
+                self.spawn_task(self.sender.clone().send_transfers(fillers, affinity));
             }
             while let Some(result) = self.tasks.try_join_next() {
                 result??;
             }
         }
-        self.sender.stop_retries();
         Ok(())
+    }
+
+    fn spawn_task(&mut self, task: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+        self.tasks.spawn(self.history.track_task(task));
     }
 
     fn start_request(&mut self, request: Request, scheduled_us: u64) {
@@ -179,12 +185,13 @@ impl Generator {
             RequestKind::Deposit => {
                 let users = self.users.clone();
                 let coin = self.deposit_coins.pop_front().expect("each deposit was funded");
-                self.tasks
-                    .spawn(async move { users.deposit_coin(sender, amount, coin).await.map(drop) });
+                self.spawn_task(
+                    async move { users.deposit_coin(sender, amount, coin).await.map(drop) },
+                );
             }
             RequestKind::Withdraw => {
                 let (users, nonces) = (self.users.clone(), self.sender.clone());
-                self.tasks.spawn(async move {
+                self.spawn_task(async move {
                     users.withdraw_under_load(sender, amount, &nonces).await.map(drop)
                 });
             }
@@ -194,7 +201,7 @@ impl Generator {
     fn send_batch(&mut self, affinity: usize) {
         let transfers = std::mem::take(&mut self.batches[affinity]);
         if !transfers.is_empty() {
-            self.tasks.spawn(self.sender.clone().send_transfers(transfers, affinity));
+            self.spawn_task(self.sender.clone().send_transfers(transfers, affinity));
         }
     }
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
+use scopeguard::ScopeGuard;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tovana_client::api::ErrorCode;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::{Client, Resolution, Submission};
@@ -88,8 +89,9 @@ impl TransferSender {
         Transfer { scheduled_us, sender, nonce, recipient, amount, is_filler: false, permit }
     }
 
-    pub fn stop_retries(&self) {
-        self.retries.cancel();
+    /// Transfers that timed out are retried until the guard is dropped.
+    pub fn guard_retries(&self) -> DropGuard {
+        self.retries.clone().drop_guard()
     }
 
     /// Returns once every transfer is recorded. `transfers` are in order of scheduled time.
@@ -115,14 +117,21 @@ impl TransferSender {
         }
 
         let timeout = Duration::from_micros(deadline_us.saturating_sub(get_unix_time_us()));
-        let recording = self.record_resolutions(&mut submission, &transfers);
-        if let Ok(result) = tokio::time::timeout(timeout, recording).await {
+        let record_unresolved = |submission: &Submission| {
+            let unresolved = submission.list_unresolved();
+            self.record_timeouts(
+                unresolved.map(|index| (&transfers[index], submission.get_id(index))),
+            )
+        };
+        // If the load is dropped, its transfers may still execute, so the history needs them.
+        let mut guard = scopeguard::guard(submission, |it| drop(record_unresolved(&it)));
+        let result =
+            tokio::time::timeout(timeout, self.record_resolutions(&mut guard, &transfers)).await;
+        let submission = ScopeGuard::into_inner(guard);
+        if let Ok(result) = result {
             return result;
         }
-        let unresolved = submission.list_unresolved();
-        self.record_timeouts(
-            unresolved.map(|index| (&transfers[index], submission.get_id(index))),
-        )?;
+        record_unresolved(&submission)?;
         let retries = self.retries.clone();
         tokio::spawn(
             retries.run_until_cancelled_owned(self.retry_transfers(submission, transfers)),
@@ -141,6 +150,7 @@ impl TransferSender {
             self.recover_from_refusals(transfers, &resolutions);
             for (index, resolution) in resolutions {
                 let outcome = resolution.map_or_else(Outcome::Refused, |inclusion| {
+                    self.history.keep_certificate(&inclusion.certified_header);
                     Outcome::Acknowledged(Acknowledgement::new(
                         &inclusion.certified_header.header,
                         &inclusion.proof,

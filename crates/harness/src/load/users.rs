@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
+use scopeguard::ScopeGuard;
 use tovana_base::AdminClient;
 use tovana_chain::{Coin, ToBitcoin as _};
 use tovana_client::{
@@ -22,6 +23,7 @@ use crate::history::{
 /// What the faucet adds to each deposit for base fees.
 const FEE_RESERVE: Amount = Amount(100_000_000);
 const MAX_FAUCET_OUTPUTS: usize = 2_000;
+const ABANDONED: &str = "the run stopped before the request ended";
 
 /// A failed or timed-out request is not an error: its record says what happened.
 #[derive(Clone)]
@@ -99,7 +101,10 @@ impl Users {
         coin: Coin,
     ) -> anyhow::Result<DepositRecord> {
         let wallet = self.create_wallet(account_index);
-        let mut record = DepositRecord::new(wallet.get_address(), amount);
+        let record = DepositRecord::new(wallet.get_address(), amount);
+        let mut record = self.history.guard_record(record, |record| {
+            Record::Deposit(DepositRecord { error: Some(ABANDONED.into()), ..record })
+        });
         let flow = async {
             let fee = self.client.quote_base_fee().await?;
             let deposit =
@@ -116,6 +121,7 @@ impl Users {
         };
         record.error = self.run_flow(flow).await;
         record.completed_us = get_unix_time_us();
+        let record = ScopeGuard::into_inner(record);
         self.history.append_records(&[Record::Deposit(record.clone())])?;
         Ok(record)
     }
@@ -146,7 +152,10 @@ impl Users {
         load: Option<&Arc<TransferSender>>,
     ) -> anyhow::Result<WithdrawalRecord> {
         let wallet = self.create_wallet(account_index);
-        let mut record = WithdrawalRecord::new(wallet.get_address(), amount);
+        let record = WithdrawalRecord::new(wallet.get_address(), amount);
+        let mut record = self.history.guard_record(record, |record| {
+            Record::Withdrawal(WithdrawalRecord { error: Some(ABANDONED.into()), ..record }.into())
+        });
         let flow = async {
             let mut pending = self.prepare_withdrawal(account_index, amount, load).await?;
             pending.is_forced = self.forces_exits;
@@ -158,7 +167,8 @@ impl Users {
             });
             let record_progress = |progress| match progress {
                 WithdrawalProgress::Acknowledged { receipt } => {
-                    record.acknowledgement = Some((&*receipt).into())
+                    self.history.keep_certificate(&receipt.certified_header);
+                    record.acknowledgement = Some((&*receipt).into());
                 }
                 WithdrawalProgress::Escalating { tip } => record.forced_tip = Some(tip),
                 WithdrawalProgress::Paid { txid, .. } => record.payout_txid = Some(txid),
@@ -173,6 +183,7 @@ impl Users {
         };
         record.error = self.run_flow(flow).await;
         record.completed_us = get_unix_time_us();
+        let record = ScopeGuard::into_inner(record);
         self.history.append_records(&[Record::Withdrawal(Box::new(record.clone()))])?;
         Ok(record)
     }

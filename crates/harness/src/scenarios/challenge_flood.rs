@@ -14,8 +14,8 @@ use tovana_bridge::MAX_DEPOSIT_VAULTS;
 use tovana_protocol::{Amount, MAX_STAGE_COUNT, Vault};
 
 use super::disputes::{
-    WATCHER, file_false_claims, is_resolved, make_deposits, require_defeat, wait_for_channel,
-    wait_for_claims,
+    WATCHER, deposit_signed_vaults, file_false_claims, is_resolved, require_defeat,
+    wait_for_channel, wait_for_claims,
 };
 use super::eviction::Evictor;
 use super::fee_reserve::FeeReserve;
@@ -159,27 +159,17 @@ impl Flood {
         self.claims_per_cheater * self.cheaters.len()
     }
 
-    /// Returns the vaults that each cheater can claim. A busy machine leaves a signer out of some
-    /// vaults, so this deposits more until every cheater has signed enough.
+    /// Returns the vaults that each cheater can claim.
     async fn deposit_vaults(&self, run: &Run) -> anyhow::Result<Vec<Vec<Vault>>> {
-        let mut signed_vaults = vec![Vec::new(); self.cheaters.len()];
         // The load does not use the last accounts.
         let mut depositors = (0..run.options.account_count).rev();
-        let mut missing_count = self.vault_count;
-        while missing_count > 0 {
-            let amounts = split_into_deposits(missing_count, run.get_parameters().max_vault_amount);
-            let deposits: Vec<_> = depositors.by_ref().zip(amounts).collect();
-            for record in make_deposits(run, &deposits).await? {
-                for (cheater, vaults) in self.cheaters.iter().zip(&mut signed_vaults) {
-                    if record.signers.contains(&run.devnet.get_address(*cheater)) {
-                        vaults.extend_from_slice(&record.vaults);
-                    }
-                }
-            }
-            let min_count = signed_vaults.iter().map(Vec::len).min().unwrap_or(usize::MAX);
-            missing_count = self.claims_per_cheater.saturating_sub(min_count);
-        }
-        Ok(signed_vaults)
+        let mut first_count = Some(self.vault_count);
+        let plan_deposits = |missing_count| {
+            let count = first_count.take().unwrap_or(missing_count);
+            let amounts = split_into_deposits(count, run.get_parameters().max_vault_amount);
+            depositors.by_ref().zip(amounts).collect()
+        };
+        deposit_signed_vaults(run, &self.cheaters, self.claims_per_cheater, plan_deposits).await
     }
 
     async fn run_flood(

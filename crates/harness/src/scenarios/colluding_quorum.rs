@@ -17,7 +17,7 @@ use tovana_protocol::{
 };
 
 use super::disputes::{
-    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_resolved,
+    WAITING_INTERVAL_MS, WATCHER, deposit_signed_vault, file_false_claims, is_resolved,
     list_vault_outpoints, require_defeat, set_game_schedule, wait_for_claims,
 };
 use super::{Options, Run};
@@ -41,10 +41,12 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     config.misbehaviours.extend(operators.iter().copied().zip((0..).map(describe_misbehaviour)));
 
     let mut report = Run::execute(options, config, async |run| {
-        let deposits: Vec<_> =
-            (0..operators.len() as u64).map(|index| (index, VAULT_AMOUNT)).collect();
         run.set_block_interval(200).await?;
-        let vaults = deposit_vaults(run, &deposits).await?;
+        // No account deposits twice, so every depositor has the same balance.
+        let deposits = (0..).zip(&operators).map(|(index, &operator)| {
+            deposit_signed_vault(run, operator, (index..).step_by(operators.len()), VAULT_AMOUNT)
+        });
+        let vaults = try_join_all(deposits).await?;
         set_game_schedule(run, WAITING_INTERVAL_MS, 0).await?;
         settle_forged_block(run, &operators, &vaults).await?;
 

@@ -33,6 +33,7 @@ const CHANNEL_TIMEOUT: Duration = Duration::from_secs(900);
 /// All signers share this machine's cores. With many more vaults at once, signing rounds would
 /// reach their timeout.
 const MAX_OPEN_VAULTS_PER_CORE: u64 = 16;
+const MAX_DEPOSIT_ROUNDS: usize = 100;
 
 /// Fixes the block schedule: slow for as long as a game lasts whose parties together delay each
 /// round by `delay_blocks`, and fast otherwise.
@@ -58,8 +59,49 @@ pub async fn deposit_vaults(run: &Run, deposits: &[(u64, Amount)]) -> anyhow::Re
     Ok(make_deposits(run, deposits).await?.into_iter().flat_map(|record| record.vaults).collect())
 }
 
+/// Returns the vaults that each of `signers` can claim, at least `min_count` each.
+///
+/// A busy machine leaves a signer out of some vaults, so this deposits in rounds. `plan_deposits`
+/// gets the number of missing vaults, and returns the `(account_index, amount)` of the next round.
+pub async fn deposit_signed_vaults(
+    run: &Run,
+    signers: &[NodeId],
+    min_count: usize,
+    mut plan_deposits: impl FnMut(usize) -> Vec<(u64, Amount)>,
+) -> anyhow::Result<Vec<Vec<Vault>>> {
+    let (mut signed_vaults, mut missing_count) = (vec![Vec::new(); signers.len()], min_count);
+    for _ in 0..MAX_DEPOSIT_ROUNDS {
+        for record in make_deposits(run, &plan_deposits(missing_count)).await? {
+            for (signer, vaults) in signers.iter().zip(&mut signed_vaults) {
+                if record.signers.contains(&run.devnet.get_address(*signer)) {
+                    vaults.extend_from_slice(&record.vaults);
+                }
+            }
+        }
+        missing_count = min_count - signed_vaults.iter().map(Vec::len).fold(min_count, usize::min);
+        if missing_count == 0 {
+            return Ok(signed_vaults);
+        }
+    }
+    anyhow::bail!(
+        "one of {signers:?} lacks {missing_count} vaults after {MAX_DEPOSIT_ROUNDS} rounds"
+    )
+}
+
+/// Deposits `amount` from one of `depositors` after another, until `signer` has signed the vault.
+pub async fn deposit_signed_vault(
+    run: &Run,
+    signer: NodeId,
+    mut depositors: impl Iterator<Item = u64>,
+    amount: Amount,
+) -> anyhow::Result<Vault> {
+    let plan_deposit = |_| Vec::from_iter(depositors.next().map(|account| (account, amount)));
+    let vaults = deposit_signed_vaults(run, &[signer], 1, plan_deposit).await?;
+    vaults.concat().pop().context("the deposit has no vault")
+}
+
 /// Makes one deposit for each `(account_index, amount)`, and fails unless all are credited.
-pub async fn make_deposits(
+async fn make_deposits(
     run: &Run,
     deposits: &[(u64, Amount)],
 ) -> anyhow::Result<Vec<DepositRecord>> {

@@ -1,6 +1,5 @@
 //! What every scenario does around its own script: start a devnet, record, audit and check.
 
-use std::collections::HashMap;
 use std::ops::Deref;
 
 use anyhow::Context as _;
@@ -8,12 +7,12 @@ use tokio::sync::{Mutex, MutexGuard};
 use tovana_chain::BaseClient;
 use tovana_client::api::route;
 use tovana_client::{Client, NodeClient};
-use tovana_node::genesis::{BALANCES_FILE_NAME, NETWORK_FILE_NAME, read_balances};
+use tovana_node::genesis::NETWORK_FILE_NAME;
 use tovana_protocol::{BaseHeight, Parameters};
 
 use super::Options;
-use crate::audit::{Auditor, CATCH_UP_TIMEOUT, ChainRecorder};
-use crate::check::{Chain, Evidence, Report, check_directory};
+use crate::audit::{Auditor, CATCH_UP_TIMEOUT, ChainRecorder, Coverage};
+use crate::check::{Chain, Report, check_directory};
 use crate::devnet::{Devnet, DevnetConfig, NodeId};
 use crate::history::HistoryWriter;
 use crate::wait::{POLL_INTERVAL, wait_until};
@@ -40,6 +39,8 @@ impl Run {
             result = script(&run) => result,
             error = run.devnet.wait_for_crash() => Err(error),
         };
+        // A script that ended early has dropped its load, which still records what was in flight.
+        run.history.wait_for_tasks().await;
         let peak_memory_bytes = (run.devnet.list_operators().into_iter())
             .filter_map(|operator| run.devnet.read_peak_memory_bytes(operator))
             .max();
@@ -134,14 +135,18 @@ impl Run {
     async fn record_audit(&self) -> anyhow::Result<()> {
         self.devnet.base_admin.set_block_interval(None).await?;
         let nodes = self.list_synced_nodes().await?;
-        let evidence = Evidence::load_history(&self.options.output_directory)?;
-        let balances_file = self.devnet.config.get_genesis_directory().join(BALANCES_FILE_NAME);
-        let balances = read_balances(&balances_file, &self.devnet.network.genesis.allocation)?;
-        let balances: HashMap<_, _> = balances.into_iter().collect();
-        let get_balance = |address: &_| balances.get(address).copied().unwrap_or_default();
+        let faulty = self.devnet.config.misbehaviours.keys().map(|it| self.devnet.get_address(*it));
+        let (directory, mut chain) = (&self.options.output_directory, self.chain.lock().await);
         let auditor = Auditor::connect(&self.client, &nodes).await?;
-        self.history.append_records(&auditor.audit_accounts(&evidence, get_balance).await?)?;
-        self.history.append_records(&[auditor.audit_ledger(&evidence).await?])
+        auditor
+            .record_audit(
+                directory,
+                &self.history,
+                &mut chain,
+                Coverage::Complete,
+                faulty.collect(),
+            )
+            .await
     }
 
     /// Waits until the honest nodes have all executed the same operations, and returns them.

@@ -18,12 +18,12 @@ use tovana_protocol::Amount;
 use self::faults::{ScheduledFault, generate_schedule, wait_until_synced};
 use self::twin::Twin;
 use super::disputes::{
-    WATCHER, deposit_vaults, file_false_claims, is_resolved, read_stake, require_defeat,
+    WATCHER, deposit_signed_vault, file_false_claims, is_resolved, read_stake, require_defeat,
     wait_for_claims,
 };
 use super::{Options, Run};
 use crate::check::{Chain, Evidence, Report, list_claims, list_games};
-use crate::devnet::{DevnetConfig, Links, NodeId};
+use crate::devnet::{Links, NodeId};
 use crate::history::get_unix_time_us;
 use crate::load::{BridgeWorkload, Load, LoadOptions, Workload};
 use crate::misbehaviour::byzantine::MARKER_FILE_NAME;
@@ -75,13 +75,15 @@ async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
 
     // The nodes need their links until the audit is over.
     let mut links = Links::default();
-    let mut report = Run::execute(options, config.clone(), async |run| {
-        let vaults = deposit_vaults(run, &[(options.account_count - 1, Amount(5_000_000))]).await?;
+    let mut report = Run::execute(options, config, async |run| {
+        // The load does not use the last account.
+        let depositors = std::iter::repeat(options.account_count - 1);
+        let vault = deposit_signed_vault(run, CHEATER, depositors, Amount(5_000_000)).await?;
         let twin = byzantine.contains(&EQUIVOCATOR).then(|| Twin::new(EQUIVOCATOR)).transpose()?;
         let mut load = start_load(run, plan.round_count).await?;
         run.wait_for_blocks(run.get_parameters().confirmations + 1).await?;
         if plan.has_dispute {
-            file_false_claims(run, CHEATER, vaults).await?;
+            file_false_claims(run, CHEATER, vec![vault]).await?;
             wait_for_claims(run, "the false claim is final", &[CHEATER], 1, |_| true).await?;
         }
         let _twin_process = reconnect_nodes(run, &mut links, twin.as_ref()).await?;
@@ -103,7 +105,6 @@ async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
         report.require(is_repaid, "a true claim was not repaid");
         require_defeat(&mut report, 1, 1);
     }
-    check_votes(&config, honest, &mut report)?;
     Ok(report)
 }
 
@@ -221,25 +222,5 @@ fn check_goals(options: &Options, report: &mut Report) -> anyhow::Result<()> {
         2 * sent_count > deposits.len() && 2 * signed_count > withdrawals.len(),
         "most deposits or withdrawals failed before they started, so the run shows little",
     );
-    Ok(())
-}
-
-/// Operators log each pair of conflicting votes that they receive, with its signer.
-fn check_votes(
-    config: &DevnetConfig,
-    honest: &[NodeId],
-    report: &mut Report,
-) -> anyhow::Result<()> {
-    let logs = honest.iter().map(|&node| std::fs::read_to_string(config.get_log_file(node)));
-    let logs = logs.collect::<Result<String, _>>()?;
-    let conflicts: Vec<_> = logs.lines().filter(|line| line.contains("voted twice")).collect();
-    report.add_measurement("conflicting_vote_count", conflicts.len());
-    for &node in honest {
-        let address = config.derive_keys(node).get_address().to_string();
-        report.require(
-            !conflicts.iter().any(|line| line.contains(&address)),
-            format_args!("honest {node} voted twice in one view"),
-        );
-    }
     Ok(())
 }

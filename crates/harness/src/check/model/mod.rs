@@ -1,0 +1,269 @@
+//! A second implementation of the ledger of era 1, as `docs/ledger.md` describes it.
+//!
+//! Only its test may import `tovana_ledger`. It keeps plain maps and no counters: a total is summed
+//! from the records when it is needed, so an accounting error in the nodes has no counterpart here.
+
+mod claims;
+mod members;
+mod seats;
+#[cfg(test)]
+mod tests;
+mod vaults;
+mod withdrawals;
+
+use std::collections::{BTreeMap, HashMap};
+
+use rayon::prelude::*;
+use tovana_chain::ToProtocol;
+use tovana_client::api::Totals;
+use tovana_protocol::base::Tag;
+use tovana_protocol::{
+    Action, Address, Amount, BaseHeight, Digest, Genesis, NetworkId, Operation, Parameters,
+    Segment, Signature, SignedAction,
+};
+
+use super::{Chain, ChainTransaction, Schedule};
+
+/// The most vaults, payments or operations of one base transaction that count.
+const MAX_TAG_ITEMS: usize = 256;
+
+/// The error is a code of `docs/ledger.md`. A rule changes nothing before its last check.
+type RuleResult<T = ()> = Result<T, &'static str>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Account {
+    pub balance: u64,
+    pub nonce: u64,
+}
+
+/// What executed an operation, which decides when it settles.
+#[derive(Clone, Copy)]
+enum Origin {
+    Segment(u64),
+    ForcedImport(BaseHeight),
+}
+
+pub(super) struct Model<'a> {
+    network_id: NetworkId,
+    parameters: &'a Parameters,
+    chain: &'a Chain,
+    schedule: &'a Schedule,
+    /// The last imported base block.
+    pub height: BaseHeight,
+    pub segment_count: u64,
+    /// The error code of each failure, by segment index and operation index.
+    pub failures: BTreeMap<(u64, u64), &'static str>,
+    origin: Origin,
+    initial_balances: &'a HashMap<Address, Amount>,
+    changed_accounts: HashMap<Address, Account>,
+    reserve: u64,
+    unfunded_allocation: u64,
+    is_open: bool,
+    members: members::Members,
+    seats: seats::Seats,
+    vaults: vaults::Vaults,
+    claims: claims::Claims,
+    withdrawals: withdrawals::Withdrawals,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(
+        genesis: &'a Genesis,
+        initial_balances: &'a HashMap<Address, Amount>,
+        chain: &'a Chain,
+        schedule: &'a Schedule,
+    ) -> Self {
+        let mut model = Self {
+            network_id: genesis.compute_network_id(),
+            parameters: &genesis.parameters,
+            chain,
+            schedule,
+            height: BaseHeight(0),
+            segment_count: 0,
+            failures: BTreeMap::new(),
+            origin: Origin::Segment(0),
+            initial_balances,
+            changed_accounts: HashMap::new(),
+            reserve: 0,
+            unfunded_allocation: genesis.allocation.total.0,
+            is_open: false,
+            members: members::Members::new(genesis),
+            seats: seats::Seats::new(genesis),
+            vaults: vaults::Vaults::default(),
+            claims: claims::Claims::default(),
+            withdrawals: withdrawals::Withdrawals::default(),
+        };
+        model.record_roster();
+        model.open_if_funded();
+        model
+    }
+
+    pub fn get_account(&self, address: &Address) -> Account {
+        self.changed_accounts.get(address).copied().unwrap_or_else(|| Account {
+            balance: self.initial_balances.get(address).map_or(0, |balance| balance.0),
+            nonce: 0,
+        })
+    }
+
+    pub fn compute_totals(&self) -> Totals {
+        let unchanged: u64 = (self.initial_balances.par_iter())
+            .filter(|(address, _)| !self.changed_accounts.contains_key(address))
+            .map(|(_, balance)| balance.0)
+            .sum();
+        let changed: u64 = self.changed_accounts.values().map(|account| account.balance).sum();
+        Totals {
+            base_height: self.height,
+            is_open: self.is_open,
+            balances: Amount(unchanged + changed),
+            stakes: Amount(self.members.sum_stakes()),
+            reserve: Amount(self.reserve),
+            pending_withdrawals: Amount(self.withdrawals.sum_pending()),
+            assigned_vaults: Amount(self.vaults.sum_live(|vault| vault.assignment.is_some())),
+            unspent_vaults: Amount(self.vaults.sum_live(|_| true)),
+        }
+    }
+
+    /// `is_verified` says that every action's signature is known to be valid. An import at or above
+    /// `end_height` fails.
+    pub fn execute_segment(
+        &mut self,
+        segment: &Segment,
+        is_verified: bool,
+        end_height: BaseHeight,
+    ) {
+        let segment_index = self.segment_count;
+        self.segment_count += 1;
+        self.origin = Origin::Segment(segment_index);
+        if let Segment::Import(height) = *segment {
+            if height == self.height.next() && height < end_height {
+                self.import_next_block();
+            } else {
+                self.failures.insert((segment_index, 0), "import_out_of_order");
+            }
+        }
+        for (index, bytes) in (0..).zip(segment.get_operations()) {
+            if let Err(code) = self.execute_operation(bytes, is_verified) {
+                self.failures.insert((segment_index, index), code);
+            }
+        }
+    }
+
+    pub fn force_imports(&mut self, last_height: BaseHeight) {
+        while self.height < last_height {
+            self.origin = Origin::ForcedImport(self.height.next());
+            self.import_next_block();
+        }
+    }
+
+    fn import_next_block(&mut self) {
+        self.height = self.height.next();
+        self.withdrawals.proof_count = 0;
+        for entry in self.chain.get_block(self.height).iter().skip(1) {
+            for (index, input) in entry.transaction.input.iter().enumerate() {
+                let outpoint = input.previous_output.to_protocol();
+                self.spend_vault(outpoint, entry);
+                self.reject_claim(outpoint);
+                self.spend_connector(outpoint, entry, index);
+            }
+            self.import_tag(entry);
+        }
+        self.expire_withdrawals();
+        self.update_seats();
+    }
+
+    fn import_tag(&mut self, entry: &ChainTransaction) {
+        match &entry.tag {
+            &Some(Tag::Deposit { vault_count, .. }) => {
+                self.import_deposit(entry, MAX_TAG_ITEMS.min(vault_count.into()));
+            }
+            &Some(Tag::Payout { payer, payment_count }) => {
+                self.import_payout(entry, payer, MAX_TAG_ITEMS.min(payment_count.into()));
+            }
+            Some(Tag::Claim { .. }) => self.import_claim(entry),
+            Some(Tag::Challenge { claim_root, bond }) => {
+                self.import_challenge(entry, *claim_root, bond)
+            }
+            Some(Tag::LeaseRenewal(renewal)) => self.renew_lease(renewal),
+            Some(Tag::Operations(operations)) => {
+                for bytes in operations.iter().take(MAX_TAG_ITEMS) {
+                    // Anyone can post an operation that fails.
+                    self.execute_operation(bytes, false).ok();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn execute_operation(&mut self, bytes: &[u8], is_verified: bool) -> RuleResult {
+        match Operation::decode(bytes) {
+            Ok(Operation::Signed(signed)) => {
+                require(
+                    is_verified || signed.verify_signature(&self.network_id),
+                    "invalid_signature",
+                )?;
+                self.execute_action(signed)
+            }
+            Ok(Operation::RegisterVault(certificate)) => self.register_vault(&certificate),
+            Ok(Operation::ProveConnector { sender, nonce, position }) => {
+                self.prove_connector((sender, nonce), position)
+            }
+            Ok(Operation::Heartbeat(heartbeat)) => self.record_heartbeat(&heartbeat),
+            _ => Err("malformed_operation"),
+        }
+    }
+
+    fn execute_action(&mut self, signed: SignedAction) -> RuleResult {
+        let SignedAction { sender, nonce, action, .. } = signed;
+        let next_nonce = self.get_account(&sender).nonce;
+        require(nonce >= next_nonce, "nonce_used")?;
+        require(nonce == next_nonce, "nonce_gap")?;
+        require(self.is_open || matches!(action, Action::Announce { .. }), "not_open")?;
+        match action {
+            Action::Transfer { recipient, amount } => {
+                require(amount.0 > 0, "zero_amount")?;
+                self.debit_account(sender, amount.0)?;
+                self.credit_account(recipient, amount.0);
+            }
+            Action::Withdraw(withdrawal) => self.create_withdrawal((sender, nonce), *withdrawal)?,
+            Action::Redeem { vault_indexes } => self.redeem_vaults(sender, &vault_indexes)?,
+            Action::Join(application) => self.queue_member(sender, *application)?,
+            Action::Leave => self.give_notice(sender)?,
+            Action::ReleaseStake => self.release_stake(sender)?,
+            Action::BondWatcher { endpoint } => self.bond_watcher(sender, &endpoint)?,
+            Action::Announce { endpoint } => self.check_announcement(&sender, &endpoint)?,
+            _ => return Err("malformed_operation"),
+        }
+        self.get_account_mut(sender).nonce += 1;
+        Ok(())
+    }
+
+    fn get_account_mut(&mut self, address: Address) -> &mut Account {
+        let account = self.get_account(&address);
+        self.changed_accounts.entry(address).or_insert(account)
+    }
+
+    fn debit_account(&mut self, address: Address, amount: u64) -> RuleResult {
+        let balance = &mut self.get_account_mut(address).balance;
+        *balance = balance.checked_sub(amount).ok_or("insufficient_balance")?;
+        Ok(())
+    }
+
+    fn credit_account(&mut self, address: Address, amount: u64) {
+        self.get_account_mut(address).balance += amount;
+    }
+
+    fn open_if_funded(&mut self) {
+        self.is_open = self.unfunded_allocation == 0
+            && self.members.claimants.values().all(|claimant| claimant.unfunded_stake == 0);
+    }
+}
+
+fn require(condition: bool, error_code: &'static str) -> RuleResult {
+    condition.then_some(()).ok_or(error_code)
+}
+
+fn verify_signatures(signatures: &[(Address, Signature)], digest: Digest) -> RuleResult {
+    let is_valid =
+        |(signer, signature): &(Address, _)| signer.verify_signature(&digest.0, signature);
+    require(signatures.par_iter().all(is_valid), "invalid_signature")
+}

@@ -1,0 +1,138 @@
+//! Who holds a seat, orders blocks and must sign vaults.
+
+use tovana_protocol::{Address, Committee, Genesis, Role, Signature};
+
+use super::members::{Claimant, Status};
+use super::{Model, RuleResult, require};
+
+const MIN_COMMITTEE_SIZE: usize = 4;
+
+pub(super) struct Seats {
+    pub seat_count: usize,
+    /// By base height.
+    pub rosters: Vec<Roster>,
+    committee: Committee,
+}
+
+pub(super) struct Roster {
+    quorum: usize,
+    operators: Vec<Address>,
+    watchers: Vec<Address>,
+    live_watchers: Vec<Address>,
+}
+
+impl Seats {
+    pub fn new(genesis: &Genesis) -> Self {
+        let committee = genesis.get_committee();
+        Self { seat_count: committee.get_operators().len(), rosters: Vec::new(), committee }
+    }
+}
+
+impl Roster {
+    /// Fails unless the signers are seated, and include a quorum and every live watcher.
+    pub fn count_signing_watchers(&self, signatures: &[(Address, Signature)]) -> RuleResult<usize> {
+        require(signatures.is_sorted_by(|left, right| left.0 < right.0), "unordered_signers")?;
+        let count_among =
+            |list: &[Address]| signatures.iter().filter(|it| list.contains(&it.0)).count();
+        let (operator_count, watcher_count) =
+            (count_among(&self.operators), count_among(&self.watchers));
+        require(operator_count + watcher_count == signatures.len(), "unknown_signer")?;
+        require(operator_count >= self.quorum, "no_quorum")?;
+        require(count_among(&self.live_watchers) == self.live_watchers.len(), "missing_watcher")?;
+        Ok(watcher_count)
+    }
+}
+
+impl Model<'_> {
+    pub fn get_committee(&self) -> &Committee {
+        &self.seats.committee
+    }
+
+    pub(super) fn list_seated(&self, role: Role) -> Vec<Address> {
+        self.list_members(role, Claimant::has_seat)
+    }
+
+    pub(super) fn list_queued(&self, role: Role) -> Vec<Address> {
+        self.list_members(role, |claimant| claimant.status == Status::Queued)
+    }
+
+    /// In the order of joining.
+    fn list_members(&self, role: Role, condition: impl Fn(&Claimant) -> bool) -> Vec<Address> {
+        let mut claimants: Vec<_> = (self.members.claimants.values())
+            .filter(|claimant| claimant.member.role == role && condition(claimant))
+            .collect();
+        claimants.sort_by_key(|claimant| claimant.join_index);
+        claimants.iter().map(|claimant| claimant.member.address).collect()
+    }
+
+    pub(super) fn build_roster(&self) -> Roster {
+        let is_live = |claimant: &Claimant| {
+            claimant.has_seat()
+                && self.height <= claimant.last_seen.add_blocks(self.parameters.cosigner_lease)
+        };
+        Roster {
+            quorum: self.seats.committee.get_quorum(),
+            operators: self.list_seated(Role::Operator),
+            watchers: self.list_seated(Role::CosigningWatcher),
+            live_watchers: self.list_members(Role::CosigningWatcher, is_live),
+        }
+    }
+
+    pub(super) fn record_roster(&mut self) {
+        self.seats.rosters.push(self.build_roster());
+    }
+
+    /// Ends an import.
+    pub(super) fn update_seats(&mut self) {
+        self.seat_members(&self.list_queued(Role::CosigningWatcher), usize::MAX);
+        if self.height.0.is_multiple_of(self.parameters.epoch_length) {
+            let leavers =
+                self.list_members(Role::CosigningWatcher, |it| it.status == Status::Leaving);
+            let spare_count = self.list_seated(Role::CosigningWatcher).len().saturating_sub(1);
+            self.unseat_members(&leavers, spare_count);
+            self.rotate_operators();
+        }
+        self.record_roster();
+    }
+
+    fn rotate_operators(&mut self) {
+        let seat_count = self.seats.seat_count;
+        let min_size = MIN_COMMITTEE_SIZE.min(seat_count);
+        let queue = self.list_queued(Role::Operator);
+        let newcomer_count = queue.len().min(((seat_count - 1) / 3).max(1));
+        let candidate_count = self.list_seated(Role::Operator).len() + newcomer_count;
+
+        // A leaver goes without a successor only if nobody stays in the queue.
+        let kept_count = if newcomer_count == queue.len() { min_size } else { seat_count };
+        let leavers = self.list_members(Role::Operator, |it| it.status == Status::Leaving);
+        self.unseat_members(&leavers, candidate_count.saturating_sub(kept_count));
+
+        let silent = self.list_members(Role::Operator, |claimant| {
+            claimant.status == Status::Seated
+                && self.height > claimant.last_seen.add_blocks(self.parameters.silence_timeout)
+        });
+        let candidate_count = self.list_seated(Role::Operator).len() + newcomer_count;
+        self.unseat_members(&silent, candidate_count.saturating_sub(seat_count));
+        let vacancy_count = seat_count - self.list_seated(Role::Operator).len();
+        self.seat_members(&queue, newcomer_count.min(vacancy_count));
+
+        let operators = self.list_seated(Role::Operator);
+        let former =
+            self.seats.committee.get_operators().iter().filter(|it| !operators.contains(it));
+        let substitutes = former.take(min_size.saturating_sub(operators.len()));
+        self.seats.committee = operators.iter().chain(substitutes).copied().collect();
+    }
+
+    fn seat_members(&mut self, addresses: &[Address], max_count: usize) {
+        for address in addresses.iter().take(max_count) {
+            let claimant = self.members.get_claimant_mut(address);
+            (claimant.status, claimant.last_seen) = (Status::Seated, self.height);
+        }
+    }
+
+    fn unseat_members(&mut self, addresses: &[Address], max_count: usize) {
+        for address in addresses.iter().take(max_count) {
+            self.members.get_claimant_mut(address).status = Status::Left(self.height);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! A vault's life: registration, credit, assignment and spend.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use tovana_chain::ToProtocol;
+use tovana_protocol::base::{OutPoint, TxOut};
+use tovana_protocol::graph::VAULT_INDEX_COUNT;
+use tovana_protocol::{
+    Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, Member, Role, Vault,
+    VaultCertificate, VaultIndex,
+};
+
+use super::members::Status;
+use super::{ChainTransaction, Model, RuleResult, require, verify_signatures};
+
+#[derive(Default)]
+pub(super) struct Vaults {
+    /// Credited and unspent.
+    pub live: HashMap<VaultIndex, VaultRecord>,
+    live_indexes: HashMap<OutPoint, VaultIndex>,
+    unfunded: HashMap<OutPoint, VaultRecord>,
+    /// Unspent deposit outputs that no certificate has named yet.
+    unregistered: HashMap<OutPoint, TxOut>,
+    used_indexes: HashSet<VaultIndex>,
+    /// By the signed digest of each verified batch.
+    batch_signers: HashMap<Digest, Arc<[Address]>>,
+}
+
+pub(super) struct VaultRecord {
+    vault: Vault,
+    pub signers: Arc<[Address]>,
+    pub assignment: Option<Assignment>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Assignment {
+    claimant: Address,
+    is_rollover: bool,
+}
+
+impl Vaults {
+    pub fn sum_live(&self, condition: fn(&VaultRecord) -> bool) -> u64 {
+        self.live.values().filter(|it| condition(it)).map(|record| record.vault.amount.0).sum()
+    }
+}
+
+impl VaultRecord {
+    pub fn get_assignee(&self) -> Option<Address> {
+        self.assignment.map(|assignment| assignment.claimant)
+    }
+}
+
+impl Model<'_> {
+    pub(super) fn register_vault(&mut self, certificate: &VaultCertificate) -> RuleResult {
+        let vault = certificate.vault.clone();
+        let amounts = Amount(1)..=self.parameters.max_vault_amount;
+        require(amounts.contains(&vault.amount), "vault_amount_out_of_range")?;
+        require(vault.index.0 < VAULT_INDEX_COUNT, "vault_index_out_of_range")?;
+        require(!self.vaults.used_indexes.contains(&vault.index), "vault_registered")?;
+        require(self.is_open || vault.purpose != DepositPurpose::Balance, "not_open")?;
+        let (vaults, outpoint) = (&self.vaults, vault.outpoint);
+        let is_available = !vaults.live_indexes.contains_key(&outpoint)
+            && !vaults.unfunded.contains_key(&outpoint)
+            && vaults.unregistered.get(&outpoint).is_none_or(|output| funds_vault(output, &vault));
+        require(is_available, "vault_outpoint_conflict")?;
+        let signers = self.verify_batch(certificate)?;
+
+        self.vaults.used_indexes.insert(vault.index);
+        self.vaults.unfunded.insert(outpoint, VaultRecord { vault, signers, assignment: None });
+        if self.vaults.unregistered.remove(&outpoint).is_some() {
+            self.credit_vault(outpoint);
+        }
+        Ok(())
+    }
+
+    /// Returns the signers. Only the first certificate of a batch needs their signatures.
+    fn verify_batch(&mut self, certificate: &VaultCertificate) -> RuleResult<Arc<[Address]>> {
+        let VaultCertificate { statement, signatures, .. } = certificate;
+        require(certificate.is_well_formed(), "malformed_certificate")?;
+        let roster = self.seats.rosters.get(statement.base_height.0 as usize);
+        let roster = roster.ok_or("height_not_imported")?;
+        let expiry = statement.base_height.add_blocks(self.parameters.certificate_lifetime);
+        require(self.height <= expiry, "certificate_expired")?;
+        let digest = statement.compute_signed_digest(&self.network_id);
+        if let Some(signers) = self.vaults.batch_signers.get(&digest) {
+            return Ok(signers.clone());
+        }
+        require(roster.count_signing_watchers(signatures)? > 0, "no_watcher")?;
+        let signers: Arc<[_]> = signatures.iter().map(|(signer, _)| *signer).collect();
+        let members: Vec<_> =
+            signers.iter().map(|signer| self.members.claimants[signer].member.clone()).collect();
+        require(Member::hash_signer_set(&members) == statement.signer_set, "signer_set_mismatch")?;
+        verify_signatures(signatures, digest)?;
+        self.vaults.batch_signers.insert(digest, signers.clone());
+        Ok(signers)
+    }
+
+    pub(super) fn import_deposit(&mut self, deposit: &ChainTransaction, vault_count: usize) {
+        for (vout, output) in (0..).zip(&deposit.transaction.output).take(vault_count) {
+            let (outpoint, output) =
+                (OutPoint { txid: deposit.txid.to_protocol(), vout }, output.to_protocol());
+            match self.vaults.unfunded.get(&outpoint) {
+                Some(record) if funds_vault(&output, &record.vault) => self.credit_vault(outpoint),
+                None if output.get_key().is_some() => {
+                    self.vaults.unregistered.insert(outpoint, output);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn credit_vault(&mut self, outpoint: OutPoint) {
+        let Some(record) = self.vaults.unfunded.remove(&outpoint) else { return };
+        let Vault { index, amount, recipient, purpose, .. } = record.vault;
+        let debt = match (purpose, self.members.claimants.get_mut(&recipient)) {
+            (DepositPurpose::Allocation, _) => &mut self.unfunded_allocation,
+            (DepositPurpose::Stake, Some(claimant)) => {
+                claimant.stake += claimant.unfunded_stake.min(amount.0);
+                &mut claimant.unfunded_stake
+            }
+            _ => &mut 0,
+        };
+        let excess = amount.0.saturating_sub(*debt);
+        *debt -= amount.0 - excess;
+        self.credit_account(recipient, excess);
+        self.vaults.live_indexes.insert(outpoint, index);
+        self.vaults.live.insert(index, record);
+        self.open_if_funded();
+    }
+
+    pub(super) fn redeem_vaults(
+        &mut self,
+        claimant: Address,
+        indexes: &[VaultIndex],
+    ) -> RuleResult {
+        let record = self.members.claimants.get(&claimant).ok_or("not_a_member")?;
+        require(record.status != Status::Slashed, "wrong_status")?;
+        require((1..=MAX_REDEEM_VAULTS).contains(&indexes.len()), "redeem_count_out_of_range")?;
+        require(indexes.iter().collect::<HashSet<_>>().len() == indexes.len(), "vault_not_free")?;
+        let Member { claim_root, claim_key, .. } = record.member;
+        let mut total = 0;
+        for &index in indexes {
+            let record = self.vaults.live.get(&index).filter(|record| record.assignment.is_none());
+            let record = record.ok_or("vault_not_free")?;
+            require(record.signers.contains(&claimant), "not_a_signer")?;
+            require(!self.claims.used_leaves.contains(&(claim_root, index)), "already_claimed")?;
+            total += record.vault.amount.0;
+        }
+        self.debit_account(claimant, total)?;
+        for &index in indexes {
+            let is_rollover = self.needs_rollover(&self.vaults.live[&index].signers);
+            let assignment = Some(Assignment { claimant, is_rollover });
+            self.vaults.live.entry(index).and_modify(|record| record.assignment = assignment);
+            self.claims.entitlements.insert((claim_root, index), (claim_key, self.origin));
+        }
+        Ok(())
+    }
+
+    fn needs_rollover(&self, signers: &[Address]) -> bool {
+        let fault_count = self.get_committee().get_operators().len().saturating_sub(1) / 3;
+        let operators = self.list_seated(Role::Operator);
+        signers.iter().filter(|signer| operators.contains(signer)).count() <= 2 * fault_count
+    }
+
+    /// Frees the vault and refunds `claimant`, if that is its assignee.
+    pub(super) fn cancel_assignment(&mut self, index: VaultIndex, claimant: Address) {
+        if let Some(record) = self.vaults.live.get_mut(&index)
+            && record.assignment.take_if(|it| it.claimant == claimant).is_some()
+        {
+            let amount = record.vault.amount.0;
+            self.credit_account(claimant, amount);
+        }
+    }
+
+    pub(super) fn spend_vault(&mut self, outpoint: OutPoint, spender: &ChainTransaction) {
+        self.vaults.unregistered.remove(&outpoint);
+        let index = self.vaults.live_indexes.remove(&outpoint);
+        let Some(record) = index.and_then(|index| self.vaults.live.remove(&index)) else { return };
+        let recipient = self.close_repaid_claim(&record.vault, spender);
+        if recipient.is_none() {
+            record.signers.iter().for_each(|signer| self.slash_member(*signer));
+        }
+        let Some(Assignment { claimant, is_rollover }) = record.assignment else { return };
+        if recipient != Some(claimant) {
+            return self.credit_account(claimant, record.vault.amount.0);
+        }
+        let mut leavers = record.signers.to_vec();
+        leavers.retain(|signer| matches!(self.members.claimants[signer].status, Status::Left(_)));
+        if is_rollover && !leavers.contains(&claimant) {
+            self.charge_stakes(&leavers, claimant, self.parameters.rollover_fee.0, |_, _| 0);
+        }
+    }
+}
+
+fn funds_vault(output: &TxOut, vault: &Vault) -> bool {
+    *output == TxOut::to_key(vault.key, vault.amount)
+}

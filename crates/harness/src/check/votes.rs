@@ -1,0 +1,30 @@
+//! No honest operator signs two conflicting votes in one view.
+
+use std::collections::BTreeSet;
+
+use tovana_protocol::Equivocation;
+
+use super::{AuditedRun, Report};
+
+pub(super) fn check_votes(&AuditedRun { network, ledger, .. }: &AuditedRun, report: &mut Report) {
+    let network_id = network.genesis.compute_network_id();
+    let is_proved = |&&Equivocation { operator, epoch, view, ref votes }: &&Equivocation| {
+        votes[0].0.conflicts_with(&votes[1].0)
+            && votes.iter().all(|(vote, signature)| {
+                operator.verify_signature(&vote.build_message(&network_id, epoch, view), signature)
+            })
+    };
+    let conflicts: BTreeSet<_> = ledger
+        .equivocations
+        .iter()
+        .filter(is_proved)
+        .map(|it| (it.operator, it.epoch, it.view))
+        .collect();
+    report.add_measurement("conflicting_vote_count", conflicts.len());
+    for (operator, epoch, view) in conflicts {
+        report.require(
+            ledger.faulty_members.contains(&operator),
+            format_args!("honest operator {operator} voted twice in view {view} of epoch {epoch}"),
+        );
+    }
+}
