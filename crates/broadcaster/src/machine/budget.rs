@@ -6,7 +6,7 @@ use bitcoin::TxOut;
 use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_amounts, sum_coins};
 
 use super::FeeMachine;
-use super::offer::count_slots;
+use super::sharing::count_slots;
 use crate::Class;
 use crate::class::ByClass;
 
@@ -77,7 +77,7 @@ impl FeeMachine {
 
     pub(super) fn count_pending_slots(&self, class: Class) -> u64 {
         let forecast = if class == Class::Reject { self.forecast_slot_count } else { 0 };
-        count_slots(self.queue.job_counts[class]).saturating_add(forecast)
+        count_slots(self.queue.job_counts[class], self.get_parents_per_child(class)).saturating_add(forecast)
     }
 }
 

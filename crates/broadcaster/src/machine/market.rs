@@ -7,7 +7,7 @@ use bitcoin::{Transaction, Txid};
 use tovana_base_client::BLOCK_SLOT_COUNT;
 
 use super::Tip;
-use super::offer::MAX_PARENTS_PER_CHILD;
+use super::sharing::MAX_PARENTS_PER_CHILD;
 
 pub(super) const MEDIAN_SLOT_COUNT: usize = BLOCK_SLOT_COUNT / 2;
 /// A block with a transaction at this index has no room for the largest package.

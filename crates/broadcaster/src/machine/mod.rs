@@ -15,6 +15,7 @@ mod replies;
 mod round;
 mod scan;
 mod selection;
+mod sharing;
 mod wallet;
 
 use std::collections::BTreeMap;
@@ -26,9 +27,9 @@ use tovana_protocol::BaseHeight;
 pub use self::event::{Action, ChainView, Event, Package, PackageId, PostId, Reply, Tip};
 use self::market::Market;
 use self::offer::Offer;
-pub(crate) use self::offer::count_slots;
 use self::queue::{JobId, Queue};
 use self::scan::Ready;
+pub(crate) use self::sharing::{MAX_PARENTS_PER_CHILD, count_slots};
 pub use self::wallet::CoinIndex;
 use self::wallet::Wallet;
 use crate::{BroadcastFailure, BroadcasterStatus};
@@ -68,6 +69,8 @@ pub struct FeeMachine {
     /// transaction's change, and any other to zero.
     reserved: BTreeMap<OutPoint, u64>,
     forecast_slot_count: u64,
+    /// Below this tip, each Reject has a fee child of its own.
+    reject_sharing_height: BaseHeight,
     package_count: u64,
     coin_index_height: BaseHeight,
     /// The deadline of the last move or Reject that was invalid, and the reason.
@@ -90,6 +93,7 @@ impl FeeMachine {
             offers: Vec::new(),
             reserved: BTreeMap::new(),
             forecast_slot_count: 0,
+            reject_sharing_height: BaseHeight(0),
             package_count: 0,
             coin_index_height: BaseHeight(0),
             invalid_move: None,
@@ -188,6 +192,7 @@ impl FeeMachine {
         });
         (self.tip, self.finalized_height) = (tip.block.height, Some(tip.finalized_height));
         self.wallet.apply_tip(tip, chain, &mut self.output);
+        self.detect_invalidated_children(chain);
         self.invalid_move.take_if(|(deadline, _)| *deadline < self.tip);
     }
 

@@ -12,14 +12,6 @@ use super::budget::sum_outputs;
 use super::queue::{JobId, Queue};
 use crate::Class;
 
-/// A cheater can invalidate a child by double-spending one parent, so more would delay too many.
-pub(super) const MAX_PARENTS_PER_CHILD: usize = 8;
-
-/// Returns the block slots that `parent_count` transactions take with their fee children.
-pub(crate) fn count_slots(parent_count: usize) -> u64 {
-    (parent_count + parent_count.div_ceil(MAX_PARENTS_PER_CHILD)) as u64
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Upload {
     Due,

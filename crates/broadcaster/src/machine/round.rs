@@ -7,10 +7,11 @@ use tovana_chain::wallet::{MAX_SELECTED_COINS, sum_coins};
 
 use super::bid::step_up;
 use super::budget::Budget;
-use super::offer::{MAX_PARENTS_PER_CHILD, Offer, Upload};
+use super::offer::{Offer, Upload};
 use super::queue::JobId;
 use super::scan::Ready;
 use super::selection::CoinPool;
+use super::sharing::MAX_PARENTS_PER_CHILD;
 use super::{Action, ChainView, FeeMachine, Package, PackageId};
 use crate::class::ByClass;
 use crate::{Class, Post};
@@ -188,7 +189,7 @@ impl FeeMachine {
         for equal_bids in jobs.chunk_by(|left, right| left.0 == right.0) {
             let (class, _) = equal_bids[0].0;
             let parent_count =
-                if class == Class::Move { moves_per_child } else { MAX_PARENTS_PER_CHILD };
+                match class { Class::Move => moves_per_child, _ => self.get_parents_per_child(class) };
             for group in equal_bids.chunks(parent_count) {
                 let members = group.iter().map(|(_, id)| *id).collect();
                 self.offers.push(Offer { members, ..Offer::new(class, group[0].1, self.tip) });

@@ -6,7 +6,7 @@ use bitcoin::{Transaction, TxIn, Txid, absolute, relative};
 use tovana_chain::StoreError;
 use tovana_protocol::BaseHeight;
 
-use super::offer::count_slots;
+use super::sharing::count_slots;
 use super::queue::{JobId, Queue, Subject, Terms};
 use super::{Action, ChainView, FeeMachine, Output};
 use crate::class::ByClass;
@@ -49,9 +49,10 @@ impl FeeMachine {
     /// Sets `ready`, and removes the finished broadcasts that it meets. It stops reading the chain
     /// once a class has its slots, so that a round's lookups do not grow with the backlog.
     pub(super) fn scan_queue(&mut self, chain: &dyn ChainView) {
+        let parents_per_child = ByClass::from_fn(|class| self.get_parents_per_child(class));
         let (queue, tip, output) = (&self.queue, self.tip, &mut self.output);
         let (ready, visited, job_counts) = Default::default();
-        let mut scanner = Scanner { queue, chain, tip, output, ready, visited, job_counts };
+        let mut scanner = Scanner { queue, chain, tip, output, ready, visited, job_counts, parents_per_child };
         // A job whose cap is below the market would only hold a slot, so it gets what is left.
         for is_priced_out in [false, true] {
             for class in Class::ALL {
@@ -106,13 +107,14 @@ struct Scanner<'a> {
     visited: BTreeMap<JobId, Readiness>,
     /// The ready broadcasts and the ready posts.
     job_counts: ByClass<(usize, u64)>,
+    parents_per_child: ByClass<usize>,
 }
 
 impl Scanner<'_> {
     fn has_free_slot(&self, class: Class) -> bool {
-        let slot_counts = ByClass::from_fn(|class| match (class, self.job_counts[class]) {
-            (Class::Move, (broadcast_count, post_count)) => 2 * broadcast_count as u64 + post_count,
-            (_, (broadcast_count, post_count)) => count_slots(broadcast_count) + post_count,
+        let slot_counts = ByClass::from_fn(|class| {
+            let (broadcast_count, post_count) = self.job_counts[class];
+            count_slots(broadcast_count, self.parents_per_child[class]) + post_count
         });
         slot_counts[class] < MAX_CLASS_SLOT_COUNT
             && slot_counts.sum_through(Class::Routine) < get_cumulative_slot_limit(class)

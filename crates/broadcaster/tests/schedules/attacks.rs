@@ -1,5 +1,7 @@
 //! Scripted attacks on slots and fees, each at the size at which it matters.
 
+use std::collections::BTreeMap;
+
 use bitcoin::Amount;
 use tovana_broadcaster::machine::Event;
 use tovana_broadcaster::{Class, Post};
@@ -97,6 +99,31 @@ fn reject_never_outbids_a_spend_of_its_connector_and_returns_if_that_is_withdraw
     let are_rejects: Vec<_> = spenders.map(|txid| world.node.sent.contains_key(&txid)).collect();
     assert_eq!(are_rejects, [false, true]);
     assert!(sum_fees(&world) < 10 * TRAFFIC_RATE, "one Reject cost {}", sum_fees(&world));
+}
+
+#[test]
+fn one_conflict_for_each_shared_fee_child_leaves_over_100_rejects_a_block() {
+    let mut world = World::new(16, TRAFFIC_RATE);
+    let connectors = world.submit_rejects(2_000, REJECT_WINDOW_BLOCKS);
+    let mut spent_counts = Vec::new();
+    for _ in 0..12 {
+        world.add_traffic();
+        world.run_node();
+        let mut connectors_by_child = BTreeMap::<_, Vec<_>>::new();
+        for connector in connectors.iter().filter(|connector| !world.is_spent(connector)) {
+            if let Some(child) = world.node.last_package_ends.get(connector) {
+                connectors_by_child.entry(*child).or_default().push(*connector);
+            }
+        }
+        let shared = connectors_by_child.values().filter(|connectors| connectors.len() > 1);
+        let targets: Vec<_> = shared.map(|connectors| connectors[0]).collect();
+        world.chain.spend_connectors(&targets, CAPITAL);
+        world.chain.mine_block();
+        spent_counts.push(connectors.iter().filter(|connector| world.is_spent(connector)).count());
+    }
+    println!("{spent_counts:?}, for {} in fees", sum_fees(&world));
+    assert!(spent_counts[11] - spent_counts[3] > 8 * 100, "{spent_counts:?}");
+    assert!(sum_fees(&world) < 2_000 * 20 * TRAFFIC_RATE, "they cost {}", sum_fees(&world));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bitcoin::{Amount, BlockHash, TxOut, Txid};
+use bitcoin::{Amount, BlockHash, OutPoint, TxOut, Txid};
 use tovana_broadcaster::machine::{Action, CoinIndex, Event, FeeMachine, Package, PostId, Reply};
 use tovana_broadcaster::{Broadcast, Class, Outcome, Post, PostState};
 use tovana_chain::{BaseKey, RejectReason};
@@ -33,6 +33,8 @@ pub struct Node {
     pub posts: BTreeMap<PostId, PostState>,
     /// Every transaction that it has tried to upload.
     pub sent: HashMap<Txid, Class>,
+    /// For each input, the last transaction of the latest package that spends it.
+    pub last_package_ends: HashMap<OutPoint, Txid>,
     post_count: u64,
     tip_hash: Option<BlockHash>,
     conflict_rate: Option<u64>,
@@ -52,6 +54,7 @@ impl Node {
             outcomes: HashMap::new(),
             posts: BTreeMap::new(),
             sent: HashMap::new(),
+            last_package_ends: HashMap::new(),
             post_count: 0,
             tip_hash: None,
             conflict_rate: None,
@@ -156,6 +159,9 @@ impl Node {
     ) -> Reply {
         self.sent
             .extend(transactions.iter().map(|transaction| (transaction.compute_txid(), class)));
+        let last_txid = transactions.last().unwrap().compute_txid();
+        let inputs = transactions.iter().flat_map(|transaction| &transaction.input);
+        self.last_package_ends.extend(inputs.map(|input| (input.previous_output, last_txid)));
         if self.is_upload_failing {
             return Reply::Failed("connection refused".into());
         }
