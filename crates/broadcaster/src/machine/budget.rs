@@ -77,7 +77,8 @@ impl FeeMachine {
 
     pub(super) fn count_pending_slots(&self, class: Class) -> u64 {
         let forecast = if class == Class::Reject { self.forecast_slot_count } else { 0 };
-        count_slots(self.queue.job_counts[class], self.get_parents_per_child(class)).saturating_add(forecast)
+        count_slots(self.queue.job_counts[class], self.get_parents_per_child(class))
+            .saturating_add(forecast)
     }
 }
 

@@ -188,8 +188,10 @@ impl FeeMachine {
         let moves_per_child = move_count.div_ceil(coin_count.max(1)).min(MAX_PARENTS_PER_CHILD);
         for equal_bids in jobs.chunk_by(|left, right| left.0 == right.0) {
             let (class, _) = equal_bids[0].0;
-            let parent_count =
-                match class { Class::Move => moves_per_child, _ => self.get_parents_per_child(class) };
+            let parent_count = match class {
+                Class::Move => moves_per_child,
+                _ => self.get_parents_per_child(class),
+            };
             for group in equal_bids.chunks(parent_count) {
                 let members = group.iter().map(|(_, id)| *id).collect();
                 self.offers.push(Offer { members, ..Offer::new(class, group[0].1, self.tip) });

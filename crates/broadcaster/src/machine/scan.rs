@@ -6,8 +6,8 @@ use bitcoin::{Transaction, TxIn, Txid, absolute, relative};
 use tovana_chain::StoreError;
 use tovana_protocol::BaseHeight;
 
-use super::sharing::count_slots;
 use super::queue::{JobId, Queue, Subject, Terms};
+use super::sharing::count_slots;
 use super::{Action, ChainView, FeeMachine, Output};
 use crate::class::ByClass;
 use crate::{Class, Outcome};
@@ -52,7 +52,8 @@ impl FeeMachine {
         let parents_per_child = ByClass::from_fn(|class| self.get_parents_per_child(class));
         let (queue, tip, output) = (&self.queue, self.tip, &mut self.output);
         let (ready, visited, job_counts) = Default::default();
-        let mut scanner = Scanner { queue, chain, tip, output, ready, visited, job_counts, parents_per_child };
+        let mut scanner =
+            Scanner { queue, chain, tip, output, ready, visited, job_counts, parents_per_child };
         // A job whose cap is below the market would only hold a slot, so it gets what is left.
         for is_priced_out in [false, true] {
             for class in Class::ALL {

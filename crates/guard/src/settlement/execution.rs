@@ -1,8 +1,6 @@
 //! Runs settlement behind the finalized base chain.
 
-use anyhow::Context as _;
 use tovana_ledger::schedule;
-use tovana_protocol::Segment;
 use tovana_protocol::base::{PostedSegments, Tag};
 use tovana_prover::HistoryError;
 use tovana_state::Tree;
@@ -48,7 +46,8 @@ fn store_posted_segments(guard: &Guard) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Ignores a post that this node does not need, or that is not part of a pending checkpoint.
+/// Ignores a post that this node does not need, or that is not part of a pending checkpoint. Only
+/// the disk may make it fail, because an error stops settlement at this block.
 fn store_post(guard: &Guard, records: &Tree, post: PostedSegments) -> anyhow::Result<()> {
     let Some(checkpoint) = schedule::get_checkpoint(records, post.checkpoint_index) else {
         return Ok(());
@@ -57,13 +56,6 @@ fn store_post(guard: &Guard, records: &Tree, post: PostedSegments) -> anyhow::Re
         return Ok(());
     }
     let PostedSegments { first_segment_index: start, segments, proof, .. } = post;
-    let leaves: Vec<_> = segments.iter().map(Segment::compute_digest).collect();
-    let verified = proof.split(start, &leaves, checkpoint.segment_count).and_then(|(_, proofs)| {
-        let proved = segments.into_iter().zip(proofs).collect();
-        VerifiedSegments::verify((&checkpoint).into(), start, proved)
-    });
-    Ok(guard
-        .settlement
-        .data
-        .insert_segments(verified.context("a checked post has a wrong proof")?)?)
+    let verified = VerifiedSegments::verify_range((&checkpoint).into(), start, segments, &proof);
+    Ok(verified.map_or(Ok(()), |segments| guard.settlement.data.insert_segments(segments))?)
 }

@@ -53,7 +53,7 @@ pub struct CheckpointData {
 }
 
 impl CheckpointData {
-    pub(super) fn open(store: &Store, network_id: NetworkId) -> Result<Self, StoreError> {
+    pub fn open(store: &Store, network_id: NetworkId) -> Result<Self, StoreError> {
         let (index, cache, requests, new_request, completed_request) = Default::default();
         let store = store.clone();
         let data =

@@ -60,15 +60,27 @@ impl VerifiedSegments {
     /// Returns `None` unless `proved` holds the segments of `log` from `start` on. The outer
     /// siblings of the first and the last proof prove them all.
     pub fn verify(log: LogId, start: u64, proved: Vec<ProvedSegment>) -> Option<Self> {
-        let (mut left_siblings, _) = partition_siblings(&proved.first()?.1);
-        let (_, right_siblings) = partition_siblings(&proved.last()?.1);
-        left_siblings.reverse();
-        let segments: Vec<_> = proved.into_iter().map(|(segment, _)| segment).collect();
+        let last_index = start.checked_add(proved.len().checked_sub(1)? as u64)?;
+        let (mut siblings, _) = partition_siblings(&proved.first()?.1, start, log);
+        siblings.reverse();
+        siblings.extend(partition_siblings(&proved.last()?.1, last_index, log).1);
+        let segments = proved.into_iter().map(|(segment, _)| segment).collect();
+        Self::verify_range(log, start, segments, &build_range_proof(&siblings))
+    }
+
+    /// Accepts every post that the schedule accepts, because both use the same check of `proof`.
+    pub fn verify_range(
+        log: LogId,
+        start: u64,
+        segments: Vec<Segment>,
+        proof: &RangeProof,
+    ) -> Option<Self> {
         segments.iter().try_for_each(Segment::check_limits).ok()?;
         let digests: Vec<_> = segments.iter().map(Segment::compute_digest).collect();
-        (build_range_proof(&left_siblings, &right_siblings))
-            .compute_root(start, &digests, log.segment_count)
-            .filter(|root| *root == log.root)?;
+        proof.compute_root(start, &digests, log.segment_count).filter(|root| *root == log.root)?;
+        // The left siblings are the peaks of the first `start` leaves.
+        let mut left_siblings: Vec<Digest> = decode(&encode(proof)).ok()?;
+        let right_siblings = left_siblings.split_off(start.count_ones() as usize);
         let byte_count = segments.iter().map(|segment| segment.count_bytes() as u64).sum();
         let peaks = left_siblings.iter().rev().copied();
         let prefix_root =
@@ -86,7 +98,8 @@ impl VerifiedSegments {
         self.key.byte_count >= TARGET_PAGE_BYTES || self.segments.len() >= TARGET_PAGE_SEGMENTS
     }
 
-    pub(super) fn append(&mut self, next: Self) {
+    /// `next` must start where these segments end.
+    pub fn append(&mut self, next: Self) {
         assert_eq!((self.key.log, self.key.end), (next.key.log, next.key.start));
         self.key.end = next.key.end;
         self.key.byte_count += next.key.byte_count;
@@ -108,26 +121,26 @@ impl VerifiedSegments {
             let verdicts = verify_actions(network_id, batch.iter().map(|(operation, _)| operation));
             batch.iter_mut().zip(verdicts).for_each(|((_, slot), verdict)| **slot = verdict);
         }
-        let proof = build_range_proof(&left_siblings, &right_siblings);
+        let proof = build_range_proof(&[left_siblings, right_siblings].concat());
         Page { segments, digests, proof, signature_verdicts }
     }
 }
 
-/// Returns the siblings to the left of the leaf's path and those to its right, from the leaf up.
-fn partition_siblings(proof: &Proof) -> (Vec<Digest>, Vec<Digest>) {
-    // Stands for each node of the path. No subtree has this digest.
-    const PATH_NODE: Digest = Digest::ZERO;
+/// Returns the siblings to the left of the path of leaf `index` and those to its right, from the leaf
+/// up. A sender chooses the digests and the position in `proof`, so neither may decide a side.
+fn partition_siblings(proof: &Proof, index: u64, log: LogId) -> (Vec<Digest>, Vec<Digest>) {
+    let last_index = log.segment_count.saturating_sub(1);
+    let levels = (0..u64::BITS).filter(|level| (index >> level) ^ 1 <= last_index >> level);
     let (mut left_siblings, mut right_siblings) = (Vec::new(), Vec::new());
-    proof.compute_root_with(PATH_NODE, |left, right| {
-        match *left == PATH_NODE {
-            true => right_siblings.push(*right),
-            false => left_siblings.push(*left),
+    for (level, sibling) in levels.zip(&proof.siblings) {
+        match (index >> level) & 1 {
+            1 => left_siblings.push(*sibling),
+            _ => right_siblings.push(*sibling),
         }
-        PATH_NODE
-    });
+    }
     (left_siblings, right_siblings)
 }
 
-fn build_range_proof(left_siblings: &[Digest], right_siblings: &[Digest]) -> RangeProof {
-    decode(&encode(&[left_siblings, right_siblings].concat())).expect("it is a list of digests")
+fn build_range_proof(siblings: &[Digest]) -> RangeProof {
+    decode(&encode(&siblings)).expect("it is a list of digests")
 }

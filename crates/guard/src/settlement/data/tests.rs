@@ -147,6 +147,40 @@ fn a_mutated_response_is_refused_or_stores_the_true_segments() {
     assert!(VerifiedSegments::verify(log.id, 4, log.list_segments(3..6)).is_none());
 }
 
+/// A quorum can put any digest in its log, and then post the segments beside it.
+#[test]
+fn segments_verify_beside_a_subtree_with_the_zero_digest() {
+    let (segment, sibling) = (Segment::Operations(vec![vec![1]]), Digest([1; 32]));
+    let siblings = vec![sibling, Digest::ZERO];
+    let proof = merkle::Proof { leaf_index: 2, leaf_count: 4, siblings };
+    let log =
+        LogId { root: proof.compute_root(segment.compute_digest()).unwrap(), segment_count: 4 };
+    let data = open_data(&MemoryDisk::new(0));
+    let segments = VerifiedSegments::verify(log, 2, vec![(segment, proof.clone())]);
+    data.insert_segments(segments.expect("the proof is valid")).unwrap();
+    assert_eq!(data.prove_segment(&log, 2), Some(proof));
+}
+
+/// The sender chooses `leaf_index` and `leaf_count`, and so the side that each sibling seems to have.
+#[test]
+fn a_proof_with_a_false_position_is_refused_or_joins_into_a_true_page() {
+    let log = TestLog::new(1);
+    let (segment, proof) = log.proved[4].clone();
+    let [first, second, left, third, fourth] = proof.siblings[..] else { unreachable!() };
+    let siblings = vec![left, first, second, third, fourth];
+    let forged = merkle::Proof { leaf_index: 0, leaf_count: 32, siblings };
+    for proof in [forged, merkle::Proof { leaf_index: 0, ..proof }] {
+        let Some(next) = VerifiedSegments::verify(log.id, 4, vec![(segment.clone(), proof)]) else {
+            continue;
+        };
+        let mut segments = VerifiedSegments::verify(log.id, 0, log.list_segments(0..4)).unwrap();
+        segments.append(next);
+        let data = open_data(&MemoryDisk::new(0));
+        data.insert_segments(segments).unwrap();
+        log.assert_stored(&data, 0..5);
+    }
+}
+
 #[tokio::test]
 async fn a_peer_makes_up_for_a_forked_or_unresponsive_replica() {
     let (log, peer_data) = (TestLog::new(1), open_data(&MemoryDisk::new(0)));
