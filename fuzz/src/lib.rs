@@ -7,6 +7,7 @@ mod fixture;
 mod formats;
 mod proposal;
 mod side_ledger;
+mod stores;
 
 pub struct Target {
     pub name: &'static str,
@@ -29,6 +30,8 @@ pub const TARGETS: &[Target] = &[
     proposal::BLOCK,
     proposal::MANIFEST,
     proposal::SHARDS,
+    stores::RECORD_STORE,
+    stores::CHECKPOINT_PAGE,
 ];
 
 #[cfg(test)]
