@@ -54,7 +54,7 @@ impl Client {
             honest_threshold: committee.get_operators().len() - committee.get_quorum() + 1,
             base: Arc::new(BaseLedger::new(&network.base_url)),
             certifications: TaskCounter::default(),
-            watchers: Arc::new(Watchers::new(&network.genesis).into()),
+            watchers: Arc::new(Watchers::new(&network).into()),
             trusts_quorum: true,
             interrupts_requests: false,
             timeout: DEFAULT_TIMEOUT,

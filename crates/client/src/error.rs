@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Amount, OperationId};
 
-use crate::VerificationError;
 use crate::api::{ApiError, ErrorCode};
+use crate::{Conflict, VerificationError};
 
 /// Why one node gave no usable answer.
 #[derive(Debug, thiserror::Error)]
@@ -51,10 +50,12 @@ pub enum ClientError {
     TooManyCoins { required: Amount, coin_count: usize, max_count: usize },
     #[error("the withdrawal with nonce {nonce} was not paid, and has been refunded")]
     Refunded { nonce: u64 },
-    #[error("input {input} is spent by final transaction {txid}, so the deposit can never confirm")]
-    DepositConflict { input: OutPoint, txid: Txid },
-    #[error("the deposit spends transaction {txid}, which was replaced or dropped")]
-    DepositOrphaned { txid: Txid },
+    #[error("the withdrawal with nonce {nonce} cannot execute, because an earlier one has failed")]
+    Blocked { nonce: u64 },
+    #[error("the deposit cannot confirm: {0}")]
+    DepositConflict(Conflict),
+    #[error("the base payment cannot confirm: {0}")]
+    PaymentConflict(Conflict),
     #[error("cannot save the payroll's progress")]
     Save(#[source] std::io::Error),
     #[error(transparent)]
@@ -99,10 +100,9 @@ impl ClientError {
             }
             Self::InvalidAmount(_) => Some(ErrorCode::InvalidAmount),
             Self::FeeTooLow { .. } => Some(ErrorCode::FeeTooLow),
-            Self::Deposit(_)
-            | Self::DepositConflict { .. }
-            | Self::DepositOrphaned { .. }
-            | Self::UnsafeVault(_) => Some(ErrorCode::InvalidDeposit),
+            Self::Deposit(_) | Self::DepositConflict(_) | Self::UnsafeVault(_) => {
+                Some(ErrorCode::InvalidDeposit)
+            }
             _ => None,
         }
     }

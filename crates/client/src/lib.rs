@@ -29,7 +29,7 @@ pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, Node
 pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
-    DepositProgress, FinalConnector, PayrollEntry, PendingDeposit, PendingWithdrawal,
+    Conflict, DepositProgress, FinalConnector, PayrollEntry, PendingDeposit, PendingWithdrawal,
     SpareConnector, Wallet, WithdrawalProgress,
 };
 pub use watchers::UnsafeVault;

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use futures::StreamExt as _;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,7 +15,7 @@ use crate::api::{ApiError, ErrorCode};
 use crate::directory::{Directory, compute_retry_delay};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HEDGE_FACTOR: u32 = 4;
 
 /// How one request is asked.
@@ -65,6 +66,16 @@ impl Client {
         ask: impl Fn(NodeClient) -> Answer,
     ) -> Result<T, ClientError> {
         Poll::for_read(self, 1).run(self, ask, |_, _| true).await
+    }
+
+    /// Returns the answers that come within `node_timeout`, for a caller that needs the honest one.
+    pub(crate) async fn ask_all<T, Answer: Future<Output = Result<T, NodeError>>>(
+        &self,
+        node_timeout: Duration,
+        ask: impl Fn(NodeClient) -> Answer,
+    ) -> Vec<T> {
+        let answers = self.get_nodes().iter().map(|node| timeout(node_timeout, ask(node.clone())));
+        join_all(answers).await.into_iter().flatten().flatten().collect()
     }
 
     /// Returns the first answer in one pass over the nodes.

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tovana_protocol::{Address, Member, Operation, OperationId, Receipt, SignedAction};
+use tovana_protocol::{Address, Member, Operation, OperationId, Receipt, Role, SignedAction};
 
 use crate::api::route::{self, Route};
 use crate::api::{
@@ -145,7 +145,7 @@ impl Client {
     }
 
     /// Returns the network with its current members as the nodes, so that a network file stays
-    /// usable while operators are replaced.
+    /// usable while operators are replaced. Their word alone does not remove a cosigning watcher.
     pub async fn discover_nodes(&self) -> Result<Network, ClientError> {
         let build_entry = |status: MemberStatus| {
             let Member { address, role, .. } = status.member;
@@ -158,8 +158,20 @@ impl Client {
             let members = node.call(&route::LIST_MEMBERS, &[], &()).await?;
             Ok(members.into_iter().filter_map(build_entry).collect())
         };
-        let nodes =
+        let mut nodes: Vec<NodeEntry> =
             Poll::for_read(self, self.get_honest_threshold()).run(self, ask, Vec::eq).await?;
+        let is_removed = |known: &NodeEntry| {
+            known.role == Role::CosigningWatcher
+                && !nodes
+                    .iter()
+                    .any(|node| (node.address, node.role) == (known.address, known.role))
+        };
+        if self.get_network().nodes.iter().any(is_removed) {
+            let mut kept = self.list_required_watchers().await?;
+            kept.retain(is_removed);
+            nodes.retain(|node| kept.iter().all(|watcher| watcher.address != node.address));
+            nodes.extend(kept);
+        }
         Ok(Network { nodes, ..self.get_network().clone() })
     }
 

@@ -5,24 +5,24 @@
 //! signatures, and on the base ledger:
 //!
 //! - A watcher is *established* if the genesis lists it, or an established watcher approved it.
-//! - Each established watcher must sign, unless it has signed a `Leave` or its lease has lapsed.
+//! - Each watcher that is established or in the network file must sign, unless it has signed a
+//!   `Leave` or its lease has lapsed.
 //! - At least one established watcher with a live lease must sign.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tovana_keys::ToProtocol as _;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{
-    Action, Address, Application, BaseHeight, Genesis, MAX_VAULT_SIGNERS, NetworkId, Role,
-    SignedAction, VaultCertificate,
+    Action, Address, Application, BaseHeight, MAX_VAULT_SIGNERS, NetworkId, Role, SignedAction,
+    VaultCertificate,
 };
 
 use crate::api::{MAX_WATCHER_ACTIONS, route};
-use crate::{Client, ClientError, NodeClient};
+use crate::{Client, ClientError, Network, NodeClient, NodeEntry};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ROSTER_AGE: Duration = Duration::from_secs(60);
@@ -43,39 +43,46 @@ pub enum UnsafeVault {
 
 pub(crate) struct Watchers {
     established: BTreeSet<Address>,
+    /// The watchers in the network file. One of them may be the only node that would reveal its
+    /// own approval, so it is required even if it does not answer.
+    listed: BTreeSet<Address>,
     leavers: BTreeSet<Address>,
     /// When the nodes were last asked for the watchers' actions.
     request_time: Option<Instant>,
     leases: BTreeMap<Address, LeaseSearch>,
 }
 
-/// What earlier searches of the base ledger found. A genesis lease starts at height 0.
+/// What earlier searches of the base ledger found.
 #[derive(Default)]
 struct LeaseSearch {
-    renewal_height: BaseHeight,
+    renewal_height: Option<BaseHeight>,
     /// No block below this has a renewal that is still live.
     next_height: BaseHeight,
 }
 
 impl Watchers {
-    pub fn new(genesis: &Genesis) -> Self {
-        let members = genesis.list_members(Role::CosigningWatcher);
+    pub fn new(network: &Network) -> Self {
+        let members = network.genesis.list_members(Role::CosigningWatcher);
+        let established: BTreeSet<_> = members.map(|member| member.address).collect();
+        let start_lease = |&watcher| {
+            (watcher, LeaseSearch { renewal_height: Some(BaseHeight(0)), ..LeaseSearch::default() })
+        };
         Self {
-            established: members.map(|member| member.address).collect(),
+            leases: established.iter().map(start_lease).collect(),
+            established,
+            listed: list_watcher_entries(network).map(|entry| entry.address).collect(),
             leavers: BTreeSet::new(),
             request_time: None,
-            leases: BTreeMap::new(),
         }
     }
 
     /// Asks every node, because one honest answer is enough to reveal a watcher.
     async fn refresh_roster(&mut self, client: &Client) {
         let request_time = Instant::now();
-        let ask = async |node: &NodeClient| {
-            let actions = timeout(NODE_TIMEOUT, node.call(&route::LIST_WATCHER_ACTIONS, &[], &()));
-            actions.await.ok()?.ok()
+        let ask = |node: NodeClient| async move {
+            node.call(&route::LIST_WATCHER_ACTIONS, &[], &()).await
         };
-        for actions in join_all(client.get_nodes().iter().map(ask)).await.into_iter().flatten() {
+        for actions in client.ask_all(NODE_TIMEOUT, ask).await {
             for action in actions.iter().take(MAX_WATCHER_ACTIONS) {
                 self.apply_action(client.get_network_id(), action);
             }
@@ -89,7 +96,8 @@ impl Watchers {
                 self.established.insert(application.member.address);
             }
             Action::Leave
-                if self.established.contains(&signed.sender)
+                if (self.established.contains(&signed.sender)
+                    || self.listed.contains(&signed.sender))
                     && signed.verify_signature(network_id) =>
             {
                 self.leavers.insert(signed.sender);
@@ -119,18 +127,25 @@ impl Watchers {
         let lease_blocks = client.get_parameters().cosigner_lease;
         let is_recent = tip <= certificate.statement.base_height.add_blocks(lease_blocks);
         let mut has_live_signer = false;
-        for watcher in self.established.clone() {
+        for watcher in &self.established | &self.listed {
             if certificate.signatures.iter().any(|(signer, _)| *signer == watcher) {
                 has_live_signer = has_live_signer
-                    || is_recent
-                    || self.has_live_lease(client, watcher, tip).await?;
-            } else if !self.leavers.contains(&watcher)
-                && self.has_live_lease(client, watcher, tip).await?
-            {
+                    || self.established.contains(&watcher)
+                        && (is_recent || self.has_live_lease(client, watcher, tip).await?);
+            } else if self.is_required(client, watcher, tip).await? {
                 return Err(UnsafeVault::MissingWatcher(watcher).into());
             }
         }
         has_live_signer.then_some(()).ok_or(UnsafeVault::NoWatcher.into())
+    }
+
+    async fn is_required(
+        &mut self,
+        client: &Client,
+        watcher: Address,
+        tip: BaseHeight,
+    ) -> Result<bool, ClientError> {
+        Ok(!self.leavers.contains(&watcher) && self.has_live_lease(client, watcher, tip).await?)
     }
 
     /// Reads blocks from the tip down, because only whole blocks show that no renewal exists.
@@ -147,16 +162,20 @@ impl Watchers {
         let mut renewals = stream::iter(heights)
             .map(|height| find_renewal(client, watcher, BaseHeight(height)))
             .buffered(CONCURRENT_BLOCK_REQUESTS);
-        while search.renewal_height < oldest_live {
+        while search.renewal_height < Some(oldest_live) {
             let Some(height) = renewals.try_next().await? else {
                 // A reorg may still add a renewal to the blocks that are not final.
                 search.next_height = BaseHeight(tip.0.saturating_sub(parameters.confirmations));
                 return Ok(false);
             };
-            search.renewal_height = search.renewal_height.max(height.unwrap_or_default());
+            search.renewal_height = search.renewal_height.max(height);
         }
         Ok(true)
     }
+}
+
+fn list_watcher_entries(network: &Network) -> impl Iterator<Item = &NodeEntry> {
+    network.nodes.iter().filter(|entry| entry.role == Role::CosigningWatcher)
 }
 
 /// Returns the height that `watcher`'s best renewal in the block at `height` counts for.
@@ -187,6 +206,19 @@ impl Client {
     /// alone, after all others fell silent. The address must not come from the operators.
     pub async fn trust_watcher(&self, watcher: Address) {
         self.watchers.lock().await.established.insert(watcher);
+    }
+
+    /// Lists the watchers in the network file that must still sign each vault.
+    pub(crate) async fn list_required_watchers(&self) -> Result<Vec<NodeEntry>, ClientError> {
+        let (tip, mut required) = (self.get_base_tip().await?, Vec::new());
+        let mut watchers = self.watchers.lock().await;
+        watchers.refresh_roster(self).await;
+        for entry in list_watcher_entries(self.get_network()) {
+            if watchers.is_required(self, entry.address, tip).await? {
+                required.push(entry.clone());
+            }
+        }
+        Ok(required)
     }
 
     /// Checks that the vault may be funded now. The caller has verified `certificate`'s signatures.

@@ -22,7 +22,7 @@ async fn interrupt_withdrawal(devnet: &Devnet, user: &User) {
     command.child.kill().await.unwrap();
 }
 
-fn list_side_nodes(devnet: &Devnet) -> Vec<NodeId> {
+pub fn list_side_nodes(devnet: &Devnet) -> Vec<NodeId> {
     [devnet.list_operators(), vec![NodeId::Watcher(0)]].concat()
 }
 

@@ -15,7 +15,7 @@ use tovana_protocol::Address;
 use crate::support::Fixture;
 use crate::wallet_user::{STARTING_BALANCE, User, derive_recipient, start_devnet};
 
-fn write_payroll(user: &User, name: &str, rows: &[(u8, u64)]) -> String {
+pub fn write_payroll(user: &User, name: &str, rows: &[(u8, u64)]) -> String {
     let format_row =
         |(index, amount): &(u8, u64)| format!("{},{amount}\n", derive_recipient(*index));
     user.write_file(

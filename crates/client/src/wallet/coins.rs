@@ -99,8 +99,18 @@ impl Wallet {
     }
 }
 
-/// Takes the largest of `coins` until they hold `required`.
+/// Takes only confirmed coins if they are enough, because a sender can replace an unconfirmed one.
 pub(super) fn select_coins(
+    coins: Vec<OwnedCoin>,
+    required: Amount,
+    max_count: usize,
+) -> Result<Vec<OwnedCoin>, ClientError> {
+    let confirmed = coins.iter().filter(|owned| owned.coin.height.is_some()).copied().collect();
+    take_largest(confirmed, required, max_count)
+        .or_else(|_| take_largest(coins, required, max_count))
+}
+
+fn take_largest(
     mut coins: Vec<OwnedCoin>,
     required: Amount,
     max_count: usize,

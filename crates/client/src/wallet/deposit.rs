@@ -41,10 +41,10 @@ pub struct PendingDeposit {
     /// The limit for the fees of the deposit and its child. `None` is [`Self::compute_max_fee`].
     #[serde(default)]
     pub max_fee: Option<Amount>,
-    /// A caller that stores the deposit sets this at [`DepositProgress::Broadcast`]. If the vault
-    /// becomes unsafe, the deposit is then cancelled on the base ledger, not merely dropped.
-    #[serde(default)]
-    pub is_broadcast: bool,
+    /// False once the deposit has been stored, because an earlier process may have broadcast it. If
+    /// the vault becomes unsafe, it is then cancelled on the base ledger, not merely dropped.
+    #[serde(skip)]
+    pub is_new: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -153,7 +153,7 @@ impl Wallet {
             (0..vault_count).map(|_| self.client.certifications.start_task()).collect();
         let response = poll.run(&self.client, ask, |_, _| true).await?;
         let input_amounts = coins.iter().map(|owned| owned.coin.amount.to_protocol()).collect();
-        Ok(PendingDeposit { terms, input_amounts, response, max_fee: None, is_broadcast: false })
+        Ok(PendingDeposit { terms, input_amounts, response, max_fee: None, is_new: true })
     }
 
     /// Whether one deposit can take `required` from `coins`, or they must be merged first.

@@ -7,9 +7,9 @@ use tovana_protocol::{Amount, BaseHeight};
 
 use super::Wallet;
 use super::coins::{OwnedCoin, select_coins, sum_coins};
+use super::conflict::ConflictDetector;
 use super::deposit::{DepositProgress, PendingDeposit};
 use crate::ClientError;
-use crate::base_ledger::count_confirmations;
 
 const ATTEMPT_BLOCKS: u32 = 2;
 
@@ -20,8 +20,7 @@ pub(super) struct Funding<'a> {
     pub transaction: Transaction,
     has_attempted: bool,
     next_attempt_height: BaseHeight,
-    /// Since when the base ledger has not known a transaction that the deposit spends.
-    orphan_height: Option<BaseHeight>,
+    conflicts: ConflictDetector,
 }
 
 impl<'a> Funding<'a> {
@@ -35,7 +34,7 @@ impl<'a> Funding<'a> {
             key,
             has_attempted: false,
             next_attempt_height: BaseHeight(0),
-            orphan_height: None,
+            conflicts: ConflictDetector::default(),
         })
     }
 
@@ -80,33 +79,13 @@ impl<'a> Funding<'a> {
     async fn is_published(&self) -> Result<bool, ClientError> {
         let (base, txid) = (self.wallet.client.get_base_client(), self.transaction.compute_txid());
         Ok(self.has_attempted
-            || self.deposit.is_broadcast
+            || !self.deposit.is_new
             || base.get_transaction(txid).await?.is_some())
     }
 
-    /// Fails once an input is spent by a final transaction, or has been missing for as long.
     async fn check_inputs(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let base = self.wallet.client.get_base_client();
-        let final_count = self.wallet.client.get_parameters().confirmations;
-        let is_final = |height| count_confirmations(height, tip) >= final_count;
-        let inputs = &self.deposit.terms.inputs;
-        let parents: Vec<_> = inputs.iter().map(|input| input.txid.to_bitcoin()).collect();
-        if let Some(txid) = base.list_unknown(&parents).await?.first() {
-            return match is_final(*self.orphan_height.get_or_insert(tip)) {
-                true => Err(ClientError::DepositOrphaned { txid: txid.to_protocol() }),
-                false => Ok(()),
-            };
-        }
-        self.orphan_height = None;
-        for &input in inputs {
-            if let Some(spend) = base.get_spend(input.to_bitcoin()).await?
-                && spend.txid != self.transaction.compute_txid()
-                && spend.height.is_some_and(is_final)
-            {
-                return Err(ClientError::DepositConflict { input, txid: spend.txid.to_protocol() });
-            }
-        }
-        Ok(())
+        let conflict = self.conflicts.find_conflict(&self.wallet.client, &self.transaction, tip);
+        conflict.await?.map_or(Ok(()), |conflict| Err(ClientError::DepositConflict(conflict)))
     }
 
     /// Spends the inputs back to the wallet, at a rate above that of the deposit and its child.

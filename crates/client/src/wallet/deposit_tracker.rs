@@ -62,7 +62,9 @@ impl<'a, OnProgress: FnMut(DepositProgress)> DepositTracker<'a, OnProgress> {
         self.report_change(DepositProgress::Confirmed {
             confirmation_count: confirmation_count.min(parameters.confirmations),
         });
-        if let Ok(true) = self.is_credited().await {
+        if confirmation_count >= parameters.confirmations
+            && let Ok(true) = self.is_credited().await
+        {
             let tip = client.get_base_tip().await?;
             (self.on_progress)(DepositProgress::Credited { tip });
             return Ok(Some(()));

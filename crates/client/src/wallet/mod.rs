@@ -4,19 +4,23 @@
 //! carries that value out, and may be repeated. A caller that stores the value in between
 //! survives a crash without losing money or paying twice.
 
+mod base_payment;
 mod coins;
+mod conflict;
 mod connector;
 mod deposit;
 mod deposit_funding;
 mod deposit_tracker;
 mod payroll;
 mod posting;
+mod validity;
 mod withdrawal;
 mod withdrawal_tracker;
 
 use tovana_keys::{BaseKey, Keys, check_recipient};
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};
 
+pub use self::conflict::Conflict;
 pub use self::connector::{FinalConnector, SpareConnector};
 pub use self::deposit::{DepositProgress, PendingDeposit};
 pub use self::payroll::PayrollEntry;

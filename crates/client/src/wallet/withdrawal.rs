@@ -5,7 +5,6 @@
 //! posted on the base ledger. The payment itself is observed on the base ledger alone.
 
 use std::convert::Infallible;
-use std::sync::atomic::AtomicUsize;
 
 use futures::future::{join_all, pending};
 use parking_lot::Mutex;
@@ -16,10 +15,12 @@ use tovana_protocol::{
     Action, Amount, BaseHeight, Operation, Receipt, Signature, SignedAction, Withdrawal, encode,
 };
 
-use super::withdrawal_tracker::{PostingTurn, Validity, WithdrawalTracker};
+use super::validity::Validity;
+use super::withdrawal_tracker::{PostingOrder, PostingTurn, WithdrawalTracker};
 use super::{FinalConnector, SpareConnector, Wallet};
-use crate::ClientError;
-use crate::api::{Account, ApiError, UnpaidWithdrawal};
+use crate::api::{Account, ApiError, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
+use crate::poll::READ_TIMEOUT;
+use crate::{ClientError, NodeClient};
 
 /// What the operators say to a submitted withdrawal.
 type Answer = Result<Receipt, ApiError>;
@@ -164,6 +165,33 @@ impl Wallet {
         Ok(join_all(unpaid.into_iter().map(recover)).await)
     }
 
+    /// Like [`Self::recover_withdrawals`], for when every operator may lie. One watcher is enough
+    /// for a withdrawal with the wallet's signature. Any other needs all watchers that answer.
+    pub async fn recover_from_watchers(&self) -> Result<Vec<PendingWithdrawal>, ClientError> {
+        let (watchers, address) = (self.client.restrict_to_watchers()?, self.get_address());
+        let ask = |node: NodeClient| async move {
+            node.call(&route::LIST_WITHDRAWALS, &[&address], &()).await
+        };
+        let mut lists = watchers.ask_all(READ_TIMEOUT, ask).await;
+        if lists.is_empty() {
+            lists.push(watchers.list_unpaid_withdrawals(address, 1).await?);
+        }
+        let mut unpaid = Vec::new();
+        for listed in lists.iter().flat_map(|list| list.iter().take(MAX_LISTED_WITHDRAWALS)) {
+            if !unpaid.contains(listed) {
+                unpaid.push(listed.clone());
+            }
+        }
+        unpaid.sort_by_key(|listed| listed.nonce);
+        let mut recovered = self.recover_withdrawals(unpaid).await?;
+        recovered.retain(|pending| {
+            let listed =
+                UnpaidWithdrawal { nonce: pending.nonce, withdrawal: pending.withdrawal.clone() };
+            !pending.is_watch_only || lists.iter().all(|list| list.contains(&listed))
+        });
+        Ok(recovered)
+    }
+
     pub fn sign_withdrawal(&self, pending: &PendingWithdrawal) -> SignedAction {
         self.sign_action(pending.nonce, Action::Withdraw(Box::new(pending.withdrawal.clone())))
     }
@@ -187,7 +215,7 @@ impl Wallet {
         on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
     ) -> Vec<Result<Txid, ClientError>> {
         let withdrawals = join_all(withdrawals.iter().map(|it| self.renew_deadline(it))).await;
-        let (on_progress, postable_index) = (&Mutex::new(on_progress), &AtomicUsize::new(0));
+        let (on_progress, order) = (&Mutex::new(on_progress), &PostingOrder::default());
         let (mut submitted, mut payouts) = (Vec::new(), Vec::new());
         for (index, pending) in withdrawals.iter().enumerate() {
             let (sender, answer) = oneshot::channel();
@@ -196,7 +224,7 @@ impl Wallet {
             }
             payouts.push(async move {
                 let on_progress = |progress| on_progress.lock()(pending.nonce, progress);
-                let turn = PostingTurn { index, postable_index };
+                let turn = PostingTurn { index, order };
                 let tracker = WithdrawalTracker::new(self, pending, &on_progress, turn);
                 let result = tokio::select! {
                     result = tracker.wait_for_payout() => result,
@@ -204,7 +232,7 @@ impl Wallet {
                         Err(ClientError::Refused(refusal))
                     }
                 };
-                turn.pass_on();
+                turn.record_result(&result);
                 result
             });
         }
@@ -226,7 +254,8 @@ impl Wallet {
         if !pending.is_watch_only
             && let Ok(tip) = self.client.get_base_tip().await
             && pending.withdrawal.connector_deadline < tip.add_blocks(lifetime / 4 * 3)
-            && !matches!(self.read_validity(&pending).await, Ok((Validity::Pending, _)))
+            && !(self.read_validity(&pending).await)
+                .is_ok_and(|report| report.is_unanimous(&[Validity::Pending]))
         {
             pending.withdrawal.connector_deadline = tip.add_blocks(lifetime);
             pending.signed_height = tip;
@@ -252,8 +281,8 @@ impl Wallet {
         pending().await
     }
 
-    /// Returns the operators' refusal if a watcher confirms its reason. Any other refusal may be
-    /// censorship, which the forced exit overcomes.
+    /// Returns the operators' refusal if every watcher confirms its reason. Any other refusal may
+    /// be censorship, which the forced exit overcomes.
     async fn receive_answer(
         &self,
         pending: &PendingWithdrawal,
@@ -268,8 +297,9 @@ impl Wallet {
                 None
             }
             Err(refusal) => {
-                let (validity, _) = self.read_validity(pending).await.ok()?;
-                matches!(validity, Validity::Unfunded | Validity::Superseded).then_some(refusal)
+                let report = self.read_validity(pending).await.ok()?;
+                let reasons = [Validity::Unfunded, Validity::Superseded];
+                (report.is_complete && report.is_unanimous(&reasons)).then_some(refusal)
             }
         }
     }

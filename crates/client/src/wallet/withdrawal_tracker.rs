@@ -1,6 +1,5 @@
 //! Follows a withdrawal on the base ledger, and forces the exit if no Payout confirms.
 
-use std::cmp;
 use std::fmt::Arguments;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -10,39 +9,56 @@ use tovana_protocol::base::Txid;
 
 use super::Wallet;
 use super::posting::Posting;
+use super::validity::Validity;
 use super::withdrawal::{PendingWithdrawal, WithdrawalProgress};
-use crate::api::{ApiError, ErrorCode, WithdrawalState, route};
+use crate::ClientError;
+use crate::api::{ApiError, ErrorCode};
 use crate::base_ledger::{PollTimer, count_confirmations};
-use crate::{ClientError, NodeClient, NodeError};
 
-/// What a watcher's ledger says about a withdrawal.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Validity {
-    /// An earlier nonce is unused.
-    Queued,
-    Executable,
-    Unfunded,
-    Superseded,
-    Pending,
-    Paid,
-    Refunded,
-}
+/// A watcher that does not answer may be the honest one. The others end a withdrawal without it
+/// only after this many checks in a row.
+const MAX_INCOMPLETE_CHECKS: u32 = 4;
 
 /// A posted operation fails if its predecessor is not before it on the base ledger. So withdrawals
 /// that the operators have not ordered are posted one after another.
+pub(super) struct PostingOrder {
+    postable_index: AtomicUsize,
+    /// The first withdrawal that has failed and left its nonce unused.
+    gap_index: AtomicUsize,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct PostingTurn<'a> {
     pub index: usize,
-    pub postable_index: &'a AtomicUsize,
+    pub order: &'a PostingOrder,
+}
+
+impl Default for PostingOrder {
+    fn default() -> Self {
+        Self { postable_index: 0.into(), gap_index: usize::MAX.into() }
+    }
 }
 
 impl PostingTurn<'_> {
     pub fn pass_on(self) {
-        self.postable_index.fetch_max(self.index + 1, Ordering::Relaxed);
+        self.order.postable_index.fetch_max(self.index + 1, Ordering::Relaxed);
+    }
+
+    pub fn record_result(self, result: &Result<Txid, ClientError>) {
+        match result {
+            Err(ClientError::Refused(refusal)) if refusal.code != ErrorCode::NonceUsed => {
+                self.order.gap_index.fetch_min(self.index, Ordering::Relaxed);
+            }
+            _ => self.pass_on(),
+        }
     }
 
     fn is_due(self) -> bool {
-        self.index <= self.postable_index.load(Ordering::Relaxed)
+        self.index <= self.order.postable_index.load(Ordering::Relaxed)
+    }
+
+    fn is_blocked(self) -> bool {
+        self.index > self.order.gap_index.load(Ordering::Relaxed)
     }
 }
 
@@ -54,6 +70,8 @@ pub(super) struct WithdrawalTracker<'a> {
     posting: Option<Posting>,
     last_payment: Option<(Txid, u32)>,
     next_check_height: BaseHeight,
+    /// The consecutive checks in which every answer was a failure.
+    failed_check_count: u32,
 }
 
 impl<'a> WithdrawalTracker<'a> {
@@ -72,6 +90,7 @@ impl<'a> WithdrawalTracker<'a> {
             posting: None,
             last_payment: None,
             next_check_height,
+            failed_check_count: 0,
         }
     }
 
@@ -86,6 +105,9 @@ impl<'a> WithdrawalTracker<'a> {
     }
 
     async fn poll_payout(&mut self) -> Result<Option<Txid>, ClientError> {
+        if self.turn.is_blocked() {
+            return Err(ClientError::Blocked { nonce: self.pending.nonce });
+        }
         let client = &self.wallet.client;
         let connector = self.pending.withdrawal.connector.outpoint;
         // In this order, a reorg in between cannot overstate the confirmations.
@@ -162,11 +184,29 @@ impl<'a> WithdrawalTracker<'a> {
         self.check_validity(tip).await
     }
 
-    /// Fails once the withdrawal can no longer be paid.
+    /// Fails once no watcher says that the withdrawal can still be paid. After a false failure the
+    /// user would withdraw again, and pay twice.
     async fn check_validity(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let Ok((validity, imported)) = self.wallet.read_validity(self.pending).await else {
-            return Ok(());
-        };
+        let Ok(report) = self.wallet.read_validity(self.pending).await else { return Ok(()) };
+        let mut results = Vec::new();
+        for (validity, imported) in report.answers {
+            match self.apply_answer(validity, imported, tip).await {
+                Err(error) if error.is_transient() => return Err(error),
+                result => results.push(result),
+            }
+        }
+        let result = results.into_iter().reduce(Result::or).unwrap_or(Ok(()));
+        self.failed_check_count = if result.is_err() { self.failed_check_count + 1 } else { 0 };
+        let is_decided = report.is_complete || self.failed_check_count >= MAX_INCOMPLETE_CHECKS;
+        if is_decided { result } else { Ok(()) }
+    }
+
+    async fn apply_answer(
+        &mut self,
+        validity: Validity,
+        imported: BaseHeight,
+        tip: BaseHeight,
+    ) -> Result<(), ClientError> {
         let PendingWithdrawal { nonce, ref withdrawal, .. } = *self.pending;
         let deadline = withdrawal.connector_deadline;
         let posted_height = self.posting.as_ref().and_then(|posting| posting.height);
@@ -195,40 +235,6 @@ impl<'a> WithdrawalTracker<'a> {
             }
             Validity::Queued | Validity::Executable | Validity::Unfunded => Ok(()),
         }
-    }
-}
-
-impl Wallet {
-    /// Also returns a base height that the watcher's ledger had imported.
-    pub(super) async fn read_validity(
-        &self,
-        pending: &PendingWithdrawal,
-    ) -> Result<(Validity, BaseHeight), ClientError> {
-        let (address, nonce) = (self.get_address(), pending.nonce);
-        let required = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
-        let ask = |node: NodeClient| async move {
-            // In this order, a withdrawal that executes in between is not taken for a failed one.
-            let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
-            let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
-            let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
-                Ok(status) => match status.state {
-                    WithdrawalState::Pending => Validity::Pending,
-                    WithdrawalState::Paid => Validity::Paid,
-                    WithdrawalState::Refunded => Validity::Refunded,
-                },
-                Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => {
-                    match account.nonce.cmp(&nonce) {
-                        cmp::Ordering::Less => Validity::Queued,
-                        cmp::Ordering::Equal if account.balance < required => Validity::Unfunded,
-                        cmp::Ordering::Equal => Validity::Executable,
-                        cmp::Ordering::Greater => Validity::Superseded,
-                    }
-                }
-                Err(error) => return Err(error),
-            };
-            Ok((validity, imported))
-        };
-        self.client.restrict_to_watchers()?.ask_once(ask).await
     }
 }
 

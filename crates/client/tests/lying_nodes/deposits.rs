@@ -1,24 +1,18 @@
 //! Deposits on a real base ledger, with operators that all lie: they offer vaults by any signers,
 //! and certify any registration.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use bitcoin::{Transaction, TxOut};
-use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
-use tovana_base::{AdminClient, BaseConfig, BaseNode, Congestion};
-use tovana_client::{Client, ClientError, DepositProgress, Network, PendingDeposit, Wallet};
+use tovana_client::{ClientError, Conflict, DepositProgress, PendingDeposit, Wallet};
 use tovana_keys::ToBitcoin as _;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::*;
 
-use crate::mock::Behaviour::Honest;
-use crate::mock::{Chain, build_member, derive_keys, start_network};
+use crate::fixture::{Fixture, WATCHER, build_coin};
+use crate::mock::Behaviour::{Honest, MisreportsBridge, Unavailable};
+use crate::mock::{build_member, derive_keys};
 
 const OPERATORS: [(u8, Role); 3] = [(0, Role::Operator), (1, Role::Operator), (2, Role::Operator)];
-const WATCHER: u8 = 4;
 const SUCCESSOR: u8 = 50;
 const IMPOSTOR: u8 = 60;
 const AMOUNT: Amount = Amount(10_000);
@@ -26,35 +20,12 @@ const FEE: Amount = Amount(100);
 const MISSING_WATCHER: &str = "has a live lease, and did not sign";
 const NO_WATCHER: &str = "no signer is a live cosigning watcher";
 
-struct Fixture {
-    client: Client,
-    wallet: Wallet,
-    chain: Arc<Mutex<Chain>>,
-    admin: AdminClient,
-    _base: BaseNode,
-}
-
 struct RunningDeposit {
     task: JoinHandle<Result<(), ClientError>>,
     progress: UnboundedReceiver<DepositProgress>,
 }
 
-fn build_coin(owner: u8, amount: u64) -> TxOut {
-    let script_pubkey = derive_keys(owner).payout.build_script();
-    TxOut { value: bitcoin::Amount::from_sat(amount), script_pubkey }
-}
-
 impl Fixture {
-    async fn start() -> Self {
-        let coins = vec![build_coin(200, 1_000_000), build_coin(WATCHER, 1_000_000)];
-        let base = BaseNode::start(BaseConfig::for_test(coins)).await.unwrap();
-        let (client, chain) = start_network(&[Honest; 5]).await;
-        let network = Network { base_url: base.get_url(), ..client.get_network().clone() };
-        let client = Client::new(network).unwrap().with_timeout(Duration::from_secs(2));
-        let wallet = Wallet::new(client.clone(), derive_keys(200));
-        Self { client, wallet, chain, admin: base.get_admin(), _base: base }
-    }
-
     async fn certify_deposit(&self, watchers: &[u8]) -> Result<PendingDeposit, ClientError> {
         let coins = self.wallet.list_coins().await?;
         let smallest = *coins.iter().min_by_key(|coin| coin.amount).unwrap();
@@ -98,23 +69,8 @@ impl Fixture {
         self.confirm_transaction(&poster.sign_base_payment(outputs, FEE, &[]).await.unwrap()).await;
     }
 
-    async fn confirm_transaction(&self, transaction: &Transaction) {
-        self.client.broadcast_transaction(transaction).await.unwrap();
-        self.admin.mine_blocks(1).await.unwrap();
-    }
-
     async fn expire_leases(&self) {
         self.admin.mine_blocks(self.client.get_parameters().cosigner_lease + 1).await.unwrap();
-    }
-
-    async fn set_fee_rate(&self, rate: u64) {
-        let congestion = Congestion {
-            initial_fee_rate: rate,
-            fee_rate_increase_per_block: 0,
-            max_fee_rate: rate,
-        };
-        self.admin.set_congestion(Some(congestion)).await.unwrap();
-        self.admin.mine_blocks(1).await.unwrap();
     }
 
     fn start_deposit(&self, deposit: &PendingDeposit) -> RunningDeposit {
@@ -123,20 +79,6 @@ impl Fixture {
         let report = move |progress| drop(sender.send(progress));
         let task = tokio::spawn(async move { wallet.complete_deposit(&deposit, report).await });
         RunningDeposit { task, progress }
-    }
-
-    /// Mines one block at a time until `future` completes.
-    async fn mine_until<T>(&self, future: impl Future<Output = T>) -> T {
-        let mine_blocks = async {
-            for _ in 0..300 {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                self.admin.mine_blocks(1).await.unwrap();
-            }
-        };
-        tokio::select! {
-            output = future => output,
-            () = mine_blocks => panic!("the deposit made no progress in 300 blocks"),
-        }
     }
 
     async fn is_published(&self, deposit: &PendingDeposit) -> bool {
@@ -239,9 +181,9 @@ async fn evicted_deposit_is_cancelled_once_its_vault_is_unsafe() {
     let fixture = Fixture::start().await;
     let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
     fixture.expire_leases().await;
-    let running = fixture.start_deposit(&PendingDeposit { is_broadcast: true, ..deposit });
+    let running = fixture.start_deposit(&PendingDeposit { is_new: false, ..deposit });
     let error = fixture.mine_until(running.task).await.unwrap().unwrap_err();
-    assert!(matches!(error, ClientError::DepositConflict { .. }), "{error}");
+    assert!(matches!(error, ClientError::DepositConflict(Conflict::SpentInput { .. })), "{error}");
     assert_eq!(fixture.wallet.list_coins().await.unwrap()[0].amount.to_sat(), 1_000_000 - 101);
 }
 
@@ -258,7 +200,10 @@ async fn deposit_whose_input_was_replaced_fails() {
     fixture.confirm_transaction(&replacement).await;
     let error =
         fixture.mine_until(fixture.start_deposit(&deposit).task).await.unwrap().unwrap_err();
-    assert!(matches!(error, ClientError::DepositOrphaned { .. }), "{error}");
+    assert!(
+        matches!(error, ClientError::DepositConflict(Conflict::MissingParent { .. })),
+        "{error}"
+    );
 }
 
 #[tokio::test]
@@ -286,4 +231,62 @@ async fn deposit_without_change_is_bumped_up_to_its_fee_limit() {
         fixture.start_deposit(&PendingDeposit { max_fee: Some(Amount(50_000)), ..deposit });
     let is_confirmed = |event: &_| matches!(event, DepositProgress::Confirmed { .. });
     fixture.mine_until(running.wait_for(is_confirmed)).await;
+}
+
+/// The successor is the only honest node, and it does not answer.
+async fn start_with_hidden_successor() -> Fixture {
+    let mut fixture = Fixture::start().await;
+    fixture.chain.lock().behaviours.fill(MisreportsBridge);
+    fixture.add_watcher(SUCCESSOR, Unavailable).await;
+    fixture.publish_join(SUCCESSOR, &[(WATCHER, WATCHER)]);
+    fixture.renew_lease(SUCCESSOR, SUCCESSOR).await;
+    fixture
+}
+
+#[tokio::test]
+async fn listed_watcher_is_required_although_it_does_not_answer() {
+    let fixture = start_with_hidden_successor().await;
+    fixture.expect_refusal(&[WATCHER], MISSING_WATCHER).await;
+    fixture.certify_deposit(&[WATCHER, SUCCESSOR]).await.unwrap();
+}
+
+#[tokio::test]
+async fn operators_cannot_remove_a_live_watcher_from_the_node_list() {
+    let fixture = start_with_hidden_successor().await;
+    let address = derive_keys(SUCCESSOR).get_address();
+    assert!(fixture.client.discover_nodes().await.unwrap().find_node(&address).is_some());
+    fixture.expire_leases().await;
+    assert!(fixture.client.discover_nodes().await.unwrap().find_node(&address).is_none());
+}
+
+#[tokio::test]
+async fn listing_gives_a_watcher_neither_a_lease_nor_trust() {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(IMPOSTOR, Honest).await;
+    fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.expire_leases().await;
+    fixture.renew_lease(IMPOSTOR, IMPOSTOR).await;
+    fixture.expect_refusal(&[IMPOSTOR], NO_WATCHER).await;
+}
+
+#[tokio::test]
+async fn credit_is_not_reported_before_the_last_confirmation() {
+    let fixture = Fixture::start().await;
+    fixture.chain.lock().behaviours.fill(MisreportsBridge);
+    let mut running = fixture.start_deposit(&fixture.certify_deposit(&[WATCHER]).await.unwrap());
+    let is_credited = |event: &_| matches!(event, DepositProgress::Credited { .. });
+    let events = fixture.mine_until(running.wait_for(is_credited)).await;
+    assert_eq!(events[events.len() - 2], DepositProgress::Confirmed { confirmation_count: 6 });
+}
+
+#[tokio::test]
+async fn coin_that_its_sender_can_replace_is_selected_last() {
+    let fixture = Fixture::start().await;
+    fixture.admin.request_coins(vec![build_coin(IMPOSTOR, 3_000_000)]).await.unwrap();
+    let confirmed = fixture.wallet.list_coins().await.unwrap()[0].outpoint;
+    let sender = Wallet::new(fixture.client.clone(), derive_keys(IMPOSTOR));
+    let incoming = sender.sign_base_payment(vec![build_coin(200, 2_000_000)], FEE, &[]).await;
+    fixture.client.broadcast_transaction(&incoming.unwrap()).await.unwrap();
+    let payment = fixture.wallet.sign_base_payment(vec![build_coin(1, 500)], FEE, &[]).await;
+    assert_eq!(payment.unwrap().input[0].previous_output, confirmed);
 }

@@ -1,7 +1,9 @@
 //! The SDK against nodes that lie, stall and lose answers.
 
 mod deposits;
+mod fixture;
 mod mock;
+mod withdrawals;
 
 use std::io;
 use std::time::Duration;

@@ -14,7 +14,8 @@ use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
 use tovana_client::api::{
     Account, AccountProof, ApiError, CommitteeChange, CommitteeQuery, DepositRequest,
-    DepositResponse, ErrorCode, route,
+    DepositResponse, ErrorCode, MemberStatus, Totals, VaultState, VaultStatus, WithdrawalState,
+    WithdrawalStatus, route,
 };
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_keys::Keys;
@@ -47,6 +48,8 @@ pub enum Behaviour {
     LacksQuorum,
     /// Proves accounts against the state that [`Chain::freeze_state`] certified.
     ServesFrozenState,
+    /// Hides watchers, and reports every vault as credited and every withdrawal as refunded.
+    MisreportsBridge,
 }
 
 /// Each operation is a block of its own.
@@ -58,12 +61,14 @@ pub struct Chain {
     pub receipts: Vec<Receipt>,
     changes: Vec<CommitteeChange>,
     pub behaviours: Vec<Behaviour>,
-    accounts: HashMap<Address, (Amount, u64)>,
+    pub accounts: HashMap<Address, (Amount, u64)>,
     height: SideHeight,
     /// The signers and the base height of the next vault certificate.
     pub vault_offer: (Vec<(u8, Role)>, BaseHeight),
     pub watcher_actions: Vec<SignedAction>,
     frozen_proof: Option<AccountProof>,
+    last_vault: Option<Vault>,
+    pub imported_height: BaseHeight,
 }
 
 #[derive(Clone)]
@@ -107,6 +112,8 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         vault_offer: Default::default(),
         watcher_actions: Vec::new(),
         frozen_proof: None,
+        last_vault: None,
+        imported_height: BaseHeight(0),
     }));
     let mut nodes = Vec::new();
     for (index, member) in genesis.members.iter().enumerate() {
@@ -137,6 +144,13 @@ fn derive_committee(indexes: std::ops::Range<u8>) -> Vec<SecretKey> {
     keys
 }
 
+/// Returns the URL of one more node.
+pub async fn start_node(chain: &Arc<Mutex<Chain>>, behaviour: Behaviour) -> String {
+    let index = chain.lock().behaviours.len();
+    chain.lock().behaviours.push(behaviour);
+    serve_node(Node { chain: chain.clone(), index }).await
+}
+
 async fn serve_node(node: Node) -> String {
     let router = Router::new()
         .route(route::SUBMIT_BATCH_PATH, post(submit_batch))
@@ -146,6 +160,10 @@ async fn serve_node(node: Node) -> String {
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_changes))
         .route(route::REQUEST_DEPOSIT.path, post(certify_deposit))
         .route(route::LIST_WATCHER_ACTIONS.path, get(list_watcher_actions))
+        .route(route::LIST_MEMBERS.path, get(list_members))
+        .route(route::GET_VAULT.path, get(get_vault))
+        .route(route::GET_TOTALS.path, get(get_totals))
+        .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
         .with_state(node);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -371,15 +389,62 @@ async fn list_changes(
     Json(changes)
 }
 
-async fn list_watcher_actions(State(node): State<Node>) -> Json<Vec<SignedAction>> {
-    Json(node.chain.lock().watcher_actions.clone())
+async fn list_watcher_actions(State(node): State<Node>) -> ApiResult<Vec<SignedAction>> {
+    Ok(Json(match node.admit_request().await? {
+        Behaviour::MisreportsBridge => Vec::new(),
+        _ => node.chain.lock().watcher_actions.clone(),
+    }))
+}
+
+async fn list_members(State(node): State<Node>) -> Json<Vec<MemberStatus>> {
+    let describe_member = |member| MemberStatus {
+        member,
+        stake: Amount::ZERO,
+        is_active: true,
+        lease_end: None,
+        api_url: None,
+    };
+    Json(node.chain.lock().genesis.members.iter().cloned().map(describe_member).collect())
+}
+
+async fn get_vault(State(node): State<Node>) -> ApiResult<VaultStatus> {
+    let state = match node.admit_request().await? {
+        Behaviour::MisreportsBridge => VaultState::Credited,
+        _ => VaultState::Registered,
+    };
+    Ok(Json(VaultStatus { vault: node.chain.lock().last_vault.clone().unwrap(), state }))
+}
+
+async fn get_totals(State(node): State<Node>) -> Json<Totals> {
+    Json(Totals {
+        base_height: node.chain.lock().imported_height,
+        is_open: true,
+        balances: Amount::ZERO,
+        stakes: Amount::ZERO,
+        reserve: Amount::ZERO,
+        pending_withdrawals: Amount::ZERO,
+        assigned_vaults: Amount::ZERO,
+        unspent_vaults: Amount::ZERO,
+    })
+}
+
+async fn get_withdrawal(
+    State(node): State<Node>,
+    Path((sender, nonce)): Path<(Address, u64)>,
+) -> ApiResult<WithdrawalStatus> {
+    match node.admit_request().await? {
+        Behaviour::MisreportsBridge => {
+            Ok(Json(WithdrawalStatus { sender, nonce, state: WithdrawalState::Refunded }))
+        }
+        _ => Err(ApiError::new(ErrorCode::NotFound, nonce)),
+    }
 }
 
 async fn certify_deposit(
     State(node): State<Node>,
     Json(DepositRequest { terms, .. }): Json<DepositRequest>,
 ) -> Json<DepositResponse> {
-    let chain = node.chain.lock();
+    let mut chain = node.chain.lock();
     let (mut offer, base_height) = chain.vault_offer.clone();
     offer.sort_by_key(|(index, _)| derive_keys(*index).get_address());
     let signers: Vec<_> = offer.iter().map(|&(index, role)| build_member(index, role)).collect();
@@ -387,6 +452,7 @@ async fn certify_deposit(
     let (network_id, parameters) = (chain.genesis.compute_network_id(), &chain.genesis.parameters);
     let deposit = terms.build_deposit(&network_id, parameters, &signer_set, VaultIndex(0));
     let vault = deposit.unwrap().1.remove(0);
+    chain.last_vault = Some(vault.clone());
     let statement = BatchStatement {
         version: FormatVersion::V1,
         base_height,

@@ -17,7 +17,7 @@ use tovana_ledger::{Host, Ledger, Origin, Queries, WithdrawalId};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, Connector, MAX_OPERATION_BYTES, Operation, SignedAction,
-    encode,
+    Withdrawal, encode,
 };
 use tovana_state::Tree;
 
@@ -124,7 +124,6 @@ fn check_balance(ledger: &Tree, address: &Address, required: Amount) -> Result<(
     Ok(())
 }
 
-/// A withdrawal that is already pending is relayed too: only a posted operation forces progress.
 fn check_withdrawal(context: &Context, signed: &SignedAction) -> Result<(), ApiError> {
     let SignedAction { sender, nonce, action: Action::Withdraw(withdrawal), .. } = signed else {
         return Err(refuse_operation());
@@ -138,29 +137,32 @@ fn check_withdrawal(context: &Context, signed: &SignedAction) -> Result<(), ApiE
         let message = format_args!("fee is {}; the minimum is {minimum}", withdrawal.fee);
         return Err(ApiError::new(ErrorCode::FeeTooLow, message));
     }
-    check_either_ledger(context, |ledger| {
-        let pending =
-            ledger.get_pending_withdrawal(&WithdrawalId { sender: *sender, nonce: *nonce });
-        if pending.is_some_and(|pending| pending.withdrawal == **withdrawal) {
-            return Ok(());
+    let id = WithdrawalId { sender: *sender, nonce: *nonce };
+    check_either_ledger(context, |ledger| check_payable(ledger, &id, withdrawal))
+}
+
+/// A withdrawal that is already pending is relayed too: only a posted operation forces progress.
+/// Its wallet may have signed it again with another deadline.
+fn check_payable(
+    ledger: &Tree,
+    id: &WithdrawalId,
+    withdrawal: &Withdrawal,
+) -> Result<(), ApiError> {
+    let WithdrawalId { sender, nonce } = id;
+    let pending = ledger.get_pending_withdrawal(id);
+    let connector_deadline = withdrawal.connector_deadline;
+    if pending.is_some_and(|it| Withdrawal { connector_deadline, ..it.withdrawal } == *withdrawal) {
+        return Ok(());
+    }
+    let next_nonce = ledger.get_account(sender).nonce;
+    let code = match nonce.checked_sub(next_nonce) {
+        Some(..=MAX_NONCE_GAP) => {
+            return check_balance(ledger, sender, withdrawal.amount.saturating_add(withdrawal.fee));
         }
-        let next_nonce = ledger.get_account(sender).nonce;
-        let code = match nonce.checked_sub(next_nonce) {
-            Some(..=MAX_NONCE_GAP) => {
-                return check_balance(
-                    ledger,
-                    sender,
-                    withdrawal.amount.saturating_add(withdrawal.fee),
-                );
-            }
-            Some(_) => ErrorCode::NonceTooHigh,
-            None => ErrorCode::NonceUsed,
-        };
-        Err(ApiError::new(
-            code,
-            format_args!("nonce is {nonce}; the account's next is {next_nonce}"),
-        ))
-    })
+        Some(_) => ErrorCode::NonceTooHigh,
+        None => ErrorCode::NonceUsed,
+    };
+    Err(ApiError::new(code, format_args!("nonce is {nonce}; the account's next is {next_nonce}")))
 }
 
 /// Executes the registration on a copy of the ledger.
@@ -186,5 +188,30 @@ impl Host for BlocklessHost {
 
     fn read_transaction(&mut self, _: TransactionPosition) -> Option<Transaction> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn pending_withdrawal_is_relayed_with_any_deadline() {
+        let (mut network, user) = (TestNetwork::start(), Actor::User(0));
+        network.deposit(user, Amount(100_000));
+        let [(mut pending, _), (other, _)] =
+            [(); 2].map(|()| network.build_withdrawal(user, Amount(5_000)));
+        let operation = network.sign_action(user, Action::Withdraw(Box::new(pending.clone())));
+        network.execute_operation(&operation).unwrap();
+
+        let id = WithdrawalId { sender: user.get_address(), nonce: 0 };
+        pending.connector_deadline = pending.connector_deadline.next();
+        assert_eq!(check_payable(&network.state, &id, &pending), Ok(()));
+        assert_eq!(
+            check_payable(&network.state, &id, &other).unwrap_err().code,
+            ErrorCode::NonceUsed
+        );
     }
 }

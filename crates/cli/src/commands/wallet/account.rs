@@ -46,7 +46,7 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
         tokio::join!(read_side_ledger, read_base_balance(&client, &key_file));
     let (read, unpaid) = side?;
     let mut unfinished = store.list_unfinished()?;
-    let untracked = select_untracked(&store, unpaid)?.into_iter();
+    let untracked = select_untracked(&store, unpaid, |it| it.nonce)?.into_iter();
     unfinished.extend(untracked.map(|it| format!("withdrawal of {}", it.withdrawal.amount)));
 
     let mut value = json!(read);

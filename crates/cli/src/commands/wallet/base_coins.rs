@@ -1,17 +1,22 @@
 //! `send-base` and `descriptor`, which need no node of the side ledger.
 
-use anyhow::Context as _;
-use bitcoin::{Address, Network, Transaction, TxOut};
+use std::fs::File;
+
+use anyhow::{Context as _, ensure};
+use bitcoin::{Address, Network, OutPoint, Transaction, TxOut};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tovana_client::{Client, Wallet};
-use tovana_keys::{Keys, ToBitcoin as _};
+use tovana_client::{PendingDeposit, Wallet};
+use tovana_keys::{Keys, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
+use tovana_protocol::base::Txid;
 use tovana_spreadsheet::parse_amount;
 
-use super::deposit::list_reserved_coins;
+use super::fee::select_fee;
+use super::history::{TransactionKind, has_record, report_transaction};
 use super::session::Session;
-use super::store::{BASE_PAYMENTS, Store};
+use super::store::{BASE_PAYMENTS, DEPOSITS, Store};
 use crate::base_address::format_base_address;
 
 #[derive(clap::Args)]
@@ -27,7 +32,8 @@ pub struct SendArguments {
     fee: Option<Amount>,
 }
 
-/// Stored from its signature until the base ledger has answered, so that a repeat pays once.
+/// Stored from its signature until it is final, so that a repeat pays once. The process that follows
+/// it holds the record's lock.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BasePayment {
@@ -37,30 +43,16 @@ pub struct BasePayment {
     transaction: Transaction,
 }
 
+impl BasePayment {
+    fn compute_txid(&self) -> Txid {
+        self.transaction.compute_txid().to_protocol()
+    }
+}
+
 pub async fn send_coins(session: &Session, arguments: SendArguments) -> anyhow::Result<()> {
     let (wallet, store) = session.open_wallet()?;
-    let (client, address, amount) =
-        (wallet.get_client(), arguments.address.to_string(), arguments.amount);
-    let _lock = session.lock_store(&store).await?;
-    let mut unfinished = store.list::<BasePayment>(BASE_PAYMENTS)?.into_iter();
-    if let Some(payment) = unfinished.find(|it| it.address == address && it.amount == amount) {
-        return finish_payment(session, client, &store, &payment).await;
-    }
-    let fee = match arguments.fee {
-        Some(fee) => fee,
-        None => client.quote_base_fee().await?,
-    };
-    let output =
-        TxOut { value: amount.to_bitcoin(), script_pubkey: arguments.address.script_pubkey() };
-    let reserved = list_reserved_coins(&store)?;
-    let transaction = wallet.sign_base_payment(vec![output], fee, &reserved).await?;
-    session.console.confirm_payment(
-        &json!({ "amount": amount, "fee": fee, "destination": address }),
-        format!("Sending {amount} in base coins to {address}. Fee: {fee}."),
-    )?;
-    let payment = BasePayment { address, amount, fee, transaction };
-    store.save(BASE_PAYMENTS, &payment.transaction.compute_txid().to_string(), &payment)?;
-    finish_payment(session, client, &store, &payment).await
+    let (payment, _lock) = prepare_payment(session, &wallet, &store, arguments).await?;
+    finish_payment(session, &wallet, &store, &payment).await
 }
 
 pub async fn resume_payments(
@@ -68,11 +60,21 @@ pub async fn resume_payments(
     wallet: &Wallet,
     store: &Store,
 ) -> anyhow::Result<()> {
-    let _lock = session.lock_store(store).await?;
-    for payment in store.list(BASE_PAYMENTS)? {
-        finish_payment(session, wallet.get_client(), store, &payment).await?;
-    }
-    Ok(())
+    let lock = session.lock_store(store).await?;
+    let payments = lock_interrupted_payments(store)?;
+    drop(lock);
+    let results =
+        payments.iter().map(|(payment, _)| finish_payment(session, wallet, store, payment));
+    join_all(results).await.into_iter().collect()
+}
+
+/// Lists the inputs of unfinished deposits and payments, which no other transaction may spend.
+pub fn list_reserved_coins(store: &Store) -> anyhow::Result<Vec<OutPoint>> {
+    let deposits = store.list::<PendingDeposit>(DEPOSITS)?.into_iter();
+    let payments = store.list::<BasePayment>(BASE_PAYMENTS)?.into_iter();
+    let deposit_inputs = deposits.flat_map(|it| it.terms.inputs).map(|input| input.to_bitcoin());
+    let payment_inputs = payments.flat_map(|it| it.transaction.input);
+    Ok(deposit_inputs.chain(payment_inputs.map(|input| input.previous_output)).collect())
 }
 
 pub fn show_descriptor(session: &Session) -> anyhow::Result<()> {
@@ -91,21 +93,75 @@ pub fn show_descriptor(session: &Session) -> anyhow::Result<()> {
     session.console.print_result(&value, descriptor)
 }
 
+/// Returns an equal interrupted payment, or else a new one, with its record's lock.
+async fn prepare_payment(
+    session: &Session,
+    wallet: &Wallet,
+    store: &Store,
+    arguments: SendArguments,
+) -> anyhow::Result<(BasePayment, File)> {
+    let (client, address, amount) =
+        (wallet.get_client(), arguments.address.to_string(), arguments.amount);
+    let _lock = session.lock_store(store).await?;
+    let is_equal = |(it, _): &(BasePayment, File)| it.address == address && it.amount == amount;
+    if let Some((payment, lock)) = lock_interrupted_payments(store)?.into_iter().find(is_equal) {
+        ensure!(
+            !has_record(store, TransactionKind::BasePayment, payment.compute_txid()),
+            "nothing was sent: an interrupted command made an equal payment, and may have reported \
+             it; run `tovana wallet resume` first"
+        );
+        return Ok((payment, lock));
+    }
+    let fee = select_fee(client, arguments.fee, client.quote_base_fee(), amount).await?;
+    let output =
+        TxOut { value: amount.to_bitcoin(), script_pubkey: arguments.address.script_pubkey() };
+    let reserved = list_reserved_coins(store)?;
+    let transaction = wallet.sign_base_payment(vec![output], fee, &reserved).await?;
+    session.console.confirm_payment(
+        &json!({ "amount": amount, "fee": fee, "destination": address }),
+        format!("Sending {amount} in base coins to {address}. Fee: {fee}."),
+    )?;
+    let payment = BasePayment { address, amount, fee, transaction };
+    let name = payment.compute_txid().to_string();
+    let lock = store.try_lock_record(BASE_PAYMENTS, &name)?;
+    let lock = lock.with_context(|| format!("another process is sending transaction {name}"))?;
+    store.save(BASE_PAYMENTS, &name, &payment)?;
+    Ok((payment, lock))
+}
+
+/// The caller holds the store's lock.
+fn lock_interrupted_payments(store: &Store) -> anyhow::Result<Vec<(BasePayment, File)>> {
+    let records = store.lock_records(BASE_PAYMENTS)?.into_iter();
+    Ok(records.filter_map(|record| Some((record.value, record.lock?))).collect())
+}
+
 async fn finish_payment(
     session: &Session,
-    client: &Client,
+    wallet: &Wallet,
     store: &Store,
-    BasePayment { address, amount, fee, transaction }: &BasePayment,
+    payment: &BasePayment,
 ) -> anyhow::Result<()> {
-    let txid = transaction.compute_txid();
-    let result = client.broadcast_transaction(transaction).await;
-    if result.as_ref().is_err_and(|error| error.is_transient()) {
-        return result.context("the base payment is unfinished; run `tovana wallet resume`");
-    }
+    let (BasePayment { address, amount, fee, transaction }, txid) =
+        (payment, payment.compute_txid());
+    let required_count = wallet.get_client().get_parameters().confirmations;
+    let print_progress = |count| {
+        session.console.print_progress(
+            &json!({ "event": "confirmed", "txid": txid, "confirmation_count": count }),
+            format!("Transaction {txid} has {count} of {required_count} confirmations"),
+        )
+    };
+    let result = wallet.complete_base_payment(transaction, print_progress).await;
     if result.is_ok() {
-        session.console.print_result(
-            &json!({ "txid": txid, "amount": amount, "fee": fee, "destination": address }),
-            format!("Broadcast {amount} to {address} in transaction {txid}"),
+        let value = json!({ "txid": txid, "amount": amount, "fee": fee, "destination": address });
+        let text = format!("Paid {amount} to {address} in transaction {txid}");
+        report_transaction(
+            session,
+            store,
+            TransactionKind::BasePayment,
+            txid,
+            *amount,
+            value,
+            text,
         )?;
     }
     store.remove(BASE_PAYMENTS, &txid.to_string())?;

@@ -1,7 +1,7 @@
 //! `deposit` and `faucet`.
 
 use anyhow::{Context as _, ensure};
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::Transaction;
 use futures::future::join_all;
 use serde_json::json;
 use tovana_base::AdminClient;
@@ -12,7 +12,9 @@ use tovana_protocol::base::{OutputKey, TxOut, Txid};
 use tovana_protocol::{Address, Amount, DepositPurpose};
 use tovana_spreadsheet::parse_amount;
 
-use super::history::{TransactionKind, record_transaction};
+use super::base_coins::list_reserved_coins;
+use super::fee::select_fee;
+use super::history::{TransactionKind, report_transaction};
 use super::session::Session;
 use super::spare::ensure_spare;
 use super::store::{DEPOSITS, Store};
@@ -66,17 +68,14 @@ pub async fn request_coins(session: &Session, arguments: FaucetArguments) -> any
 
 pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> anyhow::Result<()> {
     let (wallet, store) = session.open_wallet()?;
-    let amount = arguments.amount;
-    let fee = match arguments.fee {
-        Some(fee) => fee,
-        None => wallet.get_client().quote_base_fee().await?,
-    };
+    let (client, amount) = (wallet.get_client(), arguments.amount);
+    let fee = select_fee(client, arguments.fee, client.quote_base_fee(), amount).await?;
     let max_fee = arguments.limits.max_fee.unwrap_or(PendingDeposit::compute_max_fee(amount, fee));
     ensure!(fee <= max_fee, "the base ledger fee is {fee}, which exceeds --max-fee {max_fee}");
     arguments.limits.apply_trust(&wallet).await;
 
     let lock = session.lock_store(&store).await?;
-    let merge = sign_merge(&wallet, &store, amount.saturating_add(fee), fee).await?;
+    let (wallet, merge) = select_funding(wallet, &store, amount.saturating_add(fee), fee).await?;
     let mut text = format!(
         "Depositing {amount}. Base ledger fee: {fee}, raised up to {max_fee} if it does not confirm."
     );
@@ -135,11 +134,7 @@ async fn finish_deposit(
     let required_count = wallet.get_client().get_parameters().confirmations;
     let print_progress = |progress| {
         let text = match &progress {
-            DepositProgress::Broadcast { txid } => {
-                let deposit = PendingDeposit { is_broadcast: true, ..deposit.clone() };
-                session.console.warn_on_error(store.save(DEPOSITS, &txid.to_string(), &deposit));
-                format!("Broadcast transaction {txid}")
-            }
+            DepositProgress::Broadcast { txid } => format!("Broadcast transaction {txid}"),
             DepositProgress::FeeLimited { max_fee } => format!(
                 "Waiting for base fees to fall: they exceed the limit of {max_fee}, or the \
                  wallet's coins. `tovana wallet resume --max-fee FEE` sets another limit."
@@ -157,10 +152,7 @@ async fn finish_deposit(
     };
     let (txid, amount) = (get_txid(deposit)?, deposit.terms.amount);
     match wallet.complete_deposit(deposit, print_progress).await {
-        Ok(()) => session.console.print_result(
-            &json!({ "txid": txid, "amount": amount }),
-            format!("Credited {amount}"),
-        )?,
+        Ok(()) => {}
         Err(error) if error.get_code() == Some(ErrorCode::InvalidDeposit) => {
             store.remove(DEPOSITS, &txid.to_string())?;
             return Err(error)
@@ -170,12 +162,8 @@ async fn finish_deposit(
             return Err(error).context("the deposit is unfinished; run `tovana wallet resume`");
         }
     }
-    session.console.warn_on_error(record_transaction(
-        store,
-        TransactionKind::Deposit,
-        txid,
-        amount,
-    ));
+    let (value, text) = (json!({ "txid": txid, "amount": amount }), format!("Credited {amount}"));
+    report_transaction(session, store, TransactionKind::Deposit, txid, amount, value, text)?;
     store.remove(DEPOSITS, &txid.to_string())
 }
 
@@ -187,31 +175,29 @@ impl Limits {
     }
 }
 
-/// Lists the inputs of unfinished deposits, which no other transaction may spend.
-pub fn list_reserved_coins(store: &Store) -> anyhow::Result<Vec<OutPoint>> {
-    let deposits = store.list::<PendingDeposit>(DEPOSITS)?.into_iter();
-    Ok(deposits.flat_map(|deposit| deposit.terms.inputs).map(|input| input.to_bitcoin()).collect())
-}
-
 async fn list_free_coins(wallet: &Wallet, store: &Store) -> anyhow::Result<Vec<Coin>> {
     let (mut coins, reserved) = (wallet.list_coins().await?, list_reserved_coins(store)?);
     coins.retain(|coin| !reserved.contains(&coin.outpoint));
     Ok(coins)
 }
 
-/// A deposit spends at most 64 coins, under one key. If those hold less than `required`, returns a
-/// transaction that makes one coin of it.
-async fn sign_merge(
-    wallet: &Wallet,
+/// A deposit spends at most 64 coins, under one key. Returns the wallet with such a key. If neither
+/// key holds `required`, also returns a transaction that makes one coin of it.
+async fn select_funding(
+    wallet: Wallet,
     store: &Store,
     required: Amount,
     fee: Amount,
-) -> anyhow::Result<Option<Transaction>> {
-    if wallet.can_fund_deposit(&list_free_coins(wallet, store).await?, required) {
-        return Ok(None);
+) -> anyhow::Result<(Wallet, Option<Transaction>)> {
+    let untweaked = Wallet::new(wallet.get_client().clone(), wallet.get_keys().clone());
+    for funder in [untweaked.clone().with_descriptor_key(), untweaked] {
+        if funder.can_fund_deposit(&list_free_coins(&funder, store).await?, required) {
+            return Ok((funder, None));
+        }
     }
     let output = TxOut::to_key(wallet.get_base_key().get_output_key(), required).to_bitcoin();
-    Ok(Some(wallet.sign_base_payment(vec![output], fee, &list_reserved_coins(store)?).await?))
+    let merge = wallet.sign_base_payment(vec![output], fee, &list_reserved_coins(store)?).await?;
+    Ok((wallet, Some(merge)))
 }
 
 fn get_txid(deposit: &PendingDeposit) -> anyhow::Result<Txid> {

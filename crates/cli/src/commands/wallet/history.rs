@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use tovana_client::Client;
 use tovana_client::api::{HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES};
 use tovana_protocol::base::Txid;
@@ -33,6 +33,7 @@ pub struct HistoryArguments {
 pub enum TransactionKind {
     Deposit,
     Payout { nonce: u64 },
+    BasePayment,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,25 +46,51 @@ struct BaseTransaction {
     timestamp_ms: u64,
 }
 
-pub fn record_transaction(
+impl TransactionKind {
+    fn format_name(self, txid: Txid) -> String {
+        match self {
+            Self::Deposit => format!("deposit-{txid}"),
+            Self::Payout { nonce } => format_payout_name(nonce),
+            Self::BasePayment => format!("base-payment-{txid}"),
+        }
+    }
+}
+
+/// Records a final transaction and prints its result. The record comes first, so that a second
+/// report says that it is one.
+pub fn report_transaction(
+    session: &Session,
     store: &Store,
     kind: TransactionKind,
     txid: Txid,
     amount: Amount,
+    mut value: Value,
+    mut text: String,
 ) -> anyhow::Result<()> {
-    // One Payout may pay several of the wallet's withdrawals.
-    let name = match kind {
-        TransactionKind::Deposit => format!("deposit-{txid}"),
-        TransactionKind::Payout { nonce } => format_payout_name(nonce),
-    };
-    let timestamp_ms = UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-    store.save(TRANSACTIONS, &name, &BaseTransaction { kind, txid, amount, timestamp_ms })
+    if has_record(store, kind, txid) {
+        mark_repeated_report(&mut value, &mut text);
+    } else {
+        let timestamp_ms = UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+        let record = BaseTransaction { kind, txid, amount, timestamp_ms };
+        session.console.warn_on_error(store.save(TRANSACTIONS, &kind.format_name(txid), &record));
+    }
+    session.console.print_result(&value, text)
+}
+
+pub fn mark_repeated_report(value: &mut Value, text: &mut String) {
+    value["is_repeat"] = true.into();
+    *text += "\nAn earlier command made this payment, and may have reported it already.";
+}
+
+pub fn has_record(store: &Store, kind: TransactionKind, txid: Txid) -> bool {
+    store.get_path(TRANSACTIONS, &kind.format_name(txid)).exists()
 }
 
 pub fn has_payout_record(store: &Store, nonce: u64) -> bool {
     store.get_path(TRANSACTIONS, &format_payout_name(nonce)).exists()
 }
 
+/// One Payout may pay several of the wallet's withdrawals.
 fn format_payout_name(nonce: u64) -> String {
     format!("payout-{nonce}")
 }
@@ -96,6 +123,7 @@ pub async fn show_history(session: &Session, arguments: HistoryArguments) -> any
             let description = match kind {
                 TransactionKind::Deposit => format!("deposit of {amount} credited"),
                 TransactionKind::Payout { .. } => format!("withdrawal of {amount} paid"),
+                TransactionKind::BasePayment => format!("sent {amount} in base coins"),
             };
             (*timestamp_ms, description, format!("txid {txid}"))
         });

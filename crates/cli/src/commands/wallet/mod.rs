@@ -4,6 +4,7 @@ mod account;
 mod base_coins;
 mod console;
 mod deposit;
+mod fee;
 mod hints;
 mod history;
 mod key_file;
@@ -147,7 +148,7 @@ async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Res
         result if has_stored_work => session.console.warn_on_error(result).unwrap_or_default(),
         result => result?,
     };
-    let untracked = withdrawal_store::select_untracked(&store, unpaid)?;
+    let untracked = withdrawal_store::select_untracked(&store, unpaid, |it| it.nonce)?;
     if !has_stored_work && untracked.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tovana_client::Client;
 use tovana_client::api::Account;
+use tovana_client::{Client, PendingWithdrawal};
 
 use super::payroll::Payroll;
 use super::session::Session;
@@ -87,7 +87,8 @@ pub async fn read_own_account(
 }
 
 /// Like [`read_own_account`], but waits while a signed withdrawal holds the next nonce, because a
-/// new operation would cancel it. The caller holds the store's lock.
+/// new operation would cancel it. One that the balance does not cover holds nothing. The caller holds
+/// the store's lock.
 pub async fn wait_for_free_nonce(
     session: &Session,
     client: &Client,
@@ -97,7 +98,11 @@ pub async fn wait_for_free_nonce(
     loop {
         let account = read_own_account(session, client, store).await?;
         let nonce = account.nonce;
-        if list_withdrawals(store)?.iter().all(|pending| pending.nonce != nonce) {
+        let is_executable = |pending: &PendingWithdrawal| {
+            let debit = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
+            pending.nonce == nonce && debit <= account.balance
+        };
+        if !list_withdrawals(store)?.iter().any(is_executable) {
             return Ok(account);
         }
         ensure!(

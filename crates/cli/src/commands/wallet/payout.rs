@@ -2,45 +2,38 @@
 
 use anyhow::Context as _;
 use futures::future::join_all;
-use serde_json::{Value, json};
+use serde_json::json;
 use tovana_client::api::UnpaidWithdrawal;
 use tovana_client::{ClientError, PendingWithdrawal, Wallet, WithdrawalProgress};
 use tovana_protocol::Parameters;
 use tovana_protocol::base::Txid;
 
-use super::history::{TransactionKind, has_payout_record, record_transaction};
+use super::history::{TransactionKind, report_transaction};
 use super::session::Session;
 use super::store::Store;
-use super::withdrawal_store::{Run, select_untracked};
+use super::withdrawal_store::Run;
 use crate::base_address::format_base_address;
 
-/// Stores those of `unpaid` that another device or an earlier directory signed. Returns all runs.
-pub async fn recover_runs(
-    session: &Session,
-    wallet: &Wallet,
-    store: &Store,
-    unpaid: Vec<UnpaidWithdrawal>,
-) -> anyhow::Result<Vec<Run>> {
+pub async fn load_runs(session: &Session, store: &Store) -> anyhow::Result<Vec<Run>> {
     let _lock = session.lock_store(store).await?;
-    let mut runs = Run::load_all(store)?;
-    let untracked = select_untracked(store, unpaid)?;
-    if !untracked.is_empty() {
-        runs.push(Run::create(store, wallet.recover_withdrawals(untracked).await?)?);
-    }
-    Ok(runs)
+    Run::load_all(store)
 }
 
+/// `untracked` are the unpaid withdrawals that another device or an earlier directory signed.
 pub async fn resume_withdrawals(
     session: &Session,
     wallet: &Wallet,
     store: &Store,
-    unpaid: Vec<UnpaidWithdrawal>,
+    untracked: Vec<UnpaidWithdrawal>,
 ) -> anyhow::Result<()> {
-    let runs = recover_runs(session, wallet, store, unpaid).await?;
-    let (interrupted, running): (_, Vec<_>) = runs.into_iter().partition(Run::is_interrupted);
+    let runs = load_runs(session, store).await?;
+    let (mut interrupted, running): (Vec<_>, _) = runs.into_iter().partition(Run::is_interrupted);
     for nonce in running.iter().map(|run| run.withdrawals[0].nonce) {
         let text = format!("Another process is following the withdrawal with nonce {nonce}.");
         session.console.print_warning(text);
+    }
+    if !untracked.is_empty() {
+        interrupted.extend(Run::from_network(wallet.recover_withdrawals(untracked).await?));
     }
     finish_runs(session, wallet, store, interrupted).await
 }
@@ -93,7 +86,6 @@ async fn finish_run(
     }
 }
 
-/// The record comes first, so that a second report of the payout says that it is one.
 fn report_payout(
     session: &Session,
     store: &Store,
@@ -101,26 +93,16 @@ fn report_payout(
     txid: Txid,
 ) -> anyhow::Result<()> {
     let (amount, address) = (withdrawal.amount, format_base_address(withdrawal.destination));
-    let mut value = json!({
+    let value = json!({
         "txid": txid,
         "amount": amount,
         "fee": withdrawal.fee,
         "destination": address,
         "nonce": nonce,
     });
-    let mut text = format!("Paid {amount} to {address} in transaction {txid}");
-    if has_payout_record(store, *nonce) {
-        mark_repeated_report(&mut value, &mut text);
-    } else {
-        let kind = TransactionKind::Payout { nonce: *nonce };
-        session.console.warn_on_error(record_transaction(store, kind, txid, amount));
-    }
-    session.console.print_result(&value, text)
-}
-
-pub fn mark_repeated_report(value: &mut Value, text: &mut String) {
-    value["is_repeat"] = true.into();
-    *text += "\nAn earlier command made this payment, and may have reported it already.";
+    let text = format!("Paid {amount} to {address} in transaction {txid}");
+    let kind = TransactionKind::Payout { nonce: *nonce };
+    report_transaction(session, store, kind, txid, amount, value, text)
 }
 
 fn describe_progress(progress: &WithdrawalProgress, parameters: &Parameters) -> String {

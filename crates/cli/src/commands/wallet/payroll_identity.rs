@@ -1,12 +1,11 @@
 //! Decides which rows of a `send` were signed or paid earlier. A file's name plays no part.
 
 use anyhow::{bail, ensure};
-use tovana_protocol::Action;
 
 use super::nonces::{NonceSet, read_own_account};
 use super::payroll::Payroll;
 use super::payroll_store::{find_copy, list_unfinished_payrolls};
-use super::repeats::Search;
+use super::repeats::{RowKind, Search};
 use super::session::Session;
 use super::store::{PAYROLLS, Store};
 
@@ -86,13 +85,9 @@ async fn match_network_record(
     // A name tells this payroll from the directory's other payments, but not from unknown ones.
     let mut excluded = if is_named { NonceSet::load(store)? } else { NonceSet::default() };
     excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
-    let get_row = |action: &Action| match action {
-        Action::Transfer { recipient, amount } => Some((recipient.0, *amount)),
-        _ => None,
-    };
     let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
     let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
-    let search = Search { client, account, from_nonce, excluded, get_row };
+    let search = Search { client, account, from_nonce, excluded, kind: RowKind::Transfer };
     for (entry, sent) in unsigned.into_iter().zip(search.match_rows(&rows).await?) {
         (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
     }

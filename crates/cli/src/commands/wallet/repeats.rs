@@ -31,8 +31,25 @@ pub struct Search<'a> {
     pub from_nonce: Option<u64>,
     /// Nonces that are known to belong to other payments.
     pub excluded: NonceSet,
-    /// Returns `None` for another kind of action than the file's.
-    pub get_row: fn(&Action) -> Option<Row>,
+    pub kind: RowKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RowKind {
+    Transfer,
+    Withdrawal,
+}
+
+impl RowKind {
+    fn get_row(self, action: &Action) -> Option<Row> {
+        match (self, action) {
+            (Self::Transfer, Action::Transfer { recipient, amount }) => {
+                Some((recipient.0, *amount))
+            }
+            (Self::Withdrawal, Action::Withdraw(it)) => Some((it.destination.0, it.amount)),
+            _ => None,
+        }
+    }
 }
 
 impl Search<'_> {
@@ -118,12 +135,20 @@ impl Search<'_> {
         while let Some(nonce) = self.excluded.find_last_missing(end).filter(|it| *it >= first_nonce)
         {
             end = nonce;
-            for sent in self.client.list_sent_actions(self.account.address, nonce).await? {
+            let actions = self.client.list_sent_actions(self.account.address, nonce).await?;
+            ensure!(
+                !actions.is_empty() || self.kind == RowKind::Transfer,
+                "nothing was sent: nonce {nonce} is a forced exit, whose terms the network does not \
+                 show, so it may have paid a row of this file. Remove the rows that the base ledger \
+                 shows as paid, and pass --from-nonce {}",
+                nonce + 1
+            );
+            for sent in actions {
                 end = sent.action.nonce;
                 if end < first_nonce || sent.timestamp_ms < start_ms {
                     return Ok(());
                 }
-                if let Some(row) = (self.get_row)(&sent.action.action)
+                if let Some(row) = self.kind.get_row(&sent.action.action)
                     && !self.excluded.contains(end)
                     && visit(row, sent).is_break()
                 {

@@ -12,8 +12,8 @@ use tovana_protocol::{Address, Amount, Receipt};
 use tovana_spreadsheet::parse_amount;
 
 use super::FileOptions;
+use super::history::mark_repeated_report;
 use super::nonces::{NonceSet, read_own_account, wait_for_free_nonce};
-use super::payout::mark_repeated_report;
 use super::payroll::{Payroll, read_payroll_file};
 use super::payroll_identity::{check_superseded_rows, identify_payroll};
 use super::payroll_store::{list_unfinished_payrolls, save_payroll};

@@ -38,6 +38,13 @@ pub struct Store {
     directory: PathBuf,
 }
 
+pub struct LoadedRecord<T> {
+    pub name: String,
+    pub value: T,
+    /// `None` if another process holds it.
+    pub lock: Option<File>,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Versioned<T> {
@@ -71,6 +78,24 @@ impl Store {
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
+    }
+
+    /// Loads every record, and locks those that no other process follows.
+    pub fn lock_records<T: DeserializeOwned>(
+        &self,
+        collection: Collection,
+    ) -> anyhow::Result<Vec<LoadedRecord<T>>> {
+        let mut records = Vec::new();
+        for name in self.list_names(collection)? {
+            // In this order, work that has just finished is not taken for interrupted work.
+            let lock = self.try_lock_record(collection, &name)?;
+            records.extend(self.load(collection, &name)?.map(|value| LoadedRecord {
+                name,
+                value,
+                lock,
+            }));
+        }
+        Ok(records)
     }
 
     pub fn get_path(&self, collection: Collection, name: &str) -> PathBuf {

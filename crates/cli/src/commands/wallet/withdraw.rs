@@ -10,15 +10,16 @@ use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::api::{Account, WithdrawalState};
 use tovana_client::{FinalConnector, PendingWithdrawal, SpareConnector, Wallet};
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Action, Amount, Withdrawal};
+use tovana_protocol::{Amount, Withdrawal};
 use tovana_spreadsheet::{parse_amount, read_rows};
 
 use super::FileOptions;
+use super::fee::select_fee;
 use super::history::has_payout_record;
 use super::nonces::{NonceSet, wait_for_free_nonce};
-use super::payout::{finish_runs, recover_runs};
+use super::payout::{finish_runs, load_runs};
 use super::receipts::load_newest_receipt;
-use super::repeats::{Row, Search};
+use super::repeats::{Row, RowKind, Search};
 use super::session::{Session, build_wallet};
 use super::spare::{ensure_spare, skip_nonces, take_spare};
 use super::store::Store;
@@ -80,14 +81,20 @@ pub async fn start_withdrawal(
     let rows = file.map(|path| read_file(&path, file_options.thousands_separator)).transpose()?;
     let (wallet, store) = session.open_wallet()?;
     let destination = terms.get_destination(&wallet);
-    let fee = match terms.fee {
-        Some(fee) => fee,
-        None => wallet.get_client().quote_withdrawal_fee(rows.as_ref().map_or(1, Vec::len)).await?,
+    let (amounts, request) = match rows {
+        Some(rows) => {
+            (list_amounts(&rows), Request::File { rows, from_nonce: file_options.from_nonce })
+        }
+        None => {
+            let amount = amount.context("expected AMOUNT or --file")?;
+            (vec![amount], Request::Single((destination.0, amount)))
+        }
     };
-    let request = match rows {
-        Some(rows) => Request::File { rows, from_nonce: file_options.from_nonce },
-        None => Request::Single((destination.0, amount.context("expected AMOUNT or --file")?)),
-    };
+    let (client, row_count) = (wallet.get_client(), amounts.len());
+    let total = amounts.into_iter().fold(Amount::ZERO, Amount::saturating_add);
+    let mean_amount = Amount(total.0 / row_count as u64);
+    let fee =
+        select_fee(client, terms.fee, client.quote_withdrawal_fee(row_count), mean_amount).await?;
     Order { session, wallet, store, request, fee, is_forced: false }.execute().await
 }
 
@@ -103,8 +110,13 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     let request = match arguments.amount {
         Some(amount) => Request::Single((destination.0, amount)),
         None => {
-            let unpaid = client.list_unpaid_withdrawals(key_file.address, 1).await?;
-            let mut runs = recover_runs(session, &wallet, &store, unpaid).await?;
+            let mut runs = load_runs(session, &store).await?;
+            let unpaid = wallet.recover_from_watchers().await;
+            let unpaid = match unpaid.context("cannot ask the watchers for unpaid withdrawals") {
+                result if runs.is_empty() => result?,
+                result => session.console.warn_on_error(result).unwrap_or_default(),
+            };
+            runs.extend(Run::from_network(select_untracked(&store, unpaid, |it| it.nonce)?));
             if !runs.is_empty() {
                 runs.iter_mut().try_for_each(|run| run.force_exit(&store))?;
                 return finish_runs(session, &wallet, &store, runs).await;
@@ -145,8 +157,8 @@ impl Order<'_> {
             if rows.is_empty() {
                 return Ok(None);
             }
-            let amounts: Vec<_> = rows.iter().map(|(_, amount)| *amount).collect();
-            let total = self.wallet.check_withdrawals(&account, &amounts, self.fee).await?;
+            let total =
+                self.wallet.check_withdrawals(&account, &list_amounts(&rows), self.fee).await?;
             if connectors.is_empty() {
                 self.confirm_rows(&rows, total)?;
                 spare = take_spare(store, account.nonce)?;
@@ -203,7 +215,7 @@ impl Order<'_> {
             Request::Single(row) => {
                 let vote_count = client.get_honest_threshold();
                 let unpaid = client.list_unpaid_withdrawals(account.address, vote_count).await?;
-                let untracked = select_untracked(&self.store, unpaid)?;
+                let untracked = select_untracked(&self.store, unpaid, |it| it.nonce)?;
                 if let Some(equal) = untracked.iter().find(|it| get_row(&it.withdrawal) == *row) {
                     bail!(
                         "nothing was sent: the network has an equal withdrawal with nonce {}, which \
@@ -214,12 +226,9 @@ impl Order<'_> {
                 Ok(vec![*row])
             }
             Request::File { rows, from_nonce } => {
-                let get_row = |action: &Action| match action {
-                    Action::Withdraw(withdrawal) => Some(get_row(withdrawal)),
-                    _ => None,
-                };
                 let (from_nonce, excluded) = (*from_nonce, NonceSet::default());
-                let search = Search { client, account, from_nonce, excluded, get_row };
+                let search =
+                    Search { client, account, from_nonce, excluded, kind: RowKind::Withdrawal };
                 let mut due_rows = Vec::new();
                 for (row, sent) in rows.iter().zip(search.match_rows(rows).await?) {
                     match sent {
@@ -295,6 +304,10 @@ impl Order<'_> {
         console.print_progress(&json!({ "event": "signed", "nonce": first_nonce }), text);
         Ok(run)
     }
+}
+
+fn list_amounts(rows: &[Row]) -> Vec<Amount> {
+    rows.iter().map(|(_, amount)| *amount).collect()
 }
 
 fn get_row(withdrawal: &Withdrawal) -> Row {

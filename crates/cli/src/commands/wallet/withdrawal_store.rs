@@ -7,13 +7,13 @@ use std::fs::File;
 use anyhow::Context as _;
 use serde::Deserialize;
 use tovana_client::PendingWithdrawal;
-use tovana_client::api::UnpaidWithdrawal;
 
 use super::history::has_payout_record;
-use super::store::{Store, WITHDRAWALS};
+use super::store::{LoadedRecord, Store, WITHDRAWALS};
 
 pub struct Run {
-    name: String,
+    /// `None` if the run is not stored.
+    name: Option<String>,
     pub withdrawals: Vec<PendingWithdrawal>,
     /// `None` if another process follows the run.
     lock: Option<File>,
@@ -30,24 +30,28 @@ enum Record {
 impl Run {
     /// `withdrawals` is not empty. The caller holds the store's lock.
     pub fn create(store: &Store, withdrawals: Vec<PendingWithdrawal>) -> anyhow::Result<Self> {
-        let name = withdrawals[0].nonce.to_string();
+        // An unfunded withdrawal does not hold its nonce, so the nonce alone is not unique.
+        let PendingWithdrawal { nonce, withdrawal, .. } = &withdrawals[0];
+        let name = format!("{nonce}-{}", withdrawal.connector.key);
         let lock = store.try_lock_record(WITHDRAWALS, &name)?;
-        let lock = lock.with_context(|| format!("another process is using nonce {name}"))?;
+        let lock = lock.with_context(|| format!("another process is using nonce {nonce}"))?;
         store.save(WITHDRAWALS, &name, &withdrawals)?;
-        Ok(Self { name, withdrawals, lock: Some(lock) })
+        Ok(Self { name: Some(name), withdrawals, lock: Some(lock) })
+    }
+
+    /// A node may have invented `withdrawals`, so they are not stored, and hold no nonce.
+    pub fn from_network(withdrawals: Vec<PendingWithdrawal>) -> Option<Self> {
+        (!withdrawals.is_empty()).then_some(Self { name: None, withdrawals, lock: None })
     }
 
     /// Loads every run, and locks the interrupted ones. The caller holds the store's lock.
     pub fn load_all(store: &Store) -> anyhow::Result<Vec<Self>> {
-        let mut runs = Vec::new();
-        for name in store.list_names(WITHDRAWALS)? {
-            // In this order, a run that has just finished is not taken for an interrupted one.
-            let lock = store.try_lock_record(WITHDRAWALS, &name)?;
-            if let Some(record) = store.load::<Record>(WITHDRAWALS, &name)? {
-                runs.push(Self { name, withdrawals: record.into(), lock });
-            }
-        }
-        Ok(runs)
+        let build_run = |LoadedRecord::<Record> { name, value, lock }| Self {
+            name: Some(name),
+            withdrawals: value.into(),
+            lock,
+        };
+        Ok(store.lock_records(WITHDRAWALS)?.into_iter().map(build_run).collect())
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -56,14 +60,14 @@ impl Run {
 
     pub fn force_exit(&mut self, store: &Store) -> anyhow::Result<()> {
         self.withdrawals.iter_mut().for_each(|pending| pending.is_forced = true);
-        match self.is_interrupted() {
-            true => store.save(WITHDRAWALS, &self.name, &self.withdrawals),
-            false => Ok(()),
+        match &self.name {
+            Some(name) if self.is_interrupted() => store.save(WITHDRAWALS, name, &self.withdrawals),
+            _ => Ok(()),
         }
     }
 
     pub fn remove(self, store: &Store) -> anyhow::Result<()> {
-        store.remove(WITHDRAWALS, &self.name)
+        self.name.map_or(Ok(()), |name| store.remove(WITHDRAWALS, &name))
     }
 }
 
@@ -81,11 +85,13 @@ pub fn list_withdrawals(store: &Store) -> anyhow::Result<Vec<PendingWithdrawal>>
 }
 
 /// Keeps those of `unpaid` that this directory neither follows nor has seen paid.
-pub fn select_untracked(
+pub fn select_untracked<T>(
     store: &Store,
-    mut unpaid: Vec<UnpaidWithdrawal>,
-) -> anyhow::Result<Vec<UnpaidWithdrawal>> {
+    mut unpaid: Vec<T>,
+    get_nonce: fn(&T) -> u64,
+) -> anyhow::Result<Vec<T>> {
     let nonces: HashSet<_> = list_withdrawals(store)?.iter().map(|it| it.nonce).collect();
-    unpaid.retain(|it| !nonces.contains(&it.nonce) && !has_payout_record(store, it.nonce));
+    unpaid
+        .retain(|it| !nonces.contains(&get_nonce(it)) && !has_payout_record(store, get_nonce(it)));
     Ok(unpaid)
 }

@@ -1,0 +1,273 @@
+//! Unfinished work that a lying node, another device or a later command interferes with.
+
+use axum::Router;
+use axum::routing::get;
+use serde_json::json;
+use tovana_base::{Congestion, Reorg};
+use tovana_client::api::server::Json;
+use tovana_client::api::{UnpaidWithdrawal, route};
+use tovana_client::{Client, Network, NodeEntry, PendingWithdrawal, Wallet};
+use tovana_harness::devnet::{Devnet, NodeId};
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_keys::{BaseKey, ToBitcoin as _};
+use tovana_protocol::base::TxOut;
+use tovana_protocol::{Amount, DepositPurpose, Role};
+
+use crate::support::Fixture;
+use crate::wallet_bridge::list_side_nodes;
+use crate::wallet_payments::write_payroll;
+use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient, start_devnet};
+
+const FEE: Amount = Amount(1_000);
+
+/// Opens the account of [`User::restore_funded`], with the base key of older wallets.
+fn open_wallet(devnet: &Devnet) -> Wallet {
+    let keys = devnet.config.get_accounts().derive_account_keys(0);
+    Wallet::new(Client::new(devnet.network.clone()).unwrap(), keys)
+}
+
+async fn request_coin(devnet: &Devnet, amount: u64) {
+    let coin = TxOut::to_key(open_wallet(devnet).get_base_key().get_output_key(), Amount(amount));
+    devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await.unwrap();
+    devnet.base_admin.mine_blocks(1).await.unwrap();
+}
+
+fn derive_payee(index: u8) -> bitcoin::Address {
+    let script = BaseKey::from_secret(&[index; 32]).build_script();
+    bitcoin::Address::from_script(&script, bitcoin::Network::Regtest).unwrap()
+}
+
+/// Returns the option that selects `network`.
+fn write_network(user: &User, network: &Network) -> String {
+    let path = user.directory.join("other-network.toml");
+    network.save(&path).unwrap();
+    format!("--network={}", path.display())
+}
+
+async fn start_server(router: Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(tovana_transport::serve_router(listener, router, Default::default()));
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn row_that_a_forced_exit_paid_is_not_withdrawn_again() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
+    user.run_wallet(&["exit", "7000", "--to", &payee]).await;
+    user.wait_for_balance("nonce", 1).await;
+    let file = user.write_file("file.csv", &format!("destination,amount\n{payee},7000\n"));
+    user.expect_error(&["withdraw", "--file", &file, "--from-nonce=0"], "forced exit").await;
+    user.expect_error(&["withdraw", "--file", &file], "forced exit").await;
+    user.run_wallet(&["withdraw", "--file", &file, "--from-nonce=1"]).await;
+
+    let file =
+        user.write_file("payroll.csv", &format!("recipient,amount\n{},5\n", derive_recipient(1)));
+    user.wait_for_balance("nonce", 2).await;
+    user.run_wallet(&["send", "--file", &file]).await;
+    user.wait_for_balance("balance", STARTING_BALANCE - 16_005).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
+    let destination = wallet.get_base_key().get_output_key();
+    let pending = wallet.prepare_withdrawal(destination, Amount(5_000), FEE).await.unwrap();
+    let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal: pending.withdrawal }];
+    let is_followed = std::sync::Arc::new(tokio::sync::Notify::new());
+    let notifier = is_followed.clone();
+    let router = Router::new()
+        .route(route::LIST_WITHDRAWALS.path, get(async || Json(unpaid)))
+        .route(route::GET_TOTALS.path, get(async move || notifier.notify_one()))
+        .fallback(async || axum::http::StatusCode::BAD_GATEWAY);
+    let mut network = devnet.network.clone();
+    let watcher = network.nodes.iter_mut().find(|node| node.role != Role::Operator).unwrap();
+    watcher.api_url = start_server(router).await;
+
+    let mut exit = user.start_command(&["exit", "--timeout=5s", &write_network(&user, &network)]);
+    tokio::time::timeout(TIMEOUT, is_followed.notified()).await.unwrap();
+    exit.child.kill().await.unwrap();
+    user.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
+    assert_eq!(user.run_wallet(&["balance"]).await["unfinished"], json!([]));
+
+    // Beside an honest watcher, the invention does not even delay the exit.
+    let honest = devnet.network.nodes.iter().find(|node| node.role != Role::Operator).unwrap();
+    network.nodes.push(NodeEntry { address: derive_recipient(2), ..honest.clone() });
+    let (watcher, address) =
+        (devnet.connect_node(NodeId::Watcher(0)).unwrap(), wallet.get_address());
+    let has_transfer =
+        async || Ok(watcher.call(&route::GET_ACCOUNT, &[&address], &()).await?.nonce == 1);
+    wait_until("the watcher has the transfer", TIMEOUT, has_transfer).await.unwrap();
+    let payout = user.run_wallet(&["exit", &write_network(&user, &network)]).await;
+    assert_eq!(payout["amount"], STARTING_BALANCE - 1 - FEE.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
+    let (destination, mut rows) = (wallet.get_base_key().get_output_key(), Vec::new());
+    for nonce in 0..3 {
+        let pending = wallet.prepare_withdrawal(destination, Amount(300_000), FEE).await.unwrap();
+        rows.push(PendingWithdrawal { nonce, ..pending });
+    }
+    user.write_record("withdrawals/0", json!(rows));
+
+    // Another device takes the first nonce, and most of the balance.
+    wallet.transfer(derive_recipient(1), Amount(900_000)).await.unwrap();
+    user.wait_for_balance("nonce", 1).await;
+    assert_eq!(user.run_wallet(&["withdraw", "5000"]).await["nonce"], 1);
+    user.expect_error(&["resume"], "insufficient_balance").await;
+    assert_eq!(user.run_wallet(&["balance"]).await["unfinished"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn base_payments_do_not_replace_each_other() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "user").await;
+    request_coin(&devnet, 90_000).await;
+    request_coin(&devnet, 80_000).await;
+
+    // The first payment was saved, and not broadcast.
+    let (first, second) = (derive_payee(1), derive_payee(2));
+    let output =
+        bitcoin::TxOut { value: Amount(7_000).to_bitcoin(), script_pubkey: first.script_pubkey() };
+    let transaction = open_wallet(&devnet).sign_base_payment(vec![output], FEE, &[]).await.unwrap();
+    user.write_record(
+        &format!("base-payments/{}", transaction.compute_txid()),
+        json!({ "address": first.to_string(), "amount": 7_000, "fee": FEE, "transaction": transaction }),
+    );
+    user.run_wallet(&["send-base", &second.to_string(), "7000"]).await;
+    user.run_wallet(&["send-base", &first.to_string(), "7000"]).await;
+    for payee in [first, second] {
+        assert_eq!(devnet.base.list_coins(&payee.script_pubkey()).await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn base_payment_that_a_reorg_drops_is_broadcast_again() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, admin) = (User::restore_funded(&devnet, "user").await, &devnet.base_admin);
+    request_coin(&devnet, 90_000).await;
+    request_coin(&devnet, 80_000).await;
+    admin.set_block_interval(None).await.unwrap();
+    let (address, script) = (derive_payee(1).to_string(), derive_payee(1).script_pubkey());
+    let mut command = user.start_command(&["send-base", &address, "7000"]);
+    let find_coin = async || Ok(devnet.base.list_coins(&script).await?.pop());
+    let coin = wait_for("the payment is broadcast", TIMEOUT, find_coin).await.unwrap();
+    admin.mine_blocks(1).await.unwrap();
+    let reorg = Reorg { depth: 1, dropped: vec![coin.outpoint.txid], ..Reorg::default() };
+    admin.reorganize(&reorg).await.unwrap();
+
+    // An equal payment is a new one while the first command runs.
+    let mut second = user.start_command(&["send-base", &address, "7000"]);
+    second.wait_for_event("quote").await;
+    admin.set_block_interval(devnet.config.block_interval).await.unwrap();
+    assert!(command.child.wait().await.unwrap().success());
+    assert!(second.child.wait().await.unwrap().success());
+    assert_eq!(devnet.base.list_coins(&script).await.unwrap().len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_wallet_deposits_a_whole_coin_of_its_older_address() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "user").await;
+    request_coin(&devnet, 90_000).await;
+    user.run_wallet(&["deposit", "89000", "--fee=1000"]).await;
+    user.wait_for_balance("balance", STARTING_BALANCE + 89_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_deposit_is_reported_once_or_else_cancelled() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
+    request_coin(&devnet, 90_000).await;
+    // The record does not say whether the deposit was broadcast.
+    let certify_deposit = async || {
+        let coins = wallet.list_coins().await.unwrap();
+        let deposit = wallet.certify_deposit(Amount(5_000), FEE, DepositPurpose::Balance, &coins);
+        let deposit = deposit.await.unwrap();
+        let name = format!("deposits/{}", deposit.response.certificates[0].vault.outpoint.txid);
+        (name, json!(deposit), coins[0].outpoint)
+    };
+    let (name, record, _) = certify_deposit().await;
+    let mut repeat_flags = Vec::new();
+    for _ in 0..2 {
+        user.write_record(&name, record.clone());
+        repeat_flags.push(user.run_wallet(&["resume"]).await["is_repeat"] == true);
+    }
+
+    let (name, record, input) = certify_deposit().await;
+    user.write_record(&name, record);
+    devnet.kill_nodes(&list_side_nodes(&devnet));
+    let lifetime = wallet.get_client().get_parameters().certificate_lifetime;
+    devnet.base_admin.mine_blocks(lifetime).await.unwrap();
+    user.expect_error(&["resume", "--timeout=1s"], "the deposit was not made").await;
+    let is_cancelled = devnet.base.get_spend(input).await.unwrap().is_some();
+    assert_eq!((repeat_flags, is_cancelled), (vec![false, true], true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_fee_never_exceeds_the_amount() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
+    request_coin(&devnet, 900_000).await;
+    let congestion = Congestion {
+        initial_fee_rate: 20_000,
+        fee_rate_increase_per_block: 0,
+        max_fee_rate: 20_000,
+    };
+    // The mempool is refilled only after each block, so a quote during mining could be low.
+    devnet.base_admin.set_block_interval(None).await.unwrap();
+    devnet.base_admin.set_congestion(Some(congestion)).await.unwrap();
+    devnet.base_admin.mine_blocks(1).await.unwrap();
+    for command in [&["send-base", &payee][..], &["deposit"], &["withdraw"]] {
+        user.expect_error(&[command, &["5000"]].concat(), "pass --fee").await;
+    }
+    let mut withdrawal = user.start_command(&["withdraw", "500000"]);
+    withdrawal.wait_for_event("quote").await;
+    devnet.base_admin.set_block_interval(devnet.config.block_interval).await.unwrap();
+    let output = tokio::time::timeout(TIMEOUT, withdrawal.child.wait_with_output()).await.unwrap();
+    let payout: serde_json::Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    let fee = payout["fee"].as_u64().unwrap();
+    assert!(fee > 20_000, "{fee}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_withdrawal_is_forced_while_no_node_answers() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
+    let destination = wallet.get_base_key().get_output_key();
+    let pending = wallet.prepare_withdrawal(destination, Amount(5_000), FEE).await.unwrap();
+    user.write_record("withdrawals/0", json!(pending));
+    request_coin(&devnet, 90_000).await;
+    devnet.kill_nodes(&list_side_nodes(&devnet));
+    user.kill_at_event(&["exit", "--timeout=1s"], "posted").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_payroll_without_a_name_is_finished_by_its_rows() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "user").await;
+    let file = write_payroll(&user, "may.csv", &[(1, 5), (2, 7)]);
+    let paused = [NodeId::Operator(0), NodeId::Operator(1)];
+    paused.iter().for_each(|&node| devnet.pause_node(node).unwrap());
+    user.expect_error(&["send", "--file", &file, "--timeout=5s"], "is unfinished").await;
+    paused.iter().for_each(|&node| devnet.resume_node(node).unwrap());
+    let sorted = write_payroll(&user, "may (1).csv", &[(2, 7), (1, 5)]);
+    user.run_wallet(&["send", "--file", &sorted]).await;
+    user.wait_for_balance("balance", STARTING_BALANCE - 12).await;
+    user.expect_error(&["send", "--file", &file], "again, pass --from-nonce 2").await;
+}

@@ -1,0 +1,73 @@
+//! Whether a signed withdrawal can still be paid, according to the watchers.
+
+use std::cmp;
+
+use tovana_protocol::BaseHeight;
+
+use super::{PendingWithdrawal, Wallet};
+use crate::api::{ErrorCode, WithdrawalState, route};
+use crate::poll::READ_TIMEOUT;
+use crate::{ClientError, NodeClient, NodeError};
+
+/// What a watcher's ledger says about a withdrawal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Validity {
+    /// An earlier nonce is unused.
+    Queued,
+    Executable,
+    Unfunded,
+    Superseded,
+    Pending,
+    Paid,
+    Refunded,
+}
+
+pub(super) struct ValidityReport {
+    /// Each has a base height that the watcher's ledger had imported.
+    pub answers: Vec<(Validity, BaseHeight)>,
+    /// Whether every watcher answered.
+    pub is_complete: bool,
+}
+
+impl ValidityReport {
+    pub fn is_unanimous(&self, expected: &[Validity]) -> bool {
+        let is_expected = |(validity, _): &(Validity, _)| expected.contains(validity);
+        !self.answers.is_empty() && self.answers.iter().all(is_expected)
+    }
+}
+
+impl Wallet {
+    /// Asks every watcher, because only one of them need be honest.
+    pub(super) async fn read_validity(
+        &self,
+        pending: &PendingWithdrawal,
+    ) -> Result<ValidityReport, ClientError> {
+        let (address, nonce) = (self.get_address(), pending.nonce);
+        let required = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
+        let ask = |node: NodeClient| async move {
+            // In this order, a withdrawal that executes in between is not taken for a failed one.
+            let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
+            let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
+            let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
+                Ok(status) => match status.state {
+                    WithdrawalState::Pending => Validity::Pending,
+                    WithdrawalState::Paid => Validity::Paid,
+                    WithdrawalState::Refunded => Validity::Refunded,
+                },
+                Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => {
+                    match account.nonce.cmp(&nonce) {
+                        cmp::Ordering::Less => Validity::Queued,
+                        cmp::Ordering::Equal if account.balance < required => Validity::Unfunded,
+                        cmp::Ordering::Equal => Validity::Executable,
+                        cmp::Ordering::Greater => Validity::Superseded,
+                    }
+                }
+                Err(error) => return Err(error),
+            };
+            Ok((validity, imported))
+        };
+        let watchers = self.client.restrict_to_watchers()?;
+        let answers = watchers.ask_all(READ_TIMEOUT, ask).await;
+        Ok(ValidityReport { is_complete: answers.len() == watchers.get_nodes().len(), answers })
+    }
+}

@@ -1,0 +1,86 @@
+//! A funded wallet on a real base ledger, with mock nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{Transaction, TxOut};
+use parking_lot::Mutex;
+use tovana_base::{AdminClient, BaseConfig, BaseNode, Congestion};
+use tovana_client::{Client, Network, NodeEntry, Wallet};
+use tovana_protocol::Role;
+
+use crate::mock::Behaviour::{self, Honest};
+use crate::mock::{Chain, derive_keys, start_network, start_node};
+
+pub const WATCHER: u8 = 4;
+
+pub struct Fixture {
+    pub client: Client,
+    pub wallet: Wallet,
+    pub chain: Arc<Mutex<Chain>>,
+    pub admin: AdminClient,
+    _base: BaseNode,
+}
+
+pub fn build_coin(owner: u8, amount: u64) -> TxOut {
+    let script_pubkey = derive_keys(owner).payout.build_script();
+    TxOut { value: bitcoin::Amount::from_sat(amount), script_pubkey }
+}
+
+impl Fixture {
+    pub async fn start() -> Self {
+        let coins = vec![build_coin(200, 1_000_000), build_coin(WATCHER, 1_000_000)];
+        let base = BaseNode::start(BaseConfig::for_test(coins)).await.unwrap();
+        let (client, chain) = start_network(&[Honest; 5]).await;
+        let network = Network { base_url: base.get_url(), ..client.get_network().clone() };
+        let client = Client::new(network).unwrap().with_timeout(Duration::from_secs(2));
+        let wallet = Wallet::new(client.clone(), derive_keys(200));
+        Self { client, wallet, chain, admin: base.get_admin(), _base: base }
+    }
+
+    pub async fn confirm_transaction(&self, transaction: &Transaction) {
+        self.client.broadcast_transaction(transaction).await.unwrap();
+        self.admin.mine_blocks(1).await.unwrap();
+    }
+
+    pub async fn set_fee_rate(&self, rate: u64) {
+        let congestion = Congestion {
+            initial_fee_rate: rate,
+            fee_rate_increase_per_block: 0,
+            max_fee_rate: rate,
+        };
+        self.admin.set_congestion(Some(congestion)).await.unwrap();
+        self.admin.mine_blocks(1).await.unwrap();
+    }
+
+    /// Mines one block at a time until `future` completes.
+    pub async fn mine_until<T>(&self, future: impl Future<Output = T>) -> T {
+        let mine_blocks = async {
+            for _ in 0..300 {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                self.admin.mine_blocks(1).await.unwrap();
+            }
+        };
+        tokio::select! {
+            output = future => output,
+            () = mine_blocks => panic!("the wallet made no progress in 300 blocks"),
+        }
+    }
+
+    /// Starts a watcher that the genesis lacks, and lists it in the wallet's network file.
+    pub async fn add_watcher(&mut self, index: u8, behaviour: Behaviour) {
+        let mut network = self.client.get_network().clone();
+        network.nodes.push(NodeEntry {
+            address: derive_keys(index).get_address(),
+            role: Role::CosigningWatcher,
+            api_url: start_node(&self.chain, behaviour).await,
+            p2p_address: None,
+        });
+        self.restart_wallet(network);
+    }
+
+    pub fn restart_wallet(&mut self, network: Network) {
+        self.client = Client::new(network).unwrap().with_timeout(self.client.get_timeout());
+        self.wallet = Wallet::new(self.client.clone(), self.wallet.get_keys().clone());
+    }
+}

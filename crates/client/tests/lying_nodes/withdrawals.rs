@@ -1,0 +1,201 @@
+//! Forced exits on a real base ledger. No mock node relays, so the wallet posts with its own coins.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::Uri;
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::task::JoinHandle;
+use tovana_base::Reorg;
+use tovana_client::api::ErrorCode;
+use tovana_client::{ClientError, Network, PendingWithdrawal, Wallet, WithdrawalProgress};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_protocol::base::Txid;
+use tovana_protocol::*;
+use tovana_transport::serve_router;
+
+use crate::fixture::{Fixture, WATCHER};
+use crate::mock::Behaviour::{Honest, MisreportsBridge, Unavailable};
+use crate::mock::derive_keys;
+
+const SECOND_WATCHER: u8 = 50;
+
+struct RunningExits {
+    task: JoinHandle<Vec<Result<Txid, ClientError>>>,
+    progress: UnboundedReceiver<(u64, WithdrawalProgress)>,
+}
+
+impl Fixture {
+    /// The watcher's coin stands in for each connector.
+    async fn start_exits(&self, exit_count: u64) -> RunningExits {
+        let key = derive_keys(WATCHER).payout.get_output_key();
+        let outpoint = self.client.list_coins(key).await.unwrap()[0].outpoint.to_protocol();
+        let withdrawal = Withdrawal {
+            destination: key,
+            amount: Amount(100),
+            fee: Amount(100),
+            connector: Connector { outpoint, key, amount: Amount::ZERO },
+            connector_deadline: self.get_deadline(),
+            connector_signature: Signature([0; 64]),
+        };
+        let build_exit = |nonce| PendingWithdrawal {
+            nonce,
+            withdrawal: withdrawal.clone(),
+            signed_height: BaseHeight(0),
+            is_forced: true,
+            is_watch_only: false,
+        };
+        let (wallet, exits) =
+            (self.wallet.clone(), Vec::from_iter((0..exit_count).map(build_exit)));
+        let (sender, progress) = unbounded_channel();
+        let report = move |nonce, progress| drop(sender.send((nonce, progress)));
+        let task = tokio::spawn(async move { wallet.complete_withdrawals(&exits, report).await });
+        RunningExits { task, progress }
+    }
+
+    fn get_deadline(&self) -> BaseHeight {
+        BaseHeight(2 * self.client.get_parameters().inclusion_timeout)
+    }
+
+    /// Returns the nonce and the block of the next exit whose post is final.
+    async fn mine_until_posted(&self, exits: &mut RunningExits) -> (u64, BaseHeight) {
+        loop {
+            let event = self.mine_until(exits.progress.recv()).await;
+            if let (nonce, WithdrawalProgress::Posted { txid }) =
+                event.expect("the exit is still running")
+            {
+                let height =
+                    self.client.get_base_client().get_confirmation_height(txid.to_bitcoin());
+                return (nonce, height.await.unwrap().unwrap());
+            }
+        }
+    }
+
+    /// The mock ledger executes no posted operation.
+    async fn import_blocks(&self) {
+        let tip = self.client.get_base_tip().await.unwrap();
+        self.chain.lock().imported_height = tip;
+    }
+}
+
+#[tokio::test]
+async fn lying_watcher_cannot_end_an_exit_although_the_honest_one_misses_a_request() {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
+    fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
+    let mut exits = fixture.start_exits(1).await;
+    fixture.mine_until_posted(&mut exits).await;
+
+    // Each post fails, and the honest watcher's answer has it repeated.
+    fixture.chain.lock().behaviours[usize::from(WATCHER)] = Honest;
+    for _ in 0..4 {
+        fixture.import_blocks().await;
+        let (_, height) = fixture.mine_until_posted(&mut exits).await;
+        assert!(height > fixture.chain.lock().imported_height);
+    }
+}
+
+#[tokio::test]
+async fn refund_is_reported_although_a_watcher_is_gone() {
+    let mut fixture = Fixture::start().await;
+    fixture.chain.lock().behaviours.fill(MisreportsBridge);
+    fixture.add_watcher(SECOND_WATCHER, Unavailable).await;
+    let results = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
+    assert!(matches!(results[..], [Err(ClientError::Refunded { nonce: 0 })]), "{results:?}");
+}
+
+#[tokio::test]
+async fn exits_are_posted_in_order_of_nonce() {
+    let fixture = Fixture::start().await;
+    let (mut exits, mut heights) = (fixture.start_exits(3).await, [BaseHeight(0); 3]);
+    for _ in 0..heights.len() {
+        let (nonce, height) = fixture.mine_until_posted(&mut exits).await;
+        heights[nonce as usize] = height;
+    }
+    assert!(heights.is_sorted_by(|earlier, later| earlier < later), "{heights:?}");
+}
+
+#[tokio::test]
+async fn running_exit_ends_at_its_deadline() {
+    let fixture = Fixture::start().await;
+    let mut exits = fixture.start_exits(1).await;
+    fixture.mine_until_posted(&mut exits).await;
+    fixture.admin.mine_blocks(fixture.get_deadline().0).await.unwrap();
+    fixture.import_blocks().await;
+    let error = fixture.mine_until(exits.task).await.unwrap().remove(0).unwrap_err();
+    assert!(error.to_string().contains("expired unexecuted"), "{error}");
+}
+
+#[tokio::test]
+async fn exit_after_an_unfunded_one_ends_without_a_refusal() {
+    let fixture = Fixture::start().await;
+    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(1), 0));
+    let mut exits = fixture.start_exits(2).await;
+    fixture.mine_until_posted(&mut exits).await;
+    fixture.import_blocks().await;
+    let results = fixture.mine_until(exits.task).await.unwrap().into_iter();
+    let codes: Vec<_> = results.map(|result| result.unwrap_err().get_code()).collect();
+    assert_eq!(codes, [Some(ErrorCode::InsufficientBalance), None]);
+}
+
+#[tokio::test]
+async fn reorg_between_two_reads_does_not_make_a_payout_final() {
+    let mut fixture = Fixture::start().await;
+    let payer = Wallet::new(fixture.client.clone(), derive_keys(WATCHER));
+    let payout = payer.sign_base_payment(Vec::new(), Amount(100), &[]).await.unwrap();
+
+    // The proxy delays the reply that shows the Payout confirmed until a longer chain lacks it.
+    let network = fixture.client.get_network().clone();
+    let reorg = Reorg { depth: 1, dropped: vec![payout.compute_txid()], ..Reorg::default() };
+    let (reorg, admin) = (Arc::new(Mutex::new(Some(reorg))), fixture.admin.clone());
+    let (http, target) =
+        (reqwest::Client::builder().no_proxy().build().unwrap(), network.base_url.clone());
+    let forward_request = move |uri: Uri| async move {
+        let response = http.get(format!("{target}{}", uri.path())).send().await.unwrap();
+        let (status, body) = (response.status(), response.text().await.unwrap());
+        let reorg = reorg
+            .lock()
+            .take_if(|_| uri.path().contains("outspend") && body.contains(r#""confirmed":true"#));
+        if let Some(reorg) = reorg {
+            admin.reorganize(&reorg).await.unwrap();
+            admin.mine_blocks(6).await.unwrap();
+        }
+        (status, body)
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let base_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(serve_router(
+        listener,
+        Router::new().fallback(forward_request),
+        Default::default(),
+    ));
+    fixture.restart_wallet(Network { base_url, ..network });
+
+    let mut exits = fixture.start_exits(1).await;
+    payer.get_client().broadcast_transaction(&payout).await.unwrap();
+    fixture.admin.mine_blocks(1).await.unwrap();
+    loop {
+        let (_, event) = exits.progress.recv().await.unwrap();
+        if let WithdrawalProgress::Paid { confirmation_count: count @ 1.., .. } = event {
+            break assert_eq!(count, 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn quoted_fees_of_a_payout_cover_its_base_fee() {
+    let fixture = Fixture::start().await;
+    let quote_fee = async |count| fixture.client.quote_withdrawal_fee(count).await.unwrap();
+    assert_eq!(quote_fee(1).await, fixture.client.get_parameters().min_withdrawal_fee);
+    fixture.set_fee_rate(40_000).await;
+    let expected = fixture.client.quote_base_fee().await.unwrap().0 * 3 / 2;
+    assert!(expected > 40_000);
+    for (withdrawal_count, share_count) in [(1, 1), (3, 3), (4_096, 8)] {
+        let total = quote_fee(withdrawal_count).await.0 * share_count;
+        assert!(
+            (expected..expected + share_count).contains(&total),
+            "{withdrawal_count} withdrawals pay {total}"
+        );
+    }
+}
