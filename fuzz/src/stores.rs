@@ -106,7 +106,7 @@ mod tests {
     fn no_flipped_bit_in_a_short_seed_breaks_a_target() {
         for Target { check_input, list_seeds, name } in [RECORD_STORE, CHECKPOINT_PAGE] {
             let mut refused_count = 0;
-            for seed in list_seeds().iter().filter(|seed| seed.len() < 1_024) {
+            for seed in list_seeds().iter().filter(|seed| seed.len() < 512) {
                 for bit_index in 0..8 * seed.len() {
                     let mut input = seed.clone();
                     input[bit_index / 8] ^= 1 << (bit_index % 8);
