@@ -185,11 +185,6 @@ impl Broadcaster {
         self.call_driver(Request::Status).await
     }
 
-    /// Returns what one more transaction can pay out, after every post that was already made.
-    pub async fn fetch_liquidity(&self) -> Amount {
-        self.fetch_status().await.liquidity
-    }
-
     async fn call_driver<T>(&self, build_request: impl FnOnce(oneshot::Sender<T>) -> Request) -> T {
         let (sender, receiver) = oneshot::channel();
         self.send_request(build_request(sender));

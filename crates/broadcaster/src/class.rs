@@ -12,7 +12,7 @@ pub enum Class {
     Move,
     /// Rejects and the nodes of their trees.
     Reject,
-    /// Payouts.
+    /// Payouts, and the proofs, Redeems and Repays that they need.
     Exit,
     /// Everything else.
     Routine,

@@ -12,6 +12,8 @@ use crate::class::ByClass;
 
 /// The reserve covers what is pending at this multiple of the current fee rate.
 const RESERVE_FACTOR: u64 = 4;
+/// After a round of 64 Payouts, the routine allowance must still cover a Claim and its fee child.
+const REPAYMENT_SLOT_COUNT: u64 = 512;
 
 pub(super) fn sum_outputs<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u64 {
     sum_amounts(outputs.into_iter().map(|output| output.value)).to_sat()
@@ -30,6 +32,8 @@ pub(super) struct Budget {
     /// The part of `min_reserve` that is enforced. A node that never had it must still pay fees.
     fixed_reserve: u64,
     pending_reserves: ByClass<u64>,
+    /// Not paid out, because it pays for the transactions that bring the capital back.
+    repayment_reserve: u64,
 }
 
 impl FeeMachine {
@@ -69,6 +73,8 @@ impl FeeMachine {
                 total if total < self.min_reserve => total / 2,
                 _ => self.min_reserve,
             },
+            repayment_reserve: (self.market.get_median_rate().saturating_mul(REPAYMENT_SLOT_COUNT))
+                .max(self.min_reserve / 4),
             pending_reserves: ByClass::from_fn(|class| {
                 self.count_pending_slots(class).saturating_mul(slot_reserve)
             }),
@@ -102,14 +108,13 @@ impl Budget {
         self.get_balance().saturating_sub(reserve)
     }
 
-    /// Returns the highest rate for `slot_count` slots of `class`. Each class leaves most of its
-    /// share for later blocks.
-    pub fn compute_ceiling(&self, class: Class, slot_count: u64) -> u64 {
+    /// Returns the fees that `class` may offer for one block. It leaves most of its share for later.
+    pub fn compute_block_allowance(&self, class: Class) -> u64 {
         let divisor = match class {
             Class::Move | Class::Reject | Class::Exit => 2,
             Class::Routine => 64,
         };
-        self.get_share(class).saturating_add(self.offered_fees[class]) / divisor / slot_count.max(1)
+        self.get_share(class).saturating_add(self.offered_fees[class]) / divisor
     }
 
     pub fn get_fundable_value(&self) -> u64 {
@@ -120,10 +125,8 @@ impl Budget {
         self.min_reserve.saturating_add(self.pending_reserves.sum_through(Class::Routine))
     }
 
-    /// It leaves a quarter of the minimum reserve on top, for the fees of the Claims that bring the
-    /// capital back.
     pub fn compute_liquidity(&self) -> u64 {
-        let kept = self.compute_required_reserve().saturating_add(self.min_reserve / 4);
+        let kept = self.compute_required_reserve().saturating_add(self.repayment_reserve);
         let fees = self.offered_fees.sum_through(Class::Routine);
         [kept, fees, self.pending_value].into_iter().fold(self.spendable, u64::saturating_sub)
     }

@@ -109,25 +109,32 @@ impl FeeMachine {
     }
 
     fn renew_bids(&mut self) {
+        let count_job_slots = |id: &JobId| if matches!(id, JobId::Broadcast(_)) { 2 } else { 1 };
         let mut slot_counts = ByClass::<u64>::default();
         for Ready { id, terms } in &self.ready {
-            slot_counts[terms.class] += if matches!(id, JobId::Broadcast(_)) { 2 } else { 1 };
+            slot_counts[terms.class] += count_job_slots(id);
         }
         let backlogs = ByClass::from_fn(|class| self.count_pending_slots(class));
         // Every Reject is needed, so the first ones must leave enough for the last.
         slot_counts[Class::Reject] = slot_counts[Class::Reject].max(backlogs[Class::Reject]);
         let budget = self.compute_budget();
+        let mut remaining_fees = ByClass::from_fn(|class| budget.compute_block_allowance(class));
         for Ready { id, terms } in &self.ready {
-            if let Some(job) = self.queue.get_job_mut(*id)
-                && job.bid.height != Some(self.tip)
-            {
+            let Some(job) = self.queue.get_job_mut(*id) else { continue };
+            if job.bid.height != Some(self.tip) {
                 let urgent_blocks = URGENT_BLOCKS + backlogs[terms.class] / MIN_SLOTS_PER_BLOCK;
                 let is_urgent = (terms.deadline).is_some_and(|deadline| {
                     u64::from(deadline.count_blocks_since(self.tip)) <= urgent_blocks
                 });
-                let ceiling = budget.compute_ceiling(terms.class, slot_counts[terms.class]);
+                let ceiling = match terms.class.is_dispute() {
+                    true => budget.compute_block_allowance(terms.class) / slot_counts[terms.class],
+                    // Equal parts could all be below the market, and then none would ever confirm.
+                    false => remaining_fees[terms.class] / count_job_slots(id),
+                };
                 job.bid.renew(terms, &self.market, self.tip, is_urgent, ceiling);
             }
+            let fee = job.bid.rate.unwrap_or(0).saturating_mul(count_job_slots(id));
+            remaining_fees[terms.class] = remaining_fees[terms.class].saturating_sub(fee);
         }
     }
 

@@ -206,6 +206,10 @@ impl Scanner<'_> {
                 _ => Readiness::Waiting(self.tip.next()),
             });
         }
+        // A Repay cannot share a block with its Claim, so it does not raise the Claim's class.
+        if delay_blocks > 0 && !descendant.class.is_dispute() {
+            return Ok(Readiness::Waiting(self.tip.add_blocks(delay_blocks)));
+        }
         Ok(match self.visit_job(JobId::Broadcast(parent_txid), descendant, depth + 1) {
             Readiness::Ready if delay_blocks > 0 => Readiness::Waiting(self.tip.next()),
             Readiness::Finished(Outcome::Finalized(_)) => Readiness::Waiting(self.tip),

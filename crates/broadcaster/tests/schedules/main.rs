@@ -6,6 +6,7 @@ mod chain;
 mod checker;
 mod coins;
 mod node;
+mod repayment;
 mod reports;
 mod world;
 

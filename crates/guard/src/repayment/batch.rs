@@ -45,7 +45,8 @@ impl<'a> ClaimBatch<'a> {
         let claim_timeout = guard.genesis.parameters.claim_timeout;
         let repay =
             sign_repay(vault, member, claim_timeout, &signature, &key).with_context(describe)?;
-        self.broadcasts.push(wrap_repay(repay.clone()));
+        // Above the Claims, so that they cannot use up the fees that bring the capital back.
+        self.broadcasts.push(wrap_repay(Class::Exit, repay.clone()));
         Ok(Some(repay))
     }
 
@@ -54,6 +55,6 @@ impl<'a> ClaimBatch<'a> {
     }
 }
 
-pub(super) fn wrap_repay(repay: Transaction) -> Broadcast {
-    Broadcast::new(Class::Routine, repay).with_open_anchor(repay::ANCHOR_VOUT)
+pub(super) fn wrap_repay(class: Class, repay: Transaction) -> Broadcast {
+    Broadcast::new(class, repay).with_open_anchor(repay::ANCHOR_VOUT)
 }

@@ -3,12 +3,12 @@
 //! Only the settled ledger counts: a Claim against any other is false, and forfeits the stake.
 //! The broadcaster gets the Claim and its Repay together, and holds the Repay until `claim_timeout`.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 
 use anyhow::ensure;
 use tokio::task::block_in_place;
 use tovana_ledger::Queries;
-use tovana_protocol::{Member, Vault};
+use tovana_protocol::{Address, BaseHeight, Member, Vault, VaultIndex};
 
 use super::AssignedVaults;
 use super::batch::ClaimBatch;
@@ -20,28 +20,53 @@ pub(super) async fn claim_vaults(guard: Guard) -> anyhow::Result<()> {
     let (mut views, address) = (guard.settlement.watch_view(), guard.keys.get_address());
     // A restart repeats the submissions, which are idempotent.
     let (mut assigned, mut unclaimed) = (AssignedVaults::new(address), Vec::<Vault>::new());
+    let parameters = &guard.genesis.parameters;
+    let max_delay_blocks = parameters.claim_timeout + parameters.availability_window;
+    let mut due_heights = VecDeque::new();
     loop {
+        guard.base.wait_until_synced().await;
         let view = views.borrow_and_update().clone();
         block_in_place(|| {
-            unclaimed.retain(|vault| {
-                let record = view.ledger.get_vault(vault.index);
-                record.is_some_and(|record| record.status.get_assignee() == Some(address))
-            });
+            unclaimed.retain(|vault| is_assigned(&view.ledger, address, vault.index));
             unclaimed.extend(assigned.update(&view.ledger, view.progress));
         });
         if let Some(record) = view.ledger.get_member(&address).filter(|_| !unclaimed.is_empty()) {
             let repays = submit_claims(&guard, &record.member, &unclaimed).await?;
             let claimed: HashSet<_> = repays.iter().map(|repay| repay.vault_index).collect();
             unclaimed.retain(|vault| !claimed.contains(&vault.index));
+            let due_height = guard.base.get_tip_height().add_blocks(max_delay_blocks);
+            due_heights.extend(repays.iter().map(|repay| (repay.vault_index, due_height)));
             if !repays.is_empty() {
                 tracing::info!(count = repays.len(), "claiming vaults");
                 tokio::spawn(share_repays(guard.clone(), repays));
             }
         }
+        let result =
+            check_all_claimed(&unclaimed).and(check_delay(&mut due_heights, &view.ledger, address));
         drop(view);
-        guard.health.report(Duty::Repayment, check_all_claimed(&unclaimed));
+        guard.health.report(Duty::Repayment, result);
         views.changed().await?;
     }
+}
+
+fn is_assigned(ledger: &impl Queries, claimant: Address, index: VaultIndex) -> bool {
+    ledger.get_vault(index).is_some_and(|record| record.status.get_assignee() == Some(claimant))
+}
+
+/// `due_heights` has the claimed vaults, oldest first. The repaid ones are removed from its front.
+fn check_delay(
+    due_heights: &mut VecDeque<(VaultIndex, BaseHeight)>,
+    ledger: &impl Queries,
+    claimant: Address,
+) -> anyhow::Result<()> {
+    while due_heights.pop_front_if(|(index, _)| !is_assigned(ledger, claimant, *index)).is_some() {}
+    let Some((index, due_height)) = due_heights.front() else { return Ok(()) };
+    ensure!(
+        ledger.get_imported_height() <= *due_height,
+        "vault {index} was to be repaid by height {due_height}; \
+         send coins for the base fees to the node's payout address"
+    );
+    Ok(())
 }
 
 fn check_all_claimed(unclaimed: &[Vault]) -> anyhow::Result<()> {
@@ -69,4 +94,31 @@ async fn submit_claims(
     })?;
     guard.broadcaster.submit(batch.into_broadcasts()).await;
     Ok(repays)
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Action, Amount};
+
+    use super::*;
+
+    #[test]
+    fn overdue_repay_is_reported_until_it_is_imported() {
+        let (mut network, claimant) = (TestNetwork::start(), Actor::Watcher(0));
+        let vault = network.deposit(claimant, Amount(1));
+        network
+            .execute_action(claimant, Action::Redeem { vault_indexes: vec![vault.index] })
+            .unwrap();
+        let mut due_heights = VecDeque::from([(vault.index, network.get_height())]);
+        let mut is_overdue = |network: &TestNetwork| {
+            check_delay(&mut due_heights, &network.state, claimant.get_address()).is_err()
+        };
+        assert!(!is_overdue(&network));
+        network.settle_log();
+        network.mine_block(vec![network.build_claim(claimant, vault.index)]);
+        assert!(is_overdue(&network));
+        network.mine_block(vec![network.build_repay(claimant, &vault)]);
+        assert!(!is_overdue(&network));
+    }
 }

@@ -31,8 +31,10 @@ pub(super) async fn redeem_vaults(guard: Guard) -> anyhow::Result<()> {
         });
         drop(view);
         if !operations.is_empty() {
-            let mut post =
-                guard.broadcaster.post(Post::from_tag(Class::Exit, &Tag::Operations(operations)));
+            // The deadline puts it ahead of a backlog of Repays.
+            let deadline = next_height.add_blocks(guard.genesis.parameters.availability_window);
+            let post = Post::from_tag(Class::Exit, &Tag::Operations(operations));
+            let mut post = guard.broadcaster.post(post.with_deadline(deadline));
             redeemer.record_post(post.wait_for_finality().await?.position.height);
         }
         guard.settlement.wait_for_height(next_height).await;

@@ -11,6 +11,7 @@ use bitcoin::consensus::{deserialize, serialize};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tovana_bridge::compute_claim_txid;
+use tovana_broadcaster::Class;
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
 use tovana_protocol::base::{OutPoint, TxOut};
@@ -153,7 +154,7 @@ pub(super) async fn broadcast_overdue_repays(guard: Guard) -> anyhow::Result<()>
             } else if claim_age >= Some(parameters.claim_timeout + grace_blocks)
                 && settled.get_claim_verdict(&claim_root, vault_index) == Some(true)
             {
-                overdue.push(wrap_repay(repay));
+                overdue.push(wrap_repay(Class::Routine, repay));
             }
         }
         drop(settled);
