@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use tovana_base::Congestion;
 use tovana_chain::ToBitcoin;
 use tovana_client::Wallet;
 use tovana_client::api::{WithdrawalState, route};
+use tovana_guard::health::Duty;
 use tovana_harness::devnet::NodeId;
 use tovana_harness::misbehaviour::forged_checkpoint::{ForgeCheckpoint, ReadSettledLedger};
 use tovana_harness::scenarios::build_short_parameters;
@@ -16,6 +18,7 @@ use tovana_protocol::{Action, Amount, Operation, Segment, SignedAction, Vault, e
 
 use crate::payout_network::{AMOUNT, Network};
 use crate::support::Fixture;
+use crate::watcher_disk_loss::wait_for_watcher_status;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 const FORGER: NodeId = NodeId::Operator(0);
@@ -145,6 +148,30 @@ async fn operators_post_heartbeats_while_there_is_no_quorum() -> Result<()> {
                 );
             }
             Ok(silent.is_empty())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lease_renewal_that_cannot_confirm_is_reported_until_one_does() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Network::start(fixture.options.build_devnet_config()).await?.devnet;
+    // The watcher cannot afford this fee rate.
+    let fee_rate = 100_000_000_000;
+    let congestion = Congestion {
+        initial_fee_rate: fee_rate,
+        fee_rate_increase_per_block: 0,
+        max_fee_rate: fee_rate,
+    };
+    for congestion in [Some(congestion), None] {
+        let is_expected = congestion.is_some();
+        devnet.base_admin.set_congestion(congestion).await?;
+        wait_until("the lease duty follows the congestion", TIMEOUT, async || {
+            devnet.base_admin.mine_blocks(1).await?;
+            let status = wait_for_watcher_status(&devnet, "the watcher answers", |_| true).await?;
+            Ok(status.failing_duties.contains_key(&Duty::Lease) == is_expected)
         })
         .await?;
     }

@@ -9,11 +9,14 @@
 //! An operator also fronts what its replica offers, up to a cap.
 
 mod connector;
+#[cfg(test)]
+mod mass_exit;
 mod offers;
 mod pacer;
 mod payer;
 mod proofs;
 mod service;
+mod spends;
 mod tracker;
 mod transaction;
 mod turns;

@@ -9,7 +9,7 @@ use tovana_broadcaster::{Class, Post};
 use tovana_chain::StoreError;
 use tovana_ledger::{MAX_PROOFS_PER_HEIGHT, PendingWithdrawal, Queries, Rules, WithdrawalId};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, Operation, encode};
+use tovana_protocol::{Address, BaseHeight, Operation, Parameters, Role, Withdrawal, encode};
 
 use super::{ConnectorCheck, ConnectorState, WithdrawalTracker, get_last_payable_height};
 use crate::Guard;
@@ -22,6 +22,13 @@ struct ProofState {
     connector: ConnectorCheck,
     /// The block that holds this node's last proof.
     posted_height: BaseHeight,
+}
+
+/// Decides which proofs a watcher posts. It does no I/O.
+pub(super) struct ProofPlanner {
+    address: Address,
+    parameters: Parameters,
+    tracker: WithdrawalTracker<ProofState>,
 }
 
 /// Returns the proof that would change `pending`, which is from a ledger at `imported_height`, if
@@ -45,12 +52,18 @@ pub fn build_proof(
 }
 
 pub(super) async fn post_proofs(guard: Guard) -> anyhow::Result<()> {
-    let mut tracker = WithdrawalTracker::default();
+    let mut planner = ProofPlanner::new(guard.keys.get_address(), guard.genesis.parameters.clone());
     loop {
         guard.base.wait_until_synced().await;
-        guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
+        let finalized_height = guard.base.get_finalized_height();
+        let view = guard.settlement.wait_for_height(finalized_height).await;
         let tip = guard.base.get_tip_height();
-        let proofs = block_in_place(|| collect_proofs(&guard, &mut tracker, tip))?;
+        let proofs = block_in_place(|| {
+            planner.collect_proofs(&view.ledger, tip, finalized_height, |check, withdrawal| {
+                check.read_state(&guard.base, withdrawal)
+            })
+        })?;
+        drop(view);
         let deadline = tip.add_blocks(guard.genesis.parameters.fronting_timeout);
         // All proofs have the same estimated cost.
         let operations = proofs.iter().map(|(_, proof)| proof);
@@ -66,38 +79,57 @@ pub(super) async fn post_proofs(guard: Guard) -> anyhow::Result<()> {
         for (chunk, mut handle) in posts.collect::<Vec<_>>() {
             let posted_height = handle.wait_for_confirmation().await?.position.height;
             handle.detach();
-            for (id, _) in chunk {
-                tracker.get_state(*id).expect("it was just visited").posted_height = posted_height;
-            }
+            chunk.iter().for_each(|(id, _)| planner.record_post(*id, posted_height));
         }
         guard.base.wait_for_tip(tip.next()).await;
     }
 }
 
-fn collect_proofs(
-    guard: &Guard,
-    tracker: &mut WithdrawalTracker<ProofState>,
-    tip: BaseHeight,
-) -> Result<Vec<(WithdrawalId, Operation)>, StoreError> {
-    let (ledger, parameters) = (&guard.settlement.get_view().ledger, &guard.genesis.parameters);
-    if !ledger.get_member(&guard.keys.get_address()).is_some_and(|record| record.has_seat()) {
-        return Ok(Vec::new());
+impl ProofPlanner {
+    pub fn new(address: Address, parameters: Parameters) -> Self {
+        Self { address, parameters, tracker: WithdrawalTracker::default() }
     }
-    // Most are paid at once, or their proof is in one of the next checkpoints.
-    let due_height = tip.add_blocks(3 * parameters.fronting_timeout);
-    tracker.add_new_withdrawals(ledger, |pending| {
-        get_last_payable_height(pending, parameters).next().min(due_height)
-    });
-    let (imported, finalized) = (ledger.get_imported_height(), guard.base.get_finalized_height());
-    let mut proofs = Vec::new();
-    while proofs.len() < MAX_PROOFS_PER_BLOCK
-        && let Some((pending, state)) = tracker.visit_next(ledger, tip)
-    {
-        if state.posted_height <= imported {
-            let connector = state.connector.read_state(&guard.base, &pending.withdrawal)?;
-            let proof = build_proof(&pending, connector, imported, finalized);
-            proofs.extend(proof.map(|proof| (pending.id, proof)));
+
+    /// Returns the proofs for the block after `tip`.
+    pub fn collect_proofs(
+        &mut self,
+        ledger: &impl Queries,
+        tip: BaseHeight,
+        finalized_height: BaseHeight,
+        read_connector: impl Fn(&mut ConnectorCheck, &Withdrawal) -> Result<ConnectorState, StoreError>,
+    ) -> Result<Vec<(WithdrawalId, Operation)>, StoreError> {
+        let Self { address, parameters, tracker } = self;
+        let mut watchers: Vec<_> = (ledger.list_members())
+            .filter(|record| record.has_seat() && record.member.role == Role::CosigningWatcher)
+            .map(|record| record.member.address)
+            .collect();
+        watchers.sort();
+        let Ok(own_index) = watchers.binary_search(address) else { return Ok(Vec::new()) };
+        // Most are paid at once, or their proof is in one of the next checkpoints.
+        let due_height = tip.add_blocks(3 * parameters.fronting_timeout);
+        tracker.add_new_withdrawals(ledger, |pending| {
+            // Copies count toward the ledger's limit, so each watcher starts with its own share.
+            let turn = ((pending.sequence + own_index as u64) % watchers.len() as u64) as u32;
+            let expiring_height = get_last_payable_height(pending, parameters).next();
+            expiring_height.min(due_height).add_blocks(turn * parameters.fronting_timeout)
+        });
+        let (imported_height, mut proofs) = (ledger.get_imported_height(), Vec::new());
+        while proofs.len() < MAX_PROOFS_PER_BLOCK
+            && let Some((pending, state)) = tracker.visit_next(ledger, tip)
+        {
+            if state.posted_height <= imported_height {
+                let connector = read_connector(&mut state.connector, &pending.withdrawal)?;
+                let proof = build_proof(&pending, connector, imported_height, finalized_height);
+                proofs.extend(proof.map(|proof| (pending.id, proof)));
+            }
+        }
+        Ok(proofs)
+    }
+
+    /// The proof is not built again until the ledger has imported `height`.
+    pub fn record_post(&mut self, id: WithdrawalId, height: BaseHeight) {
+        if let Some(state) = self.tracker.get_state(id) {
+            state.posted_height = height;
         }
     }
-    Ok(proofs)
 }

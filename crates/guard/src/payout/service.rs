@@ -3,30 +3,28 @@
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::block_in_place;
 use tovana_broadcaster::PostHandle;
 use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
 use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries};
-use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Amount, BaseHeight};
 use tovana_storage::Table;
 
 use super::offers::Call;
 use super::payer::{
-    Liquidity, MAX_PAYOUT_LENGTH, Payer, Payout, PayoutId, PayoutProgress, Selection, Source, Spend,
+    Liquidity, MAX_PAYOUT_LENGTH, Payer, Payout, PayoutId, PayoutProgress, Selection, Source,
 };
+use super::spends::fetch_spends;
 use super::{
     ConnectorCheck, ConnectorState, FrontingOffer, Pacer, WithdrawalTracker, build_payout,
     compute_turn,
 };
 use crate::health::Duty;
-use crate::repayment::AssignedVaults;
+use crate::repayment::{IncomingRepayments, build_criteria};
 use crate::settlement::SettledView;
 use crate::{Guard, NodeKind, Service};
 
-const MAX_CONCURRENT_LOOKUPS: usize = 32;
 /// Lets the oldest withdrawals of a backlog be paid before all signatures are checked.
 const MAX_VISITS_PER_ROUND: usize = 16_384;
 
@@ -36,7 +34,9 @@ struct Driver {
     guard: Guard,
     payer: Payer,
     tracker: WithdrawalTracker<ConnectorCheck>,
-    assigned_vaults: AssignedVaults,
+    incoming: IncomingRepayments,
+    /// The value of [`UNSETTLED_PAYOUTS`].
+    stored_payouts: Vec<(BaseHeight, Amount)>,
     handles: HashMap<PayoutId, PostHandle>,
     /// The last final block whose spends the payer has seen.
     scanned_height: BaseHeight,
@@ -49,12 +49,14 @@ pub(super) fn build_service(guard: &Guard) -> Service {
 }
 
 async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Result<()> {
-    let unsettled_payouts = block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?;
+    let stored_payouts =
+        block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?.unwrap_or_default();
     let mut driver = Driver {
         guard: guard.clone(),
-        payer: Payer::new(guard.genesis.parameters.clone(), unsettled_payouts.unwrap_or_default()),
+        payer: Payer::new(guard.genesis.parameters.clone(), stored_payouts.clone()),
         tracker: WithdrawalTracker::default(),
-        assigned_vaults: AssignedVaults::new(guard.keys.get_address()),
+        incoming: IncomingRepayments::new(guard.keys.get_address()),
+        stored_payouts,
         handles: HashMap::new(),
         scanned_height: guard.base.get_finalized_height(),
     };
@@ -68,10 +70,10 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
         // Returning would drop the Payouts, which must outlive an outage of the base ledger.
         let result = driver.run_round(&view, offers.unwrap_or_default(), tip).await;
         drop(view);
-        match result {
+        match driver.store_payouts(tip).and(result) {
             Ok((selection, has_posted)) => {
                 unaffordable_gauge.set(selection.unaffordable_count as i64);
-                guard.health.report(Duty::Payout, check_capital(&guard, &selection));
+                guard.health.report(Duty::Payout, driver.check_capital(&selection, tip));
                 if let Some(reply) = reply {
                     let _ = reply.send(selection.declined);
                 }
@@ -95,18 +97,35 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
     }
 }
 
-/// A watcher is the payer of last resort for any withdrawal of up to one vault.
-fn check_capital(guard: &Guard, selection: &Selection) -> anyhow::Result<()> {
-    let Some(amount) = selection.min_unpayable_amount else { return Ok(()) };
-    ensure!(
-        guard.kind == NodeKind::Operator || amount > guard.genesis.parameters.max_vault_amount,
-        "a settled withdrawal of {amount} exceeds the base coins and the repayments under way; \
-         send coins to the node's payout address"
-    );
-    Ok(())
-}
-
 impl Driver {
+    fn check_capital(&self, selection: &Selection, tip: BaseHeight) -> anyhow::Result<()> {
+        let max_vault_amount = self.guard.genesis.parameters.max_vault_amount;
+        let loss = self.payer.sum_losses(tip);
+        ensure!(
+            loss < max_vault_amount,
+            "the settled ledger did not credit fronted withdrawals of {loss}; \
+             check whether a quorum has certified a fork"
+        );
+        // A watcher is the payer of last resort for any withdrawal of up to one vault.
+        let Some(amount) = selection.min_unpayable_amount else { return Ok(()) };
+        ensure!(
+            self.guard.kind == NodeKind::Operator || amount > max_vault_amount,
+            "a settled withdrawal of {amount} exceeds the base coins and the repayments under way; \
+             send coins to the node's payout address"
+        );
+        Ok(())
+    }
+
+    /// A watcher has no fronting cap, so it stores nothing.
+    fn store_payouts(&mut self, tip: BaseHeight) -> anyhow::Result<()> {
+        let payouts: Vec<_> = self.payer.list_unsettled_payouts(tip).collect();
+        if self.guard.kind == NodeKind::Operator && payouts != self.stored_payouts {
+            block_in_place(|| self.guard.database.put(UNSETTLED_PAYOUTS, &(), &payouts))?;
+            self.stored_payouts = payouts;
+        }
+        Ok(())
+    }
+
     /// Also returns whether it posted a Payout.
     async fn run_round(
         &mut self,
@@ -126,8 +145,7 @@ impl Driver {
         }
         block_in_place(|| {
             self.remove_spent_connectors()?;
-            self.payer.record_settled_import(view.ledger.get_imported_height());
-            self.assigned_vaults.update(&view.ledger, view.progress);
+            self.payer.record_settled_ledger(&view.ledger, tip);
             if record.is_some_and(|record| record.has_seat()) {
                 self.add_settled_withdrawals(view, tip)?;
             }
@@ -140,13 +158,10 @@ impl Driver {
             return Ok(Default::default());
         };
         let selection = block_in_place(|| self.payer.select_withdrawals(liquidity, tip));
-        let spends = fetch_spends(&self.guard, selection.connectors.clone()).await?;
+        let spends =
+            fetch_spends(self.guard.base.get_client(), selection.connectors.clone()).await?;
         let payouts = self.payer.build_payouts(spends, liquidity.base_fee, tip);
         payouts.iter().for_each(|payout| self.post_payout(payout, tip));
-        if !payouts.is_empty() && self.guard.kind == NodeKind::Operator {
-            let unsettled = self.payer.list_unsettled_payouts(tip).collect();
-            block_in_place(|| self.guard.database.put(UNSETTLED_PAYOUTS, &(), &unsettled))?;
-        }
         Ok((selection, !payouts.is_empty()))
     }
 
@@ -218,15 +233,15 @@ impl Driver {
     }
 
     /// Returns `None` until the broadcaster has found all of its coins.
-    async fn fetch_liquidity(&self, view: &SettledView) -> Option<Liquidity> {
-        let (guard, parameters) = (&self.guard, &self.guard.genesis.parameters);
+    async fn fetch_liquidity(&mut self, view: &SettledView) -> Option<Liquidity> {
+        let guard = &self.guard;
         let status = guard.broadcaster.fetch_status().await;
-        let balance = view.ledger.get_account(&guard.keys.get_address()).balance;
-        let credit = balance.saturating_add(self.payer.sum_unsettled_payouts());
-        // A smaller credit may be too little for any vault.
-        let redeemable = if credit >= parameters.max_vault_amount { credit } else { Amount::ZERO };
         let incoming = match guard.kind {
-            NodeKind::Watcher => self.assigned_vaults.get_total().saturating_add(redeemable),
+            NodeKind::Watcher => block_in_place(|| {
+                let (criteria, credit) =
+                    (build_criteria(guard), self.payer.sum_unsettled_payouts());
+                self.incoming.compute_total(&view.ledger, view.progress, &criteria, credit)
+            }),
             // One large withdrawal would otherwise stop all fronting for a repayment cycle.
             NodeKind::Operator => Amount::ZERO,
         };
@@ -249,26 +264,13 @@ impl Driver {
 fn read_progress(handle: &PostHandle) -> PayoutProgress {
     match handle.get_progress() {
         Ok(None) => PayoutProgress::Unconfirmed,
-        Ok(Some(found)) if found.is_final => PayoutProgress::Final(found.position.height),
+        Ok(Some(found)) if found.is_final => {
+            PayoutProgress::Final(found.position.height, found.txid.to_protocol())
+        }
         Ok(Some(_)) => PayoutProgress::Confirmed,
         Err(error) => {
             tracing::debug!(%error, "Payout failed");
             PayoutProgress::Failed
         }
     }
-}
-
-async fn fetch_spends(
-    guard: &Guard,
-    connectors: Vec<OutPoint>,
-) -> anyhow::Result<Vec<(OutPoint, Option<Spend>)>> {
-    let lookups = stream::iter(connectors).map(|connector| async move {
-        let spend = guard.base.get_client().get_spend(connector.to_bitcoin()).await?;
-        let spend = spend.map(|spend| match spend.height {
-            Some(_) => Spend::Confirmed,
-            None => Spend::Unconfirmed(spend.txid.to_protocol()),
-        });
-        Ok((connector, spend))
-    });
-    lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use tovana_ledger::{MemberStatus, Queries, VaultRecord, VaultStatus};
 use tovana_protocol::{Address, Amount, Digest, Parameters, Role, Vault, VaultIndex};
@@ -118,16 +118,18 @@ impl FreeVaults {
         selected
     }
 
-    /// Lists the redeemable vaults of at most `max_amount` each, by priority, then largest first.
+    /// Lists the redeemable vaults whose amount is in `amounts`, by priority, then largest first.
     pub(super) fn list_redeemable(
         &self,
         ledger: &impl Queries,
         criteria: &Criteria,
-        max_amount: Amount,
+        amounts: RangeInclusive<Amount>,
     ) -> impl Iterator<Item = FreeVault> {
+        let (min_amount, max_amount) = amounts.into_inner();
         let bound = Bound::Included(FreeVault::from_max_amount(max_amount));
-        let vaults =
-            PRIORITIES.into_iter().flat_map(move |it| self.list_below(criteria, it, bound));
+        let vaults = PRIORITIES.into_iter().flat_map(move |priority| {
+            self.list_below(criteria, priority, bound).take_while(move |it| it.amount >= min_amount)
+        });
         vaults.filter(self.build_filter(ledger, criteria))
     }
 

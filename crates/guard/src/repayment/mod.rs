@@ -11,8 +11,9 @@ mod assigned_vaults;
 mod batch;
 mod claim;
 mod free_vaults;
+mod incoming;
 mod redeem;
-mod redeemer;
+pub(crate) mod redeemer;
 pub(crate) mod sharing;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ mod tests;
 pub(crate) use self::assigned_vaults::AssignedVaults;
 pub use self::batch::ClaimBatch;
 pub use self::free_vaults::{Criteria, FreeVault, FreeVaults};
+pub(crate) use self::incoming::IncomingRepayments;
 pub use self::redeem::{accept_redeem_offer, build_criteria};
 use crate::{Guard, Service};
 

@@ -18,7 +18,7 @@ const MAX_NONCE_COUNT: usize = 64;
 /// After a post that stalled, the next has this many times fewer nonces and more alternatives.
 const NONCE_COUNT_FACTOR: usize = 4;
 
-pub(super) struct Redeem {
+pub(crate) struct Redeem {
     pub nonce: u64,
     pub vault_indexes: Vec<VaultIndex>,
 }
@@ -38,7 +38,7 @@ enum Phase {
     },
 }
 
-pub(super) struct Redeemer {
+pub(crate) struct Redeemer {
     address: Address,
     /// How long a Redeem that the replica submitted may take to settle after its credit.
     grace_blocks: u32,
@@ -105,6 +105,9 @@ impl Redeemer {
 
     /// Gives each nonce a group of `selected`, followed by single vaults to fall back on: those
     /// of the group, then unselected ones that are no larger than it, then those of later groups.
+    ///
+    /// Anyone can execute the alternative of their choice ahead of the post. So none is worth less
+    /// than half of its group's largest vault, or a stranger could use up each nonce on dust.
     fn plan_redeems(
         &self,
         ledger: &impl Queries,
@@ -123,11 +126,15 @@ impl Redeemer {
 
             let total =
                 group.iter().map(|vault| vault.amount).fold(Amount::ZERO, Amount::saturating_add);
+            let largest = group.iter().map(|vault| vault.amount).fold(Amount::ZERO, Amount::max);
+            let min_amount = Amount(largest.0 / 2);
             let members = group.iter().copied().filter(|_| group.len() > 1);
-            let unselected = (self.vaults.list_redeemable(ledger, criteria, total))
+            let unselected = (self.vaults.list_redeemable(ledger, criteria, min_amount..=total))
                 .filter(|vault| !selected_indexes.contains(&vault.get_index()));
             let later = selected.iter().copied().skip((group_index + 1) * group_length);
-            let fallbacks = members.chain(unselected).chain(later).take(fallback_count);
+            let fallbacks = members.chain(unselected).chain(later);
+            let fallbacks =
+                fallbacks.filter(|vault| vault.amount >= min_amount).take(fallback_count);
             redeems.extend(
                 fallbacks.map(|vault| Redeem { nonce, vault_indexes: vec![vault.get_index()] }),
             );

@@ -3,16 +3,16 @@
 use std::cell::Cell;
 use std::time::Instant;
 
-use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, Progress};
 use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_ledger::{Queries, VaultStatus};
 use tovana_protocol::{
     Action, Amount, BaseHeight, DepositPurpose, Operation, Parameters, SignedAction, VaultIndex,
 };
 use tovana_state::{Key, ReadStore, Tree};
 
 use super::redeemer::{Redeem, Redeemer};
-use super::{Criteria, FreeVault, FreeVaults};
+use super::{Criteria, FreeVault, FreeVaults, IncomingRepayments};
 
 const WATCHER: Actor = Actor::Watcher(0);
 const RIVAL: Actor = Actor::Operator(0);
@@ -220,4 +220,46 @@ fn update_reads_only_the_vaults_that_changed() {
 #[ignore = "a measurement, which takes minutes to set up"]
 fn update_reads_only_the_vaults_that_changed_among_200_000() {
     check_incremental_update(200_000);
+}
+
+/// A post publishes its signed Redeems, so anyone can execute one for each nonce ahead of it.
+#[test]
+fn stranger_that_executes_the_smallest_alternatives_delays_no_repayment() {
+    const LARGE_AMOUNT: u64 = 1_000_000_000;
+    let (mut network, mut redeemer) =
+        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+    let signers = network.list_seated_actors();
+    deposit_vaults(&mut network, WATCHER, [LARGE_AMOUNT; 4], &signers);
+    deposit_vaults(&mut network, Actor::User(0), [1_000; 4], &signers);
+    let redeems = plan_redeems(&mut redeemer, &network, Mode::Normal);
+    for alternatives in redeems.chunk_by(|left, right| left.nonce == right.nonce) {
+        let sum_free_amounts = |redeem: &&Redeem| -> Option<u64> {
+            let records = redeem.vault_indexes.iter().map(|index| network.state.get_vault(*index));
+            let free = records.map(|record| record.filter(|it| it.status == VaultStatus::Free));
+            free.map(|record| Some(record?.vault.amount.0)).sum()
+        };
+        let valid = alternatives.iter().filter(|redeem| sum_free_amounts(redeem).is_some());
+        let vault_indexes = valid.min_by_key(sum_free_amounts).unwrap().vault_indexes.clone();
+        network.execute_action(WATCHER, Action::Redeem { vault_indexes }).unwrap();
+    }
+    post_redeems(&mut redeemer, &mut network, redeems);
+    assert_eq!(network.get_balance(WATCHER), Amount::ZERO);
+}
+
+/// Otherwise one exit would wait for that credit, and hold back all later ones, without end.
+#[test]
+fn credit_is_incoming_only_while_a_vault_can_repay_it() {
+    let (mut network, mut incoming) =
+        (TestNetwork::start(), IncomingRepayments::new(WATCHER.get_address()));
+    let parameters = network.config.parameters.clone();
+    let vault = network.deposit(WATCHER, parameters.max_vault_amount);
+    let has_repay = Box::new(|index| index == vault.index);
+    let criteria = Criteria { has_repay, ..build_criteria(&parameters, 0) };
+    let mut compute_total = |network: &TestNetwork| {
+        incoming.compute_total(&network.state, Progress::default(), &criteria, Amount::ZERO)
+    };
+    assert_eq!(compute_total(&network), vault.amount);
+    network.deposit(RIVAL, vault.amount);
+    network.execute_action(RIVAL, Action::Redeem { vault_indexes: vec![vault.index] }).unwrap();
+    assert_eq!(compute_total(&network), Amount::ZERO);
 }

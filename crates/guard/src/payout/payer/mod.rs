@@ -4,16 +4,18 @@
 //! attempt but never pay twice. A round is [`Payer::select_withdrawals`], a lookup of the selected
 //! connectors in the mempool, and [`Payer::build_payouts`].
 
+mod exposure;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use tovana_ledger::{PendingWithdrawal, WithdrawalId};
+use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Amount, BaseHeight, Parameters, Withdrawal};
 
+use self::exposure::Exposure;
 use super::{MAX_OFFER_COUNT, get_last_payable_height};
 
 pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
@@ -71,7 +73,7 @@ pub(super) struct Payout {
 pub(super) enum PayoutProgress {
     Unconfirmed,
     Confirmed,
-    Final(BaseHeight),
+    Final(BaseHeight, Txid),
     Failed,
 }
 
@@ -110,8 +112,7 @@ pub(super) struct Payer {
     queued_offer_count: usize,
     open_payouts: HashMap<PayoutId, OpenPayout>,
     payout_count: u64,
-    /// The heights and totals of the final Payouts that the settled ledger has not imported.
-    unsettled_payouts: Vec<(BaseHeight, Amount)>,
+    exposure: Exposure,
 }
 
 impl Payer {
@@ -125,7 +126,7 @@ impl Payer {
             queued_offer_count,
             open_payouts,
             payout_count,
-            unsettled_payouts,
+            exposure: Exposure::new(unsettled_payouts),
         }
     }
 
@@ -192,8 +193,13 @@ impl Payer {
         }
     }
 
-    pub fn record_settled_import(&mut self, imported_height: BaseHeight) {
-        self.unsettled_payouts.retain(|(height, _)| *height > imported_height);
+    pub fn record_settled_ledger(&mut self, ledger: &impl Queries, tip: BaseHeight) {
+        self.exposure.record_settled_ledger(ledger, &self.parameters, tip);
+    }
+
+    /// Returns what this node has lately fronted and the settled ledger has not credited.
+    pub fn sum_losses(&self, tip: BaseHeight) -> Amount {
+        self.exposure.sum_losses(&self.parameters, tip)
     }
 
     /// Returns whether the Payout is to be kept going. Otherwise it is final, or its withdrawals
@@ -206,8 +212,11 @@ impl Payer {
     ) -> bool {
         let Some(payout) = self.open_payouts.remove(&id) else { return false };
         match progress {
-            PayoutProgress::Final(height) => {
-                self.unsettled_payouts.push((height, payout.total));
+            PayoutProgress::Final(height, txid) => {
+                let offers = (payout.candidates.iter())
+                    .filter(|(rank, _)| rank.source == Source::Offered)
+                    .map(|(_, candidate)| (candidate.id, candidate.withdrawal.amount));
+                self.exposure.add_payout(height, txid, payout.total, offers.collect());
                 for (rank, _) in &payout.candidates {
                     self.ranks.remove(&rank.connector);
                 }
@@ -244,7 +253,7 @@ impl Payer {
         tip: BaseHeight,
     ) -> impl Iterator<Item = (BaseHeight, Amount)> {
         let open = self.open_payouts.values().map(move |payout| (tip.next(), payout.total));
-        self.unsettled_payouts.iter().copied().chain(open)
+        self.exposure.list_amounts().chain(open)
     }
 
     pub fn sum_unsettled_payouts(&self) -> Amount {

@@ -1,5 +1,6 @@
+use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Address, Connector, Signature};
+use tovana_protocol::{Action, Address, Connector, Signature};
 
 use super::*;
 
@@ -107,7 +108,9 @@ fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
     let mut payer = Payer::new(Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
     payer.add_withdrawal(build_pending(5, VAULT), Source::Offered, 0, TIP);
     assert!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.is_empty());
-    payer.record_settled_import(TIP.next());
+    let mut settled = TestNetwork::start();
+    settled.mine_until(TIP.next());
+    payer.record_settled_ledger(&settled.state, TIP);
     assert_eq!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.len(), 1);
 }
 
@@ -156,8 +159,37 @@ fn mass_exit_is_paid_in_order_at_8192_withdrawals_a_round() {
         let (_, payouts) = run_round(&mut payer, build_liquidity(u64::MAX, 0, 0), TIP);
         paid.extend(list_amounts(&payouts));
         for payout in payouts {
-            payer.record_progress(payout.id, PayoutProgress::Final(TIP), TIP);
+            payer.record_progress(payout.id, PayoutProgress::Final(TIP, Txid([0; 32])), TIP);
         }
     }
     assert!(paid == amounts && payer.ranks.is_empty());
+}
+
+#[test]
+fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
+    let (mut settled, user) = (TestNetwork::start(), Actor::User(0));
+    let mut payer = build_payer(Source::Offered, &[]);
+    // Only the first is in the log that settles. A fork has given its identifier to the second.
+    for (nonce, amount) in [(0, 7), (0, 2 * VAULT), (1, 2 * VAULT)] {
+        let (mut withdrawal, _) = settled.build_withdrawal(user, Amount(amount));
+        withdrawal.connector_deadline = BaseHeight(5_000);
+        if amount == 7 {
+            settled.execute_action(user, Action::Withdraw(Box::new(withdrawal.clone()))).unwrap();
+        }
+        let id = WithdrawalId { sender: user.get_address(), nonce };
+        let pending = PendingWithdrawal { id, withdrawal, ..build_pending(0, 0) };
+        payer.add_withdrawal(pending, Source::Offered, 0, TIP);
+    }
+    let payout = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), TIP).1.remove(0);
+    let transaction = settled.build_payout(Actor::Operator(0), &payout.withdrawals);
+    let (txid, height) = (transaction.compute_txid(), settled.mine_block(vec![transaction]).height);
+    payer.record_progress(payout.id, PayoutProgress::Final(height, txid), TIP);
+    payer.record_settled_ledger(&settled.state, TIP);
+
+    let mut payer = Payer::new(Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
+    for index in 0..3 {
+        payer.add_withdrawal(build_pending(index, VAULT), Source::Offered, 0, TIP);
+    }
+    let (_, payouts) = run_round(&mut payer, build_liquidity(6 * VAULT, 0, 0), TIP);
+    assert_eq!((list_amounts(&payouts), payer.sum_losses(TIP)), (vec![VAULT], Amount(4 * VAULT)));
 }
