@@ -255,8 +255,8 @@ mod tests {
                 "{live_count} operators take {block_count} blocks of up to {max_slot_count} posts"
             );
             // An operator that starts a round adds its slots before the others return them.
-            // Bids rise only after a block with 292 of them.
-            assert!(max_slot_count < 292);
+            // Bids rise after a block of 292 transactions, and other duties need some of those.
+            assert!(max_slot_count <= 270);
             assert!(live_count < 27 || block_count <= Parameters::default().max_availability_delay);
         }
     }
