@@ -20,6 +20,8 @@ use crate::PeerId;
 
 /// A request's task and stream state, roughly.
 const REQUEST_OVERHEAD_BYTES: usize = 4_096;
+/// The allocation of a chunk of a request's body, and its entry in a growing list.
+const CHUNK_OVERHEAD_BYTES: usize = 96;
 
 pub(super) struct ByteBudget {
     limit: usize,
@@ -82,8 +84,9 @@ impl ConnectionMeter {
         let body_charge = charge.clone();
         let request = request.map(|body| {
             map_chunks(body, move |chunk| {
-                body_charge.add_bytes(chunk.len());
-                chunk
+                body_charge.add_bytes(CHUNK_OVERHEAD_BYTES + chunk.len());
+                // A slice of one byte would keep a whole read buffer.
+                Bytes::copy_from_slice(&chunk)
             })
         });
         let charge_chunk = move |chunk: Bytes| {
