@@ -20,6 +20,7 @@ pub struct Metrics {
     pub journal_sync_seconds: DurationHistogram,
     pub skipped_terms: Counter,
     pub refused_blocks: Counter,
+    pub failed_operations: Counter,
     pub fetched_proposals: Counter,
     pub installed_snapshots: Counter,
     pub rollbacks: Counter,
@@ -39,6 +40,10 @@ impl Default for DurationHistogram {
 }
 
 impl Metrics {
+    pub fn new(failed_operations: Counter) -> Self {
+        Self { failed_operations, ..Self::default() }
+    }
+
     pub fn record_view(&self, view: &View, mempool_operation_count: usize) {
         let header = &view.header;
         for (gauge, value) in [
@@ -81,6 +86,7 @@ impl Metrics {
             ("fetched_proposals", "Proposals that named a missing batch", &self.fetched_proposals),
             ("rollbacks", "Returns from a fork to the settled log", &self.rollbacks),
             ("refused_blocks", "Invalid proposals", &self.refused_blocks),
+            ("failed_operations", "Operations that failed in a block", &self.failed_operations),
             ("certified_violations", "Invalid certified blocks", &self.certified_violations),
             ("overloaded_operations", "Refusals by a full mempool", &self.overloaded_operations),
         ] {

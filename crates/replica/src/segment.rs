@@ -99,6 +99,18 @@ impl CheckedSegment {
         chunks.flat_map_iter(|chunk| Self::check_batch(network_id, chunk, &list_verified)).collect()
     }
 
+    /// As [`Self::check_all`], but stops at the first batch with an invalid operation.
+    pub fn check_proposal(
+        network_id: &NetworkId,
+        segments: &[Arc<HashedSegment>],
+        list_verified: impl Fn(&Self) -> Vec<bool> + Sync,
+    ) -> Option<Vec<Arc<Self>>> {
+        (segments.par_chunks(MIN_SEGMENTS_PER_JOB))
+            .flat_map_iter(|chunk| Self::check_batch(network_id, chunk, &list_verified))
+            .map(|checked| checked.operations.iter().all(Option::is_some).then_some(checked))
+            .collect()
+    }
+
     /// As [`Self::check_all`], in one batch on the calling thread.
     pub fn check_batch(
         network_id: &NetworkId,

@@ -1,6 +1,6 @@
 //! An immutable view of the finalized chain, cheap to share.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tovana_ledger::Queries;
 use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, StateCommitment};
@@ -28,6 +28,7 @@ pub struct View {
     pub(crate) parent_state: Option<StateCommitment>,
     /// The tree that `header` certifies. `None` after a restart, or if that root is false.
     pub parent_tree: Option<Tree>,
+    pub(crate) commit_time: Instant,
 }
 
 impl View {
@@ -50,6 +51,7 @@ impl View {
             parent_state,
             parent_tree,
             epoch,
+            commit_time: Instant::now(),
         }
     }
 

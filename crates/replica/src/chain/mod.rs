@@ -95,7 +95,7 @@ impl Chain {
             network_id: executor.config.network_id,
             mempool: Mempool::new(config.tuning.max_pending_operations),
             tuning: config.tuning.clone(),
-            metrics: Metrics::default(),
+            metrics: Metrics::new(executor.failed_operations.clone()),
             equivocations: EquivocationLog::open(
                 config.data_directory.join("equivocations"),
                 executor.config.network_id,

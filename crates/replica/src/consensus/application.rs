@@ -50,8 +50,7 @@ impl Application {
         context: ConsensusContext,
     ) -> Result<Option<Block>, StoreError> {
         let (start, parent_id) = (Instant::now(), BlockId::new(context.parent.0, context.parent.1));
-        // If the parent turns out invalid, the engine discards this block with it.
-        let Some(parent) = self.speculation.execute_ancestry(parent_id).await? else {
+        let Some(Ok(parent)) = self.speculation.execute_ancestry(parent_id).await? else {
             return Ok(None);
         };
         let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start).await?;
@@ -70,9 +69,7 @@ impl Application {
         let hashed = segments.iter().map(|checked| Arc::clone(&checked.hashed)).collect();
         let epoch_height = self.speculation.get_epoch_height(header.height);
         let Some(block) = Block::new(header, epoch_height, hashed) else { return Ok(None) };
-        let mut executed = Executed::new(block.header.clone(), state);
-        (executed.segments, executed.parent_state) = (segments, Some(parent_state.clone()));
-        executed.parent_tree = Some(parent.state.tree.clone());
+        let executed = parent.build_child(block.header.clone(), state, segments).await;
         self.speculation.insert(&block, executed);
         let block = self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await;
         Ok(block.inspect(|block| self.chain.proposal_feed.publish_block(block, parent_state)))
@@ -210,10 +207,10 @@ impl Application {
     /// Returns `None` to abstain, because a verdict is permanent and must be the same everywhere.
     pub async fn judge_block(&self, id: BlockId) -> Result<Option<bool>, StoreError> {
         let block = self.speculation.blocks.fetch_block(id).await;
-        let Some(executed) = self.speculation.execute_ancestry(id).await? else {
+        let Some(verdict) = self.speculation.execute_ancestry(id).await? else {
             return Ok(None);
         };
-        if let Some(violation) = &executed.violation {
+        if let Err(violation) = &verdict {
             let Header { leader, view, .. } = block.header;
             tracing::warn!(%leader, view, %violation, "refusing a proposal");
             self.chain.metrics.refused_blocks.inc();
@@ -223,7 +220,7 @@ impl Application {
                 tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
             }
         }
-        Ok(Some(self.interceptor.edit_verdict(&block, executed.violation.is_none()).await))
+        Ok(Some(self.interceptor.edit_verdict(&block, verdict.is_ok()).await))
     }
 }
 

@@ -62,7 +62,7 @@ impl Delivery {
         while let Some(ancestry) = self.speculation.fetch_ancestry(id).await {
             let executions = tokio::select! {
                 biased;
-                executions = self.speculation.execute_blocks(&ancestry) => executions?,
+                executions = self.execute_blocks(&ancestry) => executions?,
                 () = self.speculation.wait_for_head(id.view) => break,
             };
             if self.try_commit(&ancestry, &executions, finalization).await? {
@@ -77,6 +77,17 @@ impl Delivery {
         self.speculation.remove_below(head_view);
         self.blocks.remove_below(head_view.saturating_sub(RETAINED_VIEWS));
         Ok(())
+    }
+
+    async fn execute_blocks(&self, ancestry: &Ancestry) -> Result<Vec<Arc<Executed>>, StoreError> {
+        match self.speculation.execute_blocks(ancestry).await? {
+            Ok(executions) => Ok(executions),
+            Err(violation) => {
+                tracing::error!(%violation, "a quorum certified an invalid block");
+                self.operator.chain.metrics.certified_violations.inc();
+                self.speculation.execute_invalid_blocks(ancestry).await
+            }
+        }
     }
 
     /// Returns `false` if the HTTP follower moved the head meanwhile.
@@ -97,9 +108,6 @@ impl Delivery {
             *self.operator.participation.last_delivery.lock() = None;
             return Ok(true);
         };
-        if last.violation.is_some() {
-            chain.metrics.certified_violations.inc();
-        }
         let certified = CertifiedHeader { header: last.header.clone(), certificate };
         let segments = executions.iter().flat_map(|each| &each.segments).cloned().collect();
         let commits = vec![Commit { record: HeaderRecord { certified, parent_state }, segments }];

@@ -16,9 +16,12 @@ use tovana_state::Tree;
 use super::Block;
 use super::blocks::{BlockId, BlockStore};
 use crate::chain::Chain;
-use crate::execution::{ChainState, Execution, Violation};
+use crate::execution::{ChainState, Violation};
 use crate::segment::{CheckedSegment, MIN_SEGMENTS_PER_JOB};
 use crate::{StoreError, View, run_blocking};
+
+/// An invalid block has no state, and its descendants are not executed.
+pub type Verdict<T> = Result<T, Violation>;
 
 /// A block, and the state after it.
 pub struct Executed {
@@ -26,7 +29,6 @@ pub struct Executed {
     pub digest: Digest,
     pub state: ChainState,
     pub segments: Vec<Arc<CheckedSegment>>,
-    pub violation: Option<Violation>,
     /// `None` for the finalized head.
     pub parent_state: Option<StateCommitment>,
     pub parent_tree: Option<Tree>,
@@ -35,8 +37,8 @@ pub struct Executed {
 
 #[derive(Default)]
 struct Slot {
-    checked: OnceCell<Vec<Arc<CheckedSegment>>>,
-    executed: OnceCell<Arc<Executed>>,
+    checked: OnceCell<Option<Vec<Arc<CheckedSegment>>>>,
+    executed: OnceCell<Verdict<Arc<Executed>>>,
 }
 
 /// The blocks that lead from the finalized head to some block, oldest first.
@@ -54,17 +56,27 @@ pub struct Speculation {
 }
 
 impl Executed {
-    pub fn new(header: Header, state: ChainState) -> Self {
+    fn new(header: Header, state: ChainState) -> Self {
         Self {
             digest: header.compute_digest(),
             header,
             state,
             segments: Vec::new(),
-            violation: None,
             parent_state: None,
             parent_tree: None,
             commitment: OnceCell::new(),
         }
+    }
+
+    pub async fn build_child(
+        &self,
+        header: Header,
+        state: ChainState,
+        segments: Vec<Arc<CheckedSegment>>,
+    ) -> Self {
+        let parent_state = Some(self.get_commitment().await.clone());
+        let parent_tree = Some(self.state.tree.clone());
+        Self { segments, parent_state, parent_tree, ..Self::new(header, state) }
     }
 
     /// Whether a child that leads to `child_state` may hold operations. Its own imports may be
@@ -153,14 +165,19 @@ impl Speculation {
     ///
     /// It ends once the head reaches the block's view, because an import of a base block that does
     /// not exist would otherwise keep its task and its state.
-    pub async fn execute_ancestry(&self, id: BlockId) -> Result<Option<Arc<Executed>>, StoreError> {
+    pub async fn execute_ancestry(
+        &self,
+        id: BlockId,
+    ) -> Result<Option<Verdict<Arc<Executed>>>, StoreError> {
         while let Some(ancestry) = self.fetch_ancestry(id).await {
             if ancestry.blocks.is_empty() {
-                return Ok(Some(self.get_head(&ancestry.head)));
+                return Ok(Some(Ok(self.get_head(&ancestry.head))));
             }
             tokio::select! {
                 biased;
-                executions = self.execute_blocks(&ancestry) => return Ok(executions?.pop()),
+                executions = self.execute_blocks(&ancestry) => {
+                    return Ok(executions?.map(|mut executions| executions.pop()).transpose());
+                }
                 () = self.wait_for_head(id.view) => {}
             }
         }
@@ -177,13 +194,13 @@ impl Speculation {
     /// Whether block `id` and its unfinalized ancestors are all valid.
     pub async fn is_valid_chain(&self, id: BlockId) -> Result<bool, StoreError> {
         let Some(ancestry) = self.fetch_ancestry(id).await else { return Ok(false) };
-        Ok(self.execute_blocks(&ancestry).await?.iter().all(|each| each.violation.is_none()))
+        Ok(self.execute_blocks(&ancestry).await?.is_ok())
     }
 
     pub async fn execute_blocks(
         &self,
         ancestry: &Ancestry,
-    ) -> Result<Vec<Arc<Executed>>, StoreError> {
+    ) -> Result<Verdict<Vec<Arc<Executed>>>, StoreError> {
         let slots: Vec<_> =
             ancestry.blocks.iter().map(|block| (block, self.get_slot(block))).collect();
         // The newest block's signatures are verified while its ancestors execute.
@@ -197,18 +214,38 @@ impl Speculation {
         let execute_all = async {
             let mut executions: Vec<Arc<Executed>> = Vec::new();
             for (block, slot) in &slots {
-                let executed = match (slot.executed.get(), executions.last()) {
-                    (Some(executed), _) => Arc::clone(executed),
+                let verdict = match (slot.executed.get(), executions.last()) {
+                    (Some(verdict), _) => verdict.clone(),
                     (None, Some(parent)) => self.execute_slot(parent, block, slot).await?,
                     (None, None) => {
                         self.execute_slot(&self.get_head(&ancestry.head), block, slot).await?
                     }
                 };
-                executions.push(executed);
+                match verdict {
+                    Ok(executed) => executions.push(executed),
+                    Err(violation) => return Ok(Err(violation)),
+                }
             }
-            Ok(executions)
+            Ok(Ok(executions))
         };
         tokio::join!(check_newest, execute_all).1
+    }
+
+    /// Executes as settlement would, for invalid blocks that a quorum has finalized.
+    pub async fn execute_invalid_blocks(
+        &self,
+        ancestry: &Ancestry,
+    ) -> Result<Vec<Arc<Executed>>, StoreError> {
+        let (mut parent, mut executions) = (self.get_head(&ancestry.head), Vec::new());
+        for block in &ancestry.blocks {
+            let (network_id, hashed) = (self.chain.network_id, block.segments.clone());
+            let check = move || CheckedSegment::check_all(&network_id, &hashed, |_| Vec::new());
+            let segments = run_blocking(check).await;
+            let state = self.chain.executor.execute(parent.state.clone(), &segments).await?.state;
+            parent = Arc::new(parent.build_child(block.header.clone(), state, segments).await);
+            executions.push(Arc::clone(&parent));
+        }
+        Ok(executions)
     }
 
     /// Records the result of this leader's own proposal.
@@ -216,14 +253,14 @@ impl Speculation {
         executed.segments.par_iter().with_min_len(MIN_SEGMENTS_PER_JOB).for_each(|segment| {
             self.chain.mempool.mark_proposed(block.header.view, segment);
         });
-        self.get_slot(block).executed.set(share(executed)).ok();
+        self.get_slot(block).executed.set(Ok(share(executed))).ok();
     }
 
     /// Lists the views of `block` and of its executed ancestors, back to the finalized head.
     pub fn list_ancestor_views(&self, block: &Header) -> Vec<u64> {
         let slots = self.slots.lock();
         let get_parent = |child: &&Header| {
-            Some(&slots.get(&BlockId::from_parent(child))?.executed.get()?.header)
+            Some(&slots.get(&BlockId::from_parent(child))?.executed.get()?.as_ref().ok()?.header)
         };
         std::iter::successors(Some(block), get_parent).map(|header| header.view).collect()
     }
@@ -241,17 +278,17 @@ impl Speculation {
         &self,
         block: &Block,
         slot: &'a Slot,
-    ) -> &'a [Arc<CheckedSegment>] {
+    ) -> Option<&'a [Arc<CheckedSegment>]> {
         let check = || {
             let (chain, segments) = (Arc::clone(&self.chain), block.segments.clone());
             let view = block.header.view;
             run_blocking(move || {
-                CheckedSegment::check_all(&chain.network_id, &segments, |segment| {
+                CheckedSegment::check_proposal(&chain.network_id, &segments, |segment| {
                     chain.mempool.mark_proposed(view, segment)
                 })
             })
         };
-        slot.checked.get_or_init(check).await
+        slot.checked.get_or_init(check).await.as_deref()
     }
 
     async fn execute_slot(
@@ -259,20 +296,22 @@ impl Speculation {
         parent: &Executed,
         block: &Block,
         slot: &Slot,
-    ) -> Result<Arc<Executed>, StoreError> {
+    ) -> Result<Verdict<Arc<Executed>>, StoreError> {
         let execute = || async {
-            let segments = self.check_signatures(block, slot).await;
-            let execution = self.chain.executor.execute(parent.state.clone(), segments);
+            let Some(segments) = self.check_signatures(block, slot).await else {
+                return Ok(Err(Violation::Forgery));
+            };
+            let execution = self.chain.executor.execute_proposal(parent.state.clone(), segments);
             let (execution, parent_state) = tokio::join!(execution, parent.get_commitment());
-            let execution = execution?;
-            let violation = self.check_block(parent, parent_state, block, &execution).err();
-            Ok(share(Executed {
-                segments: segments.to_vec(),
-                violation,
-                parent_state: Some(parent_state.clone()),
-                parent_tree: Some(parent.state.tree.clone()),
-                ..Executed::new(block.header.clone(), execution.state)
-            }))
+            let check =
+                |state| self.check_block(parent, parent_state, block, &state).and(Ok(state));
+            Ok(match execution?.and_then(check) {
+                Ok(state) => {
+                    let header = block.header.clone();
+                    Ok(share(parent.build_child(header, state, segments.to_vec()).await))
+                }
+                Err(violation) => Err(violation),
+            })
         };
         slot.executed.get_or_try_init(execute).await.cloned()
     }
@@ -283,7 +322,7 @@ impl Speculation {
         parent: &Executed,
         parent_state: &StateCommitment,
         block: &Block,
-        execution: &Execution,
+        state: &ChainState,
     ) -> Result<(), Violation> {
         let header = &block.header;
         if self.ends_epoch(&parent.header) && !block.segments.is_empty() {
@@ -294,12 +333,11 @@ impl Speculation {
         Violation::check_field("timestamp_ms", header.timestamp_ms, monotonic_ms)?;
         let state_root = parent_state.compute_root();
         Violation::check_field("parent_state_root", header.parent_state_root, state_root)?;
-        execution.violation.clone().map_or(Ok(()), Err)?;
-        execution.state.check_header(header)?;
+        state.check_header(header)?;
         if has_operations(block) {
             let parameters = &self.chain.genesis.parameters;
             parent
-                .check_receipts_allowed(&execution.state, parameters)
+                .check_receipts_allowed(state, parameters)
                 .map_err(|suspension| Violation::ReceiptsSuspended(suspension.to_string()))?;
         }
         Ok(())

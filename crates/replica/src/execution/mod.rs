@@ -1,8 +1,7 @@
 //! Applies segments to the ledger, for proposals, votes, catch-up and restart alike.
 //!
-//! As in settlement, an operation that fails is a no-op. The executor reports the first such
-//! [`Violation`], and the caller decides what it means: a voter refuses the block, and a follower
-//! carries on with the true state.
+//! In a certified block, as in settlement, an operation that fails is a no-op, and the executor
+//! reports the first such [`Violation`]. The execution of a proposal ends there.
 
 mod host;
 mod resumption;
@@ -14,6 +13,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use prometheus_client::metrics::counter::Counter;
 use rayon::prelude::*;
 use tokio::sync::SetOnce;
 use tovana_chain::Follower;
@@ -38,12 +38,21 @@ pub enum Violation {
     HeaderField { name: &'static str, actual: String, expected: String },
     #[error("segment {0} has a malformed operation or an invalid signature")]
     InvalidSignature(u64),
+    #[error("the block has a malformed operation or an invalid signature")]
+    Forgery,
     #[error("segment {segment_index} fails: {error}")]
     Ledger { segment_index: u64, error: LedgerError },
     #[error("the block has segments, but its parent ended the epoch")]
     EpochEnded,
     #[error("the block has operations while receipts are suspended: {0}")]
     ReceiptsSuspended(String),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OnViolation {
+    Continue,
+    /// Leaves a state that the caller must discard.
+    Stop,
 }
 
 pub struct Execution {
@@ -57,6 +66,7 @@ pub struct Executor {
     pub settled_ledger: SetOnce<SettledLedger>,
     /// Settlement starts only after the replay of the log, so that replay cannot wait for it.
     pub has_replayed_log: AtomicBool,
+    pub failed_operations: Counter,
     log: Arc<Log>,
     directory: PathBuf,
     signatures: SignatureCache,
@@ -90,6 +100,7 @@ impl Executor {
             base,
             settled_ledger,
             has_replayed_log,
+            failed_operations: Counter::default(),
             log,
             directory,
             signatures,
@@ -118,23 +129,43 @@ impl Executor {
         ancestors: &[Arc<CheckedSegment>],
         segments: &[Arc<CheckedSegment>],
     ) -> Result<Execution, StoreError> {
+        self.apply_segments(state, ancestors, segments, OnViolation::Continue).await
+    }
+
+    /// Stops at the first violation, because a leader can repeat a costly failure at no cost.
+    pub async fn execute_proposal(
+        self: &Arc<Self>,
+        state: ChainState,
+        segments: &[Arc<CheckedSegment>],
+    ) -> Result<Result<ChainState, Violation>, StoreError> {
+        let execution = self.apply_segments(state, &[], segments, OnViolation::Stop).await?;
+        Ok(execution.violation.map_or(Ok(execution.state), Err))
+    }
+
+    async fn apply_segments(
+        self: &Arc<Self>,
+        state: ChainState,
+        ancestors: &[Arc<CheckedSegment>],
+        segments: &[Arc<CheckedSegment>],
+        on_violation: OnViolation,
+    ) -> Result<Execution, StoreError> {
         self.wait_for_imports(&state.tree, segments).await?;
         let first_index = state.log.get_segment_count();
         let mut execution = Execution { state, violation: None };
         let mut applied_count = 0;
         while applied_count < segments.len() {
             let (executor, remaining) = (Arc::clone(self), segments[applied_count..].to_vec());
+            let apply =
+                move || executor.apply_until_resumption(execution, &remaining, on_violation);
             let resumption;
-            (execution, resumption) =
-                self.run(move || executor.apply_until_resumption(execution, &remaining)).await?;
+            (execution, resumption) = self.run(apply).await?;
+            let Some(progress) = resumption else { break };
             applied_count = (execution.state.log.get_segment_count() - first_index) as usize;
-            if let Some(progress) = resumption {
-                let (applied, remaining) = segments.split_at(applied_count);
-                let stored_count = first_index - ancestors.len() as u64;
-                let unstored = [ancestors, applied].concat();
-                execution.state.tree = self.resume(&progress, stored_count, &unstored).await?;
-                self.wait_for_imports(&execution.state.tree, remaining).await?;
-            }
+            let (applied, remaining) = segments.split_at(applied_count);
+            let stored_count = first_index - ancestors.len() as u64;
+            let unstored = [ancestors, applied].concat();
+            execution.state.tree = self.resume(&progress, stored_count, &unstored).await?;
+            self.wait_for_imports(&execution.state.tree, remaining).await?;
         }
         Ok(execution)
     }
@@ -195,13 +226,15 @@ impl Executor {
         &self,
         execution: Execution,
         segments: &[Arc<CheckedSegment>],
+        on_violation: OnViolation,
     ) -> Result<(Execution, Option<schedule::Progress>), StoreError> {
         let Execution { state: ChainState { tree, mut log }, violation: mut first_violation } =
             execution;
         let (mut overlay, mut resumption) = (Overlay::new(tree), None);
         for (offset, checked) in segments.iter().enumerate() {
             load_accounts(&mut overlay, segments, offset);
-            let violation = self.apply_segment(&mut overlay, log.get_segment_count(), checked)?;
+            let violation =
+                self.apply_segment(&mut overlay, log.get_segment_count(), checked, on_violation)?;
             log.append(&checked.hashed);
             if let (Segment::Import(height), None) = (&checked.hashed.segment, &violation) {
                 let progress = schedule::get_progress(&overlay);
@@ -211,6 +244,9 @@ impl Executor {
                 }
             }
             first_violation = first_violation.or(violation);
+            if first_violation.is_some() && on_violation == OnViolation::Stop {
+                break;
+            }
         }
         let state = ChainState { tree: overlay.into_tree(), log };
         Ok((Execution { state, violation: first_violation }, resumption))
@@ -221,6 +257,7 @@ impl Executor {
         store: &mut Overlay,
         segment_index: u64,
         checked: &CheckedSegment,
+        on_violation: OnViolation,
     ) -> Result<Option<Violation>, StoreError> {
         let mut host = Host::new(&self.base, &self.signatures);
         let origin = Origin::Segment(segment_index);
@@ -235,7 +272,13 @@ impl Executor {
                 Some(operation) => ledger.execute_logged(origin, operation).map_err(describe),
                 None => Err(Violation::InvalidSignature(segment_index)),
             };
-            violation = violation.or(result.err());
+            if let Err(error) = result {
+                self.failed_operations.inc();
+                violation.get_or_insert(error);
+                if on_violation == OnViolation::Stop {
+                    break;
+                }
+            }
         }
         host.finish().map(|()| violation)
     }

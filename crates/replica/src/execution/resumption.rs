@@ -14,7 +14,7 @@ use tovana_protocol::BaseHeight;
 use tovana_state::{Overlay, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
-use super::{Executor, load_accounts};
+use super::{Executor, OnViolation, load_accounts};
 use crate::segment::CheckedSegment;
 use crate::{StoreError, run_blocking};
 
@@ -55,7 +55,8 @@ impl Executor {
             let mut overlay = Overlay::new(tree);
             for (offset, checked) in segments.iter().enumerate() {
                 load_accounts(&mut overlay, &segments, offset);
-                executor.apply_segment(&mut overlay, first_index + offset as u64, checked)?;
+                let index = first_index + offset as u64;
+                executor.apply_segment(&mut overlay, index, checked, OnViolation::Continue)?;
             }
             Ok(overlay.into_tree())
         })

@@ -51,6 +51,8 @@ pub enum SyncError {
     UnsettledData { byte_count: u64, limit: u64 },
     #[error("the log imports a base block that is not final")]
     FutureImport,
+    #[error("the response did not arrive in {0:?}")]
+    Timeout(std::time::Duration),
     #[error("invalid snapshot: {0}")]
     Snapshot(std::io::Error),
     #[error(transparent)]

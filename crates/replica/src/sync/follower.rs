@@ -23,7 +23,9 @@ use crate::{Peer, StoreError, run_blocking};
 
 /// How long consensus may deliver nothing before an operator asks its peers.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A peer that serves slowly on purpose delays this node for at most this long.
+/// Longer than a server waits for a new block.
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// A peer that serves old blocks on purpose delays this node for this long.
 const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(3);
 
 type Input<T> = mpsc::Receiver<Result<T, SyncError>>;
@@ -94,7 +96,7 @@ async fn follow_chain(
     let (executed_sender, executed) = mpsc::channel(1);
     let earlier_stages = async {
         tokio::join!(
-            download_responses(peers, peer, participation, &cursor, response_sender),
+            download_responses(chain, peers, peer, participation, &cursor, response_sender),
             verify_responses(chain, peers, cursor.clone(), responses, verified_sender),
             execute_responses(chain, state, verified, executed_sender),
         );
@@ -108,6 +110,7 @@ async fn follow_chain(
 
 /// Stays one response ahead of verification, which bounds the memory that a lying peer can take.
 async fn download_responses(
+    chain: &Chain,
     peers: &Peers,
     peer: &Peer,
     participation: &Participation,
@@ -124,8 +127,7 @@ async fn download_responses(
             peer = peers.list_shuffled().pop().unwrap_or(peer);
             deadline = Instant::now() + PEER_ROTATION_INTERVAL;
         }
-        let response: Result<Vec<EncodedCommit>, _> =
-            peers.fetch_page(&peer, COMMITS_PATH, &query).await;
+        let response = fetch_commits(chain, peers, &peer, query).await;
         let last = response.as_ref().ok().and_then(|commits| commits.last());
         next_query = (last.map(|commit| &commit.record.certified.header))
             .filter(|header| !cursor.is_ended_by(header))
@@ -134,8 +136,24 @@ async fn download_responses(
                 height: header.height,
                 segment_count: header.segment_count,
             });
-        permit.send(response.map(|commits| (peer.clone(), commits)).map_err(SyncError::from));
+        permit.send(response.map(|commits| (peer.clone(), commits)));
     }
+}
+
+/// Waits only for as long as the node is behind already. So a peer that is slow on purpose holds
+/// up a current node briefly, and a slow link gets twice the time with each attempt.
+async fn fetch_commits(
+    chain: &Chain,
+    peers: &Peers,
+    peer: &Peer,
+    query: CommitQuery,
+) -> Result<Vec<EncodedCommit>, SyncError> {
+    let view = chain.get_view();
+    // The age does not grow while the system clock is behind.
+    let timeout = MIN_RESPONSE_TIMEOUT.max(view.get_age()).max(view.commit_time.elapsed());
+    drop(view);
+    let response = tokio::time::timeout(timeout, peers.fetch_page(peer, COMMITS_PATH, &query));
+    Ok(response.await.map_err(|_| SyncError::Timeout(timeout))??)
 }
 
 async fn verify_responses(
