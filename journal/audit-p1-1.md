@@ -30,7 +30,8 @@ or one failure does. Each suspicion became a test, in `client/tests/lying_nodes`
 ## What held
 
 - The order of reads under a reorg, expiry and reposting of a running exit, the posting order of a file's
-  exits, and the congested withdrawal fee. Each now has a test.
+  exits, and the congested withdrawal fee. Each now has a test. The first test of the posting order
+  passed with the ordering removed, because the posts competed for one coin. It now checks when each post starts.
 - A directory that the `fd3505e` binary left with an unfinished deposit and withdrawal resumed against old and
   upgraded nodes, and kept its address. Two equal withdrawals in a row were both paid, its receipt verified, and
   its payroll continued under its file's name. A restore from its mnemonic saw and spent every base coin.

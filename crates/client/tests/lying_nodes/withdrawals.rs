@@ -108,12 +108,18 @@ async fn refund_is_reported_although_a_watcher_is_gone() {
 #[tokio::test]
 async fn exits_are_posted_in_order_of_nonce() {
     let fixture = Fixture::start().await;
-    let (mut exits, mut heights) = (fixture.start_exits(3).await, [BaseHeight(0); 3]);
-    for _ in 0..heights.len() {
-        let (nonce, height) = fixture.mine_until_posted(&mut exits).await;
-        heights[nonce as usize] = height;
+    let mut exits = fixture.start_exits(3).await;
+    // Posts that start together compete for one coin, and may confirm in order by chance.
+    let mut heights = Vec::new();
+    while heights.len() < 3 {
+        let event = fixture.mine_until(exits.progress.recv()).await.unwrap();
+        if let (nonce, WithdrawalProgress::Escalating { tip }) = event {
+            assert_eq!(nonce, heights.len() as u64);
+            heights.push(tip);
+        }
     }
-    assert!(heights.is_sorted_by(|earlier, later| earlier < later), "{heights:?}");
+    // The wallet first waits 6 blocks for a relay, so no post confirms sooner.
+    assert!(heights.is_sorted_by(|earlier, later| earlier.add_blocks(6) <= *later), "{heights:?}");
 }
 
 #[tokio::test]
