@@ -162,3 +162,24 @@ async fn payout_that_confirms_after_the_deadline_is_credited_without_a_watcher()
     assert_eq!(network.count_credits(network.list_operators()).await?, 1);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let network = Network::start(fixture.options.build_devnet_config()).await?;
+    let request = network.sign_request(0, 5_000).await?;
+    network.mine_blocks(1).await?;
+    let congestion = Congestion {
+        initial_fee_rate: 9_000,
+        fee_rate_increase_per_block: 100,
+        max_fee_rate: 20_000,
+    };
+    network.devnet.base_admin.set_congestion(Some(congestion)).await?;
+    network.mine_blocks(3).await?;
+    network.client.submit(&request.signed.clone().into()).await?;
+    network.wait_for_payout(&request, None).await?;
+    network.mine_blocks(network.devnet.config.parameters.fronting_timeout).await?;
+    let spend = network.devnet.base.get_spend(request.get_connector()).await?;
+    assert!(spend.is_some_and(|spend| spend.height.is_some()));
+    Ok(())
+}

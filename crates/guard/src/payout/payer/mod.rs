@@ -24,12 +24,15 @@ pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
 const PAYOUT_LENGTHS: [usize; 3] = [MAX_PAYOUT_LENGTH, 8, 1];
 /// Ten times the rate at which 2,000,000 exits are paid in 2 days, with one round in a block.
 const MAX_ROUND_LENGTH: usize = 64 * MAX_PAYOUT_LENGTH;
+/// An operator adds at most `challenge_reward` to the fees of offers in this many blocks. Otherwise
+/// a rise of the base fee would turn a lone withdrawal into a forced exit, which costs the nodes more.
+const SUBSIDY_BLOCKS: u64 = 1_440;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// The payer is certain to be credited, and pays at any base fee.
     Settled,
-    /// Only the quorum's log has it. It is paid within the cap, and never at a loss.
+    /// Only the quorum's log has it. It is paid within the cap, out of its fee and the subsidy.
     Offered,
 }
 
@@ -113,6 +116,9 @@ pub(super) struct Payer {
     open_payouts: HashMap<PayoutId, OpenPayout>,
     payout_count: u64,
     exposure: Exposure,
+    /// The subsidy that is left at `subsidy_height`.
+    subsidy: Amount,
+    subsidy_height: Option<BaseHeight>,
 }
 
 impl Payer {
@@ -127,6 +133,8 @@ impl Payer {
             open_payouts,
             payout_count,
             exposure: Exposure::new(unsettled_payouts),
+            subsidy: Amount::ZERO,
+            subsidy_height: None,
         }
     }
 
@@ -264,6 +272,10 @@ impl Payer {
     /// cover holds back all later ones. One that they will not cover is passed over.
     pub fn select_withdrawals(&mut self, liquidity: Liquidity, tip: BaseHeight) -> Selection {
         let Liquidity { mut available, incoming, base_fee } = liquidity;
+        if self.subsidy_height < Some(tip) {
+            self.subsidy_height = Some(tip);
+            self.subsidy = Amount(self.parameters.challenge_reward.0 / SUBSIDY_BLOCKS);
+        }
         let mut fronting_allowance = self.compute_fronting_allowance(available);
         let (mut selection, mut offers, mut lapsed) =
             (Selection::default(), Vec::new(), Vec::new());
@@ -293,15 +305,17 @@ impl Payer {
                 }
             }
         }
-        if sum_amounts(offers.iter().map(|offer| offer.fee)) >= base_fee {
+        if sum_amounts(offers.iter().map(|offer| offer.fee)).saturating_add(self.subsidy)
+            >= base_fee
+        {
             selection.connectors.extend(offers.iter().map(|offer| offer.connector.outpoint));
         }
         lapsed.iter().for_each(|connector| self.remove_connector(connector));
         selection
     }
 
-    /// `spends` has the selected connectors. Offers whose fees do not cover `base_fee` stay queued,
-    /// until more of them share a Payout.
+    /// `spends` has the selected connectors. Offers whose fees and the subsidy do not cover
+    /// `base_fee` stay queued, until more of them share a Payout.
     pub fn build_payouts(
         &mut self,
         spends: impl IntoIterator<Item = (OutPoint, Option<Spend>)>,
@@ -314,14 +328,23 @@ impl Payer {
                 ranks.sort_by_key(|rank| Reverse(self.queue[rank].withdrawal.fee));
             }
             for ranks in ranks.chunks(length) {
-                let fees = sum_amounts(ranks.iter().map(|rank| self.queue[rank].withdrawal.fee));
-                let fee_cap = (source == Source::Offered).then_some(fees);
-                if fee_cap.is_none_or(|fee_cap| fee_cap >= base_fee) {
-                    payouts.push(self.open_payout(ranks, fee_cap, tip));
+                if source == Source::Settled {
+                    payouts.push(self.open_payout(ranks, None, tip));
+                } else if let Some(fee_cap) = self.reserve_fee_cap(ranks, base_fee) {
+                    payouts.push(self.open_payout(ranks, Some(fee_cap), tip));
                 }
             }
         }
         payouts
+    }
+
+    /// The subsidy raises the cap toward twice `base_fee`, which may rise before the next block.
+    fn reserve_fee_cap(&mut self, ranks: &[Rank], base_fee: Amount) -> Option<Amount> {
+        let fees = sum_amounts(ranks.iter().map(|rank| self.queue[rank].withdrawal.fee));
+        let subsidy = base_fee.saturating_add(base_fee).saturating_sub(fees).min(self.subsidy);
+        let fee_cap = Some(fees.saturating_add(subsidy)).filter(|fee_cap| *fee_cap >= base_fee)?;
+        self.subsidy = self.subsidy.saturating_sub(subsidy);
+        Some(fee_cap)
     }
 
     /// Withdrawals share a Payout only if they have the same source, conflict and length limit.

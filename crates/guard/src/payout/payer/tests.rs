@@ -6,6 +6,7 @@ use super::*;
 
 const TIP: BaseHeight = BaseHeight(100);
 const FEE: u64 = 1_000;
+const SUBSIDY: u64 = 69_444;
 const VAULT: u64 = 10_000_000_000;
 
 fn build_pending(index: u32, amount: u64) -> PendingWithdrawal {
@@ -77,16 +78,31 @@ fn withdrawal_beyond_all_capital_blocks_nobody_and_is_counted_in_every_round() {
 }
 
 #[test]
-fn offers_wait_until_their_fees_cover_the_base_fee() {
+fn offers_wait_until_their_fees_and_the_subsidy_cover_the_base_fee() {
     let (mut payer, liquidity) =
-        (build_payer(Source::Offered, &[1, 2]), build_liquidity(9, 0, 3 * FEE));
+        (build_payer(Source::Offered, &[1, 2]), build_liquidity(9, 0, 3 * FEE + SUBSIDY));
     assert!(run_round(&mut payer, liquidity, TIP).1.is_empty());
     payer.add_withdrawal(build_pending(2, 3), Source::Offered, 0, TIP);
     let (_, payouts) = run_round(&mut payer, liquidity, TIP);
     assert_eq!(
         (list_amounts(&payouts), payouts[0].fee_cap),
-        (vec![1, 2, 3], Some(Amount(3 * FEE)))
+        (vec![1, 2, 3], Some(Amount(3 * FEE + SUBSIDY)))
     );
+}
+
+#[test]
+fn stream_of_lone_offers_takes_one_subsidy_in_each_block() {
+    let (mut payer, mut indexes) = (build_payer(Source::Offered, &[]), 0..);
+    for (tip, base_fee) in [(TIP, 10 * FEE), (TIP.next(), 20 * FEE)] {
+        let mut subsidy = 0;
+        for index in indexes.by_ref().take(100) {
+            payer.add_withdrawal(build_pending(index, 1), Source::Offered, 0, tip);
+            for payout in run_round(&mut payer, build_liquidity(VAULT, 0, base_fee), tip).1 {
+                subsidy += payout.fee_cap.unwrap().0 - FEE * payout.withdrawals.len() as u64;
+            }
+        }
+        assert_eq!(subsidy, SUBSIDY);
+    }
 }
 
 #[test]
