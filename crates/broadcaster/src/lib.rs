@@ -15,6 +15,8 @@ pub mod machine;
 mod post;
 mod status;
 mod store;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use broadcast::{Anchor, Broadcast, Outcome};
 pub use broadcaster::Broadcaster;

@@ -6,10 +6,10 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tovana_base::Reorg;
 use tovana_base_client::BLOCK_SLOT_COUNT;
+use tovana_broadcaster::testing::chain::{OutsideCoin, build_open_output, build_transaction};
 use tovana_broadcaster::{Class, Post};
 use tovana_simulation::{Coverage, Random};
 
-use crate::chain::{OutsideCoin, build_open_output, build_transaction};
 use crate::checker::Checker;
 use crate::world::{MOVE_TIMEOUT_BLOCKS, World};
 

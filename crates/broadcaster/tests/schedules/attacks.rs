@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 use tovana_broadcaster::machine::Event;
+use tovana_broadcaster::testing::chain::{Chain, build_open_output};
+use tovana_broadcaster::testing::node::{MIN_RESERVE, Node};
 use tovana_broadcaster::{Class, Post};
 
-use crate::chain::{Chain, build_open_output};
-use crate::node::{MIN_RESERVE, Node};
 use crate::world::{CAPITAL, MOVE_TIMEOUT_BLOCKS, World};
 
 const TRAFFIC_RATE: u64 = 1_000;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use bitcoin::OutPoint;
+use tovana_broadcaster::testing::node::MIN_RESERVE;
 use tovana_broadcaster::{Class, Outcome};
 use tovana_protocol::BaseHeight;
 
-use crate::node::MIN_RESERVE;
 use crate::world::{CAPITAL, World};
 
 /// A move is bid above the market even when nobody else pays.

@@ -1,10 +1,10 @@
 //! The wallet under floods of outputs, with too many coins, and with too few.
 
 use tovana_broadcaster::machine::{Action, Event};
+use tovana_broadcaster::testing::chain::build_open_output;
+use tovana_broadcaster::testing::node::MIN_RESERVE;
 use tovana_broadcaster::{Broadcast, Class};
 
-use crate::chain::build_open_output;
-use crate::node::MIN_RESERVE;
 use crate::world::{CAPITAL, World};
 
 #[test]

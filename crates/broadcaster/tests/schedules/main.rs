@@ -2,10 +2,8 @@
 
 mod adversary;
 mod attacks;
-mod chain;
 mod checker;
 mod coins;
-mod node;
 mod repayment;
 mod reports;
 mod world;
@@ -13,11 +11,11 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::seq::IndexedRandom;
+use tovana_broadcaster::testing::node::Bug;
 use tovana_simulation::{Coverage, Random, expect_failure, run_schedules};
 
 use crate::adversary::Adversary;
 use crate::checker::Checker;
-use crate::node::Bug;
 use crate::world::World;
 
 const ATTACK_BLOCKS: u32 = 40;

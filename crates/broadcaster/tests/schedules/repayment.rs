@@ -1,9 +1,9 @@
 //! A payer that has paid out all of its liquidity must still afford the fees that bring it back.
 
 use bitcoin::{OutPoint, Sequence};
+use tovana_broadcaster::testing::chain::{build_open_output, build_transaction};
 use tovana_broadcaster::{Broadcast, Class};
 
-use crate::chain::{build_open_output, build_transaction};
 use crate::world::World;
 
 const CLAIM_TIMEOUT_BLOCKS: u16 = 12;

@@ -1,8 +1,8 @@
 //! What the status shows while a move is at risk.
 
+use tovana_broadcaster::testing::node::MIN_RESERVE;
 use tovana_broadcaster::{BroadcastFailure, Class};
 
-use crate::node::MIN_RESERVE;
 use crate::world::{CAPITAL, World};
 
 #[test]

@@ -1,11 +1,10 @@
 //! One watcher on a base ledger, and the transactions that its duties need.
 
 use bitcoin::{OutPoint, TxIn};
+use tovana_broadcaster::testing::chain::{Chain, build_open_output, build_transaction};
+use tovana_broadcaster::testing::node::Node;
 use tovana_broadcaster::{Broadcast, Class, Post};
 use tovana_protocol::BaseHeight;
-
-use crate::chain::{Chain, build_open_output, build_transaction};
-use crate::node::Node;
 
 pub const CAPITAL: u64 = 80_000_000_000;
 /// A Dismiss can confirm in the 30th block after an Assert.

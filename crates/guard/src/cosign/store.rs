@@ -28,7 +28,7 @@ pub struct GraphStore {
 }
 
 impl GraphStore {
-    pub(crate) fn open(data_directory: &Path, store: &Store) -> anyhow::Result<Self> {
+    pub fn open(data_directory: &Path, store: &Store) -> anyhow::Result<Self> {
         let (highest_reservation, ranges, reload_lock, last_graph) = Default::default();
         let graphs =
             Self { store: store.clone(), highest_reservation, ranges, reload_lock, last_graph };
@@ -38,7 +38,7 @@ impl GraphStore {
     }
 
     /// Reads the index again, for records that came back from the mirror.
-    pub(super) fn reload(&self) -> Result<(), StoreError> {
+    pub fn reload(&self) -> Result<(), StoreError> {
         if let Err(error) = migration::import_mirror(self, &self.store) {
             tracing::warn!("cannot convert the mirror's graphs: {error}");
         }
@@ -92,12 +92,12 @@ impl GraphStore {
     }
 
     /// Blocks while a reservation is written.
-    pub(super) fn get_highest_reservation(&self) -> Option<Reservation> {
+    pub fn get_highest_reservation(&self) -> Option<Reservation> {
         self.highest_reservation.lock().clone()
     }
 
     /// Returns once every copy has the record, so that a signature may rely on it.
-    pub(super) fn write_record(&self, record: &Record) -> Result<(), StoreError> {
+    pub fn write_record(&self, record: &Record) -> Result<(), StoreError> {
         match record {
             Record::Reservation(reservation) => self.raise_reservation(reservation),
             Record::Graph(graph) => self.insert_graph(graph, Store::insert),

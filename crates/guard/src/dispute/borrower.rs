@@ -12,7 +12,7 @@ use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript, verify_reje
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
 use tovana_protocol::{Address, Amount, BaseHeight, Member, Role, VaultIndex};
-use tovana_storage::RecordTable;
+use tovana_storage::{RecordTable, Store};
 
 use super::chain_view::ChainView;
 use super::games::build_statement;
@@ -98,9 +98,9 @@ pub async fn challenge_claim(
 }
 
 /// Whether this node has borrowed a channel for the Claim on `index`.
-pub fn has_posted_bond(guard: &Guard, tree: &ClaimTree, index: VaultIndex) -> anyhow::Result<bool> {
+pub fn has_posted_bond(store: &Store, tree: &ClaimTree, index: VaultIndex) -> anyhow::Result<bool> {
     let Some(claim_txid) = compute_claim_txid(tree, index) else { return Ok(false) };
-    Ok(guard.store.get(BONDS, &claim_txid)?.is_some())
+    Ok(store.get(BONDS, &claim_txid)?.is_some())
 }
 
 impl Bond {

@@ -1,9 +1,9 @@
 //! The finalized base chain, as the dispute state machines read it.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use tovana_chain::Follower;
-use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_chain::{BaseBlock, Confirmation, Follower, StoreError, ToBitcoin, ToProtocol};
 use tovana_dispute::{ChainError, ChannelPhase, FinalizedChain, Inclusion};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{OutPoint, Tag, Txid};
@@ -11,9 +11,30 @@ use tovana_protocol::base::{OutPoint, Tag, Txid};
 use super::records::{Channel, MAX_CHANNEL_AGE_BLOCKS};
 use crate::Guard;
 
+/// The lookups of a [`Follower`], so that a simulation can supply the chain.
+pub trait BaseChain {
+    fn get_block(&self, height: BaseHeight) -> Result<Option<Arc<BaseBlock>>, StoreError>;
+    fn get_spend(&self, outpoint: OutPoint) -> Result<Option<Confirmation>, StoreError>;
+    fn get_transaction(&self, txid: Txid) -> Result<Option<bitcoin::Transaction>, StoreError>;
+}
+
+impl BaseChain for Follower {
+    fn get_block(&self, height: BaseHeight) -> Result<Option<Arc<BaseBlock>>, StoreError> {
+        self.get_block(height)
+    }
+
+    fn get_spend(&self, outpoint: OutPoint) -> Result<Option<Confirmation>, StoreError> {
+        self.get_spend(&outpoint.to_bitcoin())
+    }
+
+    fn get_transaction(&self, txid: Txid) -> Result<Option<bitcoin::Transaction>, StoreError> {
+        self.get_transaction(&txid.to_bitcoin())
+    }
+}
+
 /// The follower's chain, up to the height that was final when the view was made.
-pub struct ChainView {
-    follower: Follower,
+pub struct ChainView<B = Follower> {
+    pub follower: B,
     pub height: BaseHeight,
 }
 
@@ -28,7 +49,9 @@ impl ChainView {
         anyhow::ensure!(guard.base.is_synced(), "this node is catching up with the base ledger");
         Ok(Self::new(guard))
     }
+}
 
+impl<B: BaseChain> ChainView<B> {
     /// Whether the claimant still signs Rejects for the channel.
     pub fn is_live(&self, channel: &Channel) -> Result<bool, ChainError> {
         let age_blocks = self.height.count_blocks_since(channel.get_start_height());
@@ -55,7 +78,8 @@ impl ChainView {
     ) -> Result<Vec<(Inclusion, Tag)>, ChainError> {
         let mut tags = Vec::new();
         for height in heights.map(BaseHeight) {
-            let block = self.follower.get_finalized_block(height).map_err(ChainError::new)?;
+            let block = self.follower.get_block(height).map_err(ChainError::new)?;
+            let block = block.filter(|_| height <= self.height);
             let block = block.ok_or_else(|| ChainError::new(format!("no block {height}")))?;
             for (transaction, txid) in block.block.txdata.iter().zip(&block.txids) {
                 if transaction.output.len() == output_count
@@ -70,9 +94,9 @@ impl ChainView {
     }
 }
 
-impl FinalizedChain for ChainView {
+impl<B: BaseChain> FinalizedChain for ChainView<B> {
     fn find_spender(&self, outpoint: OutPoint) -> Result<Option<Inclusion>, ChainError> {
-        let spend = self.follower.get_spend(&outpoint.to_bitcoin()).map_err(ChainError::new)?;
+        let spend = self.follower.get_spend(outpoint).map_err(ChainError::new)?;
         Ok(spend
             .map(|spend| Inclusion {
                 txid: spend.txid.to_protocol(),
@@ -82,7 +106,7 @@ impl FinalizedChain for ChainView {
     }
 
     fn get_transaction(&self, txid: Txid) -> Result<bitcoin::Transaction, ChainError> {
-        let transaction = self.follower.get_transaction(&txid.to_bitcoin());
+        let transaction = self.follower.get_transaction(txid);
         transaction
             .map_err(ChainError::new)?
             .ok_or_else(|| ChainError::new(format!("no transaction {txid}")))

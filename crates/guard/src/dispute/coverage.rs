@@ -61,7 +61,8 @@ pub fn list_required(guard: &Guard, member: &Member) -> Result<Vec<FanOutTree>, 
     }
     let mut trees = list_standing_channels(guard, claimant)?;
     if guard.kind == NodeKind::Watcher {
-        let own_tree = find_own_channel(guard, member)?;
+        let own_tree =
+            guard.channels.find_covering_channel(&guard.base, member.get_claim_tree())?;
         trees.push(own_tree.ok_or(CoverageError::NoChannel(*claimant))?);
     }
     Ok(trees)
@@ -104,22 +105,6 @@ pub(super) fn list_standing_channels(
         }
     }
     Ok(trees)
-}
-
-fn find_own_channel(guard: &Guard, claimant: &Member) -> anyhow::Result<Option<FanOutTree>> {
-    let mut channels = guard.channels.list_held();
-    channels.retain(|held| {
-        held.channel.get_claim_tree() == claimant.get_claim_tree()
-            && held.channel.kind == ChannelKind::Primary
-            && guard.channels.is_intact(&held.channel.id)
-    });
-    channels.sort_by_key(|held| held.channel.get_start_height());
-    for held in channels.iter().rev() {
-        if is_unspent(guard, held.channel.get_root())? {
-            return Ok(Some(held.channel.get_reject_tree()));
-        }
-    }
-    Ok(None)
 }
 
 pub(super) fn is_unspent(guard: &Guard, outpoint: OutPoint) -> anyhow::Result<bool> {

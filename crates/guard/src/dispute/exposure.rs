@@ -9,8 +9,7 @@ use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Amount, Vault, VaultIndex};
 
-use super::roles::iterate_registered_vaults;
-use crate::Guard;
+use super::monitor::NodeState;
 
 /// The vaults that one claimant can claim.
 pub struct Exposure {
@@ -32,15 +31,15 @@ impl Exposure {
 
     pub fn find_amount(
         &mut self,
-        guard: &Guard,
+        node: &impl NodeState,
+        config: &Config,
         chain: &impl FinalizedChain,
         index: VaultIndex,
     ) -> anyhow::Result<Option<Amount>> {
         if !self.signed_vaults.contains_key(&index)
-            && let Some(graph) = guard.graphs.get_graph(index)?
+            && let Some(graph) = node.get_graphs().get_graph(index)?
         {
-            let config = crate::cosign::build_config(guard);
-            let vaults = list_signed_vaults(&config, &graph.proposal, &self.claim_tree)?;
+            let vaults = list_signed_vaults(config, &graph.proposal, &self.claim_tree)?;
             self.signed_vaults.extend(vaults.into_iter().map(|it| (it.vault.index, it)));
         }
         if let Some(signed) = self.signed_vaults.get(&index)
@@ -48,7 +47,7 @@ impl Exposure {
         {
             return Ok(Some(signed.vault.amount));
         }
-        for vault in iterate_registered_vaults(guard, self.claim_tree, index) {
+        for vault in node.iterate_registered_vaults(self.claim_tree, index) {
             if chain.find_spender(vault.outpoint)?.is_none() {
                 return Ok(Some(vault.amount));
             }

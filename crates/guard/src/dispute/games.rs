@@ -8,7 +8,7 @@ use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{ChannelPhase, GameError, Move, Outcome};
 use tovana_ledger::Queries;
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Amount, BaseHeight};
+use tovana_protocol::{Amount, BaseHeight, Parameters};
 use tovana_prover::find_network_program;
 use tovana_transport::run_blocking;
 
@@ -16,6 +16,7 @@ use super::chain_view::ChainView;
 use super::messages::CALL_TIMEOUT;
 use super::records::Channel;
 use crate::Guard;
+use crate::settlement::SettledView;
 
 /// Builds a channel's statement from this node's own program and settlement state.
 pub async fn build_statement(
@@ -70,7 +71,9 @@ pub async fn play_moves(
             Ok(Some(next_move)) => {
                 let Move { kind, deadline, .. } = next_move;
                 tracing::info!(channel = %channel.id, ?kind, %deadline, "dispute move");
-                let broadcast = to_broadcast(Class::Move, next_move, Some(get_game_value(guard)));
+                let settled = guard.settlement.get_view();
+                let broadcast =
+                    build_move_broadcast(&guard.genesis.parameters, &settled, next_move);
                 guard.broadcaster.submit(vec![broadcast]).await;
                 continue;
             }
@@ -89,20 +92,26 @@ pub async fn play_moves(
 }
 
 /// Each Reject comes with the amount of its vault.
-pub async fn submit_rejects(guard: &Guard, moves: Vec<(Move, Option<Amount>)>) {
-    let reject_reward = guard.genesis.parameters.reject_reward;
+pub fn build_reject_broadcasts(
+    parameters: &Parameters,
+    moves: Vec<(Move, Option<Amount>)>,
+) -> Vec<Broadcast> {
+    let reject_reward = parameters.reject_reward;
     let broadcasts = moves.into_iter().map(|(next_move, vault_amount)| {
         to_broadcast(Class::Reject, next_move, vault_amount.map(|it| it.max(reject_reward)))
     });
-    guard.broadcaster.submit(broadcasts.collect()).await;
+    broadcasts.collect()
 }
 
 /// A game decides every vault that its claimant signed, which may be all of them. The second term
 /// is for vaults that have yet to settle.
-fn get_game_value(guard: &Guard) -> Amount {
-    let parameters = &guard.genesis.parameters;
-    let settled_amount = guard.settlement.get_view().ledger.get_totals().vaults;
-    settled_amount.saturating_add(parameters.max_vault_amount).max(parameters.challenge_reward)
+pub fn build_move_broadcast(
+    parameters: &Parameters,
+    settled: &SettledView,
+    next_move: Move,
+) -> Broadcast {
+    let amount = settled.ledger.get_totals().vaults.saturating_add(parameters.max_vault_amount);
+    to_broadcast(Class::Move, next_move, Some(amount.max(parameters.challenge_reward)))
 }
 
 fn to_broadcast(class: Class, next_move: Move, fee_cap: Option<Amount>) -> Broadcast {

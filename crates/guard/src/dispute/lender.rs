@@ -60,7 +60,7 @@ fn find_reject_signature(
     held: &HeldChannel,
     claim: &FinalClaim,
 ) -> anyhow::Result<Option<Signature>> {
-    get_prefetched_signature(guard, &held.channel.get_reject_tree(), claim.vault_index)
+    get_prefetched_signature(&guard.store, &held.channel.get_reject_tree(), claim.vault_index)
 }
 
 fn lend_channel(

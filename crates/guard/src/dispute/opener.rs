@@ -135,7 +135,12 @@ impl Opener {
             let channel = &pending.channel;
             let slot = Slot { claim_tree: channel.get_claim_tree(), kind: channel.kind };
             if is_target(&slot) {
-                self.start_setup(channel.get_root(), slot, ChannelSetup::Confirming(pending), None);
+                self.start_setup(
+                    channel.get_root(),
+                    slot,
+                    ChannelSetup::from_pending(pending),
+                    None,
+                );
             }
         }
     }

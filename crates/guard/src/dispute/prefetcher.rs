@@ -9,7 +9,7 @@ use std::time::Duration;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Signature, VaultIndex};
-use tovana_storage::{RecordTable, StoreError};
+use tovana_storage::{RecordTable, Store, StoreError};
 use tovana_transport::run_blocking;
 
 use super::calls::request_rejects;
@@ -43,13 +43,13 @@ pub fn get_last_page(guard: &Guard) -> RejectPage {
 }
 
 pub fn get_prefetched_signature(
-    guard: &Guard,
+    store: &Store,
     reject_tree: &FanOutTree,
     index: VaultIndex,
 ) -> anyhow::Result<Option<Signature>> {
-    match guard.store.get(PAGES, &(reject_tree.root, RejectPage::from_index(index)))? {
+    match store.get(PAGES, &(reject_tree.root, RejectPage::from_index(index)))? {
         Some(page) => Ok(page.get((index.0 % RejectPage::LENGTH) as usize).copied()),
-        None => Ok(guard.store.get(SINGLES, &(reject_tree.root, index))?),
+        None => Ok(store.get(SINGLES, &(reject_tree.root, index))?),
     }
 }
 
@@ -57,14 +57,6 @@ pub fn get_prefetched_signature(
 pub fn is_prefetched(guard: &Guard, held: &HeldChannel) -> bool {
     find_missing_page(guard, held.channel.reject_root).get_indexes().start
         >= get_next_vault_index(guard).0
-}
-
-pub fn remove_pages(guard: &Guard, reject_root: OutPoint) -> anyhow::Result<()> {
-    for key in guard.store.list_keys(PAGES)?.iter().filter(|key| key.0 == reject_root) {
-        guard.store.remove(PAGES, key)?;
-    }
-    guard.channels.page_counts.write().remove(&reject_root);
-    Ok(())
 }
 
 async fn watch_channels(guard: Guard) -> anyhow::Result<()> {

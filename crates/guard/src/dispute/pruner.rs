@@ -6,7 +6,6 @@ use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
 use super::lender::build_root_spend;
-use super::prefetcher::remove_pages;
 use crate::{Guard, NodeKind};
 
 pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
@@ -18,8 +17,7 @@ pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
             if needs_reload {
                 guard.channels.load_records()?;
             }
-            guard.channels.handle_lost_records()?;
-            retire_finished_channels(guard)?;
+            guard.channels.prune_records(&ChainView::new(guard))?;
             close_damaged_channels(guard)
         });
         match result.await {
@@ -34,23 +32,6 @@ pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
             result = restores.changed() => needs_reload = result.map(|()| true)?,
         }
     }
-}
-
-fn retire_finished_channels(guard: &Guard) -> anyhow::Result<()> {
-    let (chain, channels) = (ChainView::new(guard), &guard.channels);
-    for accepted in channels.list_accepted() {
-        if !chain.read_phase(&accepted.channel)?.is_open() {
-            channels.retire_channel(&accepted.channel.id)?;
-        }
-    }
-    for held in channels.list_held() {
-        let channel = &held.channel;
-        if !chain.read_phase(channel)?.can_reject() && !channels.is_lent(&channel.id) {
-            remove_pages(guard, channel.reject_root)?;
-            channels.retire_channel(&channel.id)?;
-        }
-    }
-    Ok(())
 }
 
 /// Returns the root spends of the damaged channels that neither a peer nor the mirror can restore.

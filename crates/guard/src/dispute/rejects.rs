@@ -13,6 +13,7 @@ use tovana_protocol::{Signature, VaultIndex};
 use tovana_transport::run_blocking;
 
 use super::messages::CALL_TIMEOUT;
+use super::monitor::NodeState;
 use super::prefetcher::get_prefetched_signature;
 use crate::Guard;
 use crate::peer::{self, PeerRequest};
@@ -49,7 +50,7 @@ pub fn build_routes(guard: &Guard) -> Router {
 
 /// Returns a valid signature from any source that is readable.
 pub fn find_signature(
-    guard: &Guard,
+    node: &impl NodeState,
     trees @ (claim_tree, reject_tree): (ClaimTree, FanOutTree),
     index: VaultIndex,
 ) -> Option<Signature> {
@@ -57,10 +58,11 @@ pub fn find_signature(
         tracing::warn!(%index, "cannot read a Reject signature: {error:#}");
     };
     let is_valid = |signature: &Signature| verify_reject_signature(trees, index, signature);
-    let prefetched = get_prefetched_signature(guard, &reject_tree, index).map_err(log_error);
+    let prefetched =
+        get_prefetched_signature(node.get_store(), &reject_tree, index).map_err(log_error);
     prefetched.unwrap_or_default().filter(is_valid).or_else(|| {
         let graph =
-            guard.graphs.get_graph(index).map_err(|error| log_error(error.into())).ok()??;
+            node.get_graphs().get_graph(index).map_err(|error| log_error(error.into())).ok()??;
         // Signing matched the channel by claim tree, whatever address the signer had.
         (graph.proposal.signers.iter().filter(|signer| signer.get_claim_tree() == claim_tree))
             .filter_map(|signer| graph.get_reject_signature(&signer.address, &reject_tree, index))

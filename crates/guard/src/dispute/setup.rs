@@ -20,7 +20,6 @@ use super::records::{Channel, ChannelKind, ChannelReceipt, HeldChannel, SeedSour
 pub enum ChannelSetup {
     Offering(Arc<OfferedChannel>),
     Accepted(Arc<PendingChannel>, Arc<Acceptance>),
-    /// The only state in which a restart resumes.
     Confirming(Arc<PendingChannel>),
     Confirmed(Arc<HeldChannel>),
     Abandoned(ChannelId),
@@ -68,6 +67,11 @@ pub enum SetupAction {
 pub struct LimitReached(pub Box<ChannelReceipt>);
 
 impl ChannelSetup {
+    /// Returns the state in which a restart continues. It never repeats the offer.
+    pub fn from_pending(pending: Arc<PendingChannel>) -> Self {
+        Self::Confirming(pending)
+    }
+
     /// Returns `None` once the setup has finished.
     pub fn get_action(&self) -> Option<SetupAction> {
         Some(match self.clone() {

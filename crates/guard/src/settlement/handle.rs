@@ -40,7 +40,7 @@ pub struct SettledView {
 }
 
 impl SettledView {
-    fn from_state(state: State) -> Self {
+    pub fn from_state(state: State) -> Self {
         let (height, digest) = (state.get_height(), state.compute_digest());
         let Settlement { ledger, records, .. } = state.settlement;
         Self { height, digest, ledger, progress: schedule::get_progress(&records), records }

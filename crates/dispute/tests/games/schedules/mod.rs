@@ -12,14 +12,15 @@ mod miner;
 
 use rand::RngExt;
 use tovana_dispute::Transcript;
+use tovana_dispute::testing::{Cheater, FrivolousChallenger};
 use tovana_protocol::MAX_STAGE_COUNT;
 use tovana_simulation::{Coverage, Random, expect_failure, run_schedules};
 
-use self::adversary::{Adversary, Cheater, FrivolousChallenger};
+use self::adversary::{Adversary, file_claims};
 use self::chain::ModelChain;
 use self::honest::{HonestNode, Role};
 use self::miner::Miner;
-use crate::support::{Fixture, PARAMETERS};
+use crate::support::{Fixture, PARAMETERS, get_claimant_keys};
 
 /// The share of schedules whose final chain also runs on the real base ledger, with its scripts.
 const REPLAY_PROBABILITY: f64 = 0.05;
@@ -73,8 +74,9 @@ fn choose_round_limit(random: &mut Random) -> usize {
 }
 
 fn play_against_cheater(mut game: Game) {
-    let mut cheater = Cheater::new(choose_round_limit(&mut game.random), &mut game.random);
-    let claims = cheater.file_claims(&mut game.chain, &mut game.miner, &mut game.random);
+    let mut cheater =
+        Cheater::new(get_claimant_keys(), choose_round_limit(&mut game.random), &mut game.random);
+    let claims = file_claims(&mut game.chain, &mut game.miner, &mut game.random);
     game.node.set_false_claims(claims.clone());
     let transcript = game.play(&mut cheater, |chain| checker::are_resolved(chain, &claims));
     checker::check_cheater_lost(&game.chain, &transcript, &claims);
@@ -85,8 +87,11 @@ fn play_against_cheater(mut game: Game) {
 
 fn play_against_frivolous_challenger(mut game: Game) {
     let round_limit = choose_round_limit(&mut game.random);
-    let mut challenger = FrivolousChallenger::start(round_limit, &mut game.miner);
     let fixture = game.fixture;
+    let mut challenger = FrivolousChallenger::new(round_limit, fixture.seed.clone());
+    for transaction in challenger.sign_challenge_and_forfeit(fixture.get_messages()) {
+        game.miner.submit_hostile(transaction);
+    }
     let transcript = game.play(&mut challenger, |chain| checker::has_outcome(chain, fixture));
     checker::check_claimant_won(fixture, &transcript, game.node.get_moves());
     game.coverage.record_case_if(transcript.rounds.len() >= 20, "20 or more rounds");

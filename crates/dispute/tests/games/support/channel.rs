@@ -7,6 +7,7 @@ use tovana_circuit::testing::{Liar, Lie, ToyTrace};
 use tovana_circuit::{Asserter, Assertion, Player, Selection, StageId, Statement};
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation, Offer, derive_labels};
+use tovana_dispute::testing::SetupMessages;
 use tovana_dispute::{Challenger, Claimant, FalseClaim, Rejecter, Selector};
 use tovana_keys::{Keys, ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, TxOut};
@@ -100,6 +101,11 @@ impl Fixture {
         let (acceptance, graph) = Acceptance::sign(&offer, &get_claimant_keys()).unwrap();
         let confirmation = Confirmation::sign(&graph, &seed);
         Self { seed, offer, acceptance, confirmation, graph, trace }
+    }
+
+    pub fn get_messages(&self) -> SetupMessages<'_> {
+        let Self { offer, acceptance, confirmation, graph, .. } = self;
+        SetupMessages { offer, acceptance, confirmation, graph }
     }
 
     pub fn get_statement(&self) -> Statement {

@@ -3,22 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::BlockHash;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tovana_chain::{BaseBlock, ToProtocol};
 use tovana_circuit::StageId;
 use tovana_dispute::setup::ChannelId;
-use tovana_dispute::{AssertLabels, Challenger, Inclusion, Selector};
+use tovana_dispute::{AssertLabels, Challenger, Selector};
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, BaseHeight, Digest};
+use tovana_protocol::{Address, BaseHeight};
 use tovana_transport::run_blocking;
 
 use super::holder::list_labels;
 use super::store::{insert_labels, read_labels};
-use super::{FetchLabels, MAX_ASSERTS_PER_CHANNEL, StoreLabels};
+use super::{FetchLabels, LabelTracker, MAX_ASSERTS_PER_CHANNEL, StoreLabels};
+use crate::dispute::ChainView;
 use crate::dispute::messages::CALL_TIMEOUT;
 use crate::dispute::tasks::retry_with_backoff;
 use crate::{Guard, NodeKind};
@@ -34,14 +33,9 @@ enum Event {
 /// stops that work.
 pub struct LabelKeeper {
     guard: Guard,
-    channel: ChannelId,
     tasks: JoinSet<()>,
     events: Arc<Events>,
-    observed_hashes: Vec<BlockHash>,
-    /// The digest of each stored Assert, and its block, until that height is final.
-    stored: Vec<(Digest, BaseHeight, BlockHash)>,
-    /// All are sent with each request, for a peer that missed an earlier one.
-    final_digests: Vec<Digest>,
+    tracker: LabelTracker,
 }
 
 struct Events {
@@ -68,26 +62,17 @@ impl LabelKeeper {
                 tasks.spawn(fetch_labels(guard.clone(), peer, channel, events.clone()));
             }
         }
-        let (guard, (observed_hashes, stored, final_digests)) = (guard.clone(), Default::default());
-        Self { guard, channel, tasks, events, observed_hashes, stored, final_digests }
+        Self { guard: guard.clone(), tasks, events, tracker: LabelTracker::new(channel) }
     }
 
     /// Shows `challenger` the new blocks that are not final, and what has been stored or restored.
     pub fn update_challenger(&mut self, challenger: &mut Challenger<impl Selector>) {
         while self.tasks.try_join_next().is_some() {}
         let blocks = self.guard.base.list_unfinalized_blocks();
-        let hashes = blocks.iter().map(|block| block.hash).collect();
-        let observed_hashes = std::mem::replace(&mut self.observed_hashes, hashes);
-        for block in blocks.iter().filter(|block| !observed_hashes.contains(&block.hash)) {
-            for (txid, _, transaction) in block.list_transactions() {
-                let inclusion = Inclusion { txid: txid.to_protocol(), height: block.height };
-                if let Some(labels) = challenger.observe_transaction(inclusion, transaction)
-                    && answers_before_finality(&self.guard)
-                    && let Err(error) = self.store_labels(labels, block)
-                {
-                    tracing::warn!(channel = %self.channel, "cannot store labels: {error:#}");
-                }
-            }
+        let requests =
+            self.tracker.observe_blocks(challenger, &ChainView::new(&self.guard), &blocks);
+        for request in requests.into_iter().filter(|_| answers_before_finality(&self.guard)) {
+            self.tasks.spawn(replicate_labels(self.guard.clone(), request, self.events.clone()));
         }
         let events = std::mem::take(&mut *self.events.queue.lock());
         for event in events {
@@ -98,23 +83,6 @@ impl LabelKeeper {
                 }
             }
         }
-    }
-
-    fn store_labels(&mut self, labels: AssertLabels, block: &BaseBlock) -> anyhow::Result<()> {
-        let (guard, channel) = (&self.guard, self.channel);
-        let finalized_height = guard.base.get_finalized_height();
-        for (digest, height, hash) in
-            self.stored.extract_if(.., |(_, height, _)| *height <= finalized_height)
-        {
-            let final_block = guard.base.get_finalized_block(height)?;
-            self.final_digests
-                .extend(final_block.filter(|found| found.hash == hash).map(|_| digest));
-        }
-        self.stored.push((labels.compute_digest(), block.height, block.hash));
-        let final_digests = self.final_digests.clone();
-        let request = StoreLabels { channel, labels, final_digests };
-        self.tasks.spawn(replicate_labels(guard.clone(), request, self.events.clone()));
-        Ok(())
     }
 }
 

@@ -8,6 +8,7 @@
 mod holder;
 mod keeper;
 mod store;
+mod tracker;
 
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +18,8 @@ use tovana_protocol::Digest;
 
 pub use self::holder::build_service;
 pub use self::keeper::LabelKeeper;
+pub use self::store::{insert_labels, read_labels};
+pub use self::tracker::LabelTracker;
 use crate::peer::PeerRequest;
 
 /// A claimant that asserts in every block has 6 Asserts that are not final.

@@ -15,13 +15,16 @@ use tokio::sync::watch;
 use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_protocol::Address;
 use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::graph::{ClaimTree, FanOutTree};
 use tovana_storage::{Database, RecordTable, Store, Table};
 
 use self::indexed::IndexedTable;
 use super::calls::CallLimits;
+use super::chain_view::{BaseChain, ChainView};
 use super::failures::Failures;
 use super::loan::Loan;
-use super::records::{AcceptedChannel, ChannelReceipt, HeldChannel};
+use super::prefetcher::PAGES;
+use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, HeldChannel};
 use super::relay::Refusal;
 use super::setup::PendingChannel;
 use super::spare_refusals::SpareRefusals;
@@ -93,7 +96,7 @@ impl Channels {
     }
 
     /// Indexes the records that are new in the store, as after a mirror was mounted late.
-    pub(super) fn load_records(&self) -> anyhow::Result<()> {
+    pub fn load_records(&self) -> anyhow::Result<()> {
         migration::convert_mirrored_channels(&self.store);
         // Loans come first, so that a lent spare never looks free.
         self.loans.load_records()?;
@@ -110,9 +113,35 @@ impl Channels {
         Ok(())
     }
 
+    /// Deletes the channels in which this node will never move again.
+    pub fn prune_records(&self, chain: &ChainView<impl BaseChain>) -> anyhow::Result<()> {
+        self.handle_lost_records()?;
+        for accepted in self.list_accepted() {
+            if !chain.read_phase(&accepted.channel)?.is_open() {
+                self.retire_channel(&accepted.channel.id)?;
+            }
+        }
+        for held in self.list_held() {
+            let channel = &held.channel;
+            if !chain.read_phase(channel)?.can_reject() && !self.is_lent(&channel.id) {
+                self.remove_pages(channel.reject_root)?;
+                self.retire_channel(&channel.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_pages(&self, reject_root: OutPoint) -> anyhow::Result<()> {
+        for key in self.store.list_keys(PAGES)?.iter().filter(|key| key.0 == reject_root) {
+            self.store.remove(PAGES, key)?;
+        }
+        self.page_counts.write().remove(&reject_root);
+        Ok(())
+    }
+
     /// Remembers lost acceptances, which the store forgets once their files are deleted. Removes
     /// lost pending channels, on which nothing relies.
-    pub(super) fn handle_lost_records(&self) -> anyhow::Result<()> {
+    fn handle_lost_records(&self) -> anyhow::Result<()> {
         self.damaged_ids.write().extend(self.store.list_lost_keys(ACCEPTANCES));
         let lost_ids = [self.store.list_lost_keys(PENDING), self.store.list_lost_keys(ACCEPTANCES)];
         for id in lost_ids.concat() {
@@ -137,7 +166,7 @@ impl Channels {
         self.accepted.get(id)
     }
 
-    pub(super) fn insert_accepted(&self, accepted: Arc<AcceptedChannel>) -> anyhow::Result<()> {
+    pub fn insert_accepted(&self, accepted: Arc<AcceptedChannel>) -> anyhow::Result<()> {
         self.accepted.insert(accepted.channel.id, accepted)?;
         self.changes.send_replace(());
         Ok(())
@@ -182,6 +211,27 @@ impl Channels {
         self.held.list_values()
     }
 
+    /// Returns the reject tree of the newest channel on which a vault signature may rely.
+    pub fn find_covering_channel(
+        &self,
+        chain: &impl BaseChain,
+        claim_tree: ClaimTree,
+    ) -> anyhow::Result<Option<FanOutTree>> {
+        let mut channels = self.list_held();
+        channels.retain(|held| {
+            held.channel.get_claim_tree() == claim_tree
+                && held.channel.kind == ChannelKind::Primary
+                && self.is_intact(&held.channel.id)
+        });
+        channels.sort_by_key(|held| held.channel.get_start_height());
+        for held in channels.iter().rev() {
+            if chain.get_spend(held.channel.get_root())?.is_none() {
+                return Ok(Some(held.channel.get_reject_tree()));
+            }
+        }
+        Ok(None)
+    }
+
     pub(super) fn get_held(&self, id: &ChannelId) -> Option<Arc<HeldChannel>> {
         self.held.get(id)
     }
@@ -208,8 +258,7 @@ impl Channels {
                 && !self.damaged_ids.read().contains(id))
     }
 
-    /// Deletes a channel in which this node will never move again.
-    pub(super) fn retire_channel(&self, id: &ChannelId) -> anyhow::Result<()> {
+    fn retire_channel(&self, id: &ChannelId) -> anyhow::Result<()> {
         self.retired_ids.write().insert(*id);
         self.store.remove(ACCEPTANCES, id)?;
         self.held.remove(id)?;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::machine::{ChainView, Tip};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, absolute, transaction};
 use tovana_base::{Ledger, build_genesis_block};
 use tovana_base_client::{BLOCK_SLOT_COUNT, MAX_REORG_DEPTH};
-use tovana_broadcaster::machine::{ChainView, Tip};
 use tovana_chain::{BaseBlock, Confirmation, StoreError};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::TransactionPosition;
@@ -50,8 +50,8 @@ pub struct Chain {
     /// The fee of every transaction that was ever mined.
     pub fees: BTreeMap<Txid, u64>,
     outside_coins: Vec<OutsideCoin>,
-    /// Those that nobody has used since the last block, newest first.
-    free_coins: Vec<OutsideCoin>,
+    /// Those that nobody has used since the last block, newest first; `None` until one is needed.
+    free_coins: Option<Vec<OutsideCoin>>,
     used_connector_count: u32,
 }
 
@@ -94,7 +94,9 @@ impl Chain {
     }
 
     pub fn take_coins(&mut self, count: usize) -> Vec<OutsideCoin> {
-        self.free_coins.split_off(self.free_coins.len() - count)
+        let coins = self.free_coins.take().unwrap_or_else(|| self.find_free_coins());
+        let coins = self.free_coins.insert(coins);
+        coins.split_off(coins.len() - count)
     }
 
     /// A transaction that loses a conflict goes on standby, so a rejection is no error.
@@ -142,6 +144,7 @@ impl Chain {
     }
 
     fn read_blocks(&mut self) {
+        self.free_coins = None;
         while let Some(block) = self.ledger.get_block(self.blocks.len() as u32) {
             let txids: Vec<_> = block.txdata.iter().map(Transaction::compute_txid).collect();
             let (height, hash) = (BaseHeight(self.blocks.len() as u32), block.block_hash());
@@ -155,15 +158,18 @@ impl Chain {
             }
             self.blocks.push(Arc::new(BaseBlock { height, hash, block, txids }));
         }
+    }
+
+    fn find_free_coins(&mut self) -> Vec<OutsideCoin> {
         let (mut coins, mut listed) =
             (std::mem::take(&mut self.outside_coins), std::collections::HashSet::new());
         coins.retain(|(outpoint, _)| {
             listed.insert(*outpoint)
                 && !self.get_spend(outpoint).unwrap().is_some_and(|spend| spend.is_final)
         });
-        self.free_coins = coins.iter().rev().copied().collect();
-        self.free_coins.retain(|(outpoint, _)| self.ledger.get_unspent_output(outpoint).is_some());
         self.outside_coins = coins;
+        let coins = self.outside_coins.iter().rev().copied();
+        coins.filter(|(outpoint, _)| self.ledger.get_unspent_output(outpoint).is_some()).collect()
     }
 }
 

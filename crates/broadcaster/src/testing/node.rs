@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::{Amount, BlockHash, OutPoint, TxOut, Txid};
-use tovana_broadcaster::machine::{Action, CoinIndex, Event, FeeMachine, Package, PostId, Reply};
-use tovana_broadcaster::{Broadcast, Class, Outcome, Post, PostState};
 use tovana_chain::{BaseKey, RejectReason};
 
-use crate::chain::Chain;
+use super::chain::Chain;
+use crate::machine::{Action, CoinIndex, Event, FeeMachine, Package, PostId, Reply};
+use crate::{Broadcast, Class, Outcome, Post, PostState};
 
 pub const MIN_RESERVE: u64 = 100_000_000;
 
@@ -90,6 +90,10 @@ impl Node {
 
     pub fn is_confirmed(&self, id: PostId) -> bool {
         matches!(self.posts[&id].progress, Ok(Some(_)))
+    }
+
+    pub fn erase_disk(&mut self) {
+        (self.stored, self.coin_index) = Default::default();
     }
 
     /// Keeps only what is on disk.
