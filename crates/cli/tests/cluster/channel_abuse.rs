@@ -4,15 +4,19 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
+use tokio::task::block_in_place;
 use tovana_chain::Keys;
 use tovana_client::Client;
-use tovana_dispute::setup::ChannelSeed;
-use tovana_guard::peer_requests::{AnnounceChannels, OpenChannel, RelayCall, SignRejects};
+use tovana_dispute::setup::{Acceptance, ChannelSeed};
+use tovana_guard::peer_requests::{
+    AnnounceChannels, ConfirmChannel, OpenChannel, RelayCall, SignRejects,
+};
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Action, Amount, Digest, Endpoint, SignedAction, decode, encode};
+use tovana_transport::peer;
 
 use crate::dispute_adversary::{
     certify_hidden_vault, create_output, finalize_package, offer_channel, sign_spend,
@@ -136,5 +140,48 @@ async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()>
     let result = peers.call(&signer, &decode::<RelayCall>(&relayed)?, TIMEOUT).await;
     let error = result.err().context("the page was signed")?;
     ensure!(error.to_string().contains("has no vaults"), "the claimant is blamed: {error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claimant_that_gives_a_signer_other_labels_is_blamed_for_its_refusal() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let (keys, claimant) =
+        (bond_standing_watcher(&devnet).await?, devnet.config.derive_keys(CHEATER));
+    let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
+    let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+    let request = offer_channel(&devnet, &keys, CHEATER, &seed, root).await?.1;
+    let mut label_keys = Keys::from_seed([9; 32]);
+    label_keys.claim = claimant.claim;
+    let [acceptance, other_acceptance] = [&claimant, &label_keys]
+        .map(|keys| block_in_place(|| Acceptance::sign(&request.offer, keys).unwrap().0));
+
+    // From here on, the claimant answers with the other labels and refuses each confirmation.
+    devnet.kill_nodes(&[CHEATER]);
+    let (call_count, mut call_counts) = tokio::sync::watch::channel(0);
+    let answer = other_acceptance.clone();
+    let open = move |_, _, _: OpenChannel| std::future::ready(Ok(answer.clone()));
+    let confirm = move |_, _, request: ConfirmChannel| {
+        let is_relayed = request.offer.terms.statement.channel_root == root;
+        call_count.send_modify(|count| *count += u32::from(is_relayed));
+        std::future::ready(Err(anyhow::anyhow!("the claimant refuses")))
+    };
+    let server = std::sync::Arc::new(devnet.connect_peers(claimant.identity.clone())?);
+    let routes = peer::route(&server, open).merge(peer::route(&server, confirm));
+    let listener = tokio::net::TcpListener::bind(devnet.get_listen_addresses(CHEATER).api).await?;
+    tokio::spawn(axum::serve(listener, routes).into_future());
+
+    let (peers, signer) = (devnet.connect_peers(keys.identity)?, devnet.get_address(WATCHER));
+    for (acceptance, expected) in
+        [(other_acceptance, "Dismiss signature 0 is invalid"), (acceptance, "the claimant refuses")]
+    {
+        let call: RelayCall =
+            decode(&encode(&(claimant.get_address(), 3_u8, &request, acceptance)))?;
+        let error = peers.call(&signer, &call, TIMEOUT).await.err().context("no refusal")?;
+        ensure!(error.to_string().contains(expected), "{error}");
+    }
+    // A signer repeats a call only while it holds the claimant responsible.
+    tokio::time::timeout(TIMEOUT, call_counts.wait_for(|count| *count >= 2)).await??;
     Ok(())
 }

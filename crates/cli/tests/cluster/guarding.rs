@@ -153,6 +153,40 @@ async fn an_operator_closes_and_replaces_a_channel_whose_acceptance_is_lost() ->
     wait_for_channel(&devnet, operator, WATCHER).await.map(drop)
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_has_a_channel_after_as_many_disk_losses_as_its_channel_limit() -> Result<()> {
+    let (fixture, operator) = (Fixture::acquire().await, NodeId::Operator(1));
+    let config = DevnetConfig { has_challenging_operators: true, ..build_config(&fixture) };
+    let devnet = Devnet::start(config).await?;
+    let node = devnet.connect_node(operator)?;
+    let peers = devnet.connect_peers(devnet.config.derive_keys(operator).identity)?;
+    let (claimant, mut lost_txids) = (devnet.get_address(WATCHER), HashSet::new());
+    for loss_count in 0.. {
+        wait_until(&format!("a channel is new after {loss_count} losses"), TIMEOUT, async || {
+            let mut channels = node.call(&route::LIST_CHANNELS, &[], &()).await?;
+            channels.retain(|channel| channel.claimant == claimant && channel.is_unused);
+            Ok(channels.iter().any(|channel| lost_txids.insert(channel.challenge_txid)))
+        })
+        .await?;
+        if loss_count == 2 {
+            break;
+        }
+        let directory =
+            devnet.config.get_data_directory(operator).join("records/held-channel-records");
+        wait_until("the claimant has a backup of the only channel", TIMEOUT, async || {
+            let channels = node.call(&route::LIST_CHANNELS, &[], &()).await?;
+            let ids = peers.call(&claimant, &ListBackups, TIMEOUT).await?;
+            Ok(channels.iter().filter(|channel| channel.claimant == claimant).count() == 1
+                && ids.iter().any(|id| directory.join(format!("record-{id}")).exists()))
+        })
+        .await?;
+        devnet.kill_nodes(&[operator]);
+        devnet.erase_data(operator)?;
+        devnet.start_node(operator)?;
+    }
+    Ok(())
+}
+
 /// Answers in the cheater's place, with other labels than its node would use, until the watcher has
 /// confirmed a channel of each kind.
 async fn accept_with_other_labels(devnet: &Devnet) -> Result<()> {

@@ -1,5 +1,7 @@
 //! The calling side of [`messages`](super::messages). Each call verifies the claimant's answer.
 
+use std::sync::Arc;
+
 use anyhow::ensure;
 use tokio::sync::Semaphore;
 use tokio::task::{self, JoinSet};
@@ -8,6 +10,7 @@ use tovana_dispute::setup::{Acceptance, Offer};
 use tovana_dispute::verify_reject_signature;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
 use tovana_protocol::{Address, Signature, VaultIndex, decode};
+use tovana_transport::run_blocking;
 
 use super::fair_queue::KeyedLock;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SETUP_TIMEOUT, SignRejects};
@@ -40,7 +43,8 @@ pub async fn open_channel(
     offer: &Offer,
 ) -> anyhow::Result<(Acceptance, Graph)> {
     let (request, offer) = (OpenChannel { offer: offer.clone() }, offer.clone());
-    call_claimant(guard, claimant, request, RelayedRequest::Open, move |acceptance| {
+    let to_relayed = |_: &_, request| Ok(RelayedRequest::Open(request));
+    call_claimant(guard, claimant, request, to_relayed, move |acceptance| {
         let graph = acceptance.verify(&offer)?;
         Ok((acceptance, graph))
     })
@@ -55,7 +59,11 @@ pub async fn confirm_channel(
 ) -> anyhow::Result<ChannelReceipt> {
     let network_id = guard.network_id;
     let expected = (claimant, request.offer.terms.bond.challenger, request.kind);
-    call_claimant(guard, claimant, request, RelayedRequest::Confirm, move |receipt| {
+    let to_relayed = |guard: &Guard, request: ConfirmChannel| {
+        let acceptance = guard.channels.read_acceptance(&request.offer.compute_id())?;
+        Ok(RelayedRequest::ConfirmAcceptance(request, acceptance))
+    };
+    call_claimant(guard, claimant, request, to_relayed, move |receipt| {
         let actual = (receipt.terms.claimant, receipt.terms.challenger, receipt.terms.kind);
         ensure!(actual == expected, "the receipt is for {actual:?}; expected {expected:?}");
         receipt.verify_signatures(&network_id)?;
@@ -71,7 +79,8 @@ pub async fn request_rejects(
     page: RejectPage,
 ) -> anyhow::Result<Vec<Signature>> {
     let request = SignRejects { reject_root: reject_tree.root, page };
-    call_claimant(guard, claimant, request, RelayedRequest::Rejects, move |signatures| {
+    let to_relayed = |_: &_, request| Ok(RelayedRequest::Rejects(request));
+    call_claimant(guard, claimant, request, to_relayed, move |signatures| {
         let (actual, expected) = (signatures.len(), page.get_indexes().len());
         ensure!(actual == expected, "got {actual} Reject signatures; expected {expected}");
         for (index, signature) in page.get_indexes().zip(&signatures) {
@@ -83,20 +92,28 @@ pub async fn request_rejects(
     .await
 }
 
+pub async fn run_verification<T: Send + 'static>(
+    guard: &Guard,
+    verify: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let _permit = guard.channels.call_limits.verifications.acquire().await?;
+    task::spawn_blocking(verify).await?
+}
+
 /// A standing watcher that gets no valid answer repeats the call through every signer.
 async fn call_claimant<R: PeerRequest, T: Send + 'static>(
     guard: &Guard,
     claimant: Address,
     request: R,
-    to_relayed: fn(R) -> RelayedRequest,
+    to_relayed: fn(&Guard, R) -> anyhow::Result<RelayedRequest>,
     verify: impl FnOnce(R::Response) -> anyhow::Result<T> + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<T> {
     let limits = &guard.channels.call_limits;
     let check_answer = |answer: anyhow::Result<R::Response>| {
         let verify = verify.clone();
         async move {
-            let (answer, _permit) = (answer?, limits.verifications.acquire().await?);
-            task::spawn_blocking(move || verify(answer)).await?
+            let answer = answer?;
+            run_verification(guard, move || verify(answer)).await
         }
     };
     let lock = limits.claimants.lock(claimant).await?;
@@ -107,14 +124,15 @@ async fn call_claimant<R: PeerRequest, T: Send + 'static>(
         return result;
     }
 
-    let call = RelayCall { claimant, request: to_relayed(request) };
+    let request = run_blocking(guard, move |guard| to_relayed(guard, request)).await?;
+    let call = Arc::new(RelayCall { claimant, request });
     // At a signer, the call can wait for one call of each other standing watcher.
     let timeout = RELAY_TIMEOUT * count_standing_watchers(guard).max(1) as u32;
     let mut relays = JoinSet::new();
     for signer in list_signers(guard).into_iter().filter(|signer| signer.address != claimant) {
         let (guard, call) = (guard.clone(), call.clone());
         relays.spawn(async move {
-            Ok(decode(&guard.peers.call(&signer.address, &call, timeout).await?)?)
+            Ok(decode(&guard.peers.call(&signer.address, &*call, timeout).await?)?)
         });
     }
     while let Some(answer) = relays.join_next().await {

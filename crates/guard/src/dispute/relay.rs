@@ -8,9 +8,10 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, anyhow, ensure};
+use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_dispute::setup::Offer;
+use tovana_dispute::graph::Graph;
+use tovana_dispute::setup::{Acceptance, Offer};
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, BaseHeight, Member, encode};
 
@@ -39,7 +40,23 @@ pub struct RelayCall {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum RelayedRequest {
     Open(OpenChannel),
+    /// Sent by version 0.1.0. The signer checks it against the acceptance that it gets itself.
     Confirm(ConfirmChannel),
+    Rejects(SignRejects),
+    /// The acceptance proves which labels the claimant gave the watcher. Without it, a claimant that
+    /// gives the signer other labels makes a valid confirmation look like the watcher's fault.
+    ConfirmAcceptance(ConfirmChannel, Acceptance),
+}
+
+/// A call without its acceptance, which takes megabytes and is verified only once.
+struct AdmittedCall {
+    claimant: Address,
+    request: AdmittedRequest,
+}
+
+enum AdmittedRequest {
+    Open(OpenChannel),
+    Confirm { request: ConfirmChannel, is_verified: bool },
     Rejects(SignRejects),
 }
 
@@ -53,7 +70,7 @@ impl PeerRequest for RelayCall {
 /// A valid call that got no valid answer.
 #[derive(Clone)]
 pub struct Refusal {
-    call: Arc<RelayCall>,
+    call: Arc<AdmittedCall>,
     pub first_height: BaseHeight,
 }
 
@@ -70,7 +87,7 @@ pub fn build_service(guard: &Guard) -> Service {
         let locks = locks.clone();
         async move {
             let _lock = locks.lock((watcher, call.claimant)).await?;
-            relay_call(&guard, watcher, Arc::new(call)).await
+            relay_call(&guard, watcher, admit_call(&guard, watcher, call).await?.into()).await
         }
     });
     Service::from_task("channel-relay", retry_refused_calls).with_routes(routes)
@@ -86,10 +103,34 @@ async fn retry_refused_calls(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
+async fn admit_call(
+    guard: &Guard,
+    watcher: Address,
+    RelayCall { claimant, request }: RelayCall,
+) -> anyhow::Result<AdmittedCall> {
+    let request = match request {
+        RelayedRequest::Open(request) => AdmittedRequest::Open(request),
+        RelayedRequest::Confirm(request) => {
+            AdmittedRequest::Confirm { request, is_verified: false }
+        }
+        RelayedRequest::Rejects(request) => AdmittedRequest::Rejects(request),
+        RelayedRequest::ConfirmAcceptance(request, acceptance) => {
+            let member = check_parties(guard, watcher, claimant)?;
+            check_offer(guard, watcher, &member, &request.offer).await?;
+            let offer = request.offer.clone();
+            let graph =
+                calls::run_verification(guard, move || Ok(acceptance.verify(&offer)?)).await?;
+            check_confirmation(guard, claimant, &request, &graph)?;
+            AdmittedRequest::Confirm { request, is_verified: true }
+        }
+    };
+    Ok(AdmittedCall { claimant, request })
+}
+
 async fn relay_call(
     guard: &Guard,
     watcher: Address,
-    call: Arc<RelayCall>,
+    call: Arc<AdmittedCall>,
 ) -> anyhow::Result<Vec<u8>> {
     let (claimant, result) = (call.claimant, forward_call(guard, watcher, &call).await);
     let mut refusals = guard.channels.refusals.write();
@@ -109,32 +150,32 @@ async fn relay_call(
     result.map_err(|(Fault::Watcher(error) | Fault::Claimant(error))| error)
 }
 
-async fn forward_call(guard: &Guard, watcher: Address, call: &RelayCall) -> Result<Vec<u8>, Fault> {
-    if !is_standing_watcher(guard, &watcher) {
-        return Err(Fault::Watcher(anyhow!("{watcher} is not a standing watcher")));
-    }
-    let claimant = get_member(guard, &call.claimant).map_err(Fault::Watcher)?;
+async fn forward_call(
+    guard: &Guard,
+    watcher: Address,
+    call: &AdmittedCall,
+) -> Result<Vec<u8>, Fault> {
+    let claimant = check_parties(guard, watcher, call.claimant).map_err(Fault::Watcher)?;
     let open_channel = async |offer: &Offer| {
         check_offer(guard, watcher, &claimant, offer).await.map_err(Fault::Watcher)?;
         calls::open_channel(guard, claimant.address, offer).await.map_err(Fault::Claimant)
     };
     match &call.request {
-        RelayedRequest::Open(request) => Ok(encode(&open_channel(&request.offer).await?.0)),
-        RelayedRequest::Confirm(request) => {
-            let (_, graph) = open_channel(&request.offer).await?;
-            let request = ConfirmChannel { kind: ChannelKind::Primary, ..request.clone() };
-            request
-                .clone()
-                .verify(&guard.network_id, claimant.address, &graph)
-                .map_err(Fault::Watcher)?;
-            let receipt = calls::confirm_channel(guard, claimant.address, request).await;
+        AdmittedRequest::Open(request) => Ok(encode(&open_channel(&request.offer).await?.0)),
+        AdmittedRequest::Confirm { request, is_verified } => {
+            if !is_verified {
+                let (_, graph) = open_channel(&request.offer).await?;
+                check_confirmation(guard, claimant.address, request, &graph)
+                    .map_err(Fault::Watcher)?;
+            }
+            let receipt = calls::confirm_channel(guard, claimant.address, request.clone()).await;
             let receipt = receipt.map_err(Fault::Claimant)?;
             run_blocking(guard, move |guard| guard.channels.insert_announced(&[receipt]))
                 .await
                 .map_err(Fault::Watcher)?;
             Ok(encode(&receipt))
         }
-        RelayedRequest::Rejects(request) => {
+        AdmittedRequest::Rejects(request) => {
             let reject_tree =
                 check_page(guard, &claimant.address, request).map_err(Fault::Watcher)?;
             let trees = (claimant.get_claim_tree(), reject_tree);
@@ -142,6 +183,22 @@ async fn forward_call(guard: &Guard, watcher: Address, call: &RelayCall) -> Resu
             Ok(encode(&answer.await.map_err(Fault::Claimant)?))
         }
     }
+}
+
+fn check_parties(guard: &Guard, watcher: Address, claimant: Address) -> anyhow::Result<Member> {
+    ensure!(is_standing_watcher(guard, &watcher), "{watcher} is not a standing watcher");
+    get_member(guard, &claimant)
+}
+
+fn check_confirmation(
+    guard: &Guard,
+    claimant: Address,
+    request: &ConfirmChannel,
+    graph: &Graph,
+) -> anyhow::Result<()> {
+    let kind = request.kind;
+    ensure!(kind == ChannelKind::Primary, "kind is {kind:?}; expected Primary");
+    request.clone().verify(&guard.network_id, claimant, graph).map(drop)
 }
 
 async fn check_offer(

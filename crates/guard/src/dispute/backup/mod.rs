@@ -3,6 +3,9 @@
 //! The data holds no secret, and its owner signs it, so a peer can lose it but not change it. A
 //! claimant's record is small and goes to every member. A watcher's holds megabytes of label
 //! hashes and goes to a few, none of them the claimant. A lost spare is replaced instead.
+//!
+//! So is an operator's lost channel. Only its small record goes to its claimant, because the channel
+//! counts toward that claimant's limit until the operator spends its root.
 
 mod holder;
 mod owner;

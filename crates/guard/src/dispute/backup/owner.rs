@@ -31,6 +31,8 @@ const BATCH_DELAY: Duration = Duration::from_secs(1);
 enum Record {
     Accepted(Box<AcceptedChannel>),
     Held(Box<HeldChannel>, Acceptance),
+    /// Enough to spend the channel's root, and not to play.
+    HeldWithoutAcceptance(Box<HeldChannel>),
 }
 
 pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
@@ -124,6 +126,9 @@ fn list_assigned_ids(guard: &Guard, peer: &Address) -> Vec<ChannelId> {
     let mut ids: Vec<_> =
         guard.channels.list_accepted().iter().map(|accepted| accepted.channel.id).collect();
     if guard.kind != NodeKind::Watcher {
+        let held = guard.channels.list_held().into_iter();
+        let against_peer = held.filter(|held| held.claimant == *peer && held.is_irreplaceable());
+        ids.extend(against_peer.map(|held| held.channel.id));
         return ids;
     }
     let mut signers = list_signers(guard);
@@ -149,7 +154,11 @@ fn build_backup(guard: &Guard, id: ChannelId) -> anyhow::Result<Backup> {
         Some(accepted) => Record::Accepted(accepted.as_ref().clone().into()),
         None => {
             let held = guard.channels.get_held(&id).with_context(|| format!("no channel {id}"))?;
-            Record::Held(held.as_ref().clone().into(), guard.channels.read_acceptance(&id)?)
+            let held = held.as_ref().clone().into();
+            match guard.kind {
+                NodeKind::Watcher => Record::Held(held, guard.channels.read_acceptance(&id)?),
+                NodeKind::Operator => Record::HeldWithoutAcceptance(held),
+            }
         }
     };
     let record = encode(&(FormatVersion::V1, record));
@@ -167,6 +176,9 @@ fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
         }
         (FormatVersion::V1, Record::Held(held, acceptance)) => {
             guard.channels.restore_held(*held, &acceptance)
+        }
+        (FormatVersion::V1, Record::HeldWithoutAcceptance(held)) => {
+            guard.channels.restore_without_acceptance(*held)
         }
     }
 }

@@ -246,6 +246,14 @@ impl Channels {
         Ok(())
     }
 
+    /// Stores a channel that this node had lost. It counts as damaged, so its root is then spent.
+    pub(super) fn restore_without_acceptance(&self, held: HeldChannel) -> anyhow::Result<()> {
+        if self.held.get(&held.channel.id).is_none() {
+            self.damaged_ids.write().insert(held.channel.id);
+        }
+        Ok(self.held.insert_best_effort(held.channel.id, held.into())?)
+    }
+
     pub fn read_acceptance(&self, id: &ChannelId) -> anyhow::Result<Acceptance> {
         self.store.get(ACCEPTANCES, id)?.with_context(|| format!("channel {id} has no acceptance"))
     }
