@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -35,6 +36,8 @@ pub(super) struct Copies {
     pub mirror: Option<Mirror>,
     pub faults: Mutex<BTreeMap<PathBuf, Fault>>,
     pub restores: watch::Sender<()>,
+    /// A listing came from the mirror alone, which may lack records.
+    pub has_partial_listing: AtomicBool,
     /// Striped by path. Reads take none, because a file is replaced atomically.
     write_locks: [Mutex<()>; 32],
 }
@@ -48,8 +51,8 @@ impl Fault {
 
 impl Copies {
     pub fn new(primary: Volume, mirror: Option<Mirror>) -> Self {
-        let (faults, restores, write_locks) = Default::default();
-        Self { primary, mirror, faults, restores, write_locks }
+        let (faults, restores, has_partial_listing, write_locks) = Default::default();
+        Self { primary, mirror, faults, restores, has_partial_listing, write_locks }
     }
 
     /// A mirror that fails its checks may still have the only good copy.
@@ -92,7 +95,10 @@ impl Copies {
         let mirrored = mirrored.unwrap_or_default().records;
         match self.primary.list_records(table) {
             Ok(listing) => Ok(listing.records.into_iter().chain(mirrored).collect()),
-            Err(_) if !mirrored.is_empty() => Ok(mirrored),
+            Err(_) if !mirrored.is_empty() => {
+                self.has_partial_listing.store(true, Ordering::Relaxed);
+                Ok(mirrored)
+            }
             Err(error) => Err(error.into()),
         }
     }

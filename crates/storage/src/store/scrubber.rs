@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 use super::copies::Copies;
 use super::mirror::{Mirror, Status, WRITE_TIMEOUT};
@@ -50,6 +51,9 @@ impl Scrubber {
         }
         self.retry_repairs(copies);
         let [tables, mirrored_tables] = list_copies(copies, "".as_ref(), |it, _| it.list_tables())?;
+        if copies.has_partial_listing.swap(false, Ordering::Relaxed) {
+            copies.restores.send_replace(());
+        }
         let tables = &tables | &mirrored_tables;
         if let Some(mirror) = &copies.mirror {
             complete_copies(copies, mirror, &tables)?;

@@ -3,7 +3,7 @@ use tovana_dispute::setup::{ChannelSeed, Offer};
 use tovana_keys::Keys;
 use tovana_protocol::game::Statement;
 use tovana_protocol::{BaseHeight, Digest, FormatVersion, NetworkId, Parameters, encode};
-use tovana_storage::MemoryDisk;
+use tovana_storage::{FailureRates, MemoryDisk, MirrorConfig, Scrubber};
 
 use super::*;
 use crate::dispute::records::{Channel, ChannelKind, SeedSource};
@@ -85,4 +85,45 @@ fn earlier_channels_and_loans_are_imported_and_a_damaged_file_yields_to_the_mirr
         assert!(channels.is_intact(&id) && channels.is_lent(&id));
         assert!(encode(&channels.read_acceptance(&id).unwrap()) == encode(&acceptance));
     }
+}
+
+#[test]
+fn read_errors_at_a_start_neither_hide_nor_delete_a_held_channel() {
+    let ((held, acceptance), (directory, database, _)) = (build_channel(1), create_disks());
+    let mut failed_seeds = Vec::new();
+    for seed in 0..100 {
+        let [primary, mirror] = [0, 1].map(|index| MemoryDisk::new(2 * seed + index));
+        let open_store = || {
+            let (disk, owner) = (Arc::new(mirror.clone()), (NetworkId([0; 32]), held.claimant));
+            let mirror = (seed % 2 == 0).then(|| MirrorConfig { disk, owner, is_mountable: true });
+            Store::open(Arc::new(primary.clone()), mirror)
+        };
+        // The mirror has an earlier channel, and was away while this one was stored.
+        let (store, id) = (open_store(), held.channel.id);
+        store.insert(HELD, &ChannelId(Digest::ZERO), &held).unwrap();
+        mirror.unmount();
+        store.insert_best_effort(ACCEPTANCES, &id, &acceptance).unwrap();
+        store.insert_best_effort(HELD, &id, &held).unwrap();
+        mirror.mount();
+
+        primary.set_failure_rates(FailureRates { read: 0.3, ..FailureRates::default() });
+        let (restores, channels, store) = loop {
+            let store = open_store();
+            if let Ok(channels) = Channels::open(&database, directory.path(), &store) {
+                break (store.subscribe_to_restores(), channels, store);
+            }
+        };
+
+        channels.read_acceptance(&id).ok();
+        channels.handle_lost_records().ok();
+        primary.set_failure_rates(FailureRates::default());
+        Scrubber::new(store.clone(), 0).run_tick().unwrap();
+        if restores.has_changed().unwrap() {
+            channels.load_records().unwrap();
+        }
+        if !channels.is_intact(&id) || channels.read_acceptance(&id).is_err() {
+            failed_seeds.push(seed);
+        }
+    }
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} lose the channel");
 }
