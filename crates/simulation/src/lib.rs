@@ -104,7 +104,10 @@ fn list_failed_seeds(
 }
 
 fn is_passing(seed: u64, coverage: &Coverage, run_schedule: impl Fn(Random, &Coverage)) -> bool {
-    catch_unwind(AssertUnwindSafe(|| run_schedule(Random::seed_from_u64(seed), coverage))).is_ok()
+    let run_seed = AssertUnwindSafe(|| run_schedule(Random::seed_from_u64(seed), coverage));
+    let Err(panic) = catch_unwind(run_seed) else { return true };
+    eprintln!("seed {seed}: {}", panic.downcast_ref().map_or("failed", String::as_str));
+    false
 }
 
 fn count_cores() -> usize {

@@ -34,8 +34,7 @@ impl Checker {
 
     pub fn check_blocks(&mut self, network: &Network, targets: &Targets, coverage: &Coverage) {
         let chain = network.get_view();
-        let max_height = 3 * network.genesis.parameters.claim_timeout;
-        assert!(chain.height.0 < max_height, "the schedule has not ended by height {max_height}");
+
         for vault in &targets.vaults {
             assert!(!network.is_spent(vault.outpoint), "a vault is lost: index {}", vault.index);
         }

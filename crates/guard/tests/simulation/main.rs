@@ -14,6 +14,9 @@ use crate::checker::Checker;
 use crate::network::Network;
 use crate::watcher::Watcher;
 
+/// Three times `claim_timeout`. Only a watcher that has stopped signing vaults reaches it.
+const MAX_HEIGHT: u32 = 9_720;
+
 /// Returns the hash of the last block.
 fn run_schedule(mut random: Random, coverage: &Coverage) -> bitcoin::BlockHash {
     // Scripts are verified on the schedule's own thread, since waking a pool for each costs more.
@@ -23,6 +26,13 @@ fn run_schedule(mut random: Random, coverage: &Coverage) -> bitcoin::BlockHash {
         let (mut watcher, mut checker) = (Watcher::new(&mut random), Checker::default());
         let mut adversary = Adversary::new(&network, random, coverage);
         while !adversary.has_finished() || !checker.is_resolved(&network, adversary.get_targets()) {
+            let height = network.chain.get_height().0;
+            let store_status =
+                watcher.process.as_ref().map(|it| it.stores.store.check_redundancy());
+            assert!(
+                height < MAX_HEIGHT,
+                "no end by height {height}; the store has {store_status:?}"
+            );
             adversary.play_turn(&mut network, &mut watcher);
             checker.check_blocks(&network, adversary.get_targets(), coverage);
         }
