@@ -267,3 +267,17 @@ fn acknowledged_records_survive_random_failures() {
     }
     assert!(acknowledged_count > 300, "{acknowledged_count}");
 }
+
+#[test]
+fn a_failed_sync_and_a_power_loss_do_not_make_a_new_mirror_look_unmounted() {
+    for seed in 0..64 {
+        let mirror = MemoryDisk::new(!seed);
+        mirror.set_failure_rates(FailureRates { sync: 0.3, ..FailureRates::default() });
+        let fixture = Fixture::open(MemoryDisk::new(seed), mirror, OWNER).restart();
+        fixture.mirror.lose_power();
+        fixture.mirror.set_failure_rates(FailureRates::default());
+        let mut fixture = fixture.restart();
+        fixture.scrubber.run_tick().unwrap();
+        fixture.store.check_mirror().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}

@@ -117,8 +117,15 @@ impl Mirror {
         if let Err(error) = self.initialize(is_known == Some(false) || !self.is_mountable) {
             return self.mark_unavailable(error);
         }
+        // The owner record may be readable although its sync failed. Once the root is known, losing that
+        // record would look like an unmounted volume.
+        let record_root = || {
+            self.start_operation(OWNER.get_directory(), Volume::list_durable_records)
+                .wait(WRITE_TIMEOUT)?;
+            disk::write_checksummed(primary, LAST_ROOT_FILE.as_ref(), root)
+        };
         if is_known != Some(true)
-            && let Err(error) = disk::write_checksummed(primary, LAST_ROOT_FILE.as_ref(), root)
+            && let Err(error) = record_root()
         {
             return self.mark_unavailable(error.into());
         }
