@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use tovana_base::{MAX_REORG_DEPTH, Reorg};
 use tovana_protocol::BaseHeight;
 use tovana_storage::disk::{create_directory, replace_file};
-use tovana_storage::{Disk, FailureRates, MemoryDisk};
+use tovana_storage::{Disk, FailureRates, MemoryDisk, StoreError};
 
 use super::{Context, has_pending_move};
 use crate::network::Network;
@@ -97,6 +97,11 @@ impl Faults {
             disks.mirror.unmount();
         } else if context.random.random_bool(0.2) {
             disks.mirror.mount();
+            let status =
+                watcher.process.as_ref().map(|process| process.stores.store.check_mirror());
+            if matches!(status, Some(Err(StoreError::EmptyMirror { .. }))) {
+                apply_empty_mirror_remedy(&disks.mirror);
+            }
         }
         self.set_failure_rates(disks, self.record_failure_rate);
         watcher.broadcaster.is_upload_failing =
@@ -217,6 +222,9 @@ fn restore_backup(disk: &MemoryDisk, backup: &Backup) {
         }
         replace_file(disk, path, |file| file.write_all(bytes)).unwrap();
     }
-    // What the error message of an empty mirror tells its operator to do.
-    replace_file(disk, Path::new("INITIALIZE"), |_| Ok(())).unwrap();
+}
+
+/// Does what the node's alert asks of its operator. Until then, the node signs no vault.
+fn apply_empty_mirror_remedy(mirror: &MemoryDisk) {
+    replace_file(mirror, Path::new("INITIALIZE"), |_| Ok(())).ok();
 }

@@ -1,9 +1,11 @@
 //! Attacks through the fee market and the mempool.
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use tovana_base::BLOCK_SLOT_COUNT;
 use tovana_broadcaster::Class;
 use tovana_broadcaster::testing::chain::{OutsideCoin, build_open_output, build_spend};
+use tovana_dispute::MoveKind;
 use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
 use tovana_protocol::Amount;
 use tovana_protocol::base::{OutPoint, TxOut};
@@ -62,7 +64,14 @@ impl Market {
     }
 
     /// Acts before the watcher does.
-    pub fn open_block(&mut self, context: &mut Context, network: &mut Network, is_active: bool) {
+    pub fn open_block(
+        &mut self,
+        context: &mut Context,
+        network: &mut Network,
+        watcher: &Watcher,
+        is_active: bool,
+    ) {
+        self.preempt_reject(context, network, watcher);
         if is_active
             && !context.targets.connectors.is_empty()
             && self.choose_full_block(context, self.bluff_probability, "withdrawn bid")
@@ -121,6 +130,24 @@ impl Market {
         if faults.take_blocks(network, 1) {
             self.block_fees += rate * BLOCK_SLOT_COUNT as u64;
             network.chain.bid_for_block(rate);
+        }
+    }
+
+    /// Spends a connector just before the Rejects that follow a final Forfeit.
+    fn preempt_reject(&self, context: &mut Context, network: &mut Network, watcher: &Watcher) {
+        let (chain, height) = (&network.chain, network.get_view().height);
+        let mut forfeits = watcher.moves.iter().filter(|(_, it)| it.kind == MoveKind::Forfeit);
+        if forfeits.any(|(_, it)| {
+            chain.blocks[height.0 as usize].txids.contains(&it.transaction.compute_txid())
+        }) && let Some(connector) =
+            context.targets.connectors.choose(&mut context.random).map(ToBitcoin::to_bitcoin)
+            && let Some(output) = chain.ledger.get_unspent_output(&connector)
+            && context.choose_case(self.sacrifice_probability, "conflict before a Reject")
+        {
+            let mut keys =
+                (1..=network.list_operators().len()).map(|index| derive_keys(index).claim);
+            let key = keys.find(|key| key.build_script() == output.script_pubkey).unwrap();
+            spend_connectors(network, &[connector], &key, choose_rate(context));
         }
     }
 

@@ -133,7 +133,7 @@ impl<'a> Adversary<'a> {
         }
         self.faults.damage_disks(&mut self.operators.context, network, watcher);
         self.advance_plans(network, watcher);
-        self.market.open_block(&mut self.operators.context, network, !is_idle);
+        self.market.open_block(&mut self.operators.context, network, watcher, !is_idle);
         watcher.run_services(network, &mut self.operators);
         if self.faults.crash_watcher(&mut self.operators.context, network, watcher, is_idle) {
             watcher.run_services(network, &mut self.operators);
