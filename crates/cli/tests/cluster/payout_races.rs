@@ -2,12 +2,17 @@
 //!
 //! The tests mine each block themselves, so a race is decided by the test and not by timing.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use bitcoin::{Transaction, TxIn};
 use tovana_base::{Congestion, Reorg};
-use tovana_chain::ToBitcoin;
+use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_client::api::WithdrawalState;
+use tovana_client::{PendingWithdrawal, Wallet};
 use tovana_harness::devnet::NodeId;
+use tovana_harness::wait::wait_until;
+use tovana_protocol::base::Tag;
 
 use crate::payout_network::{AMOUNT, Network, STRANGER};
 use crate::support::Fixture;
@@ -182,4 +187,38 @@ async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Resul
     let spend = network.devnet.base.get_spend(request.get_connector()).await?;
     assert!(spend.is_some_and(|spend| spend.height.is_some()));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let network = Network::start(fixture.options.build_devnet_config()).await?;
+    let (devnet, withdrawal) = (&network.devnet, network.sign_request(0, 5_000).await?.withdrawal);
+    devnet.kill_nodes(&[NodeId::Watcher(0)]);
+    let signed_height = devnet.base.get_tip_height().await?;
+    let exit = PendingWithdrawal {
+        nonce: 0,
+        withdrawal,
+        signed_height,
+        is_forced: true,
+        is_watch_only: false,
+    };
+    let wallet =
+        Wallet::new(network.client.clone(), devnet.config.get_accounts().derive_account_keys(0));
+    let is_posted = async || {
+        let url = format!("{}/mempool/txids", devnet.network.base_url);
+        for txid in reqwest::get(url).await?.json::<Vec<_>>().await? {
+            let transaction = devnet.base.get_transaction(txid).await?;
+            if let Some(Tag::Operations(_)) =
+                transaction.and_then(|it| Tag::from_transaction(&it.to_protocol()))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    tokio::select! {
+        result = wallet.complete_withdrawal(&exit, |_| {}) => panic!("the exit ended: {result:?}"),
+        result = wait_until("the exit is posted", Duration::from_secs(30), is_posted) => result,
+    }
 }

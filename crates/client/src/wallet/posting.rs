@@ -14,7 +14,7 @@ use crate::{ClientError, NodeClient};
 const ATTEMPT_BLOCKS: u32 = 3;
 /// The number of attempts that ask for a relay before the wallet spends its own coins.
 const RELAY_ATTEMPT_COUNT: u32 = 2;
-/// Relays are watchers, but each so many attempts any node, in case the watchers are gone.
+/// Watchers are asked first, except in each so many attempts, in case they answer and post nothing.
 const OPERATOR_ATTEMPT_PERIOD: u32 = 4;
 
 pub(super) struct Posting {
@@ -91,10 +91,14 @@ impl Posting {
         }
         let asks_watchers = !self.attempt_count.is_multiple_of(OPERATOR_ATTEMPT_PERIOD);
         let watchers = wallet.client.restrict_to_watchers().ok().filter(|_| asks_watchers);
-        let relays = watchers.unwrap_or_else(|| wallet.client.clone());
         let ask = |node: NodeClient| async move {
             node.call(&route::RELAY_EXIT, &[], &self.operation).await
         };
-        Ok(relays.ask_once(ask).await?.txid.to_bitcoin())
+        if let Some(watchers) = watchers
+            && let Ok(response) = watchers.ask_once(ask).await
+        {
+            return Ok(response.txid.to_bitcoin());
+        }
+        Ok(wallet.client.ask_once(ask).await?.txid.to_bitcoin())
     }
 }
