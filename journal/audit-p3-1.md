@@ -12,7 +12,7 @@ finding has a test that failed before its fix. None was played through to a Repa
 | 1 | A quorum stops settlement on every node, for good | On a devnet, the watcher did not challenge a false Claim | Fixed |
 | 2 | One peer plants checkpoint data that cannot be proved in a game | The proof's read panicked | Fixed |
 | 3 | A claimant slows Rejects from 240 to about 40 a block | The fee machine against the real mempool | Fixed: 131 a block |
-| 4 | Anyone keeps a package out of a block for the price of one slot | The real mempool at its default size | **Open** |
+| 4 | Anyone keeps a package out of a block for the price of one slot | The real mempool at its default size | Mitigated, **not closed** |
 
 ### 1 and 2: the sender chose the side of each sibling
 
@@ -55,20 +55,31 @@ Test: `one_conflict_for_each_shared_fee_child_leaves_over_100_rejects_a_block`.
 
 Five parents with 22,500 children each fill the 512 MiB, and evict a package with a lower rate. One transaction
 then replaces the five parents. That took 10.1 MB and 3.5 s in process, and the block held only that transaction.
-So keeping a Select out for 23 blocks costs about 8.6 * 10^9, which is less than one full vault. A Reject is cheaper
+So keeping a Select out for 23 blocks cost about 8.6 * 10^9, which is less than one full vault. A Reject was cheaper
 still: a conflict takes it out of the next block, bids that conflict with each other evict it, and its bid never rises.
 
-These remedies were reasoned through, and none was built:
+A full mempool now keeps independent packages first, by rate for each byte, and the dependent ones in a secret
+random order. The same 10.1 MB no longer evict the package.
+
+- To evict a Select, about 56,000 independent bids must be withdrawn, at 1,000 a slot. By arithmetic, for a
+  package that counts as 10 kB, that costs about 25 slots at its rate, or 2 * 10^11 for 23 blocks.
+- A Reject with a conflict is dependent. Against twice the capacity in each block, 10 of 24 confirmed, where none
+  did before. An attacker that saturates admission for all 60 s uploads about 17 times the capacity, and leaves
+  about one Reject in 20. That carries a flood of some thousands of Claims, and **not a larger one**.
+
+Tests: `bids_with_a_common_ancestor_evict_no_independent_package`,
+`package_with_a_withdrawn_conflict_often_outlasts_a_flood_of_twice_the_capacity`.
+
+These other remedies were reasoned through, and not built:
 
 | Remedy | Why it is incomplete |
 |---|---|
 | After an eviction, the next block's packages cannot be replaced | A cheap spend of a connector then pins the Reject, and is outbid afterwards |
 | Confirm such a package whenever a better conflict arrives | 300 cheap packages with expensive conflicts take a block for nothing |
-| Keep independent packages first, by rate for each byte | About 50 times the cost for a Select. None more for a Reject or a Challenge, to which the claimant can attach transactions. |
 | Keep packages by the confirmed value that they spend | The operators together have enough capital |
 | Send again, or bid more after an eviction | The attacker sends last, and steeper bids let it drain the watcher |
 
-It probably needs a price or a quota for admission that a withdrawal does not refund.
+A complete fix probably needs a price or a quota for admission that a withdrawal does not refund.
 
 ## What held
 

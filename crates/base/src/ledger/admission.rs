@@ -62,7 +62,7 @@ impl Ledger {
         }
         let members = self.mempool.insert_package(candidates)?;
         let result = self.mempool.replace_conflicts(&members);
-        self.mempool.trim(self.max_mempool_bytes);
+        self.mempool.trim(self.max_mempool_bytes, (self.salt_seed, self.mined_count));
         match txids.iter().find(|txid| self.mempool.get_active(txid).is_none()) {
             Some(txid) => result.and(Err(RejectReason::MempoolFull.for_txid(*txid))),
             None => Ok(()),

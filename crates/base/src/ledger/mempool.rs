@@ -10,6 +10,7 @@ use bitcoin::{OutPoint, Txid};
 
 use super::candidate::Candidate;
 use super::chain::list_spent_outpoints;
+use super::eviction::rank_for_retention;
 use super::selection::{Rank, compute_fee_rate, select_packages};
 use crate::{
     BLOCK_SLOT_COUNT, FeeBand, FeeMarket, MAX_PACKAGE_TRANSACTIONS, RejectReason, Rejection,
@@ -39,7 +40,7 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    fn count_bytes(&self) -> usize {
+    pub(super) fn count_bytes(&self) -> usize {
         self.candidate.byte_count
             + ENTRY_BYTES
             + INPUT_BYTES * self.candidate.spent.len()
@@ -195,19 +196,16 @@ impl Mempool {
         }
     }
 
-    /// Evicts the lowest rates down to 90% of `max_bytes`, so that the cost of sorting is amortized.
-    ///
-    /// The next block's packages stay whatever their rate. Bids that conflict with each other cost
-    /// their sender one slot in all, so they could outrank every other package.
-    pub fn trim(&mut self, max_bytes: usize) {
+    /// Evicts down to 90% of `max_bytes`, so that the cost of sorting is amortized. The next block's
+    /// packages always stay. `salt` must be secret, and must change only with each block.
+    pub fn trim(&mut self, max_bytes: usize, salt: ([u8; 32], u64)) {
         if self.byte_count <= max_bytes {
             return;
         }
         let next_block = select_packages(&self.entries, BLOCK_SLOT_COUNT);
         let mut retained: HashSet<_> = self.list_members(&next_block).collect();
         let mut byte_count: usize = retained.iter().map(|id| self.entries[id].count_bytes()).sum();
-        let mut ranks: Vec<_> = self.entries.values().map(|entry| entry.rank).collect();
-        ranks.sort_unstable_by(|left, right| right.cmp(left));
+        let ranks = rank_for_retention(&self.entries, max_bytes / 2, salt);
         for id in self.list_members(&ranks) {
             if !retained.contains(&id) {
                 byte_count += self.entries[&id].count_bytes();

@@ -4,6 +4,7 @@ mod admission;
 pub(crate) mod block;
 pub(crate) mod candidate;
 pub(crate) mod chain;
+mod eviction;
 mod mempool;
 mod reorg;
 pub(crate) mod rows;

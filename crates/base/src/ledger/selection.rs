@@ -28,6 +28,35 @@ impl Rank {
     }
 }
 
+/// The entries that conflict with a chosen one.
+pub(super) struct Conflicts {
+    spenders: HashMap<OutPoint, Vec<EntryId>>,
+    ids: HashSet<EntryId>,
+}
+
+impl Conflicts {
+    pub fn new(entries: &BTreeMap<EntryId, Entry>) -> Self {
+        let mut spenders: HashMap<_, Vec<_>> = HashMap::with_capacity(entries.len());
+        for (id, entry) in entries {
+            for outpoint in list_spent_outpoints(&entry.candidate.transaction) {
+                spenders.entry(outpoint).or_default().push(*id);
+            }
+        }
+        Self { spenders, ids: HashSet::new() }
+    }
+
+    pub fn contains(&self, id: &EntryId) -> bool {
+        self.ids.contains(id)
+    }
+
+    pub fn spend_inputs(&mut self, chosen: &Entry) {
+        for outpoint in list_spent_outpoints(&chosen.candidate.transaction) {
+            self.ids
+                .extend(self.spenders[&outpoint].iter().filter(|id| **id != chosen.rank.get_id()));
+        }
+    }
+}
+
 /// A child pays for its parents, but a parent's fee does not buy a slot for its child.
 pub(super) fn compute_fee_rate(entries: &BTreeMap<EntryId, Entry>, package: &[EntryId]) -> u64 {
     let fees = || package.iter().map(|id| entries[id].candidate.fee);
@@ -39,14 +68,9 @@ pub(super) fn compute_fee_rate(entries: &BTreeMap<EntryId, Entry>, package: &[En
 ///
 /// The time is linear in the inputs and package lengths of `entries`, up to a logarithm.
 pub(super) fn select_packages(entries: &BTreeMap<EntryId, Entry>, slot_count: usize) -> Vec<Rank> {
-    let mut spenders: HashMap<OutPoint, Vec<EntryId>> = HashMap::with_capacity(entries.len());
-    for (id, entry) in entries {
-        for outpoint in list_spent_outpoints(&entry.candidate.transaction) {
-            spenders.entry(outpoint).or_default().push(*id);
-        }
-    }
+    let mut conflicts = Conflicts::new(entries);
     let mut queue: BinaryHeap<_> = entries.values().map(|entry| entry.rank).collect();
-    let (mut packages, mut selected, mut conflicted) = (Vec::new(), HashSet::new(), HashSet::new());
+    let (mut packages, mut selected) = (Vec::new(), HashSet::new());
     while selected.len() < slot_count
         && let Some(rank) = queue.pop()
     {
@@ -54,7 +78,7 @@ pub(super) fn select_packages(entries: &BTreeMap<EntryId, Entry>, slot_count: us
         let mut members = entry.package.clone();
         members.retain(|id| !selected.contains(id));
         if !(1..=slot_count - selected.len()).contains(&members.len())
-            || members.iter().any(|id| conflicted.contains(id))
+            || members.iter().any(|id| conflicts.contains(id))
         {
             continue;
         }
@@ -68,9 +92,7 @@ pub(super) fn select_packages(entries: &BTreeMap<EntryId, Entry>, slot_count: us
             continue;
         }
         for id in members {
-            for outpoint in list_spent_outpoints(&entries[&id].candidate.transaction) {
-                conflicted.extend(spenders[&outpoint].iter().copied().filter(|other| *other != id));
-            }
+            conflicts.spend_inputs(&entries[&id]);
             selected.insert(id);
         }
         packages.push(rank);

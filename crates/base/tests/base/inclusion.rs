@@ -78,6 +78,41 @@ fn higher_bids_that_conflict_with_each_other_evict_no_package_of_the_next_block(
 }
 
 #[test]
+fn bids_with_a_common_ancestor_evict_no_independent_package() {
+    let (mut ledger, coins) = start_anchor_ledger(2);
+    ledger.set_max_mempool_bytes(4 * SMALL_MEMPOOL_BYTES);
+    let expected = build_package(&[&coins[0]], 1);
+    ledger.submit_package(expected.clone()).unwrap();
+    let mut root = spend_anchors(&[&coins[1]], 4 * 3_000, 0);
+    root.output.extend(vec![build_anchor(4); 3_000]);
+    ledger.submit_transaction(root.clone()).unwrap();
+    for coin in list_coins(&root) {
+        let _ = ledger.submit_transaction(spend_anchors(&[&coin], 4, 0));
+    }
+    ledger.submit_transaction(spend_anchors(&[&coins[1]], 5, 0)).unwrap();
+    assert!(ledger.mine_block().txdata.contains(&expected[1]));
+}
+
+#[test]
+fn package_with_a_withdrawn_conflict_often_outlasts_a_flood_of_twice_the_capacity() {
+    let (mut ledger, coins) = start_anchor_ledger(3 * 24);
+    ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
+    let mut confirmed_count = 0;
+    for [target, released, filler] in coins.as_chunks().0 {
+        let expected = build_package(&[target], 100);
+        ledger.submit_package(expected.clone()).unwrap();
+        ledger.submit_transaction(spend_anchors(&[target, released], 101, 0)).unwrap();
+        for nonce in 0..880 {
+            let _ = ledger.submit_transaction(spend_anchors(&[filler], 101, nonce));
+        }
+        ledger.submit_transaction(spend_anchors(&[released], 102, 0)).unwrap();
+        confirmed_count += usize::from(ledger.mine_block().txdata.contains(&expected[1]));
+    }
+    println!("{confirmed_count} of 24 packages confirmed");
+    assert!(confirmed_count >= 5, "{confirmed_count} of 24 packages confirmed");
+}
+
+#[test]
 fn full_mempool_evicts_the_lowest_rates() {
     let (mut ledger, coins) = start_anchor_ledger(600);
     ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
