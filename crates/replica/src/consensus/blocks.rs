@@ -14,7 +14,7 @@ use commonware_consensus::types::View;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
 use commonware_p2p::utils::mux::{SubReceiver, SubSender};
-use commonware_p2p::{Receiver, Recipients, Sender as _};
+use commonware_p2p::{Recipients, Sender as _};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::SetOnce;
@@ -22,6 +22,7 @@ use tovana_protocol::{Digest, Header, decode, encode};
 
 use super::Block;
 use super::broadcast::Broadcaster;
+use super::inbox::Inbox;
 use super::journal::{Journal, Record, RecordKind};
 use super::network::Sender;
 use crate::run_blocking;
@@ -148,8 +149,9 @@ impl BlockStore {
         }
     }
 
-    pub async fn serve_peers(&self, mut receiver: SubReceiver<PublicKey>) {
-        while let Ok((peer, bytes)) = receiver.recv().await {
+    pub async fn serve_peers(&self, receiver: SubReceiver<PublicKey>) {
+        let mut inbox = Inbox::new(receiver);
+        while let Some((peer, bytes)) = inbox.receive_message().await {
             match decode(bytes.as_ref()) {
                 Ok(Message::Request(id)) => {
                     let entry = self.entries.lock().get(&id).cloned();
@@ -158,7 +160,8 @@ impl BlockStore {
                     }
                 }
                 Ok(Message::Response(id, encoded)) if self.is_missing(id) => {
-                    let block = run_blocking(move || Block::decode(encoded).ok()).await;
+                    let decode_block = run_blocking(move || Block::decode(encoded).ok());
+                    let block = inbox.buffer_until(decode_block).await;
                     if let Some(block) = block.filter(|block| block.get_digest() == id.digest) {
                         self.insert_block(id.view, Arc::new(block));
                     }

@@ -19,7 +19,7 @@ use commonware_consensus::types::View;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::utils::mux::{SubReceiver, SubSender};
-use commonware_p2p::{Receiver, Recipients, Sender as _};
+use commonware_p2p::{Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -28,6 +28,7 @@ use tovana_protocol::{Digest, decode, encode};
 
 use super::Block;
 use super::convert::to_address;
+use super::inbox::Inbox;
 use super::leaders::Leaders;
 use super::manifest::Manifest;
 use super::network::Sender;
@@ -112,8 +113,9 @@ impl Broadcaster {
         }
     }
 
-    pub async fn receive_messages(self, mut receiver: SubReceiver<PublicKey>) {
-        while let Ok((peer, bytes)) = receiver.recv().await {
+    pub async fn receive_messages(self, receiver: SubReceiver<PublicKey>) {
+        let mut inbox = Inbox::new(receiver);
+        while let Some((peer, bytes)) = inbox.receive_message().await {
             let Ok(Message { view, content }) = decode(bytes.as_ref()) else { continue };
             if let Content::MissingBatches(digests) = content {
                 // Its view has passed.

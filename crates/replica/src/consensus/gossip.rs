@@ -14,13 +14,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Receiver, Recipients, Sender as _};
+use commonware_p2p::{Recipients, Sender as _};
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
 use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use tovana_protocol::{Address, Digest, Header, decode, encode};
 
 use super::convert::to_address;
+use super::inbox::Inbox;
 use super::leaders::Leaders;
 use super::network::Sender;
 use crate::chain::Chain;
@@ -138,23 +139,24 @@ fn spread_operations(
     }
 }
 
-pub async fn receive_operations(chain: Arc<Chain>, mut receiver: lookup::Receiver<PublicKey>) {
+pub async fn receive_operations(chain: Arc<Chain>, receiver: lookup::Receiver<PublicKey>) {
     let mut jobs = tokio::task::JoinSet::new();
-    while let Ok((peer, bytes)) = receiver.recv().await {
+    let mut inbox = Inbox::new(receiver);
+    while let Some((peer, bytes)) = inbox.receive_message().await {
         let Some(first) = accept_message(&chain, &peer, bytes.as_ref()) else { continue };
         let arrival = Instant::now();
         let deadline = first.2.map(|_| arrival + COLLECTION_TIME);
         while jobs.try_join_next().is_some() {}
         if jobs.len() == MAX_ADMISSION_JOBS {
-            jobs.join_next().await;
+            inbox.buffer_until(jobs.join_next()).await;
         }
         let (mut operation_count, mut messages) = (first.1.len(), vec![first]);
         while operation_count < OPERATIONS_PER_JOB {
             let next = match deadline {
-                Some(deadline) => timeout_at(deadline, receiver.recv()).await.ok(),
-                None => receiver.recv().now_or_never(),
+                Some(deadline) => timeout_at(deadline, inbox.receive_message()).await.ok(),
+                None => inbox.receive_message().now_or_never(),
             };
-            let Some(Ok((peer, bytes))) = next else { break };
+            let Some(Some((peer, bytes))) = next else { break };
             let message = accept_message(&chain, &peer, bytes.as_ref());
             operation_count += message.as_ref().map_or(0, |(_, batch, _)| batch.len()).max(1);
             messages.extend(message);

@@ -25,6 +25,7 @@ mod gossip;
 pub mod guard;
 mod handshake;
 mod heads;
+mod inbox;
 mod interceptor;
 mod journal;
 mod leaders;
