@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tovana_ledger::{Account, LedgerError, Queries, schedule};
-use tovana_protocol::{Action, Address, Operation, OperationId, SignedAction};
+use tovana_protocol::{Address, Operation, OperationId, SignedAction};
 use tovana_signatures::verify_actions;
 use tovana_state::Overlay;
 
@@ -95,7 +95,11 @@ pub fn admit_forwarded<'a>(
         Some((peer, Pending { batch_position, ..pending.ok()? }))
     };
     let mut decoded = operations.filter_map(decode).collect();
-    chain.mempool.screen_forwarded(&mut decoded);
+    let view = chain.get_view();
+    // A transfer costs less to execute than to verify.
+    chain.mempool.screen_forwarded(&mut decoded, |operation| {
+        is_transfer(operation) && check_operation(chain, &view, operation).is_err()
+    });
     let operations = decoded.iter().map(|(_, pending)| &pending.operation);
     let verdicts = verify_actions(&chain.network_id, operations);
     let view = chain.get_view();
@@ -105,14 +109,21 @@ pub fn admit_forwarded<'a>(
         }
         (is_valid && may_execute(chain, &view, peer, &pending)).then(|| (peer, Arc::new(pending)))
     };
-    chain.mempool.insert_forwarded(decoded.into_iter().zip(verdicts).filter_map(admit).collect());
+    let admitted = decoded.into_iter().zip(verdicts).filter_map(admit).collect();
+    chain
+        .mempool
+        .insert_forwarded(admitted, |sender| chain.get_view().state.get_account(sender).nonce);
+}
+
+fn is_transfer(operation: &Operation) -> bool {
+    matches!(operation, Operation::Signed(signed) if signed.action.get_transfer().is_some())
 }
 
 /// Executes a forwarded operation whose failure could cost a leader more than a transfer does.
 /// Within the peer's budget it stays even so, because the peer's state may be the newer one.
 fn may_execute(chain: &Chain, view: &View, peer: Address, pending: &Pending) -> bool {
     let (budgets, Pending { operation, arrival, .. }) = (&chain.mempool.budgets, pending);
-    if let Operation::Signed(SignedAction { action: Action::Transfer { .. }, .. }) = operation {
+    if is_transfer(operation) {
         return true;
     }
     if !budgets.allows_failure(&peer, *arrival) {

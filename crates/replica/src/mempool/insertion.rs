@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tovana_protocol::Address;
+use tovana_protocol::{Address, Operation};
 
 use super::admission::{Candidate, Readiness};
 use super::congestion::{Congestion, Limit};
@@ -14,7 +14,8 @@ use crate::SubmitError;
 
 /// Forwarded copies from all peers together.
 const MAX_FORWARDED_WEIGHT: usize = 262_144;
-/// What each peer may still forward to one stripe when the others have used up the shared limit.
+/// What each peer may forward to one stripe in any case. Beyond it, an operation needs room under
+/// the shared limit, and is checked against the state, so that a leader tries few that fail.
 const RESERVED_FORWARDED_WEIGHT: usize = 2_048 / STRIPE_COUNT;
 
 /// The limits on owned operations, for the length of one request.
@@ -100,32 +101,54 @@ impl Mempool {
     }
 
     /// Keeps only the operations that are new and have room, and renews the copies of the others.
-    pub(super) fn screen_forwarded(&self, operations: &mut Vec<(Address, Pending)>) {
+    pub(super) fn screen_forwarded(
+        &self,
+        operations: &mut Vec<(Address, Pending)>,
+        is_failing: impl Fn(&Operation) -> bool,
+    ) {
         let total_weight = self.count_operations();
         operations.retain(|(peer, pending)| {
             let mut queues = self.stripes.lock_stripe(pending.get_slot());
+            let is_reserved = has_reserved_room(&queues, *peer);
             match queues.get_mut(pending.get_slot()) {
                 Some(entry) if entry.source.is_some() && entry.pending.id == pending.id => {
                     entry.refreshed = pending.arrival;
                     false
                 }
                 Some(_) => false,
-                None => has_forwarding_room(&queues, total_weight, *peer),
+                None if is_reserved => true,
+                None => {
+                    drop(queues);
+                    total_weight < MAX_FORWARDED_WEIGHT && !is_failing(&pending.operation)
+                }
             }
         });
     }
 
     /// Concurrent calls may each pass the shared limit by their own operations.
-    pub(super) fn insert_forwarded(&self, operations: Vec<(Address, Arc<Pending>)>) {
+    /// `get_nonce` must read the newest state, because a commit unparks operations after it.
+    pub(super) fn insert_forwarded(
+        &self,
+        operations: Vec<(Address, Arc<Pending>)>,
+        get_nonce: impl Fn(&Address) -> u64,
+    ) {
         let mut total_weight = self.count_operations();
         let first_number = self.stripes.reserve_sequence_numbers(operations.len());
         for (number, (peer, pending)) in (first_number..).zip(operations) {
-            let mut queues = self.stripes.lock_stripe(pending.get_slot());
-            if has_forwarding_room(&queues, total_weight, peer)
-                && queues.get_mut(pending.get_slot()).is_none()
+            let slot @ (sender, nonce) = pending.get_slot();
+            let mut queues = self.stripes.lock_stripe(slot);
+            let is_reserved = has_reserved_room(&queues, peer);
+            if (is_reserved || total_weight < MAX_FORWARDED_WEIGHT)
+                && queues.get_mut(slot).is_none()
             {
                 total_weight += pending.get_weight();
                 queues.insert(pending, Some(peer), number);
+                if !is_reserved
+                    && queues.count_predecessors(slot) == 0
+                    && nonce > get_nonce(&sender)
+                {
+                    queues.park(slot);
+                }
             }
         }
         self.insertions.send_replace(());
@@ -142,6 +165,6 @@ impl Mempool {
     }
 }
 
-fn has_forwarding_room(queues: &Queues, total_weight: usize, peer: Address) -> bool {
-    total_weight < MAX_FORWARDED_WEIGHT || queues.get_weight(Some(peer)) < RESERVED_FORWARDED_WEIGHT
+fn has_reserved_room(queues: &Queues, peer: Address) -> bool {
+    queues.get_weight(Some(peer)) < RESERVED_FORWARDED_WEIGHT
 }

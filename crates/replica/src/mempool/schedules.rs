@@ -66,9 +66,9 @@ impl Simulation {
     fn forward_operation(&mut self) {
         let peer = Address([self.random.random_range(0..2); 32]);
         let mut operations = vec![(peer, self.generate_operation())];
-        self.mempool.screen_forwarded(&mut operations);
+        self.mempool.screen_forwarded(&mut operations, |_| false);
         let operations = operations.into_iter().map(|(peer, pending)| (peer, Arc::new(pending)));
-        self.mempool.insert_forwarded(operations.collect());
+        self.mempool.insert_forwarded(operations.collect(), |_| 0);
     }
 
     /// Another leader's block may hold operations that this node has never seen.

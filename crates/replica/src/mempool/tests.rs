@@ -124,11 +124,27 @@ fn a_gap_that_opens_later_counts_toward_the_same_limit() {
 }
 
 #[test]
+fn a_leader_tries_few_of_the_operations_that_one_peer_forwards_behind_gaps() {
+    let (mempool, now) = (Mempool::new(1_000), Instant::now());
+    let forward = |nonces: Range<u64>| {
+        for sender in 0..=u8::MAX {
+            let build = |nonce| (Address([9; 32]), Arc::new(build_pending(sender, nonce, now)));
+            mempool.insert_forwarded(nonces.clone().map(build).collect(), |_| 0);
+        }
+    };
+    // The first sender of each stripe uses up the peer's reserved room.
+    forward(1..101);
+    assert!(list_slots(&mempool, &[]).len() <= 100 * stripes::STRIPE_COUNT);
+    forward(0..1);
+    assert_eq!(list_slots(&mempool, &[]).len(), 256 * 101);
+}
+
+#[test]
 fn an_operation_that_failed_in_a_block_is_no_candidate_until_its_gap_closes() {
     let (mempool, now) = (Mempool::new(1_000), Instant::now());
     let forward = |sender, nonce| {
         let pending = Arc::new(build_pending(sender, nonce, now));
-        mempool.insert_forwarded(vec![(Address([9; 32]), Arc::clone(&pending))]);
+        mempool.insert_forwarded(vec![(Address([9; 32]), Arc::clone(&pending))], |_| 0);
         pending
     };
     let gap = LedgerError::NonceGap { nonce: 1, expected: 0 };

@@ -7,14 +7,20 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Body;
 use axum::routing::get;
+use commonware_p2p::{Recipients, Sender as _};
 use futures::SinkExt as _;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
+use tovana_api::route;
+use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::LeaseRenewal;
-use tovana_protocol::{MAX_SEGMENT_OPERATIONS, Operation, Parameters, Segment, encode, merkle};
+use tovana_protocol::{
+    Action, Amount, MAX_SEGMENT_OPERATIONS, Operation, Parameters, Segment, encode, merkle,
+};
 use tovana_replica::{Block, Interceptor};
 
 use crate::cluster::{Cluster, wait_for};
+use crate::mock_operator::spawn_mock_operator;
 
 const FAULTY_INDEX: usize = 3;
 
@@ -77,4 +83,38 @@ async fn a_current_watcher_leaves_a_slow_peer_before_the_timeout_of_a_page() {
     cluster.peers.send_modify(|peers| peers[FAULTY_INDEX].url = url);
     cluster.start_all().await;
     wait_for(durations.wait_for(|duration| *duration < PAGE_TIMEOUT * 9 / 10)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failing_transfers_of_one_peer_take_only_its_reserved_room() {
+    const OPERATIONS_CHANNEL: usize = 5;
+    const TRANSFER_COUNT: u32 = 20_000;
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    // With no quorum, no leader removes them.
+    cluster.start_node(0).await;
+    let action = Action::Transfer { recipient: Actor::User(0).get_address(), amount: Amount(1) };
+    let sign_unfunded =
+        |index| encode(&cluster.sign(Actor::User(1_000 + index), 0, action.clone()));
+    let transfers: Vec<_> = (0..TRANSFER_COUNT).map(sign_unfunded).collect();
+    let operator = spawn_mock_operator(&cluster, FAULTY_INDEX, async move |mut channels| {
+        for batch in (0..3).flat_map(|_| transfers.chunks(500)) {
+            let (sender, message) = (&mut channels[OPERATIONS_CHANNEL].0, encode(&(false, batch)));
+            let mut is_sent = false;
+            while !is_sent {
+                is_sent = !sender.send(Recipients::All, message.clone(), false).is_empty();
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    });
+    let (client, mut max_count) = (cluster.build_client([0]), 0);
+    wait_for(async {
+        while !operator.is_finished() {
+            let status = client.get_nodes()[0].call(&route::GET_STATUS, &[], &()).await.unwrap();
+            max_count = status.mempool_operation_count.max(max_count);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+    // Concurrent verification jobs may each find the reserved room free.
+    assert!((1..u64::from(TRANSFER_COUNT) / 2).contains(&max_count), "{max_count} were admitted");
 }
