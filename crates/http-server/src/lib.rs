@@ -21,7 +21,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use rustix::process::{Resource, getrlimit};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::task::{self, AbortHandle, JoinSet};
 
 use self::eviction::{Holder, select_victims};
@@ -96,6 +96,26 @@ pub async fn serve_router(
                 }
             }
         }
+    }
+}
+
+/// Serves HTTP/2 to the other process of this node, until it closes `stream` or makes this process
+/// buffer more than a public port can forward.
+pub async fn serve_link(stream: UnixStream, router: Router) {
+    let budget = Arc::new(ByteBudget::new(2 * MAX_BUFFERED_BYTES));
+    let meter = Arc::new(ConnectionMeter::new(budget.clone()));
+    let service = service_fn(|request: Request<Incoming>| {
+        meter.clone().serve_request(router.clone(), request.map(Body::new))
+    });
+    // All public clients share this connection, so none may reach a limit that closes it.
+    let mut builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+    builder
+        .max_concurrent_streams(None)
+        .max_pending_accept_reset_streams(usize::MAX)
+        .max_local_error_reset_streams(None);
+    tokio::select! {
+        _ = builder.serve_connection(TokioIo::new(stream), service) => {}
+        () = budget.wait_for_excess() => tracing::error!("the link exceeded its byte budget"),
     }
 }
 

@@ -17,17 +17,16 @@ pub struct Metrics {
     restarts: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
+impl Metrics {
+    /// One scrape covers both processes of a node, so each has its own `restart_counter_name`.
+    pub fn new(restart_counter_name: &str) -> Self {
         let registry = Arc::new(Mutex::new(Registry::with_prefix(METRIC_PREFIX)));
         let metrics = Self { registry, restarts: Family::default() };
         let help = "Restarts of a service after an error or a panic";
-        metrics.register("service_restarts", help, metrics.restarts.clone());
+        metrics.register(restart_counter_name, help, metrics.restarts.clone());
         metrics
     }
-}
 
-impl Metrics {
     /// Call once per name, when building a service and not in its task, which may restart.
     pub fn register(&self, name: &str, help: &str, metric: impl Metric) {
         self.registry.lock().register(name, help, metric);
@@ -43,11 +42,11 @@ impl Metrics {
         gauge
     }
 
-    /// Encodes the registered metrics, then those of `snapshot`.
+    /// Encodes the registered metrics, then those of `snapshot`, without the final `# EOF`.
     pub fn encode_text(&self, snapshot: &Registry) -> String {
         let mut text = String::new();
         text::encode_registry(&mut text, &self.registry.lock())
-            .and_then(|()| text::encode(&mut text, snapshot))
+            .and_then(|()| text::encode_registry(&mut text, snapshot))
             .expect("writing to a string cannot fail");
         text
     }

@@ -11,6 +11,7 @@ mod server;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use client::{Peer, PeerError, Peers};
+pub(crate) use server::AuthenticatedPeer;
 pub use server::route;
 
 pub trait PeerRequest: BorshSerialize + BorshDeserialize + Send + Sync + 'static {

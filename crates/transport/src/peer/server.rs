@@ -15,6 +15,10 @@ use super::{PeerRequest, Peers, build_path};
 
 type Refusal = (StatusCode, String);
 
+/// Marks a response to a known peer, for the process that holds the connection.
+#[derive(Clone)]
+pub(crate) struct AuthenticatedPeer(pub Address);
+
 /// Returns the route of `R`. `handler` gets the authenticated sender; its error becomes a refusal.
 pub fn route<C, R, F>(
     context: &C,
@@ -28,17 +32,16 @@ where
     let context = context.clone();
     let serve = move |meter: Option<Extension<Arc<ConnectionMeter>>>, frame: Bytes| async move {
         let (sender, request, request_digest) = open_request::<R>(context.as_ref(), &frame)?;
-        if let Some(meter) = meter
-            && context.as_ref().get_api_url(&sender).is_some()
-        {
+        let is_known = context.as_ref().get_api_url(&sender).is_some();
+        if let Some(meter) = meter.filter(|_| is_known) {
             meter.set_peer(sender.0);
         }
         drop(frame);
-        let response = handler(context.clone(), sender, request)
-            .await
-            .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))?;
         let subject = Subject::Response { request_digest };
-        Ok::<_, Refusal>(subject.seal_payload(&context.as_ref().key, &encode(&response)).0)
+        let response = (handler(context.clone(), sender, request).await)
+            .map(|response| subject.seal_payload(&context.as_ref().key, &encode(&response)).0)
+            .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")));
+        Ok::<_, Refusal>((is_known.then_some(Extension(AuthenticatedPeer(sender))), response))
     };
     let limit = DefaultBodyLimit::max(R::MAX_BYTES + HEADER_BYTES);
     Router::new().route(&build_path::<R>(), post(serve).layer(limit))
