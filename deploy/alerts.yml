@@ -63,6 +63,6 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The newest side block is {{ $value | humanizeDuration }} old" }
       - alert: TovanaServiceRestarts
-        expr: increase(tovana_service_restarts_total[10m]) > 5
+        expr: increase(tovana_service_restarts_total[10m]) > 5 or increase(tovana_replica_service_restarts_total[10m]) > 5
         labels: { severity: ticket }
         annotations: { summary: "Service {{ $labels.service }} keeps failing" }

@@ -8,7 +8,7 @@ mod follower;
 mod task;
 
 pub use error::StoreError;
-pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, Heights};
+pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, HALT_EVIDENCE_FILE, Heights};
 pub use task::{TaskGuard, run_blocking};
 pub use tovana_base_client::{
     BaseClient, ClientError, Coin, FeeMarket, FundedTransaction, FundingError, RejectReason,

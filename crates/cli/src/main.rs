@@ -48,6 +48,9 @@ enum Command {
     Operator(commands::node::Arguments),
     /// Run a watcher: re-execute the ledger, cosign vaults and defeat false claims.
     Watcher(commands::node::Arguments),
+    /// The child process of an operator or watcher.
+    #[command(hide = true)]
+    Replica(commands::node::ReplicaArguments),
     /// Join, leave or inspect the seat of a running node.
     Member(commands::member::Arguments),
     /// Show the state of a running operator or watcher.
@@ -67,17 +70,22 @@ enum Command {
 }
 
 impl Command {
-    async fn run(self) -> anyhow::Result<()> {
+    async fn run(self, process: &process::Arguments) -> anyhow::Result<()> {
         match self {
             Self::Demo(arguments) => commands::demo::run(arguments).await,
             Self::Devnet(arguments) => commands::devnet::run(arguments).await,
             Self::Wallet(arguments) => commands::wallet::run(arguments).await,
-            Self::Challenge(arguments) => commands::challenge::run(arguments).await,
+            Self::Challenge(arguments) => commands::challenge::run(arguments, process).await,
             Self::Genesis(command) => commands::genesis::run(command),
             Self::Key(arguments) => commands::key::run(&arguments),
             Self::Base(arguments) => commands::base::run(arguments).await,
-            Self::Operator(arguments) => commands::node::run(NodeKind::Operator, arguments).await,
-            Self::Watcher(arguments) => commands::node::run(NodeKind::Watcher, arguments).await,
+            Self::Operator(arguments) => {
+                commands::node::run(NodeKind::Operator, arguments, process).await
+            }
+            Self::Watcher(arguments) => {
+                commands::node::run(NodeKind::Watcher, arguments, process).await
+            }
+            Self::Replica(arguments) => commands::node::run_replica(arguments).await,
             Self::Member(arguments) => commands::member::run(arguments).await,
             Self::Status(arguments) => commands::status::run(arguments).await,
             Self::Bench(arguments) => commands::bench::run(arguments).await,
@@ -92,7 +100,7 @@ impl Command {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    match process::run_command(&arguments.process, arguments.command.run()) {
+    match process::run_command(&arguments.process, arguments.command.run(&arguments.process)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::SilentError>() => ExitCode::FAILURE,
         Err(error) => {

@@ -18,6 +18,17 @@ pub struct Arguments {
     exit_with_stdin: bool,
 }
 
+impl Arguments {
+    /// Returns the arguments of a replica process that logs as this process does.
+    pub fn build_replica_arguments(&self) -> Vec<String> {
+        ["replica"]
+            .into_iter()
+            .chain(self.log_json.then_some("--log-json"))
+            .map(String::from)
+            .collect()
+    }
+}
+
 pub fn run_command(
     arguments: &Arguments,
     command: impl Future<Output = anyhow::Result<()>>,

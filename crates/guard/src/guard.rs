@@ -5,13 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context as _, anyhow};
-use tokio::sync::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use tovana_api::Network;
 use tovana_broadcaster::Broadcaster;
 use tovana_chain::{BaseClient, Follower, Keys, ToBitcoin};
-use tovana_ledger::Queries;
-use tovana_protocol::{Action, Address, Genesis, NetworkId, Receipt, SignedAction};
-use tovana_state::Tree;
+use tovana_protocol::{Address, Genesis, NetworkId};
 use tovana_storage::{Database, Store, Table};
 use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
@@ -22,14 +21,14 @@ use crate::dispute::backup::import_backups;
 use crate::health::Health;
 use crate::payout::FrontingOffers;
 use crate::settlement::{GenesisLoader, SettlementHandle};
-use crate::side_chain::{ExecuteError, SegmentSource, SideChain};
+use crate::side_chain::{LedgerSummary, SegmentSource, SideChain};
 use crate::store::{open_peer_store, open_store};
 
 /// The network and the node to which a data directory belongs.
 const OWNER: Table<(), (NetworkId, Address)> = Table::new("owner");
 
 /// Which duties the process performs. Its seat and stake are facts of the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeKind {
     Operator,
     Watcher,
@@ -72,21 +71,16 @@ pub struct Shared {
     pub(crate) side_chain: Arc<dyn SideChain>,
     pub(crate) segments: Arc<dyn SegmentSource>,
     pub settlement: SettlementHandle,
-    /// Held from reading the account's nonce until the action is final.
-    nonce_lock: Mutex<()>,
 }
 
-/// The parts of a guard that the replica needs in order to start.
-pub struct GuardBuilder {
-    pub base: Follower,
-    pub peers: Peers,
-    config: Config,
-    database: Database,
-    store: Store,
-}
-
-impl GuardBuilder {
-    pub async fn open(config: Config) -> anyhow::Result<Self> {
+impl Guard {
+    /// Recovers from disk, and needs no answer from `side_chain` or `segments`.
+    pub async fn open(
+        config: Config,
+        side_chain: Arc<dyn SideChain>,
+        segments: Arc<dyn SegmentSource>,
+        load_genesis_ledger: GenesisLoader,
+    ) -> anyhow::Result<Self> {
         let Config { network, keys, data_directory, .. } = &config;
         network.genesis.validate()?;
         tovana_prover::find_network_program(&network.genesis)?;
@@ -101,17 +95,6 @@ impl GuardBuilder {
         }
         let client = BaseClient::new(&network.base_url);
         let base = Follower::start(client, &network.genesis, data_directory).await?;
-        Ok(Self { base, peers, config, database, store })
-    }
-
-    /// Loads the newest settlement snapshot, which blocks.
-    pub fn build(
-        self,
-        side_chain: Arc<dyn SideChain>,
-        segments: Arc<dyn SegmentSource>,
-        load_genesis_ledger: GenesisLoader,
-    ) -> anyhow::Result<Guard> {
-        let Self { base, peers, config, database, store } = self;
         let min_reserve = config.network.genesis.parameters.challenge_reward.to_bitcoin();
         let broadcaster = Broadcaster::start(
             base.clone(),
@@ -119,14 +102,12 @@ impl GuardBuilder {
             min_reserve,
             &config.data_directory,
         )?;
-        let related = side_chain.get_head().ledger;
         let settlement =
-            SettlementHandle::open(&config, load_genesis_ledger, &base, &store, &related)?;
+            block_in_place(|| SettlementHandle::open(&config, load_genesis_ledger, &base, &store))?;
         let peer_store = open_peer_store(&config)?;
-        let network_id = config.network.genesis.compute_network_id();
         import_backups(&peer_store, &config.data_directory, &network_id)?;
         let Config { kind, network, keys, data_directory, .. } = config;
-        Ok(Guard(Arc::new(Shared {
+        Ok(Self(Arc::new(Shared {
             kind,
             genesis: Arc::new(network.genesis.clone()),
             network_id,
@@ -142,18 +123,15 @@ impl GuardBuilder {
             base,
             broadcaster,
             peers,
-            metrics: Metrics::default(),
+            metrics: Metrics::new("service_restarts"),
             health: Health::default(),
             side_chain,
             segments,
             settlement,
-            nonce_lock: Mutex::default(),
             fronting_offers: FrontingOffers::default(),
         })))
     }
-}
 
-impl Guard {
     /// Whether a mirror is known to hold every record.
     pub fn is_mirrored(&self) -> bool {
         self.store.has_mirror() && self.store.check_mirror().is_ok()
@@ -168,19 +146,10 @@ impl Guard {
         }
     }
 
-    /// Returns the replica's copy and the settled one. The first is normally the newer, but a
+    /// Summarizes the settled ledger, then the head. The head is normally the newer, but a
     /// colluding quorum can feed the replica a fork.
-    pub fn list_ledgers(&self) -> [Tree; 2] {
-        [self.side_chain.get_head().ledger, self.settlement.get_view().ledger.clone()]
-    }
-
-    /// Signs `action` with the node's own account, and waits for its receipt. After a timeout it
-    /// may still execute, so callers decide from the ledger's state whether to try again.
-    pub async fn execute_action(&self, action: Action) -> Result<Receipt, ExecuteError> {
-        let _guard = self.nonce_lock.lock().await;
-        let nonce = self.side_chain.get_head().ledger.get_account(&self.keys.get_address()).nonce;
-        let signed = SignedAction::sign(&self.network_id, &self.keys.identity, nonce, action);
-        self.side_chain.execute(signed.into()).await
+    pub fn list_ledgers(&self) -> [Arc<LedgerSummary>; 2] {
+        [self.settlement.get_view().get_summary(), self.side_chain.get_head()]
     }
 }
 

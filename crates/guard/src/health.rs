@@ -26,6 +26,7 @@ pub enum Duty {
     Cosigning,
     Payout,
     Repayment,
+    Replica,
 }
 
 /// Cheap to clone. Each duty has one reporter, because the last report replaces the others.

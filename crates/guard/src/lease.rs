@@ -2,14 +2,16 @@
 //!
 //! Renewal needs only the base ledger, so a watcher that lags behind the side ledger keeps its lease.
 
+use std::sync::Arc;
+
 use anyhow::bail;
 use tovana_broadcaster::{Class, Post, PostHandle};
-use tovana_ledger::{MemberRecord, Queries};
+use tovana_ledger::MemberRecord;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{Address, BaseHeight, Parameters, Role};
-use tovana_state::Tree;
 
 use crate::health::Duty;
+use crate::side_chain::LedgerSummary;
 use crate::{Guard, NodeKind, Service};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
@@ -63,7 +65,7 @@ async fn confirm_renewal(
 
 /// The replica's ledger shows a new seat first. But a colluding quorum can feed it a fork in which
 /// the seat is lost, and only the settled ledger is proof against that.
-fn is_seated_in_any(ledgers: [Tree; 2], address: &Address) -> bool {
+fn is_seated_in_any(ledgers: [Arc<LedgerSummary>; 2], address: &Address) -> bool {
     ledgers.iter().filter_map(|ledger| ledger.get_member(address)).any(|member| member.has_seat())
 }
 
@@ -77,9 +79,10 @@ mod tests {
     #[test]
     fn watcher_that_only_a_fork_has_slashed_keeps_renewing() {
         let (mut fork, watcher) = (TestNetwork::start(), Actor::Watcher(0));
-        let settled = fork.state.clone();
+        let settled = Arc::new(LedgerSummary::from_ledger(&fork.state));
         fork.mine_block(vec![fork.build_claim(watcher, VaultIndex(0))]);
-        assert!(is_seated_in_any([fork.state.clone(), settled], &watcher.get_address()));
-        assert!(!is_seated_in_any([fork.state.clone(), fork.state], &watcher.get_address()));
+        let head = Arc::new(LedgerSummary::from_head(&fork.state));
+        assert!(is_seated_in_any([settled, head.clone()], &watcher.get_address()));
+        assert!(!is_seated_in_any([head.clone(), head], &watcher.get_address()));
     }
 }

@@ -1,8 +1,9 @@
 //! A node's guard: every duty with a deadline on the base ledger, and every signature that can move
 //! a vault.
 //!
-//! A colluding quorum controls what the replica sees, so this crate does not depend on it. Whatever
-//! comes from there passes through [`side_chain`], and is not trusted.
+//! A colluding quorum controls what the replica sees, so this crate does not depend on it, and
+//! runs in another process. Whatever comes from there is in [`side_chain`] or is an offer, and is
+//! not trusted.
 
 pub mod cosign;
 pub mod dispute;
@@ -16,7 +17,7 @@ pub mod settlement;
 pub mod side_chain;
 mod store;
 
-pub use guard::{Config, Guard, GuardBuilder, NodeKind, Shared};
+pub use guard::{Config, Guard, NodeKind, Shared};
 use tovana_transport::{Metrics, peer};
 
 pub type Service = tovana_transport::Service<Guard>;

@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use tovana_api::Network;
 use tovana_chain::Keys;
 use tovana_guard::NodeKind;
-use tovana_replica::{Interceptor, Tuning};
+use tovana_replica::Tuning;
+
+use crate::ReplicaConfig;
+use crate::replica_process::list_service_names;
 
 pub struct Config {
     pub kind: NodeKind,
@@ -25,6 +27,22 @@ pub struct Config {
     /// Serves metrics and the node's own status. Keep it off the public network.
     pub admin_listen: Option<SocketAddr>,
     pub tuning: Tuning,
-    /// Sees and may edit what consensus proposes and votes for. Only tests set it.
-    pub interceptor: Option<Arc<dyn Interceptor>>,
+    /// With these, the current executable runs a [`ReplicaProcess`](crate::ReplicaProcess).
+    pub replica_arguments: Vec<String>,
+}
+
+impl Config {
+    pub fn build_replica_config(&self) -> ReplicaConfig {
+        ReplicaConfig {
+            kind: self.kind,
+            network: self.network.clone(),
+            identity_seed: self.keys.identity.to_seed(),
+            data_directory: self.data_directory.clone().into(),
+            balances_file: self.balances_file.clone().into(),
+            api_listen: self.api_listen,
+            p2p_listen: self.p2p_listen,
+            tuning: self.tuning.clone(),
+            service_names: list_service_names(self.kind),
+        }
+    }
 }

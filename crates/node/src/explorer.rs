@@ -6,8 +6,6 @@ use axum::routing::get;
 use tovana_api::server::Json;
 use tovana_api::{build_openapi_document, route};
 
-use crate::{Context, Service};
-
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -25,7 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/explorer/search.js", JAVASCRIPT, include_str!("../explorer/search.js")),
 ];
 
-pub(crate) fn build_services(_: &Context) -> Vec<Service> {
+pub(crate) fn build_routes() -> Router {
     let mut router =
         Router::new().route(route::OPENAPI_PATH, get(async || Json(build_openapi_document())));
     for &(path, media_type, text) in FILES {
@@ -36,5 +34,5 @@ pub(crate) fn build_services(_: &Context) -> Vec<Service> {
         ];
         router = router.route(path, get((headers, text)));
     }
-    vec![Service::from_routes("explorer", router)]
+    router
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use bitcoin::consensus::encode::serialize_hex;
@@ -188,7 +188,10 @@ pub fn read_balances(
 }
 
 /// Returns the version byte and the encoded balances, which it checks without decoding them.
-fn read_balances_file(path: &Path, allocation: &Allocation) -> anyhow::Result<Option<Vec<u8>>> {
+pub(crate) fn read_balances_file(
+    path: &Path,
+    allocation: &Allocation,
+) -> anyhow::Result<Option<Vec<u8>>> {
     if *allocation == Allocation::from_balances(&[])? {
         return Ok(None);
     }
@@ -203,29 +206,11 @@ fn read_balances_file(path: &Path, allocation: &Allocation) -> anyhow::Result<Op
     Ok(Some(bytes))
 }
 
-/// Builds the ledger's first state on demand. While this value lives, all callers share one copy.
-pub(crate) struct GenesisState {
-    pub load: GenesisLoader,
-    _shared: Arc<OnceLock<Tree>>,
-}
-
-impl GenesisState {
-    /// Checks `balances_file` now, because a dispute about the first heights may need it later.
-    pub fn open(genesis: Arc<Genesis>, balances_file: PathBuf) -> anyhow::Result<Self> {
-        read_balances_file(&balances_file, &genesis.allocation)?;
-        let shared = Arc::<OnceLock<Tree>>::default();
-        let weak = Arc::downgrade(&shared);
-        let load = move || {
-            let shared = weak.upgrade().unwrap_or_default();
-            if let Some(state) = shared.get() {
-                return Ok(state.clone());
-            }
-            let state = build_state(&genesis, &balances_file)
-                .map_err(|error| io::Error::other(format!("{error:#}")))?;
-            Ok(shared.get_or_init(|| state).clone())
-        };
-        Ok(Self { load: Arc::new(load), _shared: shared })
-    }
+pub(crate) fn build_genesis_loader(genesis: Arc<Genesis>, balances_file: PathBuf) -> GenesisLoader {
+    Arc::new(move || {
+        build_state(&genesis, &balances_file)
+            .map_err(|error| io::Error::other(format!("{error:#}")))
+    })
 }
 
 fn build_state(genesis: &Genesis, balances_file: &Path) -> anyhow::Result<Tree> {

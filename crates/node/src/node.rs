@@ -1,4 +1,4 @@
-//! Assembles and runs a node.
+//! Assembles and runs the guard process.
 
 use std::net::SocketAddr;
 
@@ -9,26 +9,30 @@ use tokio::task::JoinSet;
 use tovana_api::server::finish_router;
 use tovana_transport::{ServerLimits, serve_router};
 
-use crate::{Config, Context, Service, admin, services};
+use crate::link::Supervisor;
+use crate::{Config, Context, ReplicaConfig, Service, admin, services};
 
 pub struct Node {
     context: Context,
     services: Vec<Service>,
-    api_listener: TcpListener,
+    replica_config: ReplicaConfig,
+    replica_arguments: Vec<String>,
     admin_listener: Option<TcpListener>,
 }
 
 impl Node {
-    /// Recovers the node's state from disk. Services start in [`Node::run`].
+    /// Recovers the guard's state from disk. Its services and the replica start in [`Node::run`].
     pub async fn open(config: Config) -> anyhow::Result<Self> {
         let context = Context::open(&config).await?;
-        let api_listener = bind_listener(config.api_listen).await?;
         let admin_listener = match config.admin_listen {
             Some(address) => Some(bind_listener(address).await?),
             None => None,
         };
         let services = services::build_default_services(&context);
-        let mut node = Self { context, services, api_listener, admin_listener };
+        let (replica_config, replica_arguments) =
+            (config.build_replica_config(), config.replica_arguments);
+        let mut node =
+            Self { context, services, replica_config, replica_arguments, admin_listener };
         for service in tovana_guard::build_services(&node.context) {
             node.add_guard_service(service);
         }
@@ -47,20 +51,37 @@ impl Node {
         self.add_service(service.map_context(|context: Context| context.guard));
     }
 
-    /// Returns the service, so that the caller can wrap it and add it again.
+    /// Returns a service of this process, so that the caller can wrap it and add it again.
     pub fn remove_service(&mut self, name: &str) -> anyhow::Result<Service> {
         let index = self.services.iter().position(|service| service.name == name);
         Ok(self.services.remove(index.with_context(|| format!("no service is named {name:?}"))?))
     }
 
-    /// Removes every service but the named ones.
-    pub fn retain_services(&mut self, names: &[&str]) -> anyhow::Result<()> {
-        self.services =
-            names.iter().map(|name| self.remove_service(name)).collect::<Result<_, _>>()?;
+    /// Removes a service of either process.
+    pub fn disable_service(&mut self, name: &str) -> anyhow::Result<()> {
+        let names = &mut self.replica_config.service_names;
+        if names.extract_if(.., |candidate| candidate == name).count() == 0 {
+            self.remove_service(name)?;
+        }
         Ok(())
     }
 
-    /// Runs until `shutdown` completes or the node cannot go on, as with a full disk.
+    /// Removes every service of both processes but the named ones.
+    pub fn retain_services(&mut self, names: &[&str]) -> anyhow::Result<()> {
+        let replica_names = std::mem::take(&mut self.replica_config.service_names);
+        let mut retained = Vec::new();
+        for name in names.iter().map(ToString::to_string) {
+            match replica_names.contains(&name) {
+                true => self.replica_config.service_names.push(name),
+                false => retained.push(self.remove_service(&name)?),
+            }
+        }
+        self.services = retained;
+        Ok(())
+    }
+
+    /// Runs until `shutdown` completes or the node cannot go on, as with a full disk. No failure
+    /// of the replica process ends it, except the discovery of a second node with the same key.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
         let context = self.context;
         let mut tasks = JoinSet::new();
@@ -68,6 +89,12 @@ impl Node {
         for service in self.services {
             api_router = api_router.merge(service.start(&context, &context.metrics, &mut tasks));
         }
+        let mut supervisor = Supervisor::new(
+            &context,
+            self.replica_config,
+            self.replica_arguments,
+            finish_router(api_router),
+        );
         let serve_admin = async {
             match self.admin_listener {
                 Some(listener) => {
@@ -83,18 +110,18 @@ impl Node {
         };
         tracing::info!(address = %context.keys.get_address(), kind = ?context.kind, "node started");
         let result = tokio::select! {
-            never = serve_router(self.api_listener, finish_router(api_router), ServerLimits::default()) => match never {},
+            error = supervisor.supervise_replica() => Err(error),
             never = serve_admin => match never {},
             error = context.wait_for_failure() => Err(error),
             () = shutdown => Ok(()),
         };
         tasks.shutdown().await;
-        context.replica.stop().await;
+        supervisor.reap_process().await;
         tracing::info!("node stopped");
         result
     }
 }
 
-async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+pub(crate) async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }

@@ -5,28 +5,59 @@ use axum::extract::State;
 use axum::routing::get;
 use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{self as api, ApiError, ErrorCode, route};
+use tovana_guard::lease::get_lease_end;
 use tovana_ledger::{Queries, VaultStatus, WithdrawalId, WithdrawalState};
 use tovana_protocol::{Address, VaultIndex};
+use tovana_replica::{LedgerSource, build_ledger_router};
 
 use crate::{Context, Service};
-use tovana_guard::lease::get_lease_end;
+
+/// The routes that the guard answers from its settled ledger while no quorum extends the log.
+pub(crate) const LEDGER_PATHS: [&str; 9] = [
+    route::GET_ACCOUNT.path,
+    route::GET_ACCOUNT_PROOF.path,
+    route::LIST_ACCOUNTS.path,
+    route::LIST_WITHDRAWALS.path,
+    route::GET_WITHDRAWAL.path,
+    route::GET_VAULT.path,
+    route::LIST_MEMBERS.path,
+    route::GET_TOTALS.path,
+    route::LIST_CLAIMS.path,
+];
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
+    let (settlement, replica) = (context.settlement.clone(), context.replica.clone());
+    let source = LedgerSource::new(move || {
+        Ok((settlement.get_view().ledger.clone(), replica.get_status().height))
+    });
+    let refuse_proof = async || {
+        let reason = "the ledger advances without a quorum, so no root is certified";
+        ApiError::new(ErrorCode::Unavailable, reason)
+    };
     let routes = Router::new()
         .route(route::GET_BASE_STATUS.path, get(get_base_status))
+        .route(route::GET_ACCOUNT_PROOF.path, get(refuse_proof))
+        .with_state(context.clone())
+        .merge(build_ledger_router(source.clone()))
+        .merge(build_routes(source));
+    vec![Service::from_routes("query", routes)]
+}
+
+pub(crate) fn build_routes(source: LedgerSource) -> Router {
+    Router::new()
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
         .route(route::GET_VAULT.path, get(get_vault))
         .route(route::LIST_MEMBERS.path, get(list_members))
         .route(route::GET_TOTALS.path, get(get_totals))
-        .route(route::LIST_CLAIMS.path, get(list_claims));
-    vec![Service::from_routes("query", routes.with_state(context.clone()))]
+        .route(route::LIST_CLAIMS.path, get(list_claims))
+        .with_state(source)
 }
 
 async fn get_withdrawal(
-    State(context): State<Context>,
+    State(source): State<LedgerSource>,
     Path((sender, nonce)): Path<(Address, u64)>,
 ) -> ApiResult<api::WithdrawalStatus> {
-    let ledger = context.get_current_ledger()?;
+    let (ledger, _) = source.get_ledger()?;
     let state = match ledger.get_withdrawal(&WithdrawalId { sender, nonce }) {
         Some(WithdrawalState::Pending(_)) => api::WithdrawalState::Pending,
         Some(WithdrawalState::Paid { .. }) => api::WithdrawalState::Paid,
@@ -40,10 +71,11 @@ async fn get_withdrawal(
 }
 
 async fn get_vault(
-    State(context): State<Context>,
+    State(source): State<LedgerSource>,
     Path(index): Path<VaultIndex>,
 ) -> ApiResult<api::VaultStatus> {
-    let record = (context.get_current_ledger()?.get_vault(index)).ok_or_else(|| {
+    let (ledger, _) = source.get_ledger()?;
+    let record = ledger.get_vault(index).ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, format!("vault {index} is not registered"))
     })?;
     let state = match record.status {
@@ -55,20 +87,21 @@ async fn get_vault(
     Ok(Json(api::VaultStatus { vault: record.vault, state }))
 }
 
-async fn list_members(State(context): State<Context>) -> ApiResult<Vec<api::MemberStatus>> {
-    let ledger = context.get_current_ledger()?;
+async fn list_members(State(source): State<LedgerSource>) -> ApiResult<Vec<api::MemberStatus>> {
+    let (ledger, _) = source.get_ledger()?;
+    let parameters = ledger.get_config().parameters;
     let members = ledger.list_members().map(|record| api::MemberStatus {
         stake: record.stake,
         is_active: record.has_seat(),
-        lease_end: get_lease_end(&record, &context.genesis.parameters),
+        lease_end: get_lease_end(&record, &parameters),
         api_url: record.endpoint.map(|endpoint| endpoint.url),
         member: record.member,
     });
     Ok(Json(members.collect()))
 }
 
-async fn get_totals(State(context): State<Context>) -> ApiResult<api::Totals> {
-    let ledger = context.get_current_ledger()?;
+async fn get_totals(State(source): State<LedgerSource>) -> ApiResult<api::Totals> {
+    let (ledger, _) = source.get_ledger()?;
     let totals = ledger.get_totals();
     Ok(Json(api::Totals {
         base_height: ledger.get_imported_height(),
@@ -82,9 +115,9 @@ async fn get_totals(State(context): State<Context>) -> ApiResult<api::Totals> {
     }))
 }
 
-async fn list_claims(State(context): State<Context>) -> ApiResult<Vec<api::ClaimStatus>> {
-    let claim_timeout = context.genesis.parameters.claim_timeout;
-    let ledger = context.get_current_ledger()?;
+async fn list_claims(State(source): State<LedgerSource>) -> ApiResult<Vec<api::ClaimStatus>> {
+    let (ledger, _) = source.get_ledger()?;
+    let claim_timeout = ledger.get_config().parameters.claim_timeout;
     let claims = ledger.list_open_claims().map(|claim| api::ClaimStatus {
         txid: claim.txid,
         claimant: claim.claimant,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tovana_chain::ToProtocol;
-use tovana_ledger::{MemberStatus, Queries};
+use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
 use crate::Context;
@@ -54,25 +54,28 @@ pub struct NodeStatus {
 
 impl Context {
     pub fn is_ready(&self) -> bool {
-        self.base.is_synced() && self.replica.is_current() && self.health.list_failures().is_empty()
+        self.base.is_synced()
+            && self.replica.get_status().is_current
+            && self.health.list_failures().is_empty()
     }
 
     pub fn get_status(&self) -> NodeStatus {
         let address = self.keys.get_address();
-        let (view, heights) = (self.replica.get_view(), self.base.get_heights());
-        let (member, coins) = (view.state.get_member(&address), self.broadcaster.get_status());
-        let imported_height = view.state.get_imported_height();
+        let (replica, heights) = (self.replica.get_status(), self.base.get_heights());
+        let (member, coins) =
+            (self.replica.get_head().get_member(&address), self.broadcaster.get_status());
+        let imported_height = replica.imported_height;
         let lease_end =
             member.as_ref().and_then(|record| get_lease_end(record, &self.genesis.parameters));
         NodeStatus {
             address,
             network_id: self.network_id,
             is_ready: self.is_ready(),
-            is_voting: self.replica.is_voting(),
+            is_voting: replica.is_voting,
             membership: member.as_ref().map(|record| record.status),
             stake: member.map_or(Amount::ZERO, |record| record.stake),
-            side_height: view.header.height,
-            side_balance: view.state.get_account(&address).balance,
+            side_height: replica.height,
+            side_balance: replica.balance,
             base_tip_height: heights.tip,
             import_lag_blocks: heights.finalized.count_blocks_since(imported_height),
             settlement_lag_blocks: heights

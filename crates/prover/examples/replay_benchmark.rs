@@ -81,7 +81,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let open_history = || {
         let (disk, state) = (Arc::new(FileSystem::new(directory.path())), genesis_state.clone());
         let load_genesis = Box::new(move || Ok(state.clone()));
-        History::open(disk, archive.clone(), load_genesis, &Tree::default()).map(Arc::new)
+        History::open(disk, archive.clone(), load_genesis).map(Arc::new)
     };
     let history = open_history()?;
 

@@ -18,11 +18,11 @@ use crate::task::run_blocking;
 use crate::{StoreError, ToBitcoin, ToProtocol};
 
 /// Holds both finality records. It is outside the block store, which a repair may delete.
-const EVIDENCE_FILE: &str = "base-finality-violation";
+pub const HALT_EVIDENCE_FILE: &str = "base-finality-violation";
 
 /// Fails if a follower in `directory` has halted.
 pub(super) fn check_evidence(directory: &Path) -> Result<(), StoreError> {
-    let evidence_path = directory.join(EVIDENCE_FILE);
+    let evidence_path = directory.join(HALT_EVIDENCE_FILE);
     if evidence_path.try_exists()? {
         return Err(StoreError::FinalityViolated { evidence_path });
     }
@@ -65,7 +65,7 @@ impl State {
         };
         let (stored_hash, served_hash) = (stored.hash.to_bitcoin(), served.hash.to_bitcoin());
         tracing::error!(height = %served.height, %stored_hash, %served_hash, "two base blocks are final");
-        let evidence_path = self.directory.join(EVIDENCE_FILE);
+        let evidence_path = self.directory.join(HALT_EVIDENCE_FILE);
         let evidence = encode(&(FormatVersion::V1, stored, served));
         write_file_atomically(&evidence_path, FileAccess::Public, |file| {
             file.write_all(&evidence)

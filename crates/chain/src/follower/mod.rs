@@ -23,6 +23,7 @@ use tovana_protocol::base::{self, OutputKey, TransactionPosition};
 use tovana_protocol::{BaseHeight, Genesis};
 
 pub use self::block::{BaseBlock, Confirmation, FinalBlock};
+pub use self::halt::HALT_EVIDENCE_FILE;
 pub use self::progress::FollowerStatus;
 use self::state::State;
 use self::view::BlockLocation;

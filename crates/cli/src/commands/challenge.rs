@@ -13,7 +13,7 @@ use tovana_protocol::Address;
 use tovana_protocol::base::Txid;
 
 use crate::output::print_progress;
-use crate::process::wait_for_shutdown;
+use crate::process::{self, wait_for_shutdown};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +33,7 @@ pub struct Arguments {
     lender: Option<Address>,
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::Result<()> {
     let mut node = Node::open(Config {
         kind: NodeKind::Watcher,
         network: Network::load(&arguments.network)?,
@@ -45,10 +45,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         p2p_listen: None,
         admin_listen: None,
         tuning: Default::default(),
-        interceptor: None,
+        replica_arguments: process.build_replica_arguments(),
     })
     .await?;
-    node.retain_services(BORROWER_SERVICES)?;
+    node.retain_services(&[BORROWER_SERVICES, &["guard-status"]].concat())?;
     let context = node.get_context().clone();
     let mut printed_count = 0;
     let report = |event| print_event(event, &mut printed_count);

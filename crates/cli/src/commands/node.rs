@@ -8,11 +8,11 @@ use serde::Deserialize;
 use tovana_client::Network;
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::key_file::read_key_file;
-use tovana_node::{Config, Node, NodeKind, Tuning};
+use tovana_node::{Config, Node, NodeKind, ReplicaProcess, Tuning};
 use tovana_protocol::Role;
 
 use crate::files::read_toml;
-use crate::process::wait_for_shutdown;
+use crate::process::{self, wait_for_shutdown};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,6 +24,12 @@ pub struct Arguments {
     options: Options,
     /// Run one of the harness's misbehaviours.
     #[arg(long, hide = true)]
+    misbehave: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ReplicaArguments {
+    #[arg(long)]
     misbehave: Option<String>,
 }
 
@@ -57,18 +63,32 @@ struct Options {
     tuning: Tuning,
 }
 
-pub async fn run(kind: NodeKind, arguments: Arguments) -> anyhow::Result<()> {
+pub async fn run(
+    kind: NodeKind,
+    arguments: Arguments,
+    process: &process::Arguments,
+) -> anyhow::Result<()> {
     let mut options = arguments.options;
     if let Some(path) = &arguments.config {
         options = options.merge_file(path)?;
     }
-    let config = options.build_config(kind)?;
+    let mut replica_arguments = process.build_replica_arguments();
+    replica_arguments.extend(arguments.misbehave.iter().map(|name| format!("--misbehave={name}")));
+    let config = options.build_config(kind, replica_arguments)?;
     check_role(&config)?;
     let node = match &arguments.misbehave {
         None => Node::open(config).await?,
         Some(name) => tovana_harness::misbehaviour::open_node(name, config).await?,
     };
     node.run(wait_for_shutdown()).await
+}
+
+pub async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
+    let mut process = ReplicaProcess::connect().await?;
+    if let Some(name) = &arguments.misbehave {
+        tovana_harness::misbehaviour::configure_replica(name, &mut process)?;
+    }
+    process.run(wait_for_shutdown()).await
 }
 
 impl Options {
@@ -87,7 +107,11 @@ impl Options {
         })
     }
 
-    fn build_config(self, kind: NodeKind) -> anyhow::Result<Config> {
+    fn build_config(
+        self,
+        kind: NodeKind,
+        replica_arguments: Vec<String>,
+    ) -> anyhow::Result<Config> {
         let network_file = require_option(self.network, "network")?;
         Ok(Config {
             kind,
@@ -103,7 +127,7 @@ impl Options {
             },
             admin_listen: self.admin_listen,
             tuning: self.tuning,
-            interceptor: None,
+            replica_arguments,
         })
     }
 }

@@ -157,8 +157,12 @@ async fn check_metrics(addresses: NodeAddresses) {
     for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
         assert!(names.insert(name), "{name} is declared twice");
     }
-    // These two appear only after a transaction with a deadline, and after a failure.
-    names.extend(["tovana_min_deadline_margin_blocks", "tovana_service_restarts"]);
+    // These appear only after a transaction with a deadline, and after a failure.
+    names.extend([
+        "tovana_min_deadline_margin_blocks",
+        "tovana_service_restarts",
+        "tovana_replica_service_restarts",
+    ]);
     let words =
         ALERT_RULES.split(|character: char| character != '_' && !character.is_alphanumeric());
     for name in words.filter(|word| word.starts_with("tovana_")) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tovana_bridge::presign::{Environment, Roster};
 use tovana_chain::ToBitcoin;
-use tovana_ledger::{MemberStatus, Queries};
+use tovana_ledger::MemberStatus;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Address, BaseHeight, Member, Role};
@@ -60,22 +60,20 @@ pub(super) fn has_operator_quorum(guard: &Guard, signers: &[Member]) -> bool {
             ledger.get_member(&signer.address).is_some_and(|record| record.member == **signer)
         };
         let addresses: BTreeSet<_> = operators.filter(is_known).map(|it| it.address).collect();
-        let roster = ledger.get_roster(ledger.get_imported_height());
-        roster.is_some_and(|roster| addresses.len() >= roster.quorum as usize)
+        ledger.roster.as_ref().is_some_and(|roster| addresses.len() >= roster.quorum as usize)
     })
 }
 
 /// Returns the roster at the highest base height that the ledger has imported.
 pub fn get_roster(guard: &Guard) -> Option<Roster> {
-    let state = &guard.side_chain.get_head().ledger;
-    let base_height = state.get_imported_height();
-    let roster = state.get_roster(base_height)?;
+    let head = guard.side_chain.get_head();
+    let roster = head.roster.as_ref()?;
     let list_members = |addresses: &[Address]| {
-        let records = addresses.iter().filter_map(|address| state.get_member(address));
+        let records = addresses.iter().filter_map(|address| head.get_member(address));
         records.map(|record| record.member).collect()
     };
     Some(Roster {
-        base_height,
+        base_height: head.imported_height,
         operators: list_members(&roster.operators),
         quorum: roster.quorum as usize,
         watchers: list_members(&roster.live_watchers),

@@ -93,12 +93,13 @@ pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {
 /// It first executes settlement, which they cannot falsify, and skips every registered index.
 async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
     if read_highest_reservation(guard).await?.is_some() {
+        guard.side_chain.wait_for_head().await;
         return recover_graphs(guard).await;
     }
     guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
     guard.side_chain.wait_until_synced().await;
     recover_graphs(guard).await?;
-    let next_indexes = guard.list_ledgers().map(|ledger| ledger.get_next_vault_index().0);
+    let next_indexes = guard.list_ledgers().map(|ledger| ledger.next_vault_index.0);
     if let Some(last_index) = next_indexes.into_iter().max().and_then(|next| next.checked_sub(1)) {
         let (key, address) = (&guard.keys.identity, guard.keys.get_address());
         let floor = Reservation::sign(&guard.network_id, key, address, VaultIndex(last_index), 1);
@@ -172,7 +173,10 @@ fn has_enough_answers(guard: &Guard, answered: &BTreeSet<Address>) -> bool {
 
 async fn recover_graphs(guard: &Guard) -> anyhow::Result<()> {
     let [unsettled, settled] = run_blocking(guard, |guard| {
-        Ok(guard.list_ledgers().map(|ledger| list_missing_vaults(guard, &ledger)))
+        let head_vaults = guard.side_chain.get_head_vaults();
+        let indexes = head_vaults.list_signed_indexes(guard.keys.get_address());
+        let unsettled = indexes.filter(|index| !guard.graphs.has_graph(*index)).collect();
+        Ok([unsettled, list_missing_vaults(guard, &guard.settlement.get_view().ledger)])
     })
     .await?;
     let report_missing = || {

@@ -10,6 +10,7 @@
 //! it can add a member or a vault to guard, and can never hide one.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use anyhow::Context as _;
 use tovana_dispute::guarding::RejectTurn;
@@ -17,9 +18,9 @@ use tovana_ledger::{MemberRecord, MemberStatus, Queries};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Address, Member, Role, Vault, VaultIndex};
-use tovana_state::Tree;
 
 use super::records::ChannelKind;
+use crate::side_chain::LedgerSummary;
 use crate::{Guard, NodeKind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,10 +48,8 @@ impl ChallengerRole {
     }
 }
 
-/// The only read of the head. It is lazy, so an answer from the settled ledger needs no replica.
-fn iterate_ledgers(guard: &Guard) -> impl Iterator<Item = Tree> {
-    std::iter::once(guard.settlement.get_view().ledger.clone())
-        .chain(std::iter::once_with(|| guard.side_chain.get_head().ledger))
+fn iterate_ledgers(guard: &Guard) -> impl Iterator<Item = Arc<LedgerSummary>> {
+    guard.list_ledgers().into_iter()
 }
 
 /// Returns `None` for an address with no stake or bond behind its Challenges.
@@ -81,7 +80,7 @@ pub fn may_require_rejects(guard: &Guard, address: &Address) -> bool {
 }
 
 pub fn count_standing_watchers(guard: &Guard) -> usize {
-    iterate_ledgers(guard).map(|ledger| ledger.list_standing_watchers().len()).max().unwrap_or(0)
+    iterate_ledgers(guard).map(|ledger| ledger.standing_watchers.len()).max().unwrap_or(0)
 }
 
 pub fn get_member(guard: &Guard, address: &Address) -> anyhow::Result<Member> {
@@ -114,7 +113,9 @@ pub fn list_targets(guard: &Guard) -> Vec<Member> {
 pub fn list_other_members(guard: &Guard, filter: impl Fn(&MemberRecord) -> bool) -> Vec<Member> {
     let mut claim_trees = HashSet::new();
     iterate_ledgers(guard)
-        .flat_map(|ledger| ledger.list_members().filter(&filter).collect::<Vec<_>>())
+        .flat_map(|ledger| {
+            ledger.members.iter().filter(|it| filter(it)).cloned().collect::<Vec<_>>()
+        })
         .map(|record| record.member)
         .filter(|member| member.address != guard.keys.get_address())
         .filter(|member| claim_trees.insert(member.get_claim_tree()))
@@ -139,13 +140,13 @@ pub fn get_reject_turn(guard: &Guard) -> Option<RejectTurn> {
 
 /// Whether the genesis deposits are complete.
 pub fn is_ledger_open(guard: &Guard) -> bool {
-    iterate_ledgers(guard).any(|ledger| ledger.is_open())
+    iterate_ledgers(guard).any(|ledger| ledger.is_open)
 }
 
 /// Returns the index after the highest registered one. Indexes that this node has merely signed
 /// do not count, because no other node need know them.
 pub fn get_next_vault_index(guard: &Guard) -> VaultIndex {
-    let indexes = iterate_ledgers(guard).map(|ledger| ledger.get_next_vault_index());
+    let indexes = iterate_ledgers(guard).map(|ledger| ledger.next_vault_index);
     indexes.max().unwrap_or(VaultIndex(0))
 }
 
@@ -155,11 +156,16 @@ pub fn iterate_registered_vaults(
     claim_tree: ClaimTree,
     index: VaultIndex,
 ) -> impl Iterator<Item = Vault> {
-    iterate_ledgers(guard).filter_map(move |ledger| {
-        let record = ledger.get_vault(index)?;
-        let claimant = ledger.find_claimant(&claim_tree.root)?;
-        ledger.get_signers(&record.signer_set).contains(&claimant).then_some(record.vault)
-    })
+    let ledger = &guard.settlement.get_view().ledger;
+    let settled = ledger.get_vault(index).filter(|record| {
+        (ledger.find_claimant(&claim_tree.root))
+            .is_some_and(|claimant| ledger.get_signers(&record.signer_set).contains(&claimant))
+    });
+    let unsettled =
+        guard.side_chain.get_head().find_claimant(&claim_tree.root).and_then(|claimant| {
+            guard.side_chain.get_head_vaults().find_signed_vault(&claimant, index).cloned()
+        });
+    settled.map(|record| record.vault).into_iter().chain(unsettled)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! They come from the quorum's log, so they may never settle. The guard checks each connector
 //! itself, and caps what it risks on them.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tovana_ledger::{PendingWithdrawal, WithdrawalId};
 
@@ -10,6 +11,7 @@ use tovana_ledger::{PendingWithdrawal, WithdrawalId};
 pub const MAX_OFFER_COUNT: usize = 16_384;
 
 /// It lapses after `fronting_timeout` blocks, unless it is repeated.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct FrontingOffer {
     pub pending: PendingWithdrawal,
     /// This operator's turn, which has begun. Earlier turns are paid first.

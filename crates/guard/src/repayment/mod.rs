@@ -22,7 +22,8 @@ pub(crate) use self::assigned_vaults::AssignedVaults;
 pub use self::batch::ClaimBatch;
 pub use self::free_vaults::{Criteria, FreeVault, FreeVaults};
 pub(crate) use self::incoming::IncomingRepayments;
-pub use self::redeem::{accept_redeem_offer, build_criteria};
+pub(crate) use self::redeem::build_criteria;
+pub use self::redeem::{accept_redeem_offer, has_repay};
 use crate::{Guard, Service};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {

@@ -56,7 +56,7 @@ pub fn accept_redeem_offer(
     Ok(Action::Redeem { vault_indexes })
 }
 
-pub fn build_criteria(guard: &Guard) -> Criteria<'_> {
+pub(crate) fn build_criteria(guard: &Guard) -> Criteria<'_> {
     Criteria {
         parameters: &guard.genesis.parameters,
         base_fee: Amount(guard.broadcaster.get_status().fee_rate),
@@ -64,7 +64,7 @@ pub fn build_criteria(guard: &Guard) -> Criteria<'_> {
     }
 }
 
-fn has_repay(guard: &Guard, index: VaultIndex) -> bool {
+pub fn has_repay(guard: &Guard, index: VaultIndex) -> bool {
     matches!(guard.graphs.get_repay_signature(&guard.keys.get_address(), index), Ok(Some(_)))
 }
 

@@ -1,6 +1,6 @@
 //! What other services see of settlement.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
@@ -18,6 +18,7 @@ use tovana_storage::Store;
 
 use super::CheckpointData;
 use super::archive::NodeArchive;
+use crate::side_chain::LedgerSummary;
 use crate::store::create_disk;
 use crate::{Config, Metrics};
 
@@ -37,13 +38,19 @@ pub struct SettledView {
     /// Read it with [`Records`] and [`schedule`].
     pub records: Tree,
     pub progress: Progress,
+    summary: OnceLock<Arc<LedgerSummary>>,
 }
 
 impl SettledView {
     pub fn from_state(state: State) -> Self {
         let (height, digest) = (state.get_height(), state.compute_digest());
         let Settlement { ledger, records, .. } = state.settlement;
-        Self { height, digest, ledger, progress: schedule::get_progress(&records), records }
+        let progress = schedule::get_progress(&records);
+        Self { height, digest, ledger, progress, records, summary: OnceLock::new() }
+    }
+
+    pub(crate) fn get_summary(&self) -> Arc<LedgerSummary> {
+        self.summary.get_or_init(|| LedgerSummary::from_ledger(&self.ledger).into()).clone()
     }
 
     /// Returns whether a Claim was true, and `None` if no such Claim is final at this height.
@@ -84,7 +91,6 @@ impl SettlementHandle {
         load_genesis_ledger: GenesisLoader,
         base: &Follower,
         store: &Store,
-        related: &Tree,
     ) -> anyhow::Result<Self> {
         let genesis = config.network.genesis.clone();
         let load_genesis =
@@ -93,7 +99,7 @@ impl SettlementHandle {
         let data = Arc::new(CheckpointData::open(store, network_id)?);
         let archive = Arc::new(NodeArchive::new(base.clone(), data.clone()));
         let disk = create_disk(&config.data_directory.join("settlement"))?;
-        let history = Arc::new(History::open(disk, archive, load_genesis, related)?);
+        let history = Arc::new(History::open(disk, archive, load_genesis)?);
         Ok(Self {
             view: watch::Sender::new(Arc::new(SettledView::from_state(history.get_head()))),
             history,

@@ -18,11 +18,11 @@ use axum::extract::{Query, State};
 use axum::routing::get;
 use serde::Deserialize;
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, watch};
 use tovana_client::Network;
 use tovana_node::genesis::{BALANCES_FILE_NAME, NETWORK_FILE_NAME};
 use tovana_node::key_file::read_key_file;
-use tovana_node::{Config, Node, NodeKind, Tuning};
+use tovana_node::{Config, NodeKind, Tuning, open_replica};
 use tovana_protocol::{SideHeight, encode};
 
 use self::producer::{Commit, Producer};
@@ -74,7 +74,7 @@ fn build_config(directory: &Path) -> anyhow::Result<Config> {
         p2p_listen: None,
         admin_listen: None,
         tuning: Tuning::default(),
-        interceptor: None,
+        replica_arguments: Vec::new(),
     })
 }
 
@@ -84,14 +84,16 @@ async fn main() -> anyhow::Result<()> {
         anyhow::bail!("expected the arguments DEVNET_DIRECTORY TRANSFER_COUNT");
     };
     let transfer_count = transfer_count.parse().context("invalid TRANSFER_COUNT")?;
-    let context = Node::open(build_config(Path::new(directory))?).await?.get_context().clone();
-    context.replica.stop().await;
-    let producer = Producer::new(&context)?;
+    let config = build_config(Path::new(directory))?.build_replica_config();
+    let (peers, network) = (watch::Sender::default(), &config.network);
+    let (_, replica) = open_replica(&config, peers.subscribe(), None).await?;
+    replica.stop().await;
+    let producer = Producer::new(network, &replica)?;
 
     let (sender, upcoming) = mpsc::channel(2);
     let responses = Arc::new(Mutex::new(Responses { upcoming, recent: VecDeque::new() }));
     let router = Router::new().route("/v1/sync/commits", get(list_commits)).with_state(responses);
-    for node in &context.network.nodes[1..context.genesis.get_committee().get_operators().len()] {
+    for node in &network.nodes[1..network.genesis.get_committee().get_operators().len()] {
         let listener = TcpListener::bind(node.api_url.trim_start_matches("http://")).await?;
         tokio::spawn(axum::serve(listener, router.clone()).into_future());
     }

@@ -7,15 +7,16 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use rayon::prelude::*;
 use tokio::sync::mpsc;
+use tovana_client::Network;
 use tovana_harness::devnet::{DevnetConfig, NodeId};
 use tovana_ledger::{Config, Host, Ledger};
-use tovana_node::Context;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::merkle::Accumulator;
 use tovana_protocol::{
     Action, Amount, BaseHeight, CertifiedHeader, FinalityCertificate, Header, NetworkId, Operation,
     SecretKey, Segment, SignedAction, StateCommitment, encode,
 };
+use tovana_replica::Replica;
 use tovana_state::{Overlay, Tree};
 
 /// 3,000 transfers a second, at the default `block_interval_ms`.
@@ -56,17 +57,17 @@ struct Chain {
 struct TransferHost;
 
 impl Producer {
-    pub fn new(context: &Context) -> anyhow::Result<Self> {
-        let devnet = context.network.devnet.as_ref().context("the network is no devnet")?;
+    pub fn new(network: &Network, replica: &Replica) -> anyhow::Result<Self> {
+        let devnet = network.devnet.as_ref().context("the network is no devnet")?;
         let build_account = |index| (devnet.derive_account_key(index), 0);
         let workload = Workload {
-            network_id: context.network_id,
+            network_id: network.genesis.compute_network_id(),
             accounts: (0..devnet.account_count).into_par_iter().map(build_account).collect(),
             ranks: Zipf::new(devnet.account_count as f64, 1.0)?,
             random: ChaCha8Rng::seed_from_u64(devnet.seed),
         };
 
-        let view = context.replica.get_view();
+        let view = replica.get_view();
         let keys = DevnetConfig { seed: devnet.seed, ..DevnetConfig::new("", "") };
         let mut quorum: Vec<_> = (0..view.committee.get_operators().len())
             .map(|index| keys.derive_keys(NodeId::Operator(index)).identity)
@@ -75,13 +76,13 @@ impl Producer {
         quorum.truncate(view.committee.get_quorum());
         let mut log = Accumulator::default();
         for index in 0..view.header.segment_count {
-            let segment = context.replica.get_segment(index)?.context("the log has a gap")?;
+            let segment = replica.get_segment(index)?.context("the log has a gap")?;
             log.append(segment.compute_digest());
         }
         // The follower may have a few more empty blocks.
         let mut head = view.header.clone();
         head.height.0 += 100;
-        let config = Config::from_genesis(&context.genesis);
+        let config = Config::from_genesis(&network.genesis);
         Ok(Self { workload, chain: Chain { config, quorum, head, state: view.state.clone(), log } })
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
 use parking_lot::Mutex;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use tovana_base::AdminClient;
 use tovana_chain::BaseClient;
 use tovana_client::{Network, NodeClient};
@@ -26,6 +26,7 @@ pub use self::addresses::{Hosts, NodeAddresses, PortBlock};
 pub use self::config::{DevnetConfig, NodeId};
 pub use self::links::Links;
 use self::process::NodeProcess;
+pub use self::process::is_process_running;
 
 /// Dropping it kills every node.
 pub struct Devnet {
@@ -186,6 +187,14 @@ impl Devnet {
         process.had_full_disk = true;
         self.processes.lock().insert(node, process);
         self.check_processes()
+    }
+
+    /// Returns the pids of the guard process and, if it has one now, of its replica process.
+    pub fn find_pids(&self, node: NodeId) -> Option<(Pid, Option<Pid>)> {
+        self.processes
+            .lock()
+            .get(&node)
+            .map(|process| (process.get_pid(), process.find_replica_pid()))
     }
 
     pub fn read_peak_memory_bytes(&self, node: NodeId) -> Option<u64> {

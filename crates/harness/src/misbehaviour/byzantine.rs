@@ -1,5 +1,6 @@
 //! An operator that misbehaves at random, as a leader, as a voter and as a server.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use futures::FutureExt as _;
 use futures::future::BoxFuture;
 use rand::seq::IndexedRandom as _;
 use tovana_client::api::{ApiError, ErrorCode, MAX_RESPONSE_BYTES};
-use tovana_node::{Config, Node};
+use tovana_node::ReplicaProcess;
 use tovana_protocol::{
-    Action, Amount, Digest, Header, Operation, Segment, SignedAction, encode, merkle,
+    Action, Amount, Digest, Header, Operation, SecretKey, Segment, SignedAction, encode, merkle,
 };
 use tovana_replica::{Block, Interceptor};
 
@@ -66,25 +67,20 @@ impl Interceptor for Byzantine {
     }
 }
 
-pub(super) async fn open_node(config: Config) -> anyhow::Result<Node> {
-    if !config.data_directory.join(MARKER_FILE_NAME).exists() {
-        return Node::open(config).await;
+pub(super) fn configure_replica(process: &mut ReplicaProcess) {
+    let config = &process.config;
+    if !Path::new(&config.data_directory).join(MARKER_FILE_NAME).exists() {
+        return;
     }
-    let (genesis, keys) = (&config.network.genesis, &config.keys);
-    let action = Action::Transfer { recipient: keys.get_address(), amount: Amount(1) };
-    let signed = SignedAction::sign(&genesis.compute_network_id(), &keys.identity, 0, action);
+    let (genesis, key) = (&config.network.genesis, SecretKey::from_seed(config.identity_seed));
+    let action = Action::Transfer { recipient: key.get_address(), amount: Amount(1) };
+    let signed = SignedAction::sign(&genesis.compute_network_id(), &key, 0, action);
     let victim = config.network.devnet.map_or(signed.sender, |devnet| {
         devnet.derive_account_key(devnet.account_count - 1).get_address()
     });
     let theft = encode(&Operation::from(SignedAction { sender: victim, ..signed }));
-    let interceptor = Some(Arc::new(Byzantine { theft }) as _);
-    let mut node = Node::open(Config { interceptor, ..config }).await?;
-    for name in ["side-ledger", "query"] {
-        let mut service = node.remove_service(name)?;
-        service.routes = service.routes.layer(from_fn(falsify_response));
-        node.add_service(service);
-    }
-    Ok(node)
+    process.interceptor = Some(Arc::new(Byzantine { theft }));
+    process.wrap_routes = |routes| routes.layer(from_fn(falsify_response));
 }
 
 /// Lies to clients, and to nodes that catch up from this one.

@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_broadcaster::Broadcast;
 use tovana_circuit::StageId;
 use tovana_circuit::testing::{Fault, Liar, Lie};
+use tovana_client::api::{VaultState, route};
 use tovana_guard::dispute::build_claimant_service;
 use tovana_guard::repayment::ClaimBatch;
-use tovana_ledger::Queries;
 use tovana_node::{Context, Node, Service};
 use tovana_protocol::{BaseHeight, Vault};
 use tovana_transport::peer::{self, PeerRequest};
@@ -34,19 +34,30 @@ pub fn add_false_claims(node: Node, argument: &str) -> anyhow::Result<Node> {
     add_liar(node, period_blocks, Lie::deepest)
 }
 
-/// Needs no request: at the base height `argument`, it claims the oldest free vault.
+/// Needs no request: at the base height `argument`, it claims the first free vault.
 pub(super) fn add_scheduled_false_claim(node: Node, argument: &str) -> anyhow::Result<Node> {
     let height = BaseHeight(argument.parse().context("expected false-claim-at:HEIGHT")?);
     let mut node = add_false_claims(node, "")?;
     node.add_service(Service::from_task("scheduled-false-claim", move |context| async move {
-        let mut views = context.replica.watch_view();
-        let view = views.wait_for(|view| view.state.get_imported_height() >= height).await?.clone();
-        let vault = view.state.list_free_vaults().next().context("no vault is free")?.vault;
+        context.replica.wait_for_status(|status| status.imported_height >= height).await;
+        let vault = find_free_vault(&context).await?;
         let broadcasts = tokio::task::block_in_place(|| build_broadcasts(&context, &[vault]))?;
         context.broadcaster.submit(broadcasts).await;
         std::future::pending().await
     }));
     Ok(node)
+}
+
+async fn find_free_vault(context: &Context) -> anyhow::Result<Vault> {
+    let client = super::connect_own_api(context)?;
+    for index in 0..context.replica.get_head().next_vault_index.0 {
+        if let Ok(status) = client.call(&route::GET_VAULT, &[&index], &()).await
+            && status.state == VaultState::Credited
+        {
+            return Ok(status.vault);
+        }
+    }
+    anyhow::bail!("no vault is free")
 }
 
 /// Also forges checkpoints. `argument` is the number of the stage at which it asserts the truth,
@@ -83,8 +94,7 @@ fn add_liar(
 
 fn build_broadcasts(context: &Context, vaults: &[Vault]) -> anyhow::Result<Vec<Broadcast>> {
     let address = context.keys.get_address();
-    let member =
-        context.replica.get_view().state.get_member(&address).context("not a member")?.member;
+    let member = context.replica.get_head().get_member(&address).context("not a member")?.member;
     let mut batch = ClaimBatch::new(context, &member);
     for vault in vaults {
         batch.add_claim(vault)?.with_context(|| format!("vault {} has no graph", vault.index))?;

@@ -1,11 +1,9 @@
 //! An operator that votes honestly but wastes its terms as leader.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, bail};
 use futures::future::BoxFuture;
-use tovana_node::{Config, Node};
 use tovana_protocol::{Operation, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
@@ -17,7 +15,7 @@ enum Fault {
     Invalid,
 }
 
-struct FaultyLeader {
+pub(super) struct FaultyLeader {
     fault: Fault,
     start_time: SystemTime,
 }
@@ -58,7 +56,7 @@ impl Interceptor for FaultyLeader {
 
 /// `argument` is `empty`, `invalid`, `slow=MILLISECONDS` or `censor=PERCENT`. With `,from=TIME`
 /// after it, the leader is honest until that UTC time.
-pub(super) async fn open_node(argument: &str, config: Config) -> anyhow::Result<Node> {
+pub(super) fn parse_leader(argument: &str) -> anyhow::Result<FaultyLeader> {
     let (fault, start_time) = match argument.split_once(",from=") {
         Some((fault, time)) => (
             fault,
@@ -78,6 +76,5 @@ pub(super) async fn open_node(argument: &str, config: Config) -> anyhow::Result<
             "leader fault is {fault:?}; expected empty, invalid, slow=MILLISECONDS or censor=PERCENT"
         ),
     };
-    let leader = FaultyLeader { fault, start_time };
-    Node::open(Config { interceptor: Some(Arc::new(leader)), ..config }).await
+    Ok(FaultyLeader { fault, start_time })
 }

@@ -9,8 +9,7 @@ use std::path::Path;
 use anyhow::Context as _;
 use tovana_bridge::presign::{ChannelRejects, NonceBytes, Request, Response};
 use tovana_guard::cosign::{PresignCall, SIGNER_SERVICE, answer_call};
-use tovana_ledger::Queries;
-use tovana_node::{Config, Context, Node, Service};
+use tovana_node::{Context, Node, Service};
 use tovana_protocol::{Address, Signature};
 use tovana_transport::peer;
 
@@ -67,12 +66,11 @@ impl SignerFailure {
     }
 }
 
-pub(super) async fn open_node(argument: &str, config: Config) -> anyhow::Result<Node> {
+pub(super) fn replace_signer(mut node: Node, argument: &str) -> anyhow::Result<Node> {
     let failure = (SignerFailure::ALL.into_iter().find(|known| format!("{known:?}") == argument))
         .with_context(|| {
         format!("unknown failure {argument:?}; expected one of {:?}", SignerFailure::ALL)
     })?;
-    let mut node = Node::open(config).await?;
     node.remove_service(SIGNER_SERVICE)?;
     let answer =
         move |context, coordinator, call| answer_with_failure(context, coordinator, call, failure);
@@ -101,7 +99,7 @@ async fn answer_with_failure(
         Response::Certified(_) => Round::Certify,
         Response::Reserved(_) | Response::Refused(_) => return Ok(response),
     };
-    if !context.replica.get_view().state.is_open() {
+    if !context.replica.get_head().is_open {
         return Ok(response);
     }
     let crash = match coordinator == context.keys.get_address() {

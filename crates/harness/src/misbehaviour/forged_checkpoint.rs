@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
 use tovana_guard::settlement::VerifiedSegments;
-use tovana_guard::side_chain::LogId;
+use tovana_guard::side_chain::{LogId, SegmentSource};
 use tovana_ledger::schedule::{self, Quorum};
 use tovana_ledger::{Queries, VaultRecord};
 use tovana_node::{Context, Node, Service};
@@ -97,13 +97,12 @@ async fn forge_checkpoint(
 ) -> anyhow::Result<u64> {
     let mut real_log = request.build_quorum(&context);
     loop {
-        block_in_place(|| {
-            copy_real_log(&context, &mut real_log, context.replica.get_view().header.segment_count)
-        })?;
+        copy_real_log(&context, &mut real_log, context.replica.get_status().log.segment_count)
+            .await?;
         let view = context.settlement.get_view();
         let start = schedule::get_admitted_position(&view.records).log.get_leaf_count();
         if start > real_log.header.segment_count {
-            context.replica.wait_for_view(|view| view.header.segment_count >= start).await;
+            context.replica.wait_for_status(|status| status.log.segment_count >= start).await;
             continue;
         }
         let quorum = block_in_place(|| build_fork(&context, &request, real_log.clone(), start))?;
@@ -130,7 +129,7 @@ async fn post_withheld_segments(
     let range = checkpoint.get_segment_range();
     let real_count = range.end.saturating_sub(request.segments.len() as u64);
     let mut real_log = request.build_quorum(&context);
-    block_in_place(|| copy_real_log(&context, &mut real_log, real_count))?;
+    copy_real_log(&context, &mut real_log, real_count).await?;
     let quorum = build_fork(&context, &request, real_log, range.start)?;
     for post in quorum.build_posts(checkpoint.index, range) {
         context
@@ -141,9 +140,20 @@ async fn post_withheld_segments(
     Ok(())
 }
 
-fn copy_real_log(context: &Context, quorum: &mut Quorum, segment_count: u64) -> anyhow::Result<()> {
-    for index in quorum.header.segment_count..segment_count {
-        quorum.append_segment(context.replica.get_segment(index)?.context("the log has a gap")?);
+async fn copy_real_log(
+    context: &Context,
+    quorum: &mut Quorum,
+    segment_count: u64,
+) -> anyhow::Result<()> {
+    let log = context.replica.get_status().log;
+    while let start = quorum.header.segment_count
+        && start < segment_count
+    {
+        let segments = context.replica.read_segments(log, start).await;
+        anyhow::ensure!(!segments.is_empty(), "the replica has no segment {start}");
+        for (segment, _) in segments.into_iter().take((segment_count - start) as usize) {
+            quorum.append_segment(segment);
+        }
     }
     Ok(())
 }

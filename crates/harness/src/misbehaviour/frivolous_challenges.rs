@@ -6,9 +6,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use tokio::task::JoinSet;
+use tovana_client::api::route;
 use tovana_dispute::testing::LongestPath;
 use tovana_guard::dispute::{ChannelKind, HeldChannel, play_challenger};
-use tovana_ledger::Queries;
 use tovana_node::{Context, Node, Service};
 
 use super::delayed::{Delayed, Pace};
@@ -52,11 +52,11 @@ async fn play_slowly(context: Context, held: Arc<HeldChannel>) -> anyhow::Result
 
 async fn challenge_claimants(context: Context, limit: usize) -> anyhow::Result<()> {
     let (mut challenged, mut games) = (HashSet::new(), JoinSet::new());
-    let mut views = context.replica.watch_view();
+    let client = super::connect_own_api(&context)?;
     while challenged.len() < limit {
-        let view = views.borrow_and_update().clone();
-        let claimants: HashSet<_> =
-            view.state.list_open_claims().map(|claim| claim.claimant).collect();
+        let height = context.replica.get_status().height;
+        let claims = client.call(&route::LIST_CLAIMS, &[], &()).await.unwrap_or_default();
+        let claimants: HashSet<_> = claims.iter().map(|claim| claim.claimant).collect();
         for held in context.channels.list_held() {
             if held.channel.kind == ChannelKind::Primary
                 && claimants.contains(&held.claimant)
@@ -66,7 +66,7 @@ async fn challenge_claimants(context: Context, limit: usize) -> anyhow::Result<(
                 games.spawn(play_slowly(context.clone(), held));
             }
         }
-        views.changed().await?;
+        context.replica.wait_for_status(|status| status.height != height).await;
     }
     games.join_all().await.into_iter().collect()
 }

@@ -14,6 +14,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 pub use self::client::NodeAdminClient;
+use crate::link::messages::GetMetrics;
 use crate::{Context, NodeStatus, Service};
 
 pub const STATUS_PATH: &str = "/status";
@@ -46,8 +47,9 @@ async fn get_readiness(State(context): State<Context>) -> (StatusCode, &'static 
 }
 
 async fn get_metrics(State(context): State<Context>) -> impl IntoResponse {
+    let replica_text = context.replica.call(&GetMetrics {}).await.unwrap_or_default();
     let text = context.metrics.encode_text(&build_status_gauges(&context.get_status()));
-    ([(CONTENT_TYPE, OPEN_METRICS)], text)
+    ([(CONTENT_TYPE, OPEN_METRICS)], text + &replica_text + "# EOF\n")
 }
 
 /// These are read at each scrape, so that a stalled service cannot leave them looking healthy.

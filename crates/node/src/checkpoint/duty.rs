@@ -6,14 +6,15 @@
 //! every block, and the operators need to win only one.
 
 use anyhow::ensure;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::{Address, Amount, BaseHeight, Parameters};
 
 /// An operator's checkpoint has this long to confirm before the next operator posts one too.
 const TURN_BLOCKS: u32 = 2;
 
 /// The certified segments that the next checkpoint could cover.
-#[derive(Clone, Copy)]
-pub(super) struct Backlog {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Backlog {
     pub start_count: u64,
     pub end_count: u64,
     /// The imported height of its first side block.

@@ -10,7 +10,6 @@ use tovana_api::server::{ApiResult, Json};
 use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES, SignerFault, route};
 use tovana_bridge::{DepositError, DepositRequest, DepositResponse, DepositTerms};
 use tovana_chain::{Follower, ToBitcoin, ToProtocol};
-use tovana_ledger::Queries;
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Amount, BaseHeight, DepositPurpose};
 
@@ -69,12 +68,12 @@ async fn list_signer_faults(State(context): State<Context>) -> Json<Vec<SignerFa
 
 /// Refuses at once what this node could only time out on.
 fn check_availability(context: &Context, terms: &DepositTerms) -> Result<(), ApiError> {
-    let state = &context.replica.get_view().state;
-    let reason = if !context.replica.is_synced() {
+    let head = context.replica.get_head();
+    let reason = if !context.replica.get_status().is_synced {
         "this node is catching up"
-    } else if state.get_member(&context.keys.get_address()).is_none() {
+    } else if head.get_member(&context.keys.get_address()).is_none() {
         "this node is not a member, so it cannot coordinate"
-    } else if terms.purpose == DepositPurpose::Balance && !state.is_open() {
+    } else if terms.purpose == DepositPurpose::Balance && !head.is_open {
         "the ledger is not open: its stakes and initial balances are not funded yet"
     } else if get_roster(context).is_none_or(|roster| roster.watchers.is_empty()) {
         "no cosigning watcher has a live lease"

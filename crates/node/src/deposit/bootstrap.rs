@@ -7,7 +7,6 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tovana_broadcaster::Outcome;
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_ledger::Queries;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Amount, DepositPurpose};
 use tovana_storage::Table;
@@ -50,7 +49,7 @@ pub(super) async fn run(context: Context) -> anyhow::Result<()> {
 }
 
 fn get_unfunded_stake(context: &Context) -> Amount {
-    let record = context.replica.get_view().state.get_member(&context.keys.get_address());
+    let record = context.replica.get_head().get_member(&context.keys.get_address());
     record.map_or(Amount::ZERO, |record| record.unfunded_stake)
 }
 
@@ -58,7 +57,7 @@ fn get_unfunded_stake(context: &Context) -> Amount {
 /// Returns at once when the ledger is open.
 pub(super) async fn wait_for_genesis_members(context: &Context) {
     context.replica.wait_until_synced().await;
-    if context.replica.get_view().state.is_open() {
+    if context.replica.get_head().is_open {
         return;
     }
     let wait_for_member = async |address| {

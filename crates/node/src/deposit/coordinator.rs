@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tovana_bridge::presign::{Coordinator, Progress};
 use tovana_bridge::{DepositResponse, DepositTerms};
-use tovana_ledger::Queries;
 use tovana_protocol::Operation;
 
 use super::bootstrap;
@@ -93,7 +92,7 @@ impl Driver {
     }
 
     fn choose_straggler_timeout(&self, deposit_count: usize) -> Duration {
-        if !self.context.replica.get_view().state.is_open() {
+        if !self.context.replica.get_head().is_open {
             BOOTSTRAP_STRAGGLER_TIMEOUT
         } else if deposit_count > 1 || !self.context.deposits.queue.is_empty() {
             BUSY_STRAGGLER_TIMEOUT

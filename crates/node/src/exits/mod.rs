@@ -1,11 +1,13 @@
 //! Supplies connectors and relays forced exits, for users who own no base coin.
 
 mod fee_budget;
+mod ledger_check;
 mod relay;
 mod routes;
 
 use std::sync::Arc;
 
+pub(crate) use self::ledger_check::LedgerCheck;
 use self::relay::Relay;
 use crate::{Context, Service};
 

@@ -1,7 +1,6 @@
 //! An operator that cannot afford a withdrawal passes its turn to the next one at once.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -13,7 +12,7 @@ use tovana_guard::payout::{MAX_OFFER_COUNT, list_successors};
 use tovana_ledger::WithdrawalId;
 use tovana_transport::peer::{self, PeerRequest};
 
-use crate::Context;
+use crate::replica_process::ReplicaContext;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -28,7 +27,7 @@ impl PeerRequest for Handover {
 
 /// The turns that other operators have passed to this one. A lost handover only costs time.
 #[derive(Default)]
-pub(super) struct Inbox {
+pub(crate) struct Inbox {
     ids: Mutex<HashSet<WithdrawalId>>,
     pub arrival: Notify,
 }
@@ -38,16 +37,18 @@ impl Inbox {
         std::mem::take(&mut self.ids.lock())
     }
 
-    pub fn build_routes(self: Arc<Self>, context: &Context) -> Router {
-        peer::route(context, move |_, _, Handover(ids)| std::future::ready(self.insert_ids(ids)))
-    }
-
     fn insert_ids(&self, ids: Vec<WithdrawalId>) -> anyhow::Result<()> {
         ensure!(ids.len() <= MAX_OFFER_COUNT, "{} withdrawals exceed {MAX_OFFER_COUNT}", ids.len());
         extend_bounded(&mut self.ids.lock(), ids);
         self.arrival.notify_one();
         Ok(())
     }
+}
+
+pub(crate) fn build_routes(context: &ReplicaContext) -> Router {
+    peer::route(context, async |context: ReplicaContext, _, Handover(ids)| {
+        context.handovers.insert_ids(ids)
+    })
 }
 
 /// A peer can name withdrawals that never appear, so a full set starts again.
@@ -62,10 +63,10 @@ pub(super) fn extend_bounded(
 }
 
 /// Tells the first successor that answers.
-pub(super) async fn hand_over(context: Context, mut ids: Vec<WithdrawalId>) {
+pub(super) async fn hand_over(context: ReplicaContext, mut ids: Vec<WithdrawalId>) {
     ids.truncate(MAX_OFFER_COUNT);
     let (request, committee) = (Handover(ids), context.replica.get_view().committee.clone());
-    for successor in list_successors(committee.get_operators(), context.keys.get_address()) {
+    for successor in list_successors(committee.get_operators(), context.address) {
         if context.peers.call(&successor, &request, CALL_TIMEOUT).await.is_ok() {
             return;
         }

@@ -12,9 +12,10 @@ use tovana_guard::payout::{
 use tovana_ledger::Queries;
 use tovana_protocol::{BaseHeight, Operation};
 
-use crate::{Context, NodeKind};
+use crate::NodeKind;
+use crate::replica_process::ReplicaContext;
 
-pub(super) async fn prove_connectors(context: Context) -> anyhow::Result<()> {
+pub(crate) async fn prove_connectors(context: ReplicaContext) -> anyhow::Result<()> {
     let mut tracker = WithdrawalTracker::default();
     loop {
         context.replica.wait_until_synced().await;
@@ -27,7 +28,7 @@ pub(super) async fn prove_connectors(context: Context) -> anyhow::Result<()> {
 }
 
 fn collect_proofs(
-    context: &Context,
+    context: &ReplicaContext,
     tracker: &mut WithdrawalTracker<ConnectorCheck>,
     tip: BaseHeight,
 ) -> Result<Vec<Operation>, StoreError> {

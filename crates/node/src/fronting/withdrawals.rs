@@ -1,7 +1,6 @@
 //! Offers the guard each acknowledged withdrawal whose turn has come for this operator.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use tokio::task::block_in_place;
 use tovana_chain::StoreError;
@@ -13,8 +12,9 @@ use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::BaseHeight;
 use tovana_replica::View;
 
-use super::handover::{Inbox, extend_bounded, hand_over};
-use crate::Context;
+use super::handover::{extend_bounded, hand_over};
+use crate::link::messages::OfferWithdrawals;
+use crate::replica_process::ReplicaContext;
 
 #[derive(Default)]
 struct OfferState {
@@ -29,14 +29,14 @@ struct Turns {
     early_handovers: HashSet<WithdrawalId>,
 }
 
-pub(super) async fn offer_withdrawals(context: Context, inbox: Arc<Inbox>) -> anyhow::Result<()> {
+pub(crate) async fn offer_withdrawals(context: ReplicaContext) -> anyhow::Result<()> {
     let (mut heights, mut views) = (context.base.subscribe(), context.replica.watch_view());
     let mut turns = Turns::default();
     loop {
         let (tip, view) = (heights.borrow_and_update().tip, views.borrow_and_update().clone());
         let mut offers = Vec::new();
         if may_front(&context, &view, tip) {
-            turns.schedule_withdrawals(&context, &view, inbox.take_ids(), tip);
+            turns.schedule_withdrawals(&context, &view, context.handovers.take_ids(), tip);
             if turns.tracker.has_due_withdrawal(tip) {
                 offers = block_in_place(|| turns.collect_offers(&context, &view, tip))?;
             }
@@ -46,11 +46,11 @@ pub(super) async fn offer_withdrawals(context: Context, inbox: Arc<Inbox>) -> an
             tokio::select! {
                 result = heights.changed() => result?,
                 result = views.changed() => result?,
-                () = inbox.arrival.notified() => {}
+                () = context.handovers.arrival.notified() => {}
             }
             continue;
         }
-        let mut declined = context.fronting_offers.submit(offers).await;
+        let mut declined = context.guard.call(&OfferWithdrawals { offers }).await?;
         declined.retain(|id| turns.mark_handed_over(*id));
         if !declined.is_empty() {
             tokio::spawn(hand_over(context.clone(), declined));
@@ -59,17 +59,17 @@ pub(super) async fn offer_withdrawals(context: Context, inbox: Arc<Inbox>) -> an
 }
 
 /// Forced progress may undo blocks that are this old, or that get no receipt.
-fn may_front(context: &Context, view: &View, tip: BaseHeight) -> bool {
+fn may_front(context: &ReplicaContext, view: &View, tip: BaseHeight) -> bool {
     let parameters = &context.genesis.parameters;
-    view.committee.get_operators().contains(&context.keys.get_address())
+    view.committee.get_operators().contains(&context.address)
         && tip.count_blocks_since(view.state.get_imported_height())
             <= parameters.availability_window
         && check_receipts_allowed(&view.state, parameters, &view.header).is_ok()
-        && view.state.get_member(&context.keys.get_address()).is_some_and(|it| it.has_seat())
+        && view.state.get_member(&context.address).is_some_and(|it| it.has_seat())
 }
 
-fn get_turn(context: &Context, view: &View, pending: &PendingWithdrawal) -> u32 {
-    let (operators, address) = (view.committee.get_operators(), context.keys.get_address());
+fn get_turn(context: &ReplicaContext, view: &View, pending: &PendingWithdrawal) -> u32 {
+    let (operators, address) = (view.committee.get_operators(), context.address);
     compute_turn(operators, address, pending.created_height.0.into())
         .expect("`may_front` found this operator in the committee")
 }
@@ -77,7 +77,7 @@ fn get_turn(context: &Context, view: &View, pending: &PendingWithdrawal) -> u32 
 impl Turns {
     fn schedule_withdrawals(
         &mut self,
-        context: &Context,
+        context: &ReplicaContext,
         view: &View,
         mut handovers: HashSet<WithdrawalId>,
         tip: BaseHeight,
@@ -101,7 +101,7 @@ impl Turns {
 
     fn collect_offers(
         &mut self,
-        context: &Context,
+        context: &ReplicaContext,
         view: &View,
         tip: BaseHeight,
     ) -> Result<Vec<FrontingOffer>, StoreError> {

@@ -8,21 +8,25 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
-use tovana_ledger::{MemberStatus, Queries, Rules};
+use tovana_ledger::{MemberStatus, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role};
+use tovana_protocol::{Action, Amount, Application, Member, Role};
 
 use super::directory::{complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
 use super::{Approval, MembershipChange, MembershipStatus};
+use crate::link::messages::{GetMembership, GetStandingBond};
 use crate::{Context, NodeKind};
 
 type Response<T> = Result<Json<T>, (StatusCode, String)>;
 
 pub(crate) fn build_admin_routes() -> Router<Context> {
     Router::new()
-        .route(STATUS_PATH, get(async |State(context)| Json(read_status(&context))))
-        .route(NETWORK_PATH, get(async |State(context)| Json(describe_network(&context))))
+        .route(
+            STATUS_PATH,
+            get(async |State(context)| build_response(fetch_status(&context).await)),
+        )
+        .route(NETWORK_PATH, get(async |State(context)| build_response(describe_network(&context))))
         .route(
             CHANGE_PATH,
             post(async |State(context), Json(change)| {
@@ -47,37 +51,19 @@ fn build_response<T>(result: anyhow::Result<T>) -> Response<T> {
     result.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }
 
-fn read_status(context: &Context) -> MembershipStatus {
-    let (view, address) = (context.replica.get_view(), context.keys.get_address());
-    let (parameters, height) = (&context.genesis.parameters, view.header.base_height);
-    let member = view.state.get_member(&address);
-    let standing_watcher = view.state.get_standing_watcher(&address);
-    let release = match (&member, &standing_watcher) {
-        (Some(record), _) if matches!(record.status, MemberStatus::Left { .. }) => (record.stake
-            != Amount::ZERO)
-            .then(|| record.get_releasable_stake(&view.state.get_config(), height)),
-        (_, Some(watcher)) if watcher.left_height.is_some() => {
-            Some(watcher.get_releasable_bond(parameters, height))
-        }
-        _ => None,
-    };
-    MembershipStatus {
-        address,
-        balance: view.state.get_account(&address).balance,
-        imported_height: height,
-        next_epoch_height: BaseHeight(height.next().0.next_multiple_of(parameters.epoch_length)),
-        member,
-        standing_watcher,
-        lock_reason: release.and_then(Result::err).map(|error| error.to_string()),
-    }
+async fn fetch_status(context: &Context) -> anyhow::Result<MembershipStatus> {
+    context.replica.call(&GetMembership {}).await
 }
 
 async fn apply_change(
     context: &Context,
     change: MembershipChange,
 ) -> anyhow::Result<MembershipStatus> {
-    ensure!(context.replica.is_synced(), "the node is still catching up with the side chain");
-    let status = read_status(context);
+    ensure!(
+        context.replica.get_status().is_synced,
+        "the node is still catching up with the side chain"
+    );
+    let status = fetch_status(context).await?;
     if is_in_effect(&change, &status) {
         return Ok(status);
     }
@@ -97,8 +83,7 @@ async fn apply_change(
         }
         MembershipChange::Bond { endpoint } => {
             ensure!(context.kind == NodeKind::Watcher, "only a watcher node can post a bond");
-            let bond = context.replica.get_view().state.get_config().get_standing_bond();
-            check_balance(&status, bond.context("the standing bond overflows")?)?;
+            check_balance(&status, context.replica.call(&GetStandingBond {}).await?)?;
             Action::BondWatcher { endpoint }
         }
         MembershipChange::Announce { endpoint } => {
@@ -107,8 +92,8 @@ async fn apply_change(
         MembershipChange::Leave => Action::Leave,
     };
     let height = context.execute_action(action).await?.certified_header.header.height;
-    context.replica.wait_for_view(|view| view.header.height >= height).await;
-    Ok(read_status(context))
+    context.replica.wait_for_status(|status| status.height >= height).await;
+    fetch_status(context).await
 }
 
 fn build_join(context: &Context, application: Box<Application>) -> Action {
@@ -157,7 +142,7 @@ fn get_role(context: &Context) -> Role {
 /// waits until that is final.
 async fn build_member(context: &Context) -> anyhow::Result<Member> {
     let address = context.keys.get_address();
-    let is_member = context.replica.get_view().state.get_member(&address).is_some();
+    let is_member = fetch_status(context).await?.member.is_some();
     ensure!(!is_member, "{address} is or was a member; joining again needs a new key file");
     let claim_root = match find_claim_root(context).await? {
         Some(root) => root,

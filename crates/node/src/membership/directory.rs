@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tovana_api::{Network, NodeEntry};
-use tovana_ledger::{MemberRecord, Queries};
+use tovana_ledger::MemberRecord;
 use tovana_protocol::{Address, Endpoint};
 use tovana_transport::peer::{self, Peer, PeerRequest};
 
@@ -40,7 +41,6 @@ pub(super) fn build_service(context: &Context) -> Service {
 }
 
 async fn update_directory(context: Context) -> anyhow::Result<()> {
-    let mut views = context.replica.watch_view();
     loop {
         let announced = list_announced_peers(&context);
         let track_peers = async {
@@ -50,13 +50,11 @@ async fn update_directory(context: Context) -> anyhow::Result<()> {
         let wait_for_change = async {
             while list_announced_peers(&context) == announced {
                 sleep(MIN_CHECK_INTERVAL).await;
-                views.changed().await?;
             }
-            anyhow::Ok(())
         };
         tokio::select! {
             result = track_peers => return result,
-            result = wait_for_change => result?,
+            () = wait_for_change => {}
         }
     }
 }
@@ -80,13 +78,14 @@ async fn track_peer(context: &Context, announced: &Peer) -> Infallible {
     }
 }
 
+/// The head's endpoints replace the settled ones, which serve while the replica is down.
 /// An endpoint with no consensus address keeps the one from the network file.
 fn list_announced_peers(context: &Context) -> BTreeMap<Address, Peer> {
-    let ledger = &context.replica.get_view().state;
-    let members =
-        ledger.list_members().filter_map(|record| Some((record.member.address, record.endpoint?)));
-    let watchers = ledger.list_standing_watchers().into_iter();
-    let watchers = watchers.map(|watcher| (watcher.address, watcher.endpoint));
+    let ledgers = context.list_ledgers();
+    let members = (ledgers.iter().flat_map(|ledger| &ledger.members))
+        .filter_map(|record| Some((record.member.address, record.endpoint.clone()?)));
+    let watchers = (ledgers.iter().flat_map(|ledger| &ledger.standing_watchers))
+        .map(|watcher| (watcher.address, watcher.endpoint.clone()));
     let build_peer = |(address, Endpoint { url, consensus_address })| {
         let p2p_address = (consensus_address.and_then(|text| text.parse().ok()))
             .or_else(|| context.network.find_node(&address)?.p2p_address);
@@ -96,16 +95,18 @@ fn list_announced_peers(context: &Context) -> BTreeMap<Address, Peer> {
 }
 
 /// Returns the node's network file, with the seated members and their announced endpoints.
-pub(super) fn describe_network(context: &Context) -> Network {
-    let (view, mut announced) = (context.replica.get_view(), list_announced_peers(context));
+pub(super) fn describe_network(context: &Context) -> anyhow::Result<Network> {
+    let (head, mut announced) = (context.replica.get_head(), list_announced_peers(context));
+    ensure!(!head.members.is_empty(), "the replica process has not started yet");
     let build_entry = |MemberRecord { member, .. }| match announced.remove(&member.address) {
         Some(Peer { address, p2p_address, url }) => {
             Some(NodeEntry { address, role: member.role, api_url: url, p2p_address })
         }
         None => context.network.find_node(&member.address).cloned(),
     };
-    let nodes = view.state.list_members().filter(MemberRecord::has_seat).filter_map(build_entry);
-    Network { nodes: nodes.collect(), ..context.network.clone() }
+    let nodes =
+        head.members.iter().filter(|record| record.has_seat()).cloned().filter_map(build_entry);
+    Ok(Network { nodes: nodes.collect(), ..context.network.clone() })
 }
 
 /// Keeps this node's consensus address if `endpoint` names none.

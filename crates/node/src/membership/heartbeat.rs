@@ -1,7 +1,7 @@
 //! Shows the ledger that this operator is alive, so that no queued operator takes its seat.
 
 use tovana_broadcaster::{Class, Post};
-use tovana_ledger::{MemberRecord, Queries};
+use tovana_ledger::MemberRecord;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{BaseHeight, Operation};
 
@@ -19,10 +19,9 @@ pub(super) async fn send_heartbeats(context: Context) -> anyhow::Result<()> {
     let (mut posted_height, mut _handle) = (BaseHeight(0), None);
     loop {
         context.base.wait_until_synced().await;
-        let (tip, view) = (context.base.get_tip_height(), context.replica.get_view());
-        let record = view.state.get_member(&context.keys.get_address());
-        let imported_height = view.header.base_height;
-        drop(view);
+        let (tip, head) = (context.base.get_tip_height(), context.replica.get_head());
+        let record = head.get_member(&context.keys.get_address());
+        let imported_height = head.imported_height;
         if let Some(MemberRecord { last_seen, .. }) = record.filter(MemberRecord::has_seat) {
             if tip.count_blocks_since(last_seen.max(posted_height)) >= 2 * quarter_blocks {
                 tracing::warn!(%last_seen, "posting a heartbeat on the base ledger");

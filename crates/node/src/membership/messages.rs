@@ -1,8 +1,10 @@
 //! The JSON bodies of the membership routes on the admin port.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tovana_ledger::{MemberRecord, StandingWatcher};
+use tovana_ledger::{MemberRecord, MemberStatus, Queries, StandingWatcher};
 use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Signature};
+use tovana_state::Tree;
 
 pub(crate) const STATUS_PATH: &str = "/membership";
 pub(crate) const NETWORK_PATH: &str = "/membership/network";
@@ -37,7 +39,7 @@ pub struct Approval {
     pub signature: Signature,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct MembershipStatus {
     pub address: Address,
     pub balance: Amount,
@@ -47,4 +49,33 @@ pub struct MembershipStatus {
     pub standing_watcher: Option<StandingWatcher>,
     /// Why a leaver's stake or bond cannot be released yet.
     pub lock_reason: Option<String>,
+}
+
+impl MembershipStatus {
+    pub(crate) fn from_ledger(ledger: &Tree, address: Address) -> Self {
+        let config = ledger.get_config();
+        let (parameters, height) = (&config.parameters, ledger.get_imported_height());
+        let member = ledger.get_member(&address);
+        let standing_watcher = ledger.get_standing_watcher(&address);
+        let release = match (&member, &standing_watcher) {
+            (Some(record), _) if matches!(record.status, MemberStatus::Left { .. }) => {
+                (record.stake != Amount::ZERO).then(|| record.get_releasable_stake(&config, height))
+            }
+            (_, Some(watcher)) if watcher.left_height.is_some() => {
+                Some(watcher.get_releasable_bond(parameters, height))
+            }
+            _ => None,
+        };
+        Self {
+            address,
+            balance: ledger.get_account(&address).balance,
+            imported_height: height,
+            next_epoch_height: BaseHeight(
+                height.next().0.next_multiple_of(parameters.epoch_length),
+            ),
+            member,
+            standing_watcher,
+            lock_reason: release.and_then(Result::err).map(|error| error.to_string()),
+        }
+    }
 }

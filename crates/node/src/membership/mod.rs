@@ -8,37 +8,25 @@ mod admin;
 pub(crate) mod directory;
 mod heartbeat;
 pub(crate) mod messages;
-mod release;
-mod rollover;
+pub(crate) mod rollover;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admin::build_admin_routes;
 pub use messages::{Approval, MembershipChange, MembershipStatus};
-use tovana_ledger::Queries;
-use tovana_replica::View;
 
 use crate::{Context, NodeKind, Service};
 
 /// None of these duties is urgent, so they skip heights when base blocks are faster than this.
-const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let mut services = vec![
         directory::build_service(context),
-        Service::from_task("stake-release", release::release_stake),
         Service::from_task("rollover", rollover::roll_over_vaults),
     ];
     if context.kind == NodeKind::Operator {
         services.push(Service::from_task("heartbeat", heartbeat::send_heartbeats));
     }
     services
-}
-
-/// Returns the first view that has imported another base block.
-async fn wait_for_import(context: &Context) -> Arc<View> {
-    let height = context.replica.get_view().state.get_imported_height();
-    tokio::time::sleep(MIN_CHECK_INTERVAL).await;
-    context.replica.wait_for_view(|view| view.header.base_height > height).await
 }

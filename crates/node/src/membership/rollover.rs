@@ -6,79 +6,118 @@
 
 use std::collections::HashMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tovana_chain::ToProtocol;
-use tovana_guard::repayment::{FreeVault, FreeVaults, build_criteria};
+use tovana_guard::repayment::{Criteria, FreeVault, FreeVaults, has_repay};
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS};
+use tovana_protocol::{Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, VaultIndex};
 use tovana_state::Tree;
 
-use super::wait_for_import;
 use crate::deposit::deposit_funds;
-use crate::{Context, NodeKind};
+use crate::link::messages::ListRollovers;
+use crate::{Context, NodeKind, ReplicaStatus};
 
 /// Longer than a deposit takes to be credited.
 const TURN_BLOCKS: u32 = 30;
 /// The most that one deposit moves, in multiples of `max_vault_amount`.
 const MAX_DEPOSIT_VAULTS: u64 = 16;
+/// Leaves room for vaults whose Repay the guard lacks.
+const MAX_LISTED_VAULTS: usize = 16 * MAX_REDEEM_VAULTS;
+
+/// The vaults that are this node's turn in one ledger, largest first, and its balance there.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Rollovers {
+    balance: Amount,
+    vaults: Vec<(VaultIndex, Amount)>,
+}
+
+pub(crate) struct RolloverIndex {
+    address: Address,
+    vaults: Mutex<FreeVaults>,
+}
 
 pub(super) async fn roll_over_vaults(context: Context) -> anyhow::Result<()> {
-    context.replica.wait_until_synced().await;
-    let [mut head_vaults, mut settled_vaults] =
-        [context.keys.get_address(); 2].map(FreeVaults::new);
+    let settled_index = RolloverIndex::new(context.keys.get_address());
+    let get_turn = |status: &ReplicaStatus| status.imported_height.0 / TURN_BLOCKS;
     let mut previous_turn = None;
     loop {
-        let view = wait_for_import(&context).await;
-        let turn = view.header.base_height.0 / TURN_BLOCKS;
-        if previous_turn.replace(turn) == Some(turn) {
-            continue;
-        }
-        let mut amount =
-            block_in_place(|| compute_deposit(&context, &view.state, &mut head_vaults, turn));
-        drop(view);
+        let is_new_turn =
+            |status: &ReplicaStatus| status.is_synced && Some(get_turn(status)) != previous_turn;
+        let turn = get_turn(&context.replica.wait_for_status(is_new_turn).await);
+        previous_turn = Some(turn);
+        let base_fee = Amount(context.broadcaster.get_status().fee_rate);
+        let request = ListRollovers { turn, spare_capital: get_spare_capital(&context), base_fee };
+        let compute_deposit =
+            |rollovers: Rollovers| rollovers.compute_deposit(&context, request.spare_capital);
+        let rollovers = context.replica.call(&request).await?;
+        let mut amount = block_in_place(|| compute_deposit(rollovers));
         // A fork must not tie up the coins that back the forced exits.
         if context.kind == NodeKind::Watcher && amount != Amount::ZERO {
             let ledger = &context.settlement.get_view().ledger;
             amount = amount.min(block_in_place(|| {
-                compute_deposit(&context, ledger, &mut settled_vaults, turn)
+                compute_deposit(settled_index.list_rollovers(ledger, &request))
             }));
         }
         if amount != Amount::ZERO {
             tracing::info!(%amount, "depositing to roll vaults over");
             let txid = deposit_funds(&context, amount, DepositPurpose::Balance).await?;
             let height = context.base.wait_for_finality(&txid).await?.position.height;
-            context.replica.wait_for_view(|view| view.header.base_height >= height).await;
+            context.replica.wait_for_status(|status| status.imported_height >= height).await;
         }
     }
 }
 
-/// Returns what the node's balance lacks to redeem the vaults that are its turn.
-fn compute_deposit(context: &Context, ledger: &Tree, vaults: &mut FreeVaults, turn: u32) -> Amount {
-    let address = context.keys.get_address();
-    if !ledger.get_member(&address).is_some_and(|record| record.has_seat()) {
-        return Amount::ZERO;
+impl Rollovers {
+    /// Returns what the balance lacks to redeem them, which is at most `spare_capital`.
+    fn compute_deposit(&self, context: &Context, spare_capital: Amount) -> Amount {
+        let limit = self.balance.saturating_add(spare_capital);
+        let vaults = self.vaults.iter().filter(|(index, _)| has_repay(context, *index));
+        let total = vaults.take(MAX_REDEEM_VAULTS).fold(Amount::ZERO, |total, (_, amount)| {
+            total.checked_add(*amount).filter(|sum| *sum <= limit).unwrap_or(total)
+        });
+        total.saturating_sub(self.balance)
     }
-    let roster = ledger.get_roster(ledger.get_imported_height());
-    if roster.is_none_or(|roster| roster.operators.len() < roster.quorum as usize) {
-        // Slashing has left nobody who could sign the deposit.
-        return Amount::ZERO;
+}
+
+impl RolloverIndex {
+    pub fn new(address: Address) -> Self {
+        Self { address, vaults: Mutex::new(FreeVaults::new(address)) }
     }
-    let mut survivors = HashMap::new();
-    let is_own_turn = |vault: &FreeVault| {
-        let Some(record) = ledger.get_vault(vault.get_index()) else { return false };
-        let survivors = (survivors.entry(record.signer_set))
-            .or_insert_with(|| list_survivors(ledger, &record.signer_set));
-        let position = (record.vault.index.0 as usize + turn as usize).checked_rem(survivors.len());
-        position.is_some_and(|position| survivors[position] == address)
-    };
-    let (balance, criteria) = (ledger.get_account(&address).balance, build_criteria(context));
-    let limit = balance.saturating_add(get_spare_capital(context));
-    vaults.update(ledger);
-    let rollovers = vaults.list_rollovers(ledger, &criteria, limit).filter(is_own_turn);
-    let total = rollovers.take(MAX_REDEEM_VAULTS).fold(Amount::ZERO, |total, vault| {
-        total.checked_add(vault.amount).filter(|sum| *sum <= limit).unwrap_or(total)
-    });
-    total.saturating_sub(balance)
+
+    pub fn list_rollovers(&self, ledger: &Tree, request: &ListRollovers) -> Rollovers {
+        let (address, &ListRollovers { turn, spare_capital, base_fee }) = (self.address, request);
+        if !ledger.get_member(&address).is_some_and(|record| record.has_seat()) {
+            return Rollovers::default();
+        }
+        let roster = ledger.get_roster(ledger.get_imported_height());
+        if roster.is_none_or(|roster| roster.operators.len() < roster.quorum as usize) {
+            // Slashing has left nobody who could sign the deposit.
+            return Rollovers::default();
+        }
+        let mut survivors = HashMap::new();
+        let is_own_turn = |vault: &FreeVault| {
+            let Some(record) = ledger.get_vault(vault.get_index()) else { return false };
+            let survivors = (survivors.entry(record.signer_set))
+                .or_insert_with(|| list_survivors(ledger, &record.signer_set));
+            let position =
+                (record.vault.index.0 as usize + turn as usize).checked_rem(survivors.len());
+            position.is_some_and(|position| survivors[position] == address)
+        };
+        let (balance, parameters) =
+            (ledger.get_account(&address).balance, &ledger.get_config().parameters);
+        let criteria = Criteria { parameters, base_fee, has_repay: Box::new(|_| true) };
+        let mut vaults = self.vaults.lock();
+        vaults.update(ledger);
+        let rollovers =
+            vaults.list_rollovers(ledger, &criteria, balance.saturating_add(spare_capital));
+        let rollovers = rollovers.filter(is_own_turn).take(MAX_LISTED_VAULTS);
+        Rollovers {
+            balance,
+            vaults: rollovers.map(|vault| (vault.get_index(), vault.amount)).collect(),
+        }
+    }
 }
 
 fn list_survivors(ledger: &Tree, signer_set: &Digest) -> Vec<Address> {

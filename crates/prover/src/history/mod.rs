@@ -54,17 +54,15 @@ pub struct History {
 }
 
 impl History {
-    /// Resumes from the newest snapshot of a finished height, or else from genesis. The snapshot
-    /// shares the memory of every subtree that `related_ledger` has too.
+    /// Resumes from the newest snapshot of a finished height, or else from genesis.
     pub fn open(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
         load_genesis: GenesisLoader,
-        related_ledger: &Tree,
     ) -> Result<Self, HistoryError> {
         let snapshots = Snapshots::open(disk.clone())?;
         let results = Results::open(disk.clone());
-        let head = match snapshots.load_newest(related_ledger, |position| position.is_end()) {
+        let head = match snapshots.load_newest(&Tree::default(), |position| position.is_end()) {
             Some(state) => state,
             None => load_genesis().inspect(|state| _ = results.insert(state))?,
         };

@@ -47,8 +47,7 @@ impl Fixture {
     pub fn open_history_with(&self, archive: Arc<dyn Archive>) -> History {
         let state = self.genesis_state.clone();
         let load_genesis = Box::new(move || Ok(state.clone()));
-        let related_ledger = &self.genesis_state.settlement.ledger;
-        History::open(Arc::new(self.disk.clone()), archive, load_genesis, related_ledger).unwrap()
+        History::open(Arc::new(self.disk.clone()), archive, load_genesis).unwrap()
     }
 
     pub fn settle_to(&self, height: BaseHeight) -> State {

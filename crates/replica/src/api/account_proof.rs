@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use axum::Extension;
 use axum::extract::State;
 use tokio::time::timeout;
 use tovana_api::server::{ApiResult, Json, Path, Query};
@@ -10,7 +9,6 @@ use tovana_api::{AccountProof, AccountProofQuery, ApiError, ErrorCode};
 use tovana_ledger::{Queries, get_account_key};
 use tovana_protocol::Address;
 
-use super::LedgerWithoutQuorum;
 use crate::{Replica, View};
 
 /// Several idle block intervals.
@@ -18,14 +16,10 @@ const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 pub async fn prove_account(
     State(replica): State<Replica>,
-    fallback: Option<Extension<LedgerWithoutQuorum>>,
     Path(address): Path<Address>,
     Query(AccountProofQuery { min_height }): Query<AccountProofQuery>,
 ) -> ApiResult<AccountProof> {
     let refuse = |reason| ApiError::new(ErrorCode::Unavailable, reason);
-    if fallback.is_some_and(|Extension(LedgerWithoutQuorum(get_ledger))| get_ledger().is_some()) {
-        return Err(refuse("the ledger advances without a quorum, so no root is certified"));
-    }
     let find_view = async {
         let (height, account) = {
             let head = replica.wait_for_view(|view| view.header.height >= min_height).await;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
@@ -15,8 +14,8 @@ use tovana_api::{
 };
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, Operation, Receipt};
-use tovana_state::Tree;
 
+use super::LedgerSource;
 use crate::chain::Chain;
 use crate::segment::Position;
 use crate::store::Direction;
@@ -28,22 +27,15 @@ const STREAM_PAGE_ENTRIES: usize = 64;
 
 static STREAM_PERMITS: Semaphore = Semaphore::const_new(MAX_PAYMENT_STREAMS);
 
-/// An optional router extension. It returns the ledger that supersedes the replica's while no
-/// quorum is up, from which a user learns the nonce for a forced exit.
-#[derive(Clone)]
-pub struct LedgerWithoutQuorum(pub Arc<dyn Fn() -> Option<Tree> + Send + Sync>);
-
 pub async fn get_account(
-    State(replica): State<Replica>,
-    fallback: Option<Extension<LedgerWithoutQuorum>>,
+    State(source): State<LedgerSource>,
     Path(address): Path<Address>,
 ) -> ApiResult<Account> {
-    Ok(Json(build_account_reader(&replica, fallback)?(address)))
+    Ok(Json(build_account_reader(&source)?(address)))
 }
 
 pub async fn list_accounts(
-    State(replica): State<Replica>,
-    fallback: Option<Extension<LedgerWithoutQuorum>>,
+    State(source): State<LedgerSource>,
     Json(addresses): Json<Vec<Address>>,
 ) -> ApiResult<Vec<Account>> {
     let count = addresses.len();
@@ -51,20 +43,15 @@ pub async fn list_accounts(
         let message = format!("request has {count} addresses; the limit is {MAX_LISTED_ACCOUNTS}");
         return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
     }
-    Ok(Json(addresses.into_iter().map(build_account_reader(&replica, fallback)?).collect()))
+    Ok(Json(addresses.into_iter().map(build_account_reader(&source)?).collect()))
 }
 
 /// Returns a function that reads accounts from one version of the current ledger.
-fn build_account_reader(
-    replica: &Replica,
-    fallback: Option<Extension<LedgerWithoutQuorum>>,
-) -> Result<impl Fn(Address) -> Account, ApiError> {
-    let settled = fallback.and_then(|Extension(LedgerWithoutQuorum(get_ledger))| get_ledger());
-    let view = if settled.is_some() { replica.get_view() } else { replica.get_synced_view()? };
+fn build_account_reader(source: &LedgerSource) -> Result<impl Fn(Address) -> Account, ApiError> {
+    let (ledger, height) = source.get_ledger()?;
     Ok(move |address| {
-        let ledger = settled.as_ref().unwrap_or(&view.state);
         let tovana_ledger::Account { balance, nonce } = ledger.get_account(&address);
-        Account { address, balance, nonce, height: view.header.height }
+        Account { address, balance, nonce, height }
     })
 }
 

@@ -3,6 +3,7 @@
 mod account_proof;
 mod accounts;
 mod errors;
+mod ledger_source;
 mod operations;
 mod pending_withdrawals;
 mod watchers;
@@ -15,7 +16,7 @@ use tovana_api::server::{Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
 use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 
-pub use self::accounts::LedgerWithoutQuorum;
+pub use self::ledger_source::{LedgerSource, build_ledger_router};
 use crate::Replica;
 use crate::proposals::{PROPOSALS_PATH, stream_proposals};
 use crate::sync::build_sync_router;
@@ -34,13 +35,10 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::SUBMIT_BATCH_PATH, post(operations::submit_batch).layer(batch_limit))
         .route(route::GET_RECEIPT.path, get(operations::get_receipt))
         .route(route::GET_STATE_PROOF.path, get(operations::get_state_proof))
-        .route(route::GET_ACCOUNT.path, get(accounts::get_account))
         .route(route::GET_ACCOUNT_PROOF.path, get(account_proof::prove_account))
-        .route(route::LIST_ACCOUNTS.path, post(accounts::list_accounts))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(accounts::get_receipt))
         .route(route::LIST_HISTORY.path, get(accounts::list_history))
         .route(route::STREAM_PAYMENTS.path, get(accounts::stream_payments))
-        .route(route::LIST_WITHDRAWALS.path, get(pending_withdrawals::list_withdrawals))
         .route(route::LIST_WATCHER_ACTIONS.path, watchers::build_route())
         .route(
             route::SUBMIT_CERTIFICATE.path,
@@ -48,7 +46,8 @@ pub fn build_router(replica: Replica) -> Router {
         )
         .route(PROPOSALS_PATH, get(stream_proposals))
         .merge(build_sync_router())
-        .with_state(replica)
+        .with_state(replica.clone())
+        .merge(build_ledger_router(LedgerSource::from_replica(replica)))
 }
 
 async fn get_status(State(replica): State<Replica>) -> Json<Status> {

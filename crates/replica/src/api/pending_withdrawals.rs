@@ -1,6 +1,5 @@
 //! An account's unpaid withdrawals, which a wallet restored from its mnemonic does not know.
 
-use axum::Extension;
 use axum::extract::State;
 use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal};
@@ -8,19 +7,14 @@ use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::Address;
 use tovana_state::Tree;
 
-use super::LedgerWithoutQuorum;
-use crate::{Replica, run_blocking};
+use super::LedgerSource;
+use crate::run_blocking;
 
 pub async fn list_withdrawals(
-    State(replica): State<Replica>,
-    fallback: Option<Extension<LedgerWithoutQuorum>>,
+    State(source): State<LedgerSource>,
     Path(sender): Path<Address>,
 ) -> ApiResult<Vec<UnpaidWithdrawal>> {
-    let settled = fallback.and_then(|Extension(LedgerWithoutQuorum(get_ledger))| get_ledger());
-    let ledger = match settled {
-        Some(ledger) => ledger,
-        None => replica.get_synced_view()?.state.clone(),
-    };
+    let (ledger, _) = source.get_ledger()?;
     let found = run_blocking(move || find_withdrawals(&ledger, sender)).await;
     let describe =
         |PendingWithdrawal { id, withdrawal, .. }| UnpaidWithdrawal { nonce: id.nonce, withdrawal };

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::watch;
 use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, NetworkId, SecretKey, decode, encode};
@@ -28,7 +29,7 @@ pub enum PeerError {
     Malformed(#[from] DecodeError),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Peer {
     pub address: Address,
     pub p2p_address: Option<SocketAddr>,

@@ -1,18 +1,21 @@
 //! Moves a leaver's stake or standing bond to its balance as soon as the ledger allows.
 
 use tovana_ledger::Queries;
-use tovana_protocol::{Action, Address, Parameters};
+use tovana_protocol::{Address, Parameters};
 use tovana_state::Tree;
 
-use super::wait_for_import;
-use crate::Context;
+use super::ReplicaContext;
+use crate::link::messages::ReleaseStake;
+use crate::membership::MIN_CHECK_INTERVAL;
 
-pub(super) async fn release_stake(context: Context) -> anyhow::Result<()> {
-    let (address, parameters) = (context.keys.get_address(), &context.genesis.parameters);
+pub(super) async fn release_stake(context: ReplicaContext) -> anyhow::Result<()> {
     context.replica.wait_until_synced().await;
     loop {
-        if is_releasable(&wait_for_import(&context).await.state, parameters, &address) {
-            context.execute_action(Action::ReleaseStake).await?;
+        let height = context.replica.get_view().state.get_imported_height();
+        tokio::time::sleep(MIN_CHECK_INTERVAL).await;
+        let import = context.replica.wait_for_view(|view| view.header.base_height > height);
+        if is_releasable(&import.await.state, &context.genesis.parameters, &context.address) {
+            context.guard.call(&ReleaseStake {}).await?;
             tracing::info!("released stake to the node's account");
         }
     }

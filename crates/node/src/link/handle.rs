@@ -1,0 +1,161 @@
+//! What the services of the guard process see of the replica process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use tovana_guard::health::{Duty, Health};
+use tovana_guard::settlement::ProvedSegment;
+use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId, SegmentSource, SideChain};
+use tovana_protocol::{Operation, Receipt};
+use tovana_transport::link::{LinkClient, LinkRequest};
+
+use super::messages::{
+    ExecuteOperation, GetHead, GetHeadVaults, ReadSegments, ReplicaStatus, SubmitOperation,
+};
+
+/// About a minute. It counts calls and not time, so that a pause of the whole node is no hang.
+const MAX_FAILED_POLLS: u32 = 12;
+/// During a burst of deposits, the vaults change with every side block.
+const MIN_VAULT_FETCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Cheap to clone. It outlives each replica process.
+#[derive(Clone, Default)]
+pub struct ReplicaHandle(watch::Sender<State>);
+
+#[derive(Default)]
+struct State {
+    /// `None` unless the last poll succeeded.
+    client: Option<LinkClient>,
+    status: ReplicaStatus,
+    head: Arc<LedgerSummary>,
+    vaults: Arc<HeadVaults>,
+}
+
+impl ReplicaHandle {
+    pub fn get_status(&self) -> ReplicaStatus {
+        self.0.borrow().status
+    }
+
+    pub fn get_head(&self) -> Arc<LedgerSummary> {
+        self.0.borrow().head.clone()
+    }
+
+    pub async fn wait_for_status(
+        &self,
+        predicate: impl Fn(&ReplicaStatus) -> bool,
+    ) -> ReplicaStatus {
+        self.wait_for_state(|state| predicate(&state.status)).await
+    }
+
+    pub async fn wait_until_synced(&self) {
+        self.wait_for_status(|status| status.is_synced).await;
+    }
+
+    /// Checks and queues `operation`.
+    pub async fn submit(&self, operation: Operation) -> anyhow::Result<()> {
+        self.call(&SubmitOperation { operation }).await
+    }
+
+    /// Waits for the receipt. After an error, `operation` may still take effect.
+    pub async fn execute(&self, operation: Operation) -> anyhow::Result<Receipt> {
+        self.call(&ExecuteOperation { operation }).await
+    }
+
+    /// Fails at once if the replica process is known to be absent or hung.
+    pub(crate) async fn call<R: LinkRequest>(&self, request: &R) -> anyhow::Result<R::Response> {
+        let client = self.0.borrow().client.clone();
+        client.context("the replica process is not answering")?.call(request).await
+    }
+
+    /// Keeps the head current, and completes once the process counts as hung. Its recovery from
+    /// disk, which precedes its first answer, has no time limit.
+    pub(super) async fn poll_process(&self, client: LinkClient, health: &Health) -> anyhow::Error {
+        let (mut vault_fetch, mut failure_count) = (None, 0);
+        loop {
+            let start = Instant::now();
+            let Err(error) = self.poll_head(&client, &mut vault_fetch).await else {
+                failure_count = 0;
+                health.report(Duty::Replica, anyhow::Ok(()));
+                continue;
+            };
+            self.mark_absent();
+            if vault_fetch.is_some() {
+                failure_count += 1;
+                health.report(Duty::Replica, Err(format!("the replica process hangs: {error}")));
+            } else {
+                health.report(Duty::Replica, Err("the replica process is still starting"));
+            }
+            if failure_count == MAX_FAILED_POLLS {
+                return error;
+            }
+            sleep_until(start + GetHead::TIMEOUT).await;
+        }
+    }
+
+    /// Keeps the last head, which is no less true than before.
+    pub(super) fn mark_absent(&self) {
+        self.0.send_modify(|State { client, status, .. }| {
+            *client = None;
+            (status.is_synced, status.is_current, status.is_voting) = (false, false, false);
+        });
+    }
+
+    /// `vault_fetch` has the time and the status of the last fetch of the vaults.
+    async fn poll_head(
+        &self,
+        client: &LinkClient,
+        vault_fetch: &mut Option<(Instant, ReplicaStatus)>,
+    ) -> anyhow::Result<()> {
+        let known = vault_fetch.map(|_| self.get_status());
+        let (status, head) = client.call(&GetHead { known }).await?;
+        let mut vaults = self.get_head_vaults();
+        if vault_fetch.is_none_or(|(time, old)| {
+            (old.next_vault_index, old.vault_total) != (status.next_vault_index, status.vault_total)
+                && time.elapsed() >= MIN_VAULT_FETCH_INTERVAL
+                || old.is_synced != status.is_synced
+        }) {
+            vaults = Arc::new(client.call(&GetHeadVaults {}).await?);
+            *vault_fetch = Some((Instant::now(), status));
+        }
+        self.0.send_replace(State {
+            client: Some(client.clone()),
+            status,
+            head: head.into(),
+            vaults,
+        });
+        Ok(())
+    }
+
+    async fn wait_for_state(&self, predicate: impl FnMut(&State) -> bool) -> ReplicaStatus {
+        self.0.subscribe().wait_for(predicate).await.expect("`self` owns the sender").status
+    }
+}
+
+impl SideChain for ReplicaHandle {
+    fn get_head(&self) -> Arc<LedgerSummary> {
+        self.get_head()
+    }
+
+    fn get_head_vaults(&self) -> Arc<HeadVaults> {
+        self.0.borrow().vaults.clone()
+    }
+
+    fn wait_until_synced(&self) -> BoxFuture<'_, ()> {
+        self.wait_until_synced().boxed()
+    }
+
+    fn wait_for_head(&self) -> BoxFuture<'_, ()> {
+        self.wait_for_state(|state| state.client.is_some()).map(drop).boxed()
+    }
+}
+
+impl SegmentSource for ReplicaHandle {
+    fn read_segments(&self, log: LogId, start: u64) -> BoxFuture<'_, Vec<ProvedSegment>> {
+        async move { self.call(&ReadSegments { log, start }).await.unwrap_or_default() }.boxed()
+    }
+}

@@ -1,0 +1,124 @@
+//! Every call between the two processes. The guard trusts nothing that the replica sends, and the
+//! replica can ask for no signature and no base transaction of its own choice.
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tovana_api::{ApiError, Network};
+use tovana_guard::payout::FrontingOffer;
+use tovana_guard::settlement::ProvedSegment;
+use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
+use tovana_ledger::WithdrawalId;
+use tovana_ledger::schedule::LogPosition;
+use tovana_protocol::base::{Checkpoint, OutputKey};
+use tovana_protocol::{Address, Amount, BaseHeight, Operation, Receipt, SideHeight, VaultIndex};
+use tovana_transport::link::LinkRequest;
+use tovana_transport::peer::Peer;
+
+use crate::checkpoint::Backlog;
+use crate::exits::LedgerCheck;
+use crate::membership::MembershipStatus;
+use crate::membership::rollover::Rollovers;
+use crate::{NodeKind, Tuning};
+
+/// Takes a `BaseHeight`, and streams a snapshot of the settled ledger after it.
+pub(crate) const SETTLED_LEDGER_PATH: &str = "/ReadSettledLedger";
+
+macro_rules! define_requests {
+    ($($(#[$doc:meta])* $name:ident { $($field:ident: $type:ty),* } -> $response:ty
+        $(, timeout_seconds: $seconds:expr)?;)*) => {$(
+        $(#[$doc])*
+        #[derive(BorshSerialize, BorshDeserialize)]
+        pub(crate) struct $name { $(pub $field: $type),* }
+
+        impl LinkRequest for $name {
+            const PATH: &str = concat!("/", stringify!($name));
+            $(const TIMEOUT: Duration = Duration::from_secs($seconds);)?
+            type Response = $response;
+        }
+    )*};
+}
+
+// The guard calls the replica.
+define_requests! {
+    /// Is answered as soon as more than the side height differs from `known`, and soon in any case.
+    GetHead { known: Option<ReplicaStatus> } -> (ReplicaStatus, LedgerSummary), timeout_seconds: 5;
+    GetHeadVaults {} -> HeadVaults;
+    GetNonce {} -> u64;
+    GetMembership {} -> MembershipStatus;
+    GetStandingBond {} -> Amount;
+    GetMetrics {} -> String, timeout_seconds: 2;
+    SubmitOperation { operation: Operation } -> ();
+    ExecuteOperation { operation: Operation } -> Receipt, timeout_seconds: 40;
+    ReadSegments { log: LogId, start: u64 } -> Vec<ProvedSegment>, timeout_seconds: 5;
+    CheckHead { check: LedgerCheck } -> Result<(), ApiError>;
+    /// Also returns the operators, or `None` if the replica's log does not extend `start`.
+    GetBacklog { start: LogPosition } -> Option<(Backlog, Vec<Address>)>;
+    ProveCheckpoint { start: LogPosition, poster_key: OutputKey } -> Checkpoint;
+    ListRollovers { turn: u32, spare_capital: Amount, base_fee: Amount } -> Rollovers;
+}
+
+// The replica calls the guard.
+define_requests! {
+    /// Returns a [`ReplicaConfig`] as JSON.
+    GetConfig {} -> Vec<u8>;
+    /// Is answered as soon as the status differs from `known`.
+    GetGuardStatus { known: Option<GuardStatus> } -> GuardStatus, timeout_seconds: u64::MAX;
+    /// Returns those that the guard cannot afford.
+    OfferWithdrawals { offers: Vec<FrontingOffer> } -> Vec<WithdrawalId>,
+        timeout_seconds: u64::MAX;
+    /// Returns those whose presigned Repay the guard lacks. If there are none, it redeems all.
+    OfferVaults { indexes: Vec<VaultIndex> } -> Vec<VaultIndex>, timeout_seconds: 90;
+    ReleaseStake {} -> (), timeout_seconds: 90;
+    /// Says why the replica process is about to exit.
+    ReportFailure { reason: String, is_duplicate_operator: bool } -> ();
+}
+
+/// Comes from the guard's memory, so that an edit of the node's files cannot split the node. Of the
+/// node's keys it has only the identity key, which moves no base coin.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplicaConfig {
+    pub kind: NodeKind,
+    pub network: Network,
+    pub identity_seed: [u8; 32],
+    pub data_directory: OsString,
+    pub balances_file: OsString,
+    pub api_listen: SocketAddr,
+    pub p2p_listen: Option<SocketAddr>,
+    pub tuning: Tuning,
+    pub service_names: Vec<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaStatus {
+    pub height: SideHeight,
+    pub log: LogId,
+    pub imported_height: BaseHeight,
+    pub next_vault_index: VaultIndex,
+    pub vault_total: Amount,
+    /// Of the node's own account.
+    pub balance: Amount,
+    /// These three are those of [`tovana_replica::Replica`], and false while it does not answer.
+    pub is_synced: bool,
+    pub is_current: bool,
+    pub is_voting: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GuardStatus {
+    pub settled_position: LogPosition,
+    pub precedence: SettledPrecedence,
+    pub peers: Vec<Peer>,
+    pub base_fee: Amount,
+}
+
+/// When the settled ledger is the network's current state, because no quorum extends the log.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum SettledPrecedence {
+    Never,
+    UntilSynced,
+    UntilImported(BaseHeight),
+}

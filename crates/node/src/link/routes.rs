@@ -1,0 +1,136 @@
+//! The guard's answers to the replica process.
+
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use anyhow::ensure;
+use axum::Router;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use tokio::sync::{Semaphore, mpsc};
+use tovana_guard::repayment::{accept_redeem_offer, has_repay};
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{Mode, get_settled_position};
+use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, VaultIndex, decode};
+use tovana_transport::link::route;
+use tovana_transport::run_blocking;
+
+use super::messages::{
+    GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals, ReleaseStake, SETTLED_LEDGER_PATH,
+    SettledPrecedence,
+};
+use crate::Context;
+
+/// For the parts of the status that signal no change.
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+
+/// A replayed ledger may share no memory with the newest one.
+static REPLAY_PERMIT: Semaphore = Semaphore::const_new(1);
+
+pub(super) fn build_routes(context: &Context) -> Router {
+    let accept_withdrawals = async |context: Context, OfferWithdrawals { offers }| {
+        Ok(context.fronting_offers.submit(offers).await)
+    };
+    let release_stake = async |context: Context, ReleaseStake {}| {
+        context.execute_action(Action::ReleaseStake).await.map(drop)
+    };
+    Router::new()
+        .route(SETTLED_LEDGER_PATH, post(stream_settled_ledger))
+        .with_state(context.clone())
+        .merge(route(context, wait_for_status))
+        .merge(route(context, accept_withdrawals))
+        .merge(route(context, accept_vaults))
+        .merge(route(context, release_stake))
+}
+
+async fn wait_for_status(context: Context, request: GetGuardStatus) -> anyhow::Result<GuardStatus> {
+    let (mut views, mut peers) = (context.settlement.watch_view(), context.peers.watch_directory());
+    loop {
+        let status = read_status(&context);
+        if request.known.as_ref() != Some(&status) {
+            return Ok(status);
+        }
+        tokio::select! {
+            result = views.changed() => result?,
+            result = peers.changed() => result?,
+            () = tokio::time::sleep(STATUS_POLL_INTERVAL) => {}
+        }
+    }
+}
+
+fn read_status(context: &Context) -> GuardStatus {
+    let settled = context.settlement.get_view();
+    let lag_blocks = context.base.get_finalized_height().count_blocks_since(settled.height);
+    let is_current =
+        context.base.is_synced() && lag_blocks <= context.genesis.parameters.select_timeout;
+    let has_settled_all =
+        settled.progress.segment_count > 0 && settled.list_pending_checkpoints().next().is_none();
+    GuardStatus {
+        settled_position: get_settled_position(&settled.records),
+        precedence: match settled.progress.mode {
+            _ if !is_current => SettledPrecedence::Never,
+            Mode::Normal if has_settled_all => SettledPrecedence::UntilSynced,
+            Mode::Normal => SettledPrecedence::Never,
+            Mode::Forced { .. } | Mode::Resuming { .. } => {
+                SettledPrecedence::UntilImported(settled.ledger.get_imported_height())
+            }
+        },
+        peers: context.peers.watch_directory().borrow().clone(),
+        base_fee: Amount(context.broadcaster.get_status().fee_rate),
+    }
+}
+
+async fn accept_vaults(context: Context, offer: OfferVaults) -> anyhow::Result<Vec<VaultIndex>> {
+    let count = offer.indexes.len();
+    ensure!(count <= MAX_REDEEM_VAULTS, "{count} indexes exceed {MAX_REDEEM_VAULTS}");
+    let check_offer = move |context: &Context| {
+        let mut refused = offer.indexes.clone();
+        refused.retain(|index| !has_repay(context, *index));
+        let action = refused.is_empty().then(|| accept_redeem_offer(context, offer.indexes));
+        Ok((refused, action.transpose()?))
+    };
+    let (refused, action) = run_blocking(&context, check_offer).await?;
+    // Usually a failure means that another claimant took one of the vaults.
+    if let Some(action) = action
+        && let Err(error) = context.execute_action(action).await
+    {
+        tracing::debug!(%error, "Redeem did not execute");
+    }
+    Ok(refused)
+}
+
+async fn stream_settled_ledger(
+    State(context): State<Context>,
+    body: Bytes,
+) -> Result<Body, StatusCode> {
+    let height = decode(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+    context.settlement.wait_for_height(height).await;
+    let permit = REPLAY_PERMIT.acquire().await;
+    let (sender, mut chunks) = mpsc::channel(1);
+    // A replay cannot be cancelled, so it keeps the permit even if the replica process has died.
+    tokio::spawn(async move {
+        let ledger = context.settlement.build_ledger_reader()(height).await;
+        tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            let mut writer = BufWriter::with_capacity(SNAPSHOT_CHUNK_BYTES, ChunkWriter(sender));
+            ledger.write_snapshot(&mut writer).and_then(|()| writer.flush())
+        });
+    });
+    Ok(Body::from_stream(futures::stream::poll_fn(move |task| chunks.poll_recv(task))))
+}
+
+struct ChunkWriter(mpsc::Sender<io::Result<Vec<u8>>>);
+
+impl Write for ChunkWriter {
+    fn write(&mut self, chunk: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(chunk.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

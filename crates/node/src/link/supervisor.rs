@@ -1,0 +1,125 @@
+//! Starts the replica process, and starts it again whenever it exits or hangs.
+
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context as _, anyhow};
+use axum::Router;
+use prometheus_client::metrics::counter::Counter;
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tovana_guard::health::Duty;
+use tovana_transport::link::{LinkClient, nest_public_routes, route};
+use tovana_transport::serve_link;
+
+use super::messages::{GetConfig, ReplicaConfig, ReportFailure};
+use crate::Context;
+
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
+/// The time that a replica process gets to sync its log, once its link has closed.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Supervisor {
+    context: Context,
+    arguments: Vec<String>,
+    routes: Router,
+    restart_count: Counter,
+    process: Option<Child>,
+}
+
+impl Supervisor {
+    pub fn new(
+        context: &Context,
+        config: ReplicaConfig,
+        arguments: Vec<String>,
+        public_routes: Router,
+    ) -> Self {
+        let get_config =
+            async |config: Arc<ReplicaConfig>, GetConfig {}| Ok(serde_json::to_vec(&*config)?);
+        let routes = super::routes::build_routes(context)
+            .merge(route(&Arc::new(config), get_config))
+            .merge(nest_public_routes(public_routes));
+        let (restart_count, help) = (Counter::default(), "Restarts of the replica process");
+        context.metrics.register("replica_restarts", help, restart_count.clone());
+        Self { context: context.clone(), arguments, routes, restart_count, process: None }
+    }
+
+    /// Completes only if a second node uses this node's key, because two guards must not sign.
+    ///
+    /// Poll it on the main thread: Linux kills the child when the thread that started it ends.
+    pub async fn supervise_replica(&mut self) -> anyhow::Error {
+        let mut delay = MIN_RESTART_DELAY;
+        loop {
+            let (start, report) = (Instant::now(), Arc::new(OnceLock::new()));
+            let error = self.run_process(&report).await.unwrap_or_else(|error| error);
+            self.context.replica.mark_absent();
+            let error = match report.get() {
+                Some(report) if report.is_duplicate_operator => {
+                    return anyhow!(report.reason.clone());
+                }
+                Some(report) => anyhow!(report.reason.clone()),
+                None => error,
+            };
+            let error = error.context("the replica process stopped, and the guard will restart it");
+            self.context.health.report(Duty::Replica, Err(error));
+            self.restart_count.inc();
+            if start.elapsed() > MAX_RESTART_DELAY {
+                delay = MIN_RESTART_DELAY;
+            }
+            sleep(delay).await;
+            delay = (delay * 2).min(MAX_RESTART_DELAY);
+        }
+    }
+
+    /// Waits for the exit of a process whose link is closed, and kills it if that takes too long.
+    pub async fn reap_process(&mut self) -> Option<std::process::ExitStatus> {
+        let process = self.process.as_mut()?;
+        if timeout(EXIT_TIMEOUT, process.wait()).await.is_err() {
+            process.kill().await.ok();
+        }
+        process.wait().await.ok()
+    }
+
+    /// Returns why the process ended, and fails if it cannot be started.
+    async fn run_process(
+        &mut self,
+        report: &Arc<OnceLock<ReportFailure>>,
+    ) -> anyhow::Result<anyhow::Error> {
+        let (inbound, outbound) = self.spawn_process().context("cannot start a process")?;
+        let record_failure = async |report: Arc<OnceLock<ReportFailure>>, failure| {
+            report.get_or_init(|| failure);
+            Ok(())
+        };
+        let (client, connection) = LinkClient::connect(outbound).await?;
+        let mut connections = JoinSet::new();
+        connections.spawn(connection);
+        connections
+            .spawn(serve_link(inbound, self.routes.clone().merge(route(report, record_failure))));
+        let Context { replica, guard, .. } = &self.context;
+        let hang = tokio::select! {
+            error = replica.poll_process(client, &guard.health) => Some(error),
+            _ = connections.join_next() => None,
+        };
+        replica.mark_absent();
+        connections.shutdown().await;
+        let status = self.reap_process().await.context("cannot read its exit status")?;
+        Ok(hang.unwrap_or_else(|| anyhow!("{status}")))
+    }
+
+    /// The child calls the guard on its standard input, and answers on its standard output.
+    fn spawn_process(&mut self) -> std::io::Result<(UnixStream, UnixStream)> {
+        let ((inbound, input), (outbound, output)) = (UnixStream::pair()?, UnixStream::pair()?);
+        // This link still names the running version after an upgrade has replaced the file.
+        let is_linux = cfg!(target_os = "linux");
+        let executable = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
+        let mut command = Command::new(executable);
+        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&self.arguments);
+        command.stdin(OwnedFd::from(input.into_std()?)).stdout(OwnedFd::from(output.into_std()?));
+        self.process = Some(command.kill_on_drop(true).spawn()?);
+        Ok((inbound, outbound))
+    }
+}

@@ -1,0 +1,158 @@
+//! The state that the services of the replica process share.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tovana_chain::{BaseClient, Follower};
+use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, encode};
+use tovana_replica::{ConsensusConfig, Interceptor, Peer, Replica};
+use tovana_state::Tree;
+use tovana_transport::Metrics;
+use tovana_transport::link::LinkClient;
+use tovana_transport::peer::Peers;
+
+use crate::NodeKind;
+use crate::fronting::handover::Inbox;
+use crate::genesis::build_genesis_loader;
+use crate::link::messages::{GetGuardStatus, GuardStatus, ReplicaConfig, SETTLED_LEDGER_PATH};
+
+/// Holds every file of the replica process, and none of the guard's.
+const DIRECTORY_NAME: &str = "replica";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct ReplicaContext(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub kind: NodeKind,
+    pub address: Address,
+    pub genesis: Genesis,
+    /// This process's own copy of the base chain.
+    pub base: Follower,
+    pub replica: Replica,
+    pub peers: Peers,
+    pub metrics: Metrics,
+    pub handovers: Inbox,
+    pub guard: LinkClient,
+    pub guard_status: watch::Sender<GuardStatus>,
+}
+
+impl ReplicaContext {
+    pub(super) async fn open(
+        config: &ReplicaConfig,
+        interceptor: Option<Arc<dyn Interceptor>>,
+        guard: LinkClient,
+    ) -> anyhow::Result<Self> {
+        let (genesis, key) = (&config.network.genesis, SecretKey::from_seed(config.identity_seed));
+        let (address, peers) = (key.get_address(), Peers::new(genesis.compute_network_id(), key)?);
+        let status = guard.call(&GetGuardStatus { known: None }).await?;
+        insert_peers(&peers, &status);
+        let (base, replica) = open_replica(config, peers.watch_directory(), interceptor).await?;
+        let client = guard.clone();
+        let read_ledger = move |height| fetch_settled_ledger(client.clone(), height).boxed();
+        replica.set_settled_ledger(Arc::new(read_ledger));
+        let metrics = Metrics::new("replica_service_restarts");
+        metrics.register_with(|registry| replica.register_metrics(registry));
+        Ok(Self(Arc::new(Shared {
+            kind: config.kind,
+            address,
+            genesis: genesis.clone(),
+            base,
+            replica,
+            peers,
+            metrics,
+            handovers: Inbox::default(),
+            guard,
+            guard_status: watch::Sender::new(status),
+        })))
+    }
+
+    pub(super) async fn follow_guard(self) -> anyhow::Result<()> {
+        let mut known = None;
+        loop {
+            let status = self.guard.call(&GetGuardStatus { known }).await?;
+            insert_peers(&self.peers, &status);
+            self.replica.set_settled_position(status.settled_position.clone());
+            self.guard_status.send_replace(status.clone());
+            known = Some(status);
+        }
+    }
+}
+
+impl std::ops::Deref for ReplicaContext {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+impl AsRef<Peers> for ReplicaContext {
+    fn as_ref(&self) -> &Peers {
+        &self.peers
+    }
+}
+
+pub(crate) fn get_follower_directory(data_directory: &Path) -> PathBuf {
+    data_directory.join(DIRECTORY_NAME).join("follower")
+}
+
+/// Recovers the replica from disk. Its directory stays locked until this process ends.
+pub async fn open_replica(
+    config: &ReplicaConfig,
+    peers: watch::Receiver<Vec<Peer>>,
+    interceptor: Option<Arc<dyn Interceptor>>,
+) -> anyhow::Result<(Follower, Replica)> {
+    let data_directory = Path::new(&config.data_directory).join(DIRECTORY_NAME);
+    let follower_directory = get_follower_directory(config.data_directory.as_ref());
+    let lock = (std::fs::create_dir_all(&follower_directory))
+        .and_then(|()| File::open(&data_directory))
+        .with_context(|| format!("cannot open directory {}", data_directory.display()))?;
+    // The replica of a killed node may outlive its guard for a moment.
+    spawn_blocking(move || lock.lock().map(|()| std::mem::forget(lock))).await??;
+
+    let genesis = Arc::new(config.network.genesis.clone());
+    let client = BaseClient::new(&config.network.base_url);
+    let base = Follower::start(client, &genesis, &follower_directory).await?;
+    let key = SecretKey::from_seed(config.identity_seed);
+    let replica_config = tovana_replica::Config {
+        load_genesis_state: build_genesis_loader(genesis.clone(), (&config.balances_file).into()),
+        genesis,
+        data_directory: data_directory.clone(),
+        own_address: key.get_address(),
+        peers,
+        consensus: (config.p2p_listen).map(|listen_address| ConsensusConfig {
+            key,
+            listen_address,
+            interceptor,
+        }),
+        tuning: config.tuning.clone(),
+    };
+    let replica = (Replica::start(replica_config, base.clone()).await)
+        .with_context(|| format!("cannot recover from {}", data_directory.display()))?;
+    Ok((base, replica))
+}
+
+fn insert_peers(peers: &Peers, status: &GuardStatus) {
+    status.peers.iter().for_each(|peer| peers.insert(peer.address, &peer.url, peer.p2p_address));
+}
+
+async fn fetch_settled_ledger(guard: LinkClient, height: BaseHeight) -> Tree {
+    loop {
+        let fetch = async {
+            let bytes = guard.post_bytes(SETTLED_LEDGER_PATH, encode(&height), usize::MAX).await?;
+            anyhow::Ok(spawn_blocking(move || Tree::read_snapshot(&bytes[..])).await??)
+        };
+        match fetch.await {
+            Ok(ledger) => return ledger,
+            Err(error) => tracing::warn!(%height, "cannot read the settled ledger: {error:#}"),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,68 @@
+//! The replica process: the side chain, the public port, and the services that need the whole head.
+//!
+//! Whatever a quorum or the public does to this process, the guard that started it keeps running.
+
+mod context;
+mod launch;
+mod routes;
+mod services;
+mod stake_release;
+
+use anyhow::Context as _;
+use axum::Router;
+use axum::extract::Request;
+use tokio::task::JoinSet;
+use tovana_api::server::finish_router;
+use tovana_replica::Failure;
+use tovana_transport::{ServerLimits, serve_link, serve_router};
+
+pub use self::context::open_replica;
+pub(crate) use self::context::{ReplicaContext, get_follower_directory};
+pub use self::launch::ReplicaProcess;
+pub(crate) use self::services::list_service_names;
+use crate::link::messages::ReportFailure;
+use crate::node::bind_listener;
+
+pub(crate) type ReplicaService = tovana_transport::Service<ReplicaContext>;
+
+impl ReplicaProcess {
+    /// Runs until the replica fails, `shutdown` completes, or the guard closes the link.
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+        let guard = self.guard.clone();
+        let result = self.serve(shutdown).await;
+        if let Err(error) = &result {
+            let is_duplicate_operator =
+                matches!(error.downcast_ref(), Some(Failure::DuplicateOperator { .. }));
+            let reason = format!("{error:#}");
+            guard.call(&ReportFailure { reason, is_duplicate_operator }).await.ok();
+        }
+        result
+    }
+
+    async fn serve(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+        let Self { config, interceptor, wrap_routes, guard, connection, inbound } = self;
+        let mut stop = Box::pin(futures::future::select(Box::pin(shutdown), connection));
+        let context = tokio::select! {
+            context = ReplicaContext::open(&config, interceptor, guard.clone()) => context?,
+            _ = &mut stop => return Ok(()),
+        };
+        let listener = bind_listener(config.api_listen).await?;
+        let (mut tasks, mut router) = (JoinSet::new(), Router::new());
+        for service in services::build_services(&context, &config.service_names) {
+            router = router.merge(service.start(&context, &context.metrics, &mut tasks));
+        }
+        let forward = async move |request: Request| guard.forward_request(request).await;
+        let router = finish_router(wrap_routes(router)).fallback(forward);
+        // It outlives this function, because the guard would take its end for this process's.
+        tokio::spawn(serve_link(inbound, routes::build_routes(&context)));
+        tracing::info!(pid = std::process::id(), "replica started");
+        let failure = tokio::select! {
+            never = serve_router(listener, router, ServerLimits::default()) => match never {},
+            failure = context.replica.wait_for_failure() => Err(failure),
+            _ = stop => Ok(()),
+        };
+        tasks.shutdown().await;
+        context.replica.stop().await;
+        failure.context("the replica failed")
+    }
+}

@@ -1,0 +1,125 @@
+//! The replica's answers to the guard process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use axum::Router;
+use prometheus_client::registry::Registry;
+use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
+use tovana_ledger::Queries;
+use tovana_protocol::Receipt;
+use tovana_replica::View;
+use tovana_transport::link::{LinkRequest, route};
+use tovana_transport::run_blocking;
+
+use super::ReplicaContext;
+use crate::checkpoint::draft;
+use crate::link::messages::{
+    CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
+    GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus, SubmitOperation,
+};
+use crate::membership::{MembershipStatus, rollover};
+
+/// How long a change of the side height or of a member may stay unknown to the guard.
+const MAX_HEAD_DELAY: Duration = Duration::from_millis(200);
+
+pub(super) fn build_routes(context: &ReplicaContext) -> Router {
+    let rollover_index = Arc::new(rollover::RolloverIndex::new(context.address));
+    let routes = [
+        route(context, wait_for_head),
+        route(context, execute_operation),
+        route(context, async |context: ReplicaContext, SubmitOperation { operation }| {
+            Ok(context.replica.submit(operation).await?)
+        }),
+        route(context, async |context: ReplicaContext, ReadSegments { log, start }| {
+            Ok(context.replica.read_segments(log.root, log.segment_count, start).await?)
+        }),
+        route_query(context, |_, view, GetHeadVaults {}| Ok(HeadVaults::from_head(&view.state))),
+        route_query(context, |context, view, GetNonce {}| {
+            Ok(view.state.get_account(&context.address).nonce)
+        }),
+        route_query(context, |context, view, GetMembership {}| {
+            Ok(MembershipStatus::from_ledger(&view.state, context.address))
+        }),
+        route_query(context, |_, view, GetStandingBond {}| {
+            view.state.get_config().get_standing_bond().context("the standing bond overflows")
+        }),
+        route_query(context, |context, _, GetMetrics {}| {
+            Ok(context.metrics.encode_text(&Registry::default()))
+        }),
+        route_query(context, |_, view, CheckHead { check }| Ok(check.apply_to(&view.state))),
+        route_query(context, draft::find_backlog),
+        route_query(context, draft::prove_checkpoint),
+        route_query(context, move |_, view, request: ListRollovers| {
+            Ok(rollover_index.list_rollovers(&view.state, &request))
+        }),
+    ];
+    routes.into_iter().fold(Router::new(), Router::merge)
+}
+
+/// `read` gets the newest view, and may block.
+fn route_query<R: LinkRequest>(
+    context: &ReplicaContext,
+    read: impl Fn(&ReplicaContext, &View, R) -> anyhow::Result<R::Response>
+    + Clone
+    + Send
+    + Sync
+    + 'static,
+) -> Router {
+    route(context, move |context: ReplicaContext, request| {
+        let read = read.clone();
+        let read_view =
+            move |context: &ReplicaContext| read(context, &context.replica.get_view(), request);
+        async move { run_blocking(&context, read_view).await }
+    })
+}
+
+async fn wait_for_head(
+    context: ReplicaContext,
+    GetHead { known }: GetHead,
+) -> anyhow::Result<(ReplicaStatus, LedgerSummary)> {
+    if let Some(known) = known {
+        let (height, log) = (known.height, known.log);
+        let mut views = context.replica.watch_view();
+        let wait_for_change = async {
+            while known == (ReplicaStatus { height, log, ..read_status(&context).0 })
+                && views.changed().await.is_ok()
+            {}
+        };
+        tokio::time::timeout(MAX_HEAD_DELAY, wait_for_change).await.ok();
+    }
+    let (status, view) = read_status(&context);
+    Ok((status, LedgerSummary::from_head(&view.state)))
+}
+
+/// Reads the view last, so that it is at least as new as the one that made the replica synced.
+fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
+    let replica = &context.replica;
+    let (is_synced, is_current, is_voting) =
+        (replica.is_synced(), replica.is_current(), replica.is_voting());
+    let view = replica.get_view();
+    let status = ReplicaStatus {
+        height: view.header.height,
+        log: LogId { root: view.header.log_root, segment_count: view.header.segment_count },
+        imported_height: view.state.get_imported_height(),
+        next_vault_index: view.state.get_next_vault_index(),
+        vault_total: view.state.get_totals().vaults,
+        balance: view.state.get_account(&context.address).balance,
+        is_synced,
+        is_current,
+        is_voting,
+    };
+    (status, view)
+}
+
+/// Returns once the guard's next query will see the operation's effect.
+async fn execute_operation(
+    context: ReplicaContext,
+    request: ExecuteOperation,
+) -> anyhow::Result<Receipt> {
+    let receipt = context.replica.execute(request.operation).await?;
+    let height = receipt.certified_header.header.height;
+    context.replica.wait_for_view(|view| view.header.height >= height).await;
+    Ok(receipt)
+}
