@@ -110,6 +110,7 @@ pub async fn serve_link(stream: UnixStream, router: Router) {
     // All public clients share this connection, so none may reach a limit that closes it.
     let mut builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
     builder
+        .initial_connection_window_size(MAX_BUFFERED_BYTES as u32)
         .max_concurrent_streams(None)
         .max_pending_accept_reset_streams(usize::MAX)
         .max_local_error_reset_streams(None);

@@ -16,6 +16,7 @@ use axum::response::Response;
 use axum::routing::post;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::UnixStream;
@@ -30,6 +31,7 @@ const PUBLIC_PREFIX: &str = "/public";
 const PEER_HEADER: HeaderName = HeaderName::from_static("tovana-peer");
 /// Limits a forwarded target and media type. Oversized headers would close the whole link.
 const MAX_FIELD_BYTES: usize = 2_048;
+const MIN_FRAME_BYTES: usize = 4_096;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 /// Both processes run one executable, so these messages have no version.
@@ -92,7 +94,9 @@ impl LinkClient {
         {
             builder = builder.header(CONTENT_TYPE, media_type);
         }
-        let exchange = async { self.send_request(builder.body(body)?, MAX_MESSAGE_BYTES).await };
+        let exchange = async {
+            self.send_request(builder.body(coalesce_chunks(body))?, MAX_MESSAGE_BYTES).await
+        };
         let mut response = exchange.await.map_err(|error| {
             ApiError::new(ErrorCode::Unavailable, format!("the guard did not answer: {error}"))
         })?;
@@ -114,6 +118,22 @@ impl LinkClient {
         let (parts, body) = self.0.clone().send_request(request).await?.into_parts();
         Ok(Response::from_parts(parts, to_bytes(Body::new(body), max_response_bytes).await?))
     }
+}
+
+/// The HTTP/2 library closes a connection that carries many tiny frames.
+fn coalesce_chunks(body: Body) -> Body {
+    Body::from_stream(futures::stream::try_unfold(
+        body.into_data_stream().fuse(),
+        async |mut chunks| {
+            let mut frame = Vec::new();
+            while frame.len() < MIN_FRAME_BYTES
+                && let Some(chunk) = chunks.try_next().await?
+            {
+                frame.extend_from_slice(&chunk);
+            }
+            Ok::<_, axum::Error>((!frame.is_empty()).then_some((frame, chunks)))
+        },
+    ))
 }
 
 /// Returns the route of `R`. The caller gets the text of an error of `handler`.

@@ -163,12 +163,8 @@ async fn watcher_guards_while_each_replica_is_killed() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn watcher_guards_while_its_replica_hangs() -> Result<()> {
-    let resume_replica = |devnet: &Devnet| match get_pids(devnet)? {
-        (_, Some(replica)) => Ok(kill_process(replica, Signal::CONT)?),
-        (_, None) => Ok(()),
-    };
-    check_guarding(async |devnet| signal_replicas(devnet, Signal::STOP).await, resume_replica).await
+async fn watcher_guards_while_its_replica_hangs_and_then_replaces_it() -> Result<()> {
+    check_guarding(async |devnet| signal_replicas(devnet, Signal::STOP).await, |_| Ok(())).await
 }
 
 /// Leaves a file in place of each directory too, which no repair of the replica expects.

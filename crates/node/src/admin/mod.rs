@@ -22,7 +22,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let routes =
-        Router::new().route("/health", get(async || "ok\n")).route("/ready", get(get_readiness));
+        Router::new().route("/health", get(get_liveness)).route("/ready", get(get_readiness));
     vec![Service::from_routes("probes", routes.with_state(context.clone()))]
 }
 
@@ -31,11 +31,16 @@ pub(crate) fn build_admin_router(context: &Context) -> Router {
     let token_directory = std::path::absolute(&context.data_directory).unwrap_or_default();
     Router::new()
         .route(token::TOKEN_DIRECTORY_PATH, get(async || Json(token_directory)))
+        .route("/health", get(get_liveness))
         .route("/metrics", get(get_metrics))
         .merge(crate::membership::build_admin_routes())
         .route(STATUS_PATH, get(async |State(context): State<Context>| Json(context.get_status())))
         .layer(middleware::from_fn_with_state(token, token::require_token))
         .with_state(context.clone())
+}
+
+async fn get_liveness() -> &'static str {
+    "ok\n"
 }
 
 async fn get_readiness(State(context): State<Context>) -> (StatusCode, &'static str) {

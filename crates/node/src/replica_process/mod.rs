@@ -8,7 +8,7 @@ mod routes;
 mod services;
 mod stake_release;
 
-use anyhow::Context as _;
+use anyhow::anyhow;
 use axum::Router;
 use axum::extract::Request;
 use tokio::task::JoinSet;
@@ -56,13 +56,14 @@ impl ReplicaProcess {
         // It outlives this function, because the guard would take its end for this process's.
         tokio::spawn(serve_link(inbound, routes::build_routes(&context)));
         tracing::info!(pid = std::process::id(), "replica started");
-        let failure = tokio::select! {
+        let result = tokio::select! {
             never = serve_router(listener, router, ServerLimits::default()) => match never {},
-            failure = context.replica.wait_for_failure() => Err(failure),
+            failure = context.replica.wait_for_failure() => Err(failure.into()),
+            error = context.base.wait_for_failure() => Err(anyhow!("{error}")),
             _ = stop => Ok(()),
         };
         tasks.shutdown().await;
         context.replica.stop().await;
-        failure.context("the replica failed")
+        result
     }
 }
