@@ -21,6 +21,46 @@ crash, so that path runs often.
 Bridge messages use signed HTTP, and not the consensus library's peer network, because watchers and
 strangers are not in that network's peer set.
 
+## The guard's own process
+
+Supervised tasks isolate errors and panics, but not an exit, a deadlock or exhausted memory. An audit
+showed that a quorum could keep a watcher in a crash loop through its replica, and that one 31 MiB
+sync response took 1.76 GiB. A restarted watcher also made no move until its replica had recovered.
+So a node is now [two processes](../docs/architecture.md#processes). The options that we did not
+choose were judged on paper only.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who serves the public port? | The replica, which forwards the guard's routes. The guard answers no peer while the replica is down. | The guard: each receipt would take another hop, and floods would use the guard's descriptors. A second port: network files would change. |
+| The link | HTTP/2 over two socket pairs, passed as standard input and output. It has multiplexing and cancellation, and carries forwarded requests. | A socket file: its path has at most 108 bytes, and it needs a writable disk. Our own framing. |
+| Where do checkpoints, the exit relay, deposits and membership run? | In the guard, asking the replica small questions | In the replica: it would need a remote broadcaster, and so could spend base coins as it liked. |
+| The base chain | A follower in each process, which doubles its disk use and the base ledger's connections | Lookups over the link: the follower's interface is synchronous. |
+| The replica's configuration | Sent by the guard, with one key. It starts from `/proc/self/exe`. | Reading the files again: an edit or an upgrade would split a running node. |
+| Vaults that are only in the head | A bounded list, refreshed when the vaults change | A lookup on demand: a Reject would wait for the replica. |
+
+### Cost
+
+Debug builds, 4 operators, short windows, 200 ms base blocks, and 25 s at 2,000 transfers a second.
+The versions ran alternately. Figures are means for one operator, and sum both processes.
+
+| Accounts | Processes | Anonymous memory after the load, MiB | Peak resident memory, MiB | CPU under load, s | Median latency, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 200,000 | 1 | 328, 380, 328 | 377, 428, 377 | 10.2, 10.4, 10.6 | 100, 183, 91 | 228, 558, 252 |
+| 200,000 | 2 | 448, 473, 423 | 541, 569, 513 | 10.0, 11.8, 13.9 | 93, 135, 41 | 231, 1,240, 101 |
+| 2,000,000 | 1 | 477 | 526 | 13.3 | 78 | 583 |
+| 2,000,000 | 2 | 737 | 846 | 11.0 | 148 | 1,219 |
+
+The split costs about 100 MiB with 200,000 accounts, and 260 MiB with 2,000,000, which is 11 GiB for
+42 nodes. The machine's 32 cores had a load of 100 to 230 from other work, so these runs cannot show a
+small change of CPU time or latency. A transfer's path gained one route comparison, and no hop.
+
+### A client could close the link
+
+The first version forwarded a request body chunk by chunk. The HTTP/2 library closes a connection that
+carries many tiny frames, so 100 requests with tiny chunks ended the link, which would restart the
+replica. Bodies now cross in frames of at least 4 KiB. For the same reason, the link has no limit on
+cancelled streams, forwards one header, and reads each response whole. `transport/tests/link.rs` tests this.
+
 ## One log for receipts, checkpoints and history
 
 The design has three commitments: a block's operations for receipts, a run of blocks for a
