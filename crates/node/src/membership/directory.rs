@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::join_all;
 use tokio::net::TcpStream;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tovana_api::{Network, NodeEntry};
 use tovana_ledger::MemberRecord;
@@ -23,6 +23,7 @@ use crate::{Context, Service};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FAILED_PROBES: u32 = 3;
 
 /// Shows by its signed response that a URL reaches the peer.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -40,41 +41,56 @@ pub(super) fn build_service(context: &Context) -> Service {
         .with_routes(peer::route(context, async |_, _, Ping| Ok(())))
 }
 
+/// Each peer has its own task, so that one member's announcements cannot delay another's.
 async fn update_directory(context: Context) -> anyhow::Result<()> {
+    let (mut tasks, mut tracked) =
+        (JoinSet::new(), BTreeMap::<Address, (Peer, AbortHandle)>::new());
     loop {
         let announced = list_announced_peers(&context);
-        let track_peers = async {
-            join_all(announced.values().map(|peer| track_peer(&context, peer))).await;
-            std::future::pending().await
-        };
-        let wait_for_change = async {
-            while list_announced_peers(&context) == announced {
-                sleep(MIN_CHECK_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            result = track_peers => return result,
-            () = wait_for_change => {}
+        let outdated =
+            tracked.extract_if(.., |address, (peer, _)| announced.get(address) != Some(peer));
+        outdated.for_each(|(_, (_, task))| task.abort());
+        for (address, peer) in announced {
+            let start_task = || (peer.clone(), tasks.spawn(track_peer(context.clone(), peer)));
+            tracked.entry(address).or_insert_with(start_task);
         }
+        while tasks.try_join_next().is_some() {}
+        sleep(MIN_CHECK_INTERVAL).await;
     }
 }
 
-async fn track_peer(context: &Context, announced: &Peer) -> Infallible {
+async fn track_peer(context: Context, announced: Peer) -> Infallible {
+    let (mut listed_url, mut listed_p2p) = <(Reachability, Reachability)>::default();
     loop {
         let Peer { address, mut url, mut p2p_address } = announced.clone();
         if let Some(listed) = context.network.find_node(&address) {
             let ping = context.peers.call_at(&listed.api_url, &address, &Ping, PROBE_TIMEOUT);
-            if listed.api_url != url && ping.await.is_ok() {
+            if listed.api_url != url && listed_url.record_probe(ping.await.is_ok()) {
                 url = listed.api_url.clone();
             }
             if let Some(listed) = listed.p2p_address.filter(|listed| Some(*listed) != p2p_address)
-                && let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, TcpStream::connect(listed)).await
+                && let result = timeout(PROBE_TIMEOUT, TcpStream::connect(listed)).await
+                && listed_p2p.record_probe(matches!(result, Ok(Ok(_))))
             {
                 p2p_address = Some(listed);
             }
         }
         context.peers.insert(address, &url, p2p_address);
         sleep(PROBE_INTERVAL).await;
+    }
+}
+
+#[derive(Default)]
+struct Reachability {
+    remaining_failure_count: u32,
+}
+
+impl Reachability {
+    /// Returns whether one of the last `MAX_FAILED_PROBES` probes succeeded.
+    fn record_probe(&mut self, is_success: bool) -> bool {
+        let count = &mut self.remaining_failure_count;
+        *count = if is_success { MAX_FAILED_PROBES } else { count.saturating_sub(1) };
+        *count > 0
     }
 }
 
