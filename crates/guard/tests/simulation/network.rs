@@ -107,8 +107,7 @@ impl Network {
     pub fn open_history(&self, disk: &MemoryDisk) -> Result<Arc<History>, HistoryError> {
         let state = self.genesis_state.clone();
         let (archive, load_genesis) = (self.archive.clone(), Box::new(move || Ok(state.clone())));
-        let history =
-            History::open(Arc::new(disk.clone()), archive, load_genesis, &Tree::default())?;
+        let history = History::open(Arc::new(disk.clone()), archive, load_genesis)?;
         Ok(Arc::new(history.with_snapshot_interval(SNAPSHOT_INTERVAL_STEPS)))
     }
 

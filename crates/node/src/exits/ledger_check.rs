@@ -91,6 +91,7 @@ impl Host for BlocklessHost {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::Action;
 
     use super::*;
 
