@@ -76,6 +76,10 @@ impl Watchers {
         }
     }
 
+    fn is_roster_stale(&self, now: Instant) -> bool {
+        self.request_time.is_none_or(|time| now - time > MAX_ROSTER_AGE)
+    }
+
     /// Asks every node, because one honest answer is enough to reveal a watcher.
     async fn refresh_roster(&mut self, client: &Client) {
         let request_time = Instant::now();
@@ -236,7 +240,7 @@ impl Client {
             return Err(UnsafeVault::Expired { expiry, tip }.into());
         }
         let mut watchers = self.watchers.lock().await;
-        if watchers.request_time.is_none_or(|time| time.elapsed() > MAX_ROSTER_AGE) {
+        if watchers.is_roster_stale(Instant::now()) {
             watchers.refresh_roster(self).await;
         }
         match watchers.check_signers(self, certificate, tip).await {
@@ -246,5 +250,18 @@ impl Client {
             }
             result => result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roster_is_stale_after_a_minute() {
+        let (start, (established, listed, leavers, leases)) = (Instant::now(), Default::default());
+        let watchers = Watchers { established, listed, leavers, request_time: Some(start), leases };
+        let is_stale = |seconds| watchers.is_roster_stale(start + Duration::from_secs(seconds));
+        assert_eq!([0, 60, 61].map(is_stale), [false, false, true]);
     }
 }

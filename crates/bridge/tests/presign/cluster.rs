@@ -132,10 +132,18 @@ impl Cluster {
     }
 
     pub fn deliver_request(&self, sender: usize, recipient: usize, request: Request) -> Response {
+        self.deliver_request_from(self.get_address(sender), recipient, request)
+    }
+
+    pub fn deliver_request_from(
+        &self,
+        sender: Address,
+        recipient: usize,
+        request: Request,
+    ) -> Response {
         let node = &self.nodes[recipient];
         let view = View { cluster: self, node };
-        let (response, record) =
-            node.signer.handle_request(&view, self.get_address(sender), request);
+        let (response, record) = node.signer.handle_request(&view, sender, request);
         match record {
             Some(Record::Reservation(reservation)) => {
                 reservation.replace_if_higher(&mut node.disk.lock().highest);

@@ -9,16 +9,24 @@ use tovana_protocol::{Amount, Signature, VaultIndex};
 
 use crate::cluster::{Cluster, build_terms, derive_keys};
 
-const OPERATOR: usize = 1;
-const WATCHER: usize = 4;
-const PROPOSE: usize = 1;
-const SIGN: usize = 2;
-const CERTIFY: usize = 3;
+pub const OPERATOR: usize = 1;
+pub const WATCHER: usize = 4;
+pub const PROPOSE: usize = 1;
+pub const SIGN: usize = 2;
+pub const CERTIFY: usize = 3;
 
 /// Runs node 0's attempt, and returns its requests. That of `last_round` is not delivered.
 pub fn run_until_round(cluster: &Cluster, last_round: usize) -> Vec<Request> {
+    run_batch_until_round(cluster, 1, last_round)
+}
+
+pub fn run_batch_until_round(
+    cluster: &Cluster,
+    vault_count: u64,
+    last_round: usize,
+) -> Vec<Request> {
     let (mut coordinator, now) = (cluster.build_coordinator(0), Duration::ZERO);
-    let deposits = vec![build_terms(0, 1_000)];
+    let deposits = (0..vault_count).map(|serial| build_terms(serial, 1_000)).collect();
     let mut attempt = coordinator.start_attempt(&cluster.roster, deposits, now).unwrap();
     let mut requests = vec![attempt.get_request().clone()];
     for _ in 0..last_round {
@@ -32,13 +40,13 @@ pub fn run_until_round(cluster: &Cluster, last_round: usize) -> Vec<Request> {
     requests
 }
 
-fn edit_proposal(requests: &[Request], edit: impl FnOnce(&mut Proposal)) -> Request {
+pub fn edit_proposal(requests: &[Request], edit: impl FnOnce(&mut Proposal)) -> Request {
     let Request::Propose(mut proposal) = requests[PROPOSE].clone() else { unreachable!() };
     edit(&mut proposal);
     Request::Propose(proposal)
 }
 
-fn expect_refusal(cluster: &Cluster, recipient: usize, request: Request) -> Refusal {
+pub fn expect_refusal(cluster: &Cluster, recipient: usize, request: Request) -> Refusal {
     match cluster.deliver_request(0, recipient, request) {
         Response::Refused(refusal) => refusal,
         response => panic!("node {recipient} answered {response:?}"),

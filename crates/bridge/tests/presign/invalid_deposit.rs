@@ -1,10 +1,11 @@
 //! A node refuses a bad request, and a wallet a bad response.
 
-use tovana_bridge::{DepositError, DepositRequest, DepositResponse};
+use tovana_bridge::{DepositError, DepositRequest, DepositResponse, SignerSet, SignerSetError};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Amount, NetworkId, Parameters};
+use tovana_protocol::graph::VAULT_INDEX_COUNT;
+use tovana_protocol::{Amount, Digest, NetworkId, Parameters, VaultIndex};
 
-use crate::cluster::{Cluster, build_terms, derive_base_key};
+use crate::cluster::{Cluster, build_terms, derive_base_key, derive_keys};
 
 #[test]
 fn terms_outside_the_limits_are_refused() {
@@ -92,4 +93,73 @@ fn a_second_attempt_at_the_same_terms_has_another_txid() {
         [(); 2].map(|()| cluster.certify_deposit(&terms).unwrap().certificates.remove(0).vault);
     assert_eq!(first.key, second.key);
     assert_ne!(first.outpoint, second.outpoint);
+}
+
+/// Replaces every signature with one of the first statement, by the nodes at `signer_indexes`.
+fn sign_response(
+    response: &mut DepositResponse,
+    network_id: &NetworkId,
+    signer_indexes: [usize; 5],
+) {
+    let digest = response.certificates[0].statement.compute_signed_digest(network_id);
+    let keys = signer_indexes.map(|index| derive_keys(index).identity);
+    let mut signatures = keys.map(|key| (key.get_address(), key.sign_digest(&digest)));
+    signatures.sort_unstable();
+    response.certificates.iter_mut().for_each(|it| it.signatures = signatures.to_vec());
+}
+
+#[test]
+fn a_wallet_refuses_valid_signatures_that_do_not_certify_its_vaults() {
+    let cluster = Cluster::new(4, 1);
+    let (network_id, parameters) = (&cluster.config.network_id, &cluster.config.parameters);
+    let terms = build_terms(0, parameters.max_vault_amount.0 + 1);
+    let response = cluster.certify_deposit(&terms).unwrap();
+    let find_error = |signer_indexes, edit: fn(&mut DepositResponse)| {
+        let mut edited = response.clone();
+        edit(&mut edited);
+        sign_response(&mut edited, network_id, signer_indexes);
+        edited.verify(network_id, parameters, &terms).err()
+    };
+    let members = [0, 1, 2, 3, 4];
+    assert_eq!(find_error(members, |_| {}), None);
+    let error = find_error([0, 1, 2, 3, 9], |_| {});
+    assert!(matches!(error, Some(DepositError::InvalidSignature(_))), "{error:?}");
+
+    let edits: [fn(&mut DepositResponse); 3] = [
+        |response| response.certificates[1].proof.siblings[0] = Digest::ZERO,
+        |response| response.certificates[1].statement.base_height.0 += 1,
+        |response| {
+            response.certificates.iter_mut().for_each(|it| it.statement.signer_set = Digest::ZERO);
+        },
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let error = find_error(members, edit);
+        assert!(
+            matches!(error, Some(DepositError::CertificateMismatch(_))),
+            "edit {index}: {error:?}"
+        );
+    }
+}
+
+#[test]
+fn a_signer_set_is_strictly_ascending() {
+    let mut members = Cluster::new(2, 1).roster.operators;
+    members.sort_by_key(|member| member.address);
+    let unordered = Some(SignerSetError::Unordered);
+    for (indexes, expected) in [([0, 1], None), ([1, 0], unordered.clone()), ([0, 0], unordered)] {
+        let signers = indexes.map(|index| members[index].clone());
+        assert_eq!(SignerSet::new(signers.into()).err(), expected);
+    }
+}
+
+#[test]
+fn the_last_vault_of_a_deposit_has_a_claim_tree_leaf() {
+    let Cluster { config, roster, .. } = Cluster::new(1, 1);
+    let signers = SignerSet::new(roster.operators).unwrap();
+    let terms = build_terms(0, config.parameters.max_vault_amount.0 + 1);
+    let find_error =
+        |index| terms.build_deposit(&config.network_id, &config.parameters, &signers, index).err();
+    assert_eq!(find_error(VaultIndex(VAULT_INDEX_COUNT - 2)), None);
+    let last_index = VaultIndex(VAULT_INDEX_COUNT - 1);
+    assert_eq!(find_error(last_index), Some(DepositError::IndexOutOfRange(last_index)));
 }

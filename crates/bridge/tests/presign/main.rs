@@ -5,5 +5,6 @@ mod faulty_coordinator;
 mod faulty_signer;
 mod invalid_deposit;
 mod mutated_message;
+mod signer_checks;
 mod simulation;
 mod spends;

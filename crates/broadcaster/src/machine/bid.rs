@@ -112,4 +112,47 @@ mod tests {
             assert_eq!((round_up(lower), round_up(upper)), (lower, upper));
         }
     }
+
+    fn build_terms(class: Class) -> Terms {
+        Terms { class, deadline: None, min_rate: 0, max_rate: u64::MAX }
+    }
+
+    #[test]
+    fn first_bid_follows_the_class_the_market_and_the_coins() {
+        let compute_rate = |class, median_rates: &[u64], clearing_rate, is_urgent, ceiling| {
+            let (mut bid, market) =
+                (Bid::default(), Market::from_rates(median_rates, clearing_rate));
+            bid.renew(&build_terms(class), &market, BaseHeight(1), is_urgent, ceiling);
+            bid.rate.unwrap()
+        };
+        assert_eq!(compute_rate(Class::Move, &[0], None, true, u64::MAX), MIN_MOVE_RATE);
+        assert_eq!(compute_rate(Class::Move, &[0], None, true, 10 * MIN_MOVE_RATE), 10);
+        assert_eq!(compute_rate(Class::Move, &[1_000], Some(3_000), true, u64::MAX), 6_144);
+        // The block is full, and its fees are unknown.
+        assert_eq!(compute_rate(Class::Move, &[1_000], Some(u64::MAX), true, u64::MAX), 2_048);
+        assert_eq!(compute_rate(Class::Reject, &[100, 1_000], None, true, u64::MAX), 1_024);
+        assert_eq!(compute_rate(Class::Reject, &[100, 1_000], None, false, u64::MAX), 224);
+        assert_eq!(compute_rate(Class::Reject, &[1_000], None, true, 7), 7);
+    }
+
+    #[test]
+    fn missed_block_raises_a_bid_as_its_class_allows() {
+        let compute_rate = |class, median_rate, clearing_rate, is_delivered, missed_block_count| {
+            let (rate, height) = (Some(4_096), Some(BaseHeight(1)));
+            let mut bid = Bid { rate, height, is_delivered, missed_block_count, ..Bid::default() };
+            let market = Market::from_rates(&[median_rate], clearing_rate);
+            bid.renew(&build_terms(class), &market, BaseHeight(2), false, u64::MAX);
+            bid.rate.unwrap()
+        };
+        assert_eq!(compute_rate(Class::Move, 0, None, true, 0), 8_192);
+        assert_eq!(compute_rate(Class::Move, 0, Some(u64::MAX), false, 0), 8_192);
+        assert_eq!(compute_rate(Class::Move, 0, None, false, 0), 4_096);
+        assert_eq!(compute_rate(Class::Move, 5_000, None, false, 0), 10_240);
+        assert_eq!(compute_rate(Class::Reject, 0, Some(4_095), true, 0), 4_096);
+        assert_eq!(compute_rate(Class::Reject, 0, Some(4_096), true, 0), 8_192);
+        assert_eq!(compute_rate(Class::Exit, 0, Some(4_097), true, 0), 5_120);
+        let tied_rates =
+            [0, 1, 2, 3].map(|count| compute_rate(Class::Exit, 0, Some(4_096), true, count));
+        assert_eq!(tied_rates, [4_096, 4_096, 4_096, 5_120]);
+    }
 }

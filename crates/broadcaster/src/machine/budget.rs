@@ -131,3 +131,61 @@ impl Budget {
         [kept, fees, self.pending_value].into_iter().fold(self.spendable, u64::saturating_sub)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Amount;
+    use tovana_chain::BaseKey;
+
+    use super::*;
+    use crate::machine::CoinIndex;
+    use crate::machine::market::Market;
+
+    fn build_machine() -> FeeMachine {
+        FeeMachine::new(
+            BaseKey::from_secret(&[1; 32]),
+            Amount::from_sat(1_000),
+            CoinIndex::default(),
+        )
+    }
+
+    #[test]
+    fn node_that_never_held_the_reserve_keeps_half_of_its_peak() {
+        let fixed_reserves = [600, 999, 1_000, 5_000].map(|peak_total| {
+            let mut machine = build_machine();
+            machine.wallet.peak_total = peak_total;
+            machine.compute_budget().fixed_reserve
+        });
+        assert_eq!(fixed_reserves, [300, 499, 1_000, 1_000]);
+    }
+
+    #[test]
+    fn reserves_follow_the_market_and_the_forecast_of_rejects() {
+        let mut machine = build_machine();
+        assert_eq!(machine.compute_budget().repayment_reserve, 250);
+        (machine.market, machine.forecast_slot_count) = (Market::from_rates(&[10], None), 3);
+        let budget = machine.compute_budget();
+        assert_eq!(Class::ALL.map(|class| budget.pending_reserves[class]), [0, 120, 0, 0]);
+        assert_eq!(budget.repayment_reserve, 5_120);
+    }
+
+    #[test]
+    fn each_class_leaves_the_reserves_of_the_higher_ones() {
+        let budget = Budget {
+            total: 10_000,
+            spendable: 9_000,
+            pending_value: 700,
+            offered_value: 600,
+            offered_fees: ByClass::from_fn(|_| 100),
+            fixed_reserve: 1_000,
+            pending_reserves: ByClass::from_fn(|_| 20),
+            ..build_machine().compute_budget()
+        };
+        assert_eq!(Class::ALL.map(|class| budget.get_share(class)), [9_000, 8_480, 7_960, 7_960]);
+        let allowances = Class::ALL.map(|class| budget.compute_block_allowance(class));
+        assert_eq!(allowances, [4_550, 4_290, 4_030, 125]);
+        assert_eq!(budget.get_fundable_value(), 8_960);
+        assert_eq!(budget.compute_required_reserve(), 1_080);
+        assert_eq!(budget.compute_liquidity(), 9_000 - 1_080 - 250 - 400 - 700);
+    }
+}

@@ -23,6 +23,11 @@ pub(super) struct Market {
 }
 
 impl Market {
+    #[cfg(test)]
+    pub fn from_rates(median_rates: &[u64], clearing_rate: Option<u64>) -> Self {
+        Self { median_rates: median_rates.iter().copied().collect(), clearing_rate }
+    }
+
     pub fn get_median_rate(&self) -> u64 {
         self.median_rates.back().copied().unwrap_or(0)
     }

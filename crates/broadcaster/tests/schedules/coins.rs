@@ -90,3 +90,13 @@ fn wallet_without_an_index_finds_its_coins_before_the_next_block() {
     world.run_blocks(1);
     assert!(world.is_spent(&connector));
 }
+
+#[test]
+fn balance_counts_only_the_change_of_a_funded_transaction() {
+    let mut world = World::new(1, 0);
+    let funded = world.node.machine.fund_outputs(vec![build_open_output(CAPITAL / 4)]).unwrap();
+    assert_eq!(world.node.machine.get_status().balance.to_sat(), CAPITAL / 4 * 3);
+    world.node.submit_broadcasts(vec![Broadcast::new(Class::Routine, funded.transaction)]);
+    world.run_node();
+    assert_eq!(world.node.machine.get_status().balance.to_sat(), CAPITAL / 4 * 3);
+}

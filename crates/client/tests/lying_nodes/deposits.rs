@@ -1,15 +1,19 @@
 //! Deposits on a real base ledger, with operators that all lie: they offer vaults by any signers,
 //! and certify any registration.
 
+use std::time::{Duration, Instant};
+
+use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
-use tovana_client::{ClientError, Conflict, DepositProgress, PendingDeposit, Wallet};
+use tovana_client::api::{VaultState, VaultStatus, route};
+use tovana_client::{ClientError, Conflict, DepositProgress, PendingDeposit, UnsafeVault, Wallet};
 use tovana_keys::ToBitcoin as _;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::*;
 
 use crate::fixture::{Fixture, WATCHER, build_coin};
-use crate::mock::Behaviour::{Honest, MisreportsBridge, Unavailable};
+use crate::mock::Behaviour::{Honest, MisreportsBridge, Refuses, Unavailable};
 use crate::mock::{build_member, derive_keys};
 
 const OPERATORS: [(u8, Role); 3] = [(0, Role::Operator), (1, Role::Operator), (2, Role::Operator)];
@@ -289,4 +293,132 @@ async fn coin_that_its_sender_can_replace_is_selected_last() {
     fixture.client.broadcast_transaction(&incoming.unwrap()).await.unwrap();
     let payment = fixture.wallet.sign_base_payment(vec![build_coin(1, 500)], FEE, &[]).await;
     assert_eq!(payment.unwrap().input[0].previous_output, confirmed);
+}
+
+#[tokio::test]
+async fn certificate_with_a_forged_signature_is_refused() {
+    let fixture = Fixture::start().await;
+    let mut response = fixture.certify_deposit(&[WATCHER]).await.unwrap().response;
+    response.certificates[0].signatures[0].1 = Signature([0; 64]);
+    fixture.chain.lock().set_response(0..5, route::REQUEST_DEPOSIT.path, json!(response));
+    fixture.expect_refusal(&[WATCHER], "no valid signature").await;
+}
+
+#[tokio::test]
+async fn vault_that_the_ledger_does_not_register_is_refused() {
+    let fixture = Fixture::start().await;
+    fixture.chain.lock().behaviours.fill(Refuses);
+    let error = fixture.certify_deposit(&[WATCHER]).await.unwrap_err();
+    assert!(matches!(error, ClientError::Unavailable { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn deposit_is_credited_only_when_an_honest_node_reports_its_vault() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    let vault = deposit.list_vaults().next().unwrap();
+    let foreign_vault = Vault { recipient: Address([1; 32]), ..vault.clone() };
+    fixture.client.prefer_operator(&derive_keys(0).get_address());
+    // The first `node_count` nodes report that `credited` is credited.
+    let report_credit = |node_count, credited: &Vault| {
+        let mut chain = fixture.chain.lock();
+        let status = VaultStatus { vault: credited.clone(), state: VaultState::Credited };
+        chain.set_response(0..node_count, route::GET_VAULT.path, json!(status));
+        let status = VaultStatus { vault: vault.clone(), state: VaultState::Registered };
+        chain.set_response(node_count..5, route::GET_VAULT.path, json!(status));
+    };
+    let mut running = fixture.start_deposit(&deposit);
+    running.wait_for(|event| matches!(event, DepositProgress::Broadcast { .. })).await;
+    report_credit(0, vault);
+    fixture.admin.mine_blocks(fixture.client.get_parameters().confirmations).await.unwrap();
+    for (node_count, credited) in [(0, vault), (1, vault), (5, &foreign_vault)] {
+        report_credit(node_count, credited);
+        // A poll asks each of 5 nodes at most twice, so 21 requests include a whole poll.
+        fixture.chain.lock().replaced_response_count = 0;
+        while fixture.chain.lock().replaced_response_count < 21 {
+            assert!(!running.task.is_finished(), "{node_count} nodes ended the deposit");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    report_credit(5, vault);
+    running.wait_for(|event| matches!(event, DepositProgress::Credited { .. })).await;
+    running.task.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn deposit_fails_only_when_the_conflicting_spend_is_final() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    let conflict = fixture.wallet.sign_base_payment(Vec::new(), FEE, &[]).await.unwrap();
+    fixture.confirm_transaction(&conflict).await;
+    fixture.admin.mine_blocks(fixture.client.get_parameters().confirmations - 2).await.unwrap();
+    let mut running = fixture.start_deposit(&deposit);
+    running.wait_for(|event| matches!(event, DepositProgress::Broadcast { .. })).await;
+    running.task.abort();
+
+    fixture.admin.mine_blocks(1).await.unwrap();
+    let result =
+        fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no progress")).await;
+    assert!(matches!(result, Err(ClientError::DepositConflict(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn certificate_expires_a_challenge_window_early_but_keeps_half_of_its_lifetime() {
+    for (challenge_window, usable_blocks) in [(480, 2_400), (2_000, 1_440)] {
+        let mut fixture = Fixture::start().await;
+        let mut network = fixture.client.get_network().clone();
+        network.genesis.parameters.challenge_window = challenge_window;
+        fixture.chain.lock().genesis = network.genesis.clone();
+        fixture.restart_wallet(network);
+        let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+        fixture.admin.mine_blocks(usable_blocks).await.unwrap();
+        let tip = fixture.client.get_base_tip().await.unwrap();
+        let result =
+            fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no broadcast")).await;
+        assert_eq!(
+            result.unwrap_err().to_string(),
+            UnsafeVault::Expired { expiry: tip, tip }.to_string()
+        );
+    }
+}
+
+#[test]
+fn default_fee_limit_is_four_fees_or_a_hundredth_of_the_amount() {
+    assert_eq!(PendingDeposit::compute_max_fee(Amount(10_000), FEE), Amount(400));
+    assert_eq!(PendingDeposit::compute_max_fee(Amount(50_000), FEE), Amount(500));
+}
+
+#[tokio::test]
+async fn coins_fund_a_deposit_up_to_their_sum() {
+    let fixture = Fixture::start().await;
+    let coins = fixture.wallet.list_coins().await.unwrap();
+    assert!(fixture.wallet.can_fund_deposit(&coins, Amount(1_000_000)));
+    assert!(!fixture.wallet.can_fund_deposit(&coins, Amount(1_000_001)));
+}
+
+#[tokio::test]
+async fn registration_of_an_overdue_deposit_is_posted_after_a_grace_period() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.chain.lock().behaviours.fill(Unavailable);
+    fixture.chain.lock().set_response(0..5, route::RELAY_EXIT.path, "");
+    let (mut running, start) = (fixture.start_deposit(&deposit), Instant::now());
+    running.wait_for(|event| matches!(event, DepositProgress::Broadcast { .. })).await;
+    let Parameters { confirmations, fronting_timeout, .. } = *fixture.client.get_parameters();
+    fixture.admin.mine_blocks(confirmations + fronting_timeout + 1).await.unwrap();
+    while fixture.chain.lock().replaced_response_count == 0 {
+        assert!(start.elapsed() < Duration::from_secs(60), "the wallet asked no node for a relay");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(start.elapsed() >= Duration::from_secs(10));
+}
+
+#[tokio::test]
+async fn recent_list_of_watchers_is_not_requested_again() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.chain.lock().set_response(0..5, route::LIST_WATCHER_ACTIONS.path, "[]");
+    let mut running = fixture.start_deposit(&deposit);
+    running.wait_for(|event| matches!(event, DepositProgress::Broadcast { .. })).await;
+    assert_eq!(fixture.chain.lock().replaced_response_count, 0);
 }

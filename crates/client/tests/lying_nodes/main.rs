@@ -2,7 +2,10 @@
 
 mod deposits;
 mod fixture;
+mod forged_proofs;
 mod mock;
+mod payouts;
+mod refusals;
 mod withdrawals;
 
 use std::io;

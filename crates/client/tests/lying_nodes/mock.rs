@@ -6,8 +6,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::State;
-use axum::routing::{get, post};
+use axum::extract::{MatchedPath, Request, State};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse as _, Response};
+use axum::routing::{any, get, post};
 use parking_lot::Mutex;
 use tovana_bridge::SignerSet;
 use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
@@ -54,7 +56,7 @@ pub enum Behaviour {
 
 /// Each operation is a block of its own.
 pub struct Chain {
-    genesis: Genesis,
+    pub genesis: Genesis,
     /// In committee order.
     operators: Vec<SecretKey>,
     log: merkle::Tree,
@@ -69,6 +71,9 @@ pub struct Chain {
     frozen_proof: Option<AccountProof>,
     last_vault: Option<Vault>,
     pub imported_height: BaseHeight,
+    /// Bodies that replace a node's own responses, by node index and route path.
+    responses: HashMap<(usize, String), String>,
+    pub replaced_response_count: usize,
 }
 
 #[derive(Clone)]
@@ -114,6 +119,8 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         frozen_proof: None,
         last_vault: None,
         imported_height: BaseHeight(0),
+        responses: HashMap::new(),
+        replaced_response_count: 0,
     }));
     let mut nodes = Vec::new();
     for (index, member) in genesis.members.iter().enumerate() {
@@ -152,7 +159,12 @@ pub async fn start_node(chain: &Arc<Mutex<Chain>>, behaviour: Behaviour) -> Stri
 }
 
 async fn serve_node(node: Node) -> String {
+    let report_not_found = any(async || ApiError::new(ErrorCode::NotFound, "no response is set"));
     let router = Router::new()
+        .route(route::GET_RECEIPT.path, report_not_found.clone())
+        .route(route::RELAY_EXIT.path, report_not_found.clone())
+        .route(route::GET_STATE_PROOF.path, report_not_found.clone())
+        .route(route::STREAM_PAYMENTS.path, report_not_found)
         .route(route::SUBMIT_BATCH_PATH, post(submit_batch))
         .route(route::GET_ACCOUNT.path, get(get_account))
         .route(route::GET_ACCOUNT_PROOF.path, get(prove_account))
@@ -164,6 +176,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_VAULT.path, get(get_vault))
         .route(route::GET_TOTALS.path, get(get_totals))
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
+        .route_layer(middleware::from_fn_with_state(node.clone(), replace_response))
         .with_state(node);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -172,6 +185,16 @@ async fn serve_node(node: Node) -> String {
 }
 
 impl Chain {
+    pub fn set_response(
+        &mut self,
+        node_indexes: std::ops::Range<usize>,
+        path: &str,
+        body: impl ToString,
+    ) {
+        self.responses
+            .extend(node_indexes.map(|index| ((index, path.to_owned()), body.to_string())));
+    }
+
     pub fn replace_committee(&mut self, indexes: std::ops::Range<u8>) {
         let operators = derive_committee(indexes);
         let next_committee: Committee = operators.iter().map(SecretKey::get_address).collect();
@@ -264,7 +287,7 @@ impl Chain {
         self.sign_header(header)
     }
 
-    fn sign_header(&self, header: Header) -> CertifiedHeader {
+    pub fn sign_header(&self, header: Header) -> CertifiedHeader {
         let mut certificate =
             FinalityCertificate { epoch: 0, view: 0, parent_view: 0, votes: Vec::new() };
         let message = certificate
@@ -308,6 +331,18 @@ impl Node {
             _ => Ok(behaviour),
         }
     }
+}
+
+async fn replace_response(
+    State(node): State<Node>,
+    path: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let body = node.chain.lock().responses.get(&(node.index, path.as_str().to_owned())).cloned();
+    let Some(body) = body else { return next.run(request).await };
+    node.chain.lock().replaced_response_count += 1;
+    body.into_response()
 }
 
 async fn submit_batch(State(node): State<Node>, body: Bytes) -> Result<Vec<u8>, ApiError> {
@@ -436,6 +471,7 @@ async fn get_withdrawal(
         Behaviour::MisreportsBridge => {
             Ok(Json(WithdrawalStatus { sender, nonce, state: WithdrawalState::Refunded }))
         }
+        Behaviour::Overloaded => Err(ApiError::new(ErrorCode::Overloaded, "full")),
         _ => Err(ApiError::new(ErrorCode::NotFound, nonce)),
     }
 }

@@ -1,14 +1,16 @@
 //! Forced exits on a real base ledger. No mock node relays, so the wallet posts with its own coins.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::Uri;
 use parking_lot::Mutex;
+use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
 use tovana_base::Reorg;
-use tovana_client::api::ErrorCode;
+use tovana_client::api::{Account, ErrorCode, WithdrawalState, WithdrawalStatus, route};
 use tovana_client::{ClientError, Network, PendingWithdrawal, Wallet, WithdrawalProgress};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::Txid;
@@ -16,7 +18,7 @@ use tovana_protocol::*;
 use tovana_transport::serve_router;
 
 use crate::fixture::{Fixture, WATCHER};
-use crate::mock::Behaviour::{Honest, MisreportsBridge, Unavailable};
+use crate::mock::Behaviour::{Honest, MisreportsBridge, Overloaded, Unavailable};
 use crate::mock::derive_keys;
 
 const SECOND_WATCHER: u8 = 50;
@@ -69,6 +71,32 @@ impl Fixture {
                     self.client.get_base_client().get_confirmation_height(txid.to_bitcoin());
                 return (nonce, height.await.unwrap().unwrap());
             }
+        }
+    }
+
+    /// Routes the wallet's reads through a proxy, which passes each spend's body to `edit_spend`.
+    async fn start_base_proxy<Body: Future<Output = String> + Send>(
+        &mut self,
+        edit_spend: impl Fn(String) -> Body + Clone + Send + Sync + 'static,
+    ) {
+        let network = self.client.get_network().clone();
+        let (http, target) =
+            (reqwest::Client::builder().no_proxy().build().unwrap(), network.base_url.clone());
+        let forward_request = move |uri: Uri| async move {
+            let response = http.get(format!("{target}{}", uri.path())).send().await.unwrap();
+            let (status, body) = (response.status(), response.text().await.unwrap());
+            (status, if uri.path().contains("outspend") { edit_spend(body).await } else { body })
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let base_url = format!("http://{}", listener.local_addr().unwrap());
+        let router = Router::new().fallback(forward_request);
+        tokio::spawn(serve_router(listener, router, Default::default()));
+        self.restart_wallet(Network { base_url, ..network });
+    }
+
+    async fn wait_for_replaced_responses(&self, count: usize) {
+        while self.chain.lock().replaced_response_count < count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }
 
@@ -152,31 +180,20 @@ async fn reorg_between_two_reads_does_not_make_a_payout_final() {
     let payout = payer.sign_base_payment(Vec::new(), Amount(100), &[]).await.unwrap();
 
     // The proxy delays the reply that shows the Payout confirmed until a longer chain lacks it.
-    let network = fixture.client.get_network().clone();
     let reorg = Reorg { depth: 1, dropped: vec![payout.compute_txid()], ..Reorg::default() };
     let (reorg, admin) = (Arc::new(Mutex::new(Some(reorg))), fixture.admin.clone());
-    let (http, target) =
-        (reqwest::Client::builder().no_proxy().build().unwrap(), network.base_url.clone());
-    let forward_request = move |uri: Uri| async move {
-        let response = http.get(format!("{target}{}", uri.path())).send().await.unwrap();
-        let (status, body) = (response.status(), response.text().await.unwrap());
-        let reorg = reorg
-            .lock()
-            .take_if(|_| uri.path().contains("outspend") && body.contains(r#""confirmed":true"#));
-        if let Some(reorg) = reorg {
-            admin.reorganize(&reorg).await.unwrap();
-            admin.mine_blocks(6).await.unwrap();
+    let delay_spend = move |body: String| {
+        let reorg = reorg.lock().take_if(|_| body.contains(r#""confirmed":true"#));
+        let admin = admin.clone();
+        async move {
+            if let Some(reorg) = reorg {
+                admin.reorganize(&reorg).await.unwrap();
+                admin.mine_blocks(6).await.unwrap();
+            }
+            body
         }
-        (status, body)
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let base_url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(serve_router(
-        listener,
-        Router::new().fallback(forward_request),
-        Default::default(),
-    ));
-    fixture.restart_wallet(Network { base_url, ..network });
+    fixture.start_base_proxy(delay_spend).await;
 
     let mut exits = fixture.start_exits(1).await;
     payer.get_client().broadcast_transaction(&payout).await.unwrap();
@@ -204,4 +221,64 @@ async fn quoted_fees_of_a_payout_cover_its_base_fee() {
             "{withdrawal_count} withdrawals pay {total}"
         );
     }
+}
+
+#[tokio::test]
+async fn failed_post_of_the_whole_balance_is_repeated() {
+    let fixture = Fixture::start().await;
+    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(200), 0));
+    let mut exits = fixture.start_exits(1).await;
+    let (_, first_height) = fixture.mine_until_posted(&mut exits).await;
+    fixture.import_blocks().await;
+    assert!(fixture.mine_until_posted(&mut exits).await.1 > first_height);
+}
+
+#[tokio::test]
+async fn failed_lookup_of_a_used_nonce_does_not_end_an_exit() {
+    let fixture = Fixture::start().await;
+    fixture.chain.lock().behaviours[usize::from(WATCHER)] = Overloaded;
+    let mut exits = fixture.start_exits(1).await;
+    fixture.mine_until_posted(&mut exits).await;
+    assert!(!exits.task.is_finished());
+}
+
+#[tokio::test]
+async fn failed_read_of_the_payout_does_not_let_a_lying_watcher_decide() {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
+    let (sender, state) = (fixture.wallet.get_address(), WithdrawalState::Paid);
+    let status = json!(WithdrawalStatus { sender, nonce: 0, state });
+    fixture.chain.lock().set_response(4..5, route::GET_WITHDRAWAL.path, status);
+    // Once the honest watcher has answered, each read of the connector's spend fails.
+    let (chain, (failure_sender, mut failures)) = (fixture.chain.clone(), unbounded_channel());
+    let truncate_spend = move |mut body: String| {
+        if chain.lock().replaced_response_count > 0 && failure_sender.send(()).is_ok() {
+            body.clear();
+        }
+        std::future::ready(body)
+    };
+    fixture.start_base_proxy(truncate_spend).await;
+    let mut exits = fixture.start_exits(1).await;
+    // The second read belongs to the next poll.
+    for _ in 0..2 {
+        tokio::select! {
+            _ = failures.recv() => {}
+            results = &mut exits.task => panic!("the exit ended with {results:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn post_has_failed_only_once_a_later_block_is_imported() {
+    let fixture = Fixture::start().await;
+    let address = fixture.wallet.get_address();
+    let account = Account { address, balance: Amount(1), nonce: 0, height: SideHeight(0) };
+    fixture.chain.lock().set_response(4..5, route::GET_ACCOUNT.path, json!(account));
+    let mut exits = fixture.start_exits(1).await;
+    let (_, height) = fixture.mine_until_posted(&mut exits).await;
+    fixture.chain.lock().imported_height = height;
+    // Each check reads the account once, so three reads include a whole check.
+    fixture.chain.lock().replaced_response_count = 0;
+    fixture.mine_until(fixture.wait_for_replaced_responses(3)).await;
+    assert!(!exits.task.is_finished());
 }

@@ -182,3 +182,36 @@ fn each_of_40_operators_has_its_own_turn_and_the_last_is_in_time() {
     let deadline = view.claims[0].height.0 + PARAMETERS.claim_timeout;
     assert!(heights[40] + PARAMETERS.reject_window / 2 < deadline, "{heights:?}");
 }
+
+#[test]
+fn a_claim_without_a_vault_is_kept_while_a_vault_could_still_settle() {
+    let max_age_blocks = PARAMETERS.certificate_lifetime + 2 * PARAMETERS.inclusion_timeout;
+    let mut view = TestView::new(&[1]);
+    let vault_indexes = std::mem::take(&mut view.vault_indexes);
+    let expiry = view.claims[0].height.add_blocks(max_age_blocks);
+    view.simulation.mine_until_next_height(expiry.0 + PARAMETERS.confirmations);
+    let guards = [1, 0].map(|lag_blocks| {
+        view.lag_blocks = Some(lag_blocks);
+        view.start_guard().0
+    });
+    view.vault_indexes = vault_indexes;
+    view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
+    let open_counts = guards.map(|mut guard| {
+        guard.process_event(&view, Event::ViewChanged).unwrap();
+        guard.count_open_claims()
+    });
+    assert_eq!(open_counts, [1, 0]);
+}
+
+#[test]
+fn claims_under_one_tree_node_share_a_turn() {
+    let mut view = TestView::new(&[0, 1, 1_023, 1_024, 1 << 23]);
+    view.turn = Some(RejectTurn { index: 0, count: 3 });
+    let (mut guard, mut turns) = (view.start_guard().0, Vec::new());
+    view.win_game();
+    for _ in 0..3 {
+        view.simulation.ledger.mine_blocks(PARAMETERS.select_timeout);
+        turns.push(list_rejected_indexes(&guard.process_event(&view, Event::ViewChanged).unwrap()));
+    }
+    assert_eq!(turns, [vec![0, 1, 1_023], vec![1_024], vec![1 << 23]]);
+}

@@ -43,7 +43,11 @@ mod tests {
     #[test]
     fn successors_wrap_around() {
         let operators = [1, 2, 3].map(|index| Address([index; 32]));
-        let successors: Vec<_> = list_successors(&operators, operators[1]).collect();
-        assert_eq!(successors, [operators[2], operators[0]]);
+        for (index, expected) in [(0, [1, 2]), (1, [2, 0]), (2, [0, 1])] {
+            let successors: Vec<_> = list_successors(&operators, operators[index]).collect();
+            assert_eq!(successors, expected.map(|index| operators[index]));
+        }
+        let [first, watcher, last] = operators;
+        assert!(list_successors(&[first, last], watcher).eq([last, first]));
     }
 }

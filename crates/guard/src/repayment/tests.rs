@@ -164,7 +164,8 @@ fn vault_rolls_over_once_no_seated_watcher_has_signed_it() {
     let mut vaults = FreeVaults::new(RIVAL.get_address());
     let mut list_rollovers = |network: &TestNetwork| -> Vec<_> {
         vaults.update(&network.state);
-        let criteria = build_criteria(&network.config.parameters, 0);
+        // At this base fee, only `rollover_fee` makes the vault worth its slots.
+        let criteria = build_criteria(&network.config.parameters, 2_000);
         vaults
             .list_rollovers(&network.state, &criteria, Amount(u64::MAX))
             .map(FreeVault::get_index)
@@ -262,4 +263,84 @@ fn credit_is_incoming_only_while_a_vault_can_repay_it() {
     network.deposit(RIVAL, vault.amount);
     network.execute_action(RIVAL, Action::Redeem { vault_indexes: vec![vault.index] }).unwrap();
     assert_eq!(compute_total(&network), Amount::ZERO);
+}
+
+#[test]
+fn vault_must_hold_twelve_base_fees() {
+    let (mut network, mut vaults) = (TestNetwork::start(), FreeVaults::new(WATCHER.get_address()));
+    let signers = network.list_seated_actors();
+    let indexes = deposit_vaults(&mut network, RIVAL, [23_999, 24_000], &signers);
+    assert_eq!(select_indexes(&mut vaults, &network.state, 50_000, 2_000), [indexes[1]]);
+}
+
+#[test]
+fn only_a_signer_that_is_not_slashed_selects_a_vault() {
+    let (mut network, slashed) = (TestNetwork::start(), Actor::Operator(1));
+    let mut signers = network.list_seated_actors();
+    signers.retain(|signer| *signer != RIVAL);
+    deposit_vaults(&mut network, RIVAL, [VAULT_AMOUNT], &signers);
+    network.mine_block(vec![network.build_claim(slashed, VaultIndex(999))]);
+    let selected_counts = [WATCHER, RIVAL, slashed].map(|claimant| {
+        let mut vaults = FreeVaults::new(claimant.get_address());
+        select_indexes(&mut vaults, &network.state, VAULT_AMOUNT, 0).len()
+    });
+    assert_eq!(selected_counts, [1, 0, 0]);
+}
+
+#[test]
+fn selection_fills_one_redeem_whose_vaults_are_then_read_once() {
+    let (mut network, mut vaults) = (TestNetwork::start(), FreeVaults::new(RIVAL.get_address()));
+    let indexes = deposit_equal_vaults(&mut network, RIVAL, 65);
+    let vault_indexes = select_indexes(&mut vaults, &network.state, 65 * VAULT_AMOUNT, 0);
+    assert_eq!(vault_indexes, indexes[..64]);
+    network.execute_action(RIVAL, Action::Redeem { vault_indexes }).unwrap();
+    vaults.update(&network.state);
+    let store = CountingStore(&network.state, Cell::new(0));
+    vaults.update(&store);
+    assert!(store.1.get() <= 40, "the update took {} reads", store.1.get());
+}
+
+#[test]
+fn alternatives_are_the_groups_vaults_and_then_those_of_later_groups() {
+    let cases: [(_, &[&[usize]]); 2] = [(3, &[&[1], &[2]]), (128, &[&[2, 3], &[2], &[3], &[4]])];
+    for (vault_count, expected) in cases {
+        let mut network = TestNetwork::start();
+        let indexes = deposit_equal_vaults(&mut network, WATCHER, vault_count);
+        let list_offsets = |redeem: &Redeem| {
+            Vec::from_iter(redeem.vault_indexes.iter().map(|it| indexes.binary_search(it).unwrap()))
+        };
+        let redeems =
+            plan_redeems(&mut Redeemer::new(WATCHER.get_address(), 0), &network, Mode::Normal);
+        let alternatives = redeems.iter().filter(|redeem| redeem.nonce == 1).map(list_offsets);
+        assert_eq!(Vec::from_iter(alternatives), expected);
+    }
+}
+
+#[test]
+fn nonce_count_shrinks_after_a_stalled_post_and_recovers_after_a_complete_one() {
+    let (mut network, mut redeemer) =
+        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+    for (new_vault_count, expected_nonce_count, is_complete) in
+        [(64, 64, false), (63, 16, true), (64, 64, true)]
+    {
+        deposit_equal_vaults(&mut network, WATCHER, new_vault_count);
+        let mut redeems = plan_redeems(&mut redeemer, &network, Mode::Normal);
+        let last_nonce = redeems.last().unwrap().nonce;
+        assert_eq!(last_nonce - redeems[0].nonce + 1, expected_nonce_count);
+        redeems.retain(|redeem| is_complete || redeem.nonce < last_nonce);
+        post_redeems(&mut redeemer, &mut network, redeems);
+    }
+}
+
+#[test]
+fn grace_period_restarts_when_the_account_uses_a_nonce() {
+    let (mut network, mut redeemer) =
+        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 1));
+    let indexes = deposit_equal_vaults(&mut network, WATCHER, 2);
+    assert!(plan_redeems(&mut redeemer, &network, Mode::Normal).is_empty());
+    network.execute_action(WATCHER, Action::Redeem { vault_indexes: vec![indexes[0]] }).unwrap();
+    for expected_count in [0, 1] {
+        network.mine_blocks(1);
+        assert_eq!(plan_redeems(&mut redeemer, &network, Mode::Normal).len(), expected_count);
+    }
 }

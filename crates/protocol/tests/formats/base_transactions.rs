@@ -127,3 +127,10 @@ fn only_an_exact_claim_is_authentic() {
         assert_eq!(changed.as_ref().and_then(ClaimTree::authenticate_claim), None, "{byte_index}");
     }
 }
+
+#[test]
+fn transaction_spends_only_the_outputs_that_its_inputs_name() {
+    let transaction = Transaction::new(vec![TxIn::new(OUTPOINT, SEQUENCE_FINAL)], Vec::new());
+    assert!(transaction.spends_output(OUTPOINT));
+    assert!(!transaction.spends_output(OutPoint { vout: 0, ..OUTPOINT }));
+}

@@ -209,3 +209,121 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
     let (_, payouts) = run_round(&mut payer, build_liquidity(6 * VAULT, 0, 0), TIP);
     assert_eq!((list_amounts(&payouts), payer.sum_losses(TIP)), (vec![VAULT], Amount(4 * VAULT)));
 }
+
+fn open_single_payout(payer: &mut Payer, tip: BaseHeight) -> PayoutId {
+    let (_, payouts) = run_round(payer, build_liquidity(99, 0, 0), tip);
+    assert_eq!(payouts.len(), 1);
+    payouts[0].id
+}
+
+#[test]
+fn withdrawal_is_queued_only_with_its_own_terms_and_until_it_is_in_a_payout() {
+    let mut payer = build_payer(Source::Settled, &[1]);
+    let [queued, other] = [1, 2].map(|amount| build_pending(0, amount).withdrawal);
+    assert!(payer.has_queued_withdrawals() && payer.is_queued(&queued) && !payer.is_queued(&other));
+    open_single_payout(&mut payer, TIP);
+    assert!(!payer.has_queued_withdrawals() && !payer.is_queued(&queued));
+}
+
+#[test]
+fn withdrawal_is_queued_up_to_its_last_payable_height() {
+    for (tip, is_expected) in [(5_000 - 480, true), (5_000 - 479, false)] {
+        let mut payer = build_payer(Source::Settled, &[]);
+        payer.add_withdrawal(build_pending(0, 1), Source::Settled, 0, BaseHeight(tip));
+        assert_eq!(payer.has_queued_withdrawals(), is_expected, "tip {tip}");
+    }
+}
+
+#[test]
+fn repeated_offer_takes_the_new_identifier_and_expiry() {
+    let mut payer = build_payer(Source::Offered, &[1]);
+    let mut repeated = build_pending(0, 1);
+    repeated.id.nonce = 7;
+    payer.add_withdrawal(repeated.clone(), Source::Offered, 0, TIP.next());
+    let selection = payer.select_withdrawals(build_liquidity(0, 0, 0), TIP.add_blocks(11));
+    assert_eq!(selection.declined, [repeated.id]);
+    assert_eq!(selection.unaffordable_count, 1);
+}
+
+#[test]
+fn removed_offer_makes_room_for_one_more() {
+    let mut payer = build_payer(Source::Offered, &[1; MAX_OFFER_COUNT]);
+    payer.remove_connector(&build_pending(0, 1).withdrawal.connector.outpoint);
+    for (index, is_expected) in [(0, true), (u32::MAX, false)] {
+        payer.add_withdrawal(build_pending(index, 1), Source::Offered, 0, TIP);
+        assert_eq!(payer.is_queued(&build_pending(index, 1).withdrawal), is_expected);
+    }
+}
+
+#[test]
+fn only_an_unconfirmed_payout_is_cancelled_after_half_a_challenge_window() {
+    let mut payer = build_payer(Source::Settled, &[1]);
+    let id = open_single_payout(&mut payer, TIP);
+    assert!(payer.record_progress(id, PayoutProgress::Unconfirmed, TIP.add_blocks(239)));
+    assert!(payer.record_progress(id, PayoutProgress::Confirmed, TIP.add_blocks(240)));
+    assert!(!payer.record_progress(id, PayoutProgress::Unconfirmed, TIP.add_blocks(240)));
+    assert!(payer.has_queued_withdrawals());
+}
+
+#[test]
+fn withdrawal_that_failed_alone_is_retried_in_the_next_block() {
+    let mut payer = build_payer(Source::Settled, &[1]);
+    for tip in (0..5).map(|block_count| TIP.add_blocks(block_count)) {
+        let id = open_single_payout(&mut payer, tip);
+        payer.record_progress(id, PayoutProgress::Failed, tip);
+        assert!(run_round(&mut payer, build_liquidity(99, 0, 0), tip).1.is_empty());
+    }
+}
+
+#[test]
+fn withdrawal_that_repayments_cover_exactly_is_not_passed_over() {
+    let mut payer = build_payer(Source::Settled, &[9, 1]);
+    let (selection, payouts) = run_round(&mut payer, build_liquidity(5, 4, 0), TIP);
+    assert_eq!((payouts.len(), selection.min_unpayable_amount), (0, None));
+}
+
+#[test]
+fn new_conflict_after_a_failed_payout_gets_its_own_block() {
+    let mut payer = build_payer(Source::Settled, &[1]);
+    let connector = build_pending(0, 1).withdrawal.connector.outpoint;
+    for byte in [1, 2] {
+        let spends = [(connector, Some(Spend::Unconfirmed(Txid([byte; 32]))))];
+        assert!(payer.build_payouts(spends, Amount::ZERO, TIP).is_empty());
+        let id = payer.build_payouts(spends, Amount::ZERO, TIP.next())[0].id;
+        payer.record_progress(id, PayoutProgress::Failed, TIP.next());
+    }
+}
+
+#[test]
+fn round_is_limited_in_length() {
+    let mut payer = build_payer(Source::Settled, &[1; MAX_ROUND_LENGTH + 1]);
+    let selection = payer.select_withdrawals(build_liquidity(u64::MAX, 0, 0), TIP);
+    assert_eq!(selection.connectors.len(), MAX_ROUND_LENGTH);
+}
+
+#[test]
+fn offers_with_the_highest_fees_share_the_first_payout() {
+    let mut payer = build_payer(Source::Offered, &[1; MAX_PAYOUT_LENGTH]);
+    let mut last = build_pending(u32::MAX, 1);
+    last.withdrawal.fee = Amount(100 * FEE);
+    payer.add_withdrawal(last, Source::Offered, 0, TIP);
+    let (_, payouts) = run_round(&mut payer, build_liquidity(999, 0, 200 * FEE), TIP);
+    let fees = payouts.iter().map(|payout| sum_amounts(payout.withdrawals.iter().map(|it| it.fee)));
+    assert_eq!(Vec::from_iter(fees), [Amount(227 * FEE)]);
+}
+
+#[test]
+fn only_an_uncredited_offer_is_a_loss_and_it_counts_for_four_inclusion_timeouts() {
+    let (settled, loss) = (TestNetwork::start(), (TIP.add_blocks(4 * 2_640), Amount(1)));
+    for (source, expected) in [(Source::Settled, vec![]), (Source::Offered, vec![loss])] {
+        let mut payer = build_payer(source, &[1]);
+        let id = open_single_payout(&mut payer, TIP);
+        payer.record_progress(id, PayoutProgress::Final(settled.get_height(), Txid([0; 32])), TIP);
+        for tip in [TIP, TIP.next()] {
+            payer.record_settled_ledger(&settled.state, tip);
+            assert_eq!(Vec::from_iter(payer.list_unsettled_payouts(tip)), expected);
+        }
+    }
+    let amounts = vec![(TIP.add_blocks(6), Amount(1)), (TIP.add_blocks(7), Amount(2))];
+    assert_eq!(Payer::new(Parameters::default(), amounts).sum_losses(TIP), Amount(2));
+}

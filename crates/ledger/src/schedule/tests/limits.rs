@@ -107,7 +107,7 @@ fn unsettled_data_may_reach_each_limit() {
 fn at_most_4096_checkpoints_are_pending() {
     let mut fixture = Fixture::new();
     let mut schedule = Schedule::load(&fixture.store);
-    schedule.checkpoints.end = 4_095;
+    (schedule.checkpoints.start, schedule.checkpoints.end) = (10, 10 + 4_095);
     schedule.save(&mut fixture.store);
     fixture.post_checkpoint(1).unwrap();
     fixture.advance_to(11);
@@ -145,4 +145,44 @@ fn resumption_waits_for_the_backlog_of_forced_imports() {
     fixture.post_checkpoint(0).unwrap();
     assert_eq!(fixture.advance_to(until.0 + 100).mode, Mode::Resuming { until });
     assert_eq!(fixture.advance_to(until.0 + 200).mode, Mode::Normal);
+}
+
+#[test]
+fn later_checkpoint_is_priced_and_posted_by_its_own_segments() {
+    let mut fixture = Fixture::new();
+    fixture.post_checkpoint(3).unwrap();
+    // Each segment has 13 bytes, and takes 1/1,024 of a post.
+    let weight = 3 * (13 + 380);
+    fixture.advance_to(11);
+    fixture.post_checkpoint(3).unwrap();
+    fixture.demand(WATCHER_SEED, 1).unwrap();
+    fixture.observe(Tag::PostedSegments(fixture.quorum.build_posts(1, 3..6).remove(0))).unwrap();
+    let checkpoint = get_checkpoint(&fixture.store, 1).unwrap();
+    assert_eq!(
+        (checkpoint.get_data_weight(), checkpoint.availability),
+        (weight, Availability::Posted)
+    );
+    let posted_indexes = (0..8).filter(|index| is_segment_posted(&fixture.store, 1, *index));
+    assert_eq!(Vec::from_iter(posted_indexes), [3, 4, 5]);
+}
+
+#[test]
+fn checkpoint_that_fills_one_height_does_not_carry_over() {
+    let mut fixture = Fixture::new();
+    fixture.post_checkpoint(MAX_SEGMENTS_PER_HEIGHT as u32).unwrap();
+    fixture.advance_to(10 + WINDOW);
+    assert_eq!(list_pending_checkpoints(&fixture.store).count(), 0);
+}
+
+#[test]
+fn posted_operation_keeps_its_deadline_when_an_earlier_one_is_covered() {
+    let mut fixture = Fixture::new();
+    for height in [10, 11] {
+        fixture.advance_to(height);
+        fixture.observe(Tag::Operations(Vec::new())).unwrap();
+    }
+    fixture.quorum.append_segment(Segment::Import(BaseHeight(10)));
+    fixture.post_checkpoint(0).unwrap();
+    let since = BaseHeight(11 + TIMEOUT);
+    assert_eq!(fixture.advance_to(since.0).mode, Mode::Forced { since });
 }
