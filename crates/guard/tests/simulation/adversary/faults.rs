@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use tovana_base::{MAX_REORG_DEPTH, Reorg};
 use tovana_protocol::BaseHeight;
 use tovana_storage::disk::{create_directory, replace_file};
-use tovana_storage::{Disk, FailureRates, MemoryDisk, StoreError};
+use tovana_storage::{Disk, FailureRates, MemoryDisk};
 
 use super::{Context, has_pending_move};
 use crate::network::Network;
@@ -94,14 +94,13 @@ impl Faults {
         }
         if self.is_mirror_lossy && context.choose_case(self.unmount_probability, "unmounted mirror")
         {
+            // A node that has never seen its mirror initializes the mount point in its place.
+            if !disks.mirror.list_files().contains(&"owner/record-".into()) {
+                request_initialization(&disks.mirror);
+            }
             disks.mirror.unmount();
         } else if context.random.random_bool(0.2) {
             disks.mirror.mount();
-            let status =
-                watcher.process.as_ref().map(|process| process.stores.store.check_mirror());
-            if matches!(status, Some(Err(StoreError::EmptyMirror { .. }))) {
-                apply_empty_mirror_remedy(&disks.mirror);
-            }
         }
         self.set_failure_rates(disks, self.record_failure_rate);
         watcher.broadcaster.is_upload_failing =
@@ -152,7 +151,9 @@ impl Faults {
         }
         if context.choose_case(0.3, "restored backup") {
             restore_backup(self.get_lossy_disk(disks), &self.backup);
-            if !self.is_mirror_lossy {
+            if self.is_mirror_lossy {
+                request_initialization(&disks.mirror);
+            } else {
                 disks.settlement.erase();
                 watcher.broadcaster.erase_disk();
             }
@@ -224,7 +225,8 @@ fn restore_backup(disk: &MemoryDisk, backup: &Backup) {
     }
 }
 
-/// Does what the node's alert asks of its operator. Until then, the node signs no vault.
-fn apply_empty_mirror_remedy(mirror: &MemoryDisk) {
-    replace_file(mirror, Path::new("INITIALIZE"), |_| Ok(())).ok();
+/// Does what the node's alert asks of an operator who has emptied its mirror.
+fn request_initialization(mirror: &MemoryDisk) {
+    mirror.set_failure_rates(FailureRates::default());
+    replace_file(mirror, Path::new("INITIALIZE"), |_| Ok(())).unwrap();
 }
