@@ -83,6 +83,10 @@ impl Checker {
             "fees are unbounded: the watcher paid {own_fees}, and whole blocks cost {block_fees}"
         );
 
+        let flood_connectors = adversary.get_targets().flood_connectors.iter();
+        let reject_count = flood_connectors.filter(|it| network.is_spent(**it)).count();
+        assert!(reject_count == 0, "fees are unbounded: {reject_count} Rejects protect no vault");
+
         let is_reject = |txid: &_| broadcaster.sent.get(txid) == Some(&Class::Reject);
         let slot_count = chain.list_transactions().filter(|(txid, _)| is_reject(txid)).count();
         let claim_count = adversary.get_targets().connectors.len();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use tovana_base::{BLOCK_SLOT_COUNT, MAX_REORG_DEPTH};
-use tovana_bridge::{Reject, compute_claim_txid, sign_branch, sign_claim, sign_repay};
+use tovana_bridge::{Reject, sign_branch, sign_claim, sign_repay};
 use tovana_dispute::graph::Graph;
 use tovana_dispute::guarding::Event;
 use tovana_dispute::setup::{Acceptance, Offer};
@@ -128,26 +128,27 @@ impl FalseClaimant {
             let signers = &graph.proposal.signers;
             let signer = signers.iter().find(|it| it.get_claim_tree() == tree).unwrap();
             for vault in vaults {
-                self.submit_claim(network, vault.index);
-                let txid = compute_claim_txid(&tree, vault.index).unwrap();
-                context.targets.connectors.push(OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT });
+                context.targets.connectors.push(self.submit_claim(network, vault.index));
                 let signature = graph.get_repay_signature(&signer.address, vault.index).unwrap();
                 let repay = sign_repay(vault, signer, claim_timeout, &signature, &self.keys.claim);
                 context.outbox.insert(repay.unwrap(), self.keys.payout, height);
             }
         }
         let indexes: Vec<_> = self.flood_indexes.by_ref().take(BLOCK_SLOT_COUNT).collect();
-        indexes.into_iter().for_each(|index| self.submit_claim(network, VaultIndex(index)));
+        let connectors = indexes.into_iter().map(|it| self.submit_claim(network, VaultIndex(it)));
+        context.targets.flood_connectors.extend(connectors);
     }
 
-    fn submit_claim(&self, network: &mut Network, index: VaultIndex) {
+    /// Returns the Claim's connector.
+    fn submit_claim(&self, network: &mut Network, index: VaultIndex) -> OutPoint {
         let (tree, ledger) = (self.member.get_claim_tree(), &mut network.chain.ledger);
         let claim = sign_claim(&tree, index, &self.keys.claim).unwrap();
         if !ledger.is_known(&claim.input[0].previous_output.txid) {
             let branch = sign_branch(&tree, index, &self.keys.claim).unwrap();
             ledger.submit_package(branch.into()).unwrap();
         }
-        ledger.submit_transaction(claim).unwrap();
+        let txid = ledger.submit_transaction(claim).unwrap().to_protocol();
+        OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT }
     }
 
     /// Answers only once the Rejects are overdue and an accomplice's game needs the watcher's

@@ -42,6 +42,8 @@ pub struct Targets {
     pub vaults: Vec<Vault>,
     /// Of the Claims on those vaults.
     pub connectors: Vec<OutPoint>,
+    /// Of the Claims on indexes with no vault. The operators never spend them.
+    pub flood_connectors: Vec<OutPoint>,
 }
 
 /// What the adversary's parts share.
