@@ -37,7 +37,7 @@ pub struct Channel {
 pub struct AcceptedChannel {
     pub channel: Channel,
     pub confirmation: Confirmation,
-    /// Over the channel's [`ReceiptTerms`].
+    /// Over the channel's `ReceiptTerms`.
     pub challenger_signature: Signature,
 }
 
