@@ -422,3 +422,16 @@ async fn recent_list_of_watchers_is_not_requested_again() {
     running.wait_for(|event| matches!(event, DepositProgress::Broadcast { .. })).await;
     assert_eq!(fixture.chain.lock().replaced_response_count, 0);
 }
+
+#[tokio::test]
+async fn refusal_does_not_request_a_new_list_of_watchers_twice() {
+    let mut fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.expire_leases().await;
+    fixture.restart_wallet(fixture.client.get_network().clone());
+    fixture.chain.lock().set_response(0..1, route::LIST_WATCHER_ACTIONS.path, "[]");
+    let result =
+        fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no broadcast")).await;
+    assert!(result.unwrap_err().to_string().contains(NO_WATCHER));
+    assert!(fixture.chain.lock().replaced_response_count <= 1);
+}

@@ -89,10 +89,11 @@ async fn client_for_exits_believes_neither_the_operators_nor_their_certificates(
 
 #[tokio::test]
 async fn only_a_strict_timeout_abandons_open_requests() {
-    let (client, chain) = start_network(&[Stalled; 5]).await;
+    let (client, _) = start_network(&[Stalled; 5]).await;
     let client = client.with_strict_timeout(Duration::ZERO);
     let error = client.get_receipt_by_nonce(RECIPIENT, 0).await.unwrap_err();
     assert!(error.to_string().contains("too few nodes answer"), "{error}");
-    chain.lock().behaviours.fill(Honest);
-    client.with_timeout(Duration::ZERO).get_receipt_by_nonce(RECIPIENT, 0).await.unwrap();
+    let client = client.with_timeout(Duration::ZERO);
+    let request = client.get_receipt_by_nonce(RECIPIENT, 0);
+    assert!(tokio::time::timeout(Duration::from_millis(200), request).await.is_err());
 }
