@@ -2,8 +2,10 @@
 
 import copy
 import http.server
+import json
 import threading
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import pytest
@@ -116,19 +118,42 @@ def test_unsafe_recipient_is_refused(public_key: str, reason: str) -> None:
         sign_transfer(bytes(32), Ed25519PrivateKey.generate(), 0, recipient, 1)
 
 
+@contextmanager
+def serve_response(status: int, body: bytes, location: str = "") -> Iterator[str]:
+    """Yields the URL of a server that gives every GET request this response."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(status)
+            self.send_header("Location", location)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
 @pytest.mark.parametrize(
     ("status", "body"), [(502, b"<html>Bad Gateway</html>"), (200, b"\xff"), (500, b"[]")]
 )
 def test_response_from_a_gateway_is_an_api_error(status: int, body: bytes) -> None:
-    class Gateway(http.server.BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            self.send_response(status)
-            self.end_headers()
-            self.wfile.write(body)
-
-    with http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
-        threading.Thread(target=server.handle_request, daemon=True).start()
-        client = Client(f"http://127.0.0.1:{server.server_port}", bytes(32), [RECIPIENT])
-        with pytest.raises(ApiError, match=f"HTTP status {status}") as error:
-            client.get_account(RECIPIENT)
+    with (
+        serve_response(status, body) as url,
+        pytest.raises(ApiError, match=f"HTTP status {status}") as error,
+    ):
+        Client(url, bytes(32), [RECIPIENT]).get_account(RECIPIENT)
     assert error.value.code == "unavailable"
+
+
+def test_redirect_to_another_server_is_not_followed() -> None:
+    account = {"address": RECIPIENT, "balance": 1, "nonce": 0, "height": 0}
+    with (
+        serve_response(200, json.dumps(account).encode()) as other_url,
+        serve_response(302, b"", other_url) as url,
+        pytest.raises(ApiError, match="HTTP status 302"),
+    ):
+        Client(url, bytes(32), [RECIPIENT]).get_account(RECIPIENT)

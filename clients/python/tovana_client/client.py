@@ -11,8 +11,16 @@ from .formats import Json, VerificationError
 TIMEOUT_SECONDS = 30
 MAX_RESPONSE_BYTES = 16 * 1024 * 1024
 
+
+class _RedirectRefuser(urllib.request.HTTPRedirectHandler):
+    """A node must not be able to send the client's requests to another host."""
+
+    def redirect_request(self, *_arguments: Any, **_keywords: Any) -> None:
+        return None
+
+
 # No Tovana client reads the proxy variables.
-_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}), _RedirectRefuser)
 
 
 class ApiError(Exception):

@@ -44,6 +44,9 @@ impl Client {
         &self,
         address: Address,
     ) -> Result<Account, ClientError> {
+        if !self.trusts_quorum {
+            return Ok(self.read_watcher_account(address).await?.account);
+        }
         let ask = |node: NodeClient| async move {
             node.call(&route::GET_ACCOUNT, &[&address], &()).await
         };

@@ -124,7 +124,7 @@ impl Client {
         Self { timeout, interrupts_requests: true, ..self }
     }
 
-    /// Returns a client that asks only watchers, and believes any one of them. It is for exits,
+    /// Returns a client that asks only watchers, of which one is honest. It is for exits,
     /// when every operator may lie.
     pub fn restrict_to_watchers(&self) -> Result<Self, ClientError> {
         let is_watcher = |node: &&NodeClient| node.get_entry().role != Role::Operator;
@@ -132,8 +132,8 @@ impl Client {
         if watchers.is_empty() {
             return Err(ClientError::NoNodes("watcher"));
         }
-        let directory = Arc::new(Directory::new(watchers));
-        Ok(Self { directory, honest_threshold: 1, trusts_quorum: false, ..self.clone() })
+        let (honest_threshold, directory) = (watchers.len(), Arc::new(Directory::new(watchers)));
+        Ok(Self { directory, honest_threshold, trusts_quorum: false, ..self.clone() })
     }
 
     pub fn get_network(&self) -> &Network {

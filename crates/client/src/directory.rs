@@ -103,7 +103,9 @@ impl Directory {
         };
         let best_rank = (0..self.nodes.len()).filter_map(get_rank).min()?;
         let mut index = match nearby.len() {
-            0 => rotation.affinity % self.operator_count.max(1),
+            // A watcher that was always asked first could accept and drop every request of an exit.
+            0 if self.operator_count == 0 => rotation.affinity % self.nodes.len(),
+            0 => rotation.affinity % self.operator_count,
             count => nearby[rotation.affinity % count],
         };
         if get_rank(index) != Some(best_rank) {

@@ -16,6 +16,7 @@ mod submission;
 mod task_counter;
 mod verifier;
 mod wallet;
+mod watcher_accounts;
 mod watchers;
 
 pub use account::AccountRead;
@@ -32,4 +33,5 @@ pub use wallet::{
     Conflict, DepositProgress, FinalConnector, PayrollEntry, PendingDeposit, PendingWithdrawal,
     SpareConnector, Wallet, WithdrawalProgress,
 };
+pub use watcher_accounts::WatcherAccount;
 pub use watchers::UnsafeVault;

@@ -1,17 +1,18 @@
 //! Unfinished work that a lying node, another device or a later command interferes with.
 
 use axum::Router;
-use axum::routing::get;
+use axum::routing::{get, post};
 use serde_json::json;
 use tovana_base::{Congestion, Reorg};
+use tovana_client::api::batch::BatchEvent;
 use tovana_client::api::server::Json;
-use tovana_client::api::{UnpaidWithdrawal, route};
+use tovana_client::api::{Account, ApiError, ErrorCode, UnpaidWithdrawal, route};
 use tovana_client::{Client, Network, NodeEntry, PendingWithdrawal, Wallet};
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_keys::{BaseKey, ToBitcoin as _};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Amount, DepositPurpose, Role};
+use tovana_protocol::{Amount, DepositPurpose, Role, SideHeight};
 
 use crate::support::Fixture;
 use crate::wallet_bridge::list_side_nodes;
@@ -49,6 +50,79 @@ async fn start_server(router: Router) -> String {
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(tovana_transport::serve_router(listener, router, Default::default()));
     url
+}
+
+/// A node that reports `balance` and `nonce` without a proof, and refuses each operation.
+fn build_lying_node(
+    devnet: &Devnet,
+    (balance, nonce): (u64, u64),
+    unpaid: Vec<UnpaidWithdrawal>,
+) -> Router {
+    let (address, balance) = (open_wallet(devnet).get_address(), Amount(balance));
+    let account = Account { address, balance, nonce, height: SideHeight(0) };
+    let refusal = ApiError::new(ErrorCode::InsufficientBalance, "false refusal");
+    let frame = BatchEvent::Refused(vec![(0, refusal)]).encode_frame();
+    Router::new()
+        .route(route::GET_ACCOUNT.path, get(async move || Json(account)))
+        .route(route::LIST_WITHDRAWALS.path, get(async || Json(unpaid)))
+        .route(route::SUBMIT_BATCH_PATH, post(async |_: axum::body::Bytes| frame))
+        .fallback(async || axum::http::StatusCode::BAD_GATEWAY)
+}
+
+/// Returns the option that selects a network whose nodes all report the account's first state.
+async fn start_stale_network(devnet: &Devnet, user: &User) -> String {
+    let url = start_server(build_lying_node(devnet, (STARTING_BALANCE, 0), Vec::new())).await;
+    let mut network = devnet.network.clone();
+    network.nodes.iter_mut().for_each(|node| node.api_url.clone_from(&url));
+    write_network(user, &network)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_transfer_that_executes_later_is_not_paid_again() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_recipient(1));
+    let (stale_network, recipient) = (start_stale_network(&devnet, &user).await, payee.to_string());
+    for amount in ["5", "7"] {
+        user.expect_error(&["send", &recipient, amount, &stale_network], "false refusal").await;
+    }
+    // Signatures are deterministic, so this is the operation that the refusing nodes hold.
+    open_wallet(&devnet).transfer(payee, Amount(5)).await.unwrap();
+    user.wait_for_balance("nonce", 1).await;
+
+    user.expect_error(&["send", &recipient, "5"], "has executed since").await;
+    let resumed = user.run_wallet(&["resume"]).await;
+    assert_eq!((&resumed["nonce"], &resumed["is_repeat"]), (&json!(0), &json!(true)));
+    assert_eq!(user.run_wallet(&["send", &recipient, "7"]).await["nonce"], 1);
+    assert_eq!(user.run_wallet(&["send", &recipient, "5"]).await["nonce"], 2);
+}
+
+/// A script passes this nonce as `--from-nonce`, and a stale one counts new rows as paid.
+#[tokio::test(flavor = "multi_thread")]
+async fn balance_never_shows_a_nonce_that_the_directory_has_used() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let user = User::restore_funded(&devnet, "user").await;
+    user.run_wallet(&["send", &derive_recipient(1).to_string(), "5"]).await;
+    let stale_network = start_stale_network(&devnet, &user).await;
+    assert_eq!(user.run_wallet(&["balance", &stale_network]).await["nonce"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exit_is_paid_although_a_watcher_inflates_the_balance_and_invents_an_equal_one() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
+    let (mut wallet, key) = (open_wallet(&devnet), BaseKey::from_secret(&[1; 32]).get_output_key());
+    let pending = wallet.prepare_withdrawal(key, Amount(5_000), FEE).await.unwrap();
+    let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal: pending.withdrawal }];
+    let api_url = start_server(build_lying_node(&devnet, (2 * STARTING_BALANCE, 0), unpaid)).await;
+    let (mut network, role) = (devnet.network.clone(), Role::CosigningWatcher);
+    let address = derive_recipient(2);
+    network.nodes.insert(0, NodeEntry { address, role, api_url, p2p_address: None });
+    let network = write_network(&user, &network);
+    user.expect_error(&["exit", "--to", &payee, &network], "pass the AMOUNT").await;
+    assert_eq!(user.run_wallet(&["exit", "5000", "--to", &payee, &network]).await["nonce"], 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -306,8 +306,12 @@ impl Submission {
         }
         let refusals = &mut self.entries[index].refusals;
         if refusals.iter().any(|(index, _)| *index == node_index) {
-            // Every node has been asked, and too few answer. As for reads, a watcher decides.
-            return self.client.directory.is_watcher(node_index);
+            // Every node has been asked, and too few answer. One of all the watchers is honest.
+            let directory = &self.client.directory;
+            let mut watchers =
+                (0..directory.get_nodes().len()).filter(|it| directory.is_watcher(*it));
+            return directory.is_watcher(node_index)
+                && watchers.all(|index| refusals.contains(&(index, error.code)));
         }
         refusals.push((node_index, error.code));
         let equal_count = refusals.iter().filter(|(_, code)| *code == error.code).count();

@@ -68,6 +68,8 @@ pub(super) struct WithdrawalTracker<'a> {
     on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
     turn: PostingTurn<'a>,
     posting: Option<Posting>,
+    /// It doubles with each repost, because a lying watcher can deny every post, and each has a fee.
+    repost_delay_blocks: u32,
     last_payment: Option<(Txid, u32)>,
     next_check_height: BaseHeight,
     /// The consecutive checks in which every answer was a failure.
@@ -88,6 +90,7 @@ impl<'a> WithdrawalTracker<'a> {
             on_progress,
             turn,
             posting: None,
+            repost_delay_blocks: 0,
             last_payment: None,
             next_check_height,
             failed_check_count: 0,
@@ -211,6 +214,8 @@ impl<'a> WithdrawalTracker<'a> {
         let deadline = withdrawal.connector_deadline;
         let posted_height = self.posting.as_ref().and_then(|posting| posting.height);
         let has_post_failed = posted_height.is_some_and(|height| height < imported);
+        let is_repost_due =
+            posted_height.is_some_and(|height| tip >= height.add_blocks(self.repost_delay_blocks));
         match validity {
             Validity::Pending => Ok(()),
             Validity::Superseded => Err(self.report_superseded()),
@@ -229,7 +234,10 @@ impl<'a> WithdrawalTracker<'a> {
                 ErrorCode::InsufficientBalance,
                 format_args!("the balance did not cover the exit with nonce {nonce}"),
             )),
-            Validity::Executable if has_post_failed => {
+            Validity::Executable if has_post_failed && is_repost_due => {
+                let fronting_timeout = self.wallet.client.get_parameters().fronting_timeout;
+                self.repost_delay_blocks =
+                    self.repost_delay_blocks.saturating_mul(2).saturating_add(fronting_timeout);
                 self.posting = None;
                 Ok(())
             }

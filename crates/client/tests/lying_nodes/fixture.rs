@@ -79,6 +79,13 @@ impl Fixture {
         self.restart_wallet(network);
     }
 
+    /// Lists the newest watcher first.
+    pub fn reverse_node_list(&mut self) {
+        let mut network = self.client.get_network().clone();
+        network.nodes.reverse();
+        self.restart_wallet(network);
+    }
+
     pub fn restart_wallet(&mut self, network: Network) {
         self.client = Client::new(network).unwrap().with_timeout(self.client.get_timeout());
         self.wallet = Wallet::new(self.client.clone(), self.wallet.get_keys().clone());

@@ -6,6 +6,7 @@ mod forged_proofs;
 mod mock;
 mod payouts;
 mod refusals;
+mod watchers;
 mod withdrawals;
 
 use std::io;

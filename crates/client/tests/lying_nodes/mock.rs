@@ -16,8 +16,8 @@ use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
 use tovana_client::api::{
     Account, AccountProof, ApiError, CommitteeChange, CommitteeQuery, DepositRequest,
-    DepositResponse, ErrorCode, MemberStatus, Totals, VaultState, VaultStatus, WithdrawalState,
-    WithdrawalStatus, route,
+    DepositResponse, ErrorCode, MemberStatus, RelayResponse, Totals, VaultState, VaultStatus,
+    WithdrawalState, WithdrawalStatus, route,
 };
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_keys::Keys;
@@ -52,6 +52,10 @@ pub enum Behaviour {
     ServesFrozenState,
     /// Hides watchers, and reports every vault as credited and every withdrawal as refunded.
     MisreportsBridge,
+    /// Reports this balance and nonce for every account, and has no receipt by nonce.
+    MisreportsAccount(Amount, u64),
+    /// Accepts an exit for relay, and posts nothing.
+    DropsExits,
 }
 
 /// Each operation is a block of its own.
@@ -74,6 +78,8 @@ pub struct Chain {
     /// Bodies that replace a node's own responses, by node index and route path.
     responses: HashMap<(usize, String), String>,
     pub replaced_response_count: usize,
+    /// The index of each node that was asked to relay an exit.
+    pub relay_indexes: Vec<usize>,
 }
 
 #[derive(Clone)]
@@ -121,6 +127,7 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         imported_height: BaseHeight(0),
         responses: HashMap::new(),
         replaced_response_count: 0,
+        relay_indexes: Vec::new(),
     }));
     let mut nodes = Vec::new();
     for (index, member) in genesis.members.iter().enumerate() {
@@ -176,6 +183,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_VAULT.path, get(get_vault))
         .route(route::GET_TOTALS.path, get(get_totals))
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
+        .route(route::RELAY_EXIT.path, post(relay_exit))
         .route_layer(middleware::from_fn_with_state(node.clone(), replace_response))
         .with_state(node);
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -375,6 +383,7 @@ async fn get_account(State(node): State<Node>, Path(address): Path<Address>) -> 
         Behaviour::Honest | Behaviour::LosesAnswers | Behaviour::LacksQuorum => {
             node.chain.lock().get_account(address)
         }
+        Behaviour::MisreportsAccount(balance, nonce) => (balance, nonce),
         _ => (Amount::ZERO, 77),
     };
     Ok(Json(Account { address, balance, nonce, height: SideHeight(0) }))
@@ -410,6 +419,7 @@ async fn get_receipt_by_nonce(
             || matches!(&receipt.operation, Operation::Signed(action) if (action.sender, action.nonce) == key)
     };
     let receipt = node.chain.lock().receipts.iter().find(is_match).cloned();
+    let receipt = receipt.filter(|_| !matches!(behaviour, Behaviour::MisreportsAccount(..)));
     receipt.map(Json).ok_or(ApiError::new(ErrorCode::NotFound, key.1))
 }
 
@@ -473,6 +483,14 @@ async fn get_withdrawal(
         }
         Behaviour::Overloaded => Err(ApiError::new(ErrorCode::Overloaded, "full")),
         _ => Err(ApiError::new(ErrorCode::NotFound, nonce)),
+    }
+}
+
+async fn relay_exit(State(node): State<Node>, _: Bytes) -> ApiResult<RelayResponse> {
+    node.chain.lock().relay_indexes.push(node.index);
+    match node.admit_request().await? {
+        Behaviour::DropsExits => Ok(Json(RelayResponse { txid: Txid([1; 32]) })),
+        _ => Err(ApiError::new(ErrorCode::NotFound, "the mock has no relay")),
     }
 }
 

@@ -18,7 +18,7 @@ use tovana_protocol::*;
 use tovana_transport::serve_router;
 
 use crate::fixture::{Fixture, WATCHER};
-use crate::mock::Behaviour::{Honest, MisreportsBridge, Overloaded, Unavailable};
+use crate::mock::Behaviour::{DropsExits, Honest, MisreportsBridge, Overloaded, Unavailable};
 use crate::mock::derive_keys;
 
 const SECOND_WATCHER: u8 = 50;
@@ -122,6 +122,37 @@ async fn lying_watcher_cannot_end_an_exit_although_the_honest_one_misses_a_reque
         let (_, height) = fixture.mine_until_posted(&mut exits).await;
         assert!(height > fixture.chain.lock().imported_height);
     }
+}
+
+#[tokio::test]
+async fn exit_is_reposted_at_growing_intervals_if_a_watcher_denies_each_post() {
+    let fixture = Fixture::start().await;
+    fixture.chain.lock().imported_height = BaseHeight(u32::MAX);
+    let mut exits = fixture.start_exits(1).await;
+    let mut heights = Vec::new();
+    while heights.len() < 4 {
+        let (_, event) = fixture.mine_until(exits.progress.recv()).await.unwrap();
+        if let WithdrawalProgress::Escalating { tip } = event {
+            heights.push(tip);
+        }
+    }
+    let min_interval = 3 * fixture.client.get_parameters().fronting_timeout;
+    assert!(heights[3] >= heights[2].add_blocks(min_interval), "{heights:?}");
+}
+
+#[tokio::test]
+async fn exit_without_coins_reaches_the_honest_relay_although_the_first_watcher_drops_it() {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(SECOND_WATCHER, DropsExits).await;
+    fixture.reverse_node_list();
+    fixture.wallet = Wallet::new(fixture.client.restrict_to_watchers().unwrap(), derive_keys(201));
+    let _exits = fixture.start_exits(1).await;
+    let wait_for_request = async {
+        while !fixture.chain.lock().relay_indexes.contains(&WATCHER.into()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    fixture.mine_until(wait_for_request).await;
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use tovana_keys::key_path::build_script;
 use tovana_protocol::{Address, Amount};
 
 use super::key_file::KeyFile;
+use super::nonces::load_min_nonce;
 use super::session::Session;
 use super::withdrawal_store::select_untracked;
 
@@ -44,7 +45,9 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
     };
     let (side, base_balance) =
         tokio::join!(read_side_ledger, read_base_balance(&client, &key_file));
-    let (read, unpaid) = side?;
+    let (mut read, unpaid) = side?;
+    // As `--from-nonce`, a stale nonce would count the last batch's payments as the next one's rows.
+    read.account.nonce = read.account.nonce.max(load_min_nonce(&store)?);
     let mut unfinished = store.list_unfinished()?;
     let untracked = select_untracked(&store, unpaid, |it| it.nonce)?.into_iter();
     unfinished.extend(untracked.map(|it| format!("withdrawal of {}", it.withdrawal.amount)));

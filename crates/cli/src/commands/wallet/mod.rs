@@ -14,6 +14,7 @@ mod payroll;
 mod payroll_identity;
 mod payroll_store;
 mod receipts;
+mod refused_transfers;
 mod repeats;
 mod send;
 mod session;

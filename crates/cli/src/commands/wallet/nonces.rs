@@ -81,9 +81,13 @@ pub async fn read_own_account(
 ) -> anyhow::Result<Account> {
     let address = session.load_key_file()?.address;
     let account = client.get_account(address).await?;
+    Ok(Account { nonce: account.nonce.max(load_min_nonce(store)?), ..account })
+}
+
+/// Returns the nonce after this directory's last transfer.
+pub fn load_min_nonce(store: &Store) -> anyhow::Result<u64> {
     let used_end = NonceSet::load(store)?.0.last().map(|range| range.end);
-    let stored_nonce = used_end.max(store.load(ACCOUNT, NEXT_NONCE_FILE_NAME)?).unwrap_or(0);
-    Ok(Account { nonce: account.nonce.max(stored_nonce), ..account })
+    Ok(used_end.max(store.load(ACCOUNT, NEXT_NONCE_FILE_NAME)?).unwrap_or(0))
 }
 
 /// Like [`read_own_account`], but waits while a signed withdrawal holds the next nonce, because a

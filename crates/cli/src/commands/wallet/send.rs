@@ -18,6 +18,7 @@ use super::payroll::{Payroll, read_payroll_file};
 use super::payroll_identity::{check_superseded_rows, identify_payroll};
 use super::payroll_store::{list_unfinished_payrolls, save_payroll};
 use super::receipts::save_receipt;
+use super::refused_transfers::{check_refused_transfers, record_refusal};
 use super::session::Session;
 use super::spare::skip_nonces;
 use super::store::{PAYROLLS, RECEIPTS, Store};
@@ -76,6 +77,7 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         payroll.count_in_flight() > 0 || checked_nonce.is_none_or(|nonce| nonce == account.nonce),
         "nothing was sent: another device is using the account, perhaps to pay the same file"
     );
+    check_refused_transfers(wallet.get_client(), &store, &account, &payroll).await?;
     pay_payroll(session, wallet, &store, account, payroll).await
 }
 
@@ -153,16 +155,14 @@ async fn pay_payroll(
     account: Account,
     mut payroll: Payroll,
 ) -> anyhow::Result<()> {
-    let (name, file_name, unpaid_count) =
-        (payroll.name.clone(), payroll.get_file_name(), payroll.count_unpaid());
+    let (name, unpaid_count) = (payroll.name.clone(), payroll.count_unpaid());
     let (console, first_nonce) = (&session.console, account.nonce);
     let receipt = match submit_rows(session, wallet, store, account, &mut payroll).await? {
         Ok(receipt) => receipt,
-        // The next operation takes the refused transfer's nonce, which cancels it.
         Err(error @ (ClientError::Refused(_) | ClientError::InsufficientBalance { .. }))
             if name.is_none() =>
         {
-            store.remove(PAYROLLS, &file_name)?;
+            record_refusal(store, &payroll)?;
             return Err(error.into());
         }
         Err(error) if payroll.entries.iter().all(|entry| entry.nonce.is_none()) => {

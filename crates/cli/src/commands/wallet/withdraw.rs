@@ -7,8 +7,8 @@ use anyhow::{Context as _, bail, ensure};
 use futures::future::try_join_all;
 use serde_json::json;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
-use tovana_client::api::{Account, WithdrawalState};
-use tovana_client::{FinalConnector, PendingWithdrawal, SpareConnector, Wallet};
+use tovana_client::api::{Account, UnpaidWithdrawal, WithdrawalState};
+use tovana_client::{FinalConnector, PendingWithdrawal, SpareConnector, Wallet, WatcherAccount};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, Withdrawal};
 use tovana_spreadsheet::{parse_amount, read_rows};
@@ -210,11 +210,18 @@ impl Order<'_> {
         let client = self.wallet.get_client();
         match &self.request {
             Request::WholeBalance(destination) => {
+                let WatcherAccount { account, min_balance } =
+                    client.read_watcher_account(account.address).await?;
+                ensure!(
+                    min_balance == account.balance,
+                    "nothing was sent: the watchers report balances from {min_balance} to {}; pass \
+                     the AMOUNT",
+                    account.balance
+                );
                 Ok(vec![(destination.0, account.balance.saturating_sub(self.fee).max(Amount(1)))])
             }
             Request::Single(row) => {
-                let vote_count = client.get_honest_threshold();
-                let unpaid = client.list_unpaid_withdrawals(account.address, vote_count).await?;
+                let unpaid = self.list_unpaid_withdrawals().await?;
                 let untracked = select_untracked(&self.store, unpaid, |it| it.nonce)?;
                 if let Some(equal) = untracked.iter().find(|it| get_row(&it.withdrawal) == *row) {
                     bail!(
@@ -239,6 +246,19 @@ impl Order<'_> {
                 Ok(due_rows)
             }
         }
+    }
+
+    async fn list_unpaid_withdrawals(&self) -> anyhow::Result<Vec<UnpaidWithdrawal>> {
+        let (client, address) = (self.wallet.get_client(), self.wallet.get_address());
+        if !self.is_forced {
+            return Ok(client
+                .list_unpaid_withdrawals(address, client.get_honest_threshold())
+                .await?);
+        }
+        let recovered = self.wallet.recover_from_watchers().await?.into_iter();
+        Ok(recovered
+            .map(|it| UnpaidWithdrawal { nonce: it.nonce, withdrawal: it.withdrawal })
+            .collect())
     }
 
     async fn is_refunded(&self, nonce: u64) -> anyhow::Result<bool> {

@@ -1,0 +1,108 @@
+//! One honest watcher beside one that lies.
+
+use std::time::Duration;
+
+use tovana_client::{Client, ClientError};
+use tovana_protocol::Amount;
+
+use crate::RECIPIENT;
+use crate::fixture::{Fixture, WATCHER};
+use crate::mock::Behaviour::{self, *};
+
+const LYING_WATCHER: u8 = 50;
+/// The balance and nonce after the transfers of [`start_with_liar`].
+const EXPECTED_ACCOUNT: (Amount, u64) = (Amount(998), 2);
+/// A client asks the watchers in random order.
+const READ_COUNT: usize = 12;
+
+async fn start_with_liar(behaviour: Behaviour) -> Fixture {
+    let mut fixture = Fixture::start().await;
+    fixture.client = fixture.client.with_timeout(tovana_client::DEFAULT_TIMEOUT);
+    fixture.add_watcher(LYING_WATCHER, behaviour).await;
+    fixture.reverse_node_list();
+    for _ in 0..2 {
+        fixture.wallet.transfer(RECIPIENT, Amount(1)).await.unwrap();
+    }
+    fixture
+}
+
+impl Fixture {
+    fn connect_watchers(&self) -> Client {
+        self.client.restrict_to_watchers().unwrap()
+    }
+
+    async fn read_exit_account(&self) -> (Amount, u64) {
+        let account = self.connect_watchers().get_account(self.wallet.get_address()).await.unwrap();
+        (account.balance, account.nonce)
+    }
+}
+
+#[tokio::test]
+async fn lying_watcher_neither_selects_the_nonce_of_an_exit_nor_lowers_the_balance() {
+    for (balance, nonce) in [(998, 3), (998, u64::MAX), (1_000, 0), (999, 1), (0, 2)] {
+        let fixture = start_with_liar(MisreportsAccount(Amount(balance), nonce)).await;
+        for _ in 0..READ_COUNT {
+            assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
+        }
+    }
+}
+
+#[tokio::test]
+async fn nonce_after_a_forced_exit_is_read_although_it_has_no_receipt() {
+    let fixture = start_with_liar(MisreportsAccount(Amount(998), 4)).await;
+    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
+    assert_eq!(fixture.read_exit_account().await, (Amount(500), 3));
+}
+
+#[tokio::test]
+async fn future_nonce_is_rejected_although_the_honest_watcher_lags() {
+    let mut fixture = start_with_liar(MisreportsAccount(Amount(998), 3)).await;
+    fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
+    let address = fixture.wallet.get_address();
+    fixture.chain.lock().accounts.insert(address, (Amount(999), 1));
+    let error = fixture.connect_watchers().get_account(address).await.unwrap_err();
+    assert!(error.to_string().contains("at nonce 2"), "{error}");
+}
+
+#[tokio::test]
+async fn unproved_nonce_waits_for_a_watcher_that_missed_a_request() {
+    let fixture = start_with_liar(MisreportsAccount(Amount(998), 3)).await;
+    fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
+    let restore_watcher = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        fixture.chain.lock().behaviours[usize::from(WATCHER)] = Honest;
+    };
+    assert_eq!(tokio::join!(fixture.read_exit_account(), restore_watcher).0, EXPECTED_ACCOUNT);
+}
+
+#[tokio::test]
+async fn watcher_that_is_gone_does_not_stop_an_exit() {
+    let mut fixture = start_with_liar(Unavailable).await;
+    assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
+    fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
+    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
+    assert_eq!(fixture.read_exit_account().await, (Amount(500), 3));
+}
+
+/// Without its receipt, a recovered withdrawal is never forced.
+#[tokio::test]
+async fn lying_watcher_cannot_hide_a_receipt() {
+    let fixture = start_with_liar(MisreportsAccount(Amount::ZERO, 0)).await;
+    let (watchers, address) = (fixture.connect_watchers(), fixture.wallet.get_address());
+    for _ in 0..READ_COUNT {
+        assert!(watchers.get_receipt_by_nonce(address, 0).await.unwrap().is_some());
+    }
+}
+
+/// After a refusal `send` forgets the transfer, and the user pays again.
+#[tokio::test]
+async fn lying_watcher_cannot_refuse_a_transfer_that_has_executed() {
+    let mut fixture = start_with_liar(Refuses).await;
+    fixture.client = fixture.client.with_timeout(Duration::from_secs(8));
+    fixture.restart_wallet(fixture.client.get_network().clone());
+    fixture.wallet.advance_nonce(EXPECTED_ACCOUNT.1);
+    fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(LosesAnswers);
+    let error = fixture.wallet.transfer(RECIPIENT, Amount(1)).await.unwrap_err();
+    assert_eq!(fixture.chain.lock().receipts.len(), 3);
+    assert!(matches!(error, ClientError::Unacknowledged { .. }), "{error:?}");
+}
