@@ -13,6 +13,7 @@ Most have one cause: the code treated *any* watcher as the honest one.
 | A client without operators always asked the first watcher of the file. If that one accepted each relay request and posted nothing, a wallet without base coins could not exit: the honest watcher got no request in 300 blocks. Connectors took the same path. | Each request starts at a random watcher. | `exit_without_coins_reaches_the_honest_relay_although_the_first_watcher_drops_it` |
 | That watcher also selected the nonce and the balance of an `exit`. | See below. | `lying_watcher_neither_selects_the_nonce_of_an_exit_nor_lowers_the_balance`, `unproved_nonce_waits_for_a_watcher_that_missed_a_request` |
 | While the other nodes' answers were lost, one watcher refused a transfer twice. The client reported a refusal, on which `send` forgets the transfer, although it had executed. | All watchers must give the same refusal. Otherwise the transfer stays unfinished. | `lying_watcher_cannot_refuse_a_transfer_that_has_executed` |
+| With the operators gone, the liar decided any read, a nonce included, if the honest watcher missed one request. | The read waits for every watcher until its timeout. | `read_without_operators_waits_for_every_watcher_until_the_timeout` |
 | A refused transfer executed later, and the repeated `send` paid again. | The wallet records refused transfers, and looks up their nonces before it signs an equal one. | `refused_transfer_that_executes_later_is_not_paid_again` |
 | `balance` showed a nonce that the directory had used; one node's proof may be 5 s old. Scripts pass it as `--from-nonce`, which would count the last batch's payments as rows of the next. | `balance` applies the same lower bound as `send`. | `balance_never_shows_a_nonce_that_the_directory_has_used` |
 | One watcher's `not_found` hid a receipt, without which a recovered withdrawal is never forced. | Among watchers, a refusal needs all that answer. | `lying_watcher_cannot_hide_a_receipt` |
@@ -46,11 +47,12 @@ All of these are by reading.
 - A forced exit has no receipt. If it was the account's last operation, a liar can report its nonce again. The new
   exit then cannot execute, and stays unfinished until the user removes the liar from the network file.
   The fix is a route that names the base transaction of a posted operation.
-- If the honest watcher is silent for all of `--timeout`, the others select an exit's nonce. Other reads, when too
-  few operators answer, accept the watchers that answered in one pass.
+- If the honest watcher is silent for all of `--timeout`, the others decide. So with every operator gone,
+  a dead watcher in the network file adds that timeout to each unproved read.
 - A quorum and a lying watcher can raise the nonce with a fork's receipt for an operation that the user signed.
 - The Python client believes its one node's nonce. A stale one returns an equal earlier payment's receipt, and a
-  future one leaves a transfer that executes later. It needs the account proof.
+  future one leaves a transfer that executes later. It needs the account proof, whose tree uses a raw
+  compression function that `hashlib` does not expose.
 - A new `Wallet` of the SDK, or a second directory, can get an equal payment's receipt from the last 5 s.
 - A refused or expired *withdrawal* that executes later is detected only while it is unpaid.
 - The first audit's other open items are unchanged.

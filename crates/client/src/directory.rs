@@ -4,6 +4,7 @@
 //! [`TRIAL_INTERVAL`], until it gives a valid answer. So dead nodes cost a client one delay, not
 //! one for each request.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -81,6 +82,10 @@ impl Directory {
 
     pub fn is_watcher(&self, index: usize) -> bool {
         index >= self.operator_count
+    }
+
+    pub fn get_watcher_indexes(&self) -> Range<usize> {
+        self.operator_count..self.nodes.len()
     }
 
     /// Passes with equal `affinity` start at the same operator.

@@ -4,6 +4,7 @@
 //! nodes that agree, of which one is honest. If so many cannot be reached, the watchers decide if
 //! they agree, because a user must be able to withdraw with every operator gone.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::StreamExt as _;
@@ -31,18 +32,20 @@ pub(crate) struct Poll {
     pub timeout: Duration,
 }
 
-/// The answers of one pass over the nodes.
 struct Tally<T, IsEqual> {
     answer_vote_count: usize,
     refusal_vote_count: usize,
     is_equal: IsEqual,
+    /// The answers of the current pass over the nodes.
     votes: Vec<Vote<T>>,
+    /// Each watcher's newest answer of the finished passes, by node index.
+    watcher_votes: HashMap<usize, Vote<T>>,
     last_error: String,
 }
 
 struct Vote<T> {
     answer: Result<T, ApiError>,
-    is_from_watcher: bool,
+    node_index: usize,
 }
 
 /// How many nodes one pass asks. Each round asks twice as many as the last.
@@ -110,22 +113,27 @@ impl Poll {
         is_equal: impl Fn(&T, &T) -> bool,
     ) -> Result<T, ClientError> {
         let start = Instant::now();
-        let (mut pass_count, mut last_error) = (0, "too few nodes answer or agree".to_owned());
+        let mut tally = Tally {
+            answer_vote_count: self.vote_count,
+            refusal_vote_count: client.get_honest_threshold(),
+            is_equal,
+            votes: Vec::new(),
+            watcher_votes: HashMap::new(),
+            last_error: "too few nodes answer or agree".to_owned(),
+        };
+        let (watcher_indexes, mut pass_count) = (client.directory.get_watcher_indexes(), 0);
         loop {
-            let tally = Tally {
-                answer_vote_count: self.vote_count,
-                refusal_vote_count: client.get_honest_threshold(),
-                is_equal: &is_equal,
-                votes: Vec::new(),
-                last_error,
-            };
-            match self.run_pass(client, start, &ask, tally).await {
-                Err(ClientError::Unavailable { last_error: error, .. })
-                    if start.elapsed() < self.timeout =>
-                {
-                    last_error = error
-                }
-                decision => return decision,
+            if let Some(decision) = self.run_pass(client, start, &ask, &mut tally).await {
+                return decision.map_err(ClientError::Refused);
+            }
+            let votes =
+                tally.votes.drain(..).filter(|vote| watcher_indexes.contains(&vote.node_index));
+            tally.watcher_votes.extend(votes.map(|vote| (vote.node_index, vote)));
+            let elapsed = start.elapsed();
+            // A watcher that has not answered may be the honest one.
+            let is_complete = tally.watcher_votes.len() == watcher_indexes.len();
+            if elapsed >= self.timeout || (is_complete && tally.has_watcher_agreement()) {
+                return tally.decide_by_watcher(elapsed);
             }
             pass_count += 1;
             sleep(compute_retry_delay(2 * pass_count + 2)).await;
@@ -146,8 +154,8 @@ impl Poll {
         client: &Client,
         start: Instant,
         ask: impl Fn(NodeClient) -> Answer,
-        mut tally: Tally<T, impl Fn(&T, &T) -> bool>,
-    ) -> Result<T, ClientError> {
+        tally: &mut Tally<T, impl Fn(&T, &T) -> bool>,
+    ) -> Option<Result<T, ApiError>> {
         let directory = &client.directory;
         let mut rotation = directory.start_rotation(client.generate_affinity());
 
@@ -165,14 +173,11 @@ impl Poll {
                 fanout.missing_count -= usize::from(!selection.is_trial);
             }
             let (index, answer) = tokio::select! {
-                answer = requests.next() => match answer {
-                    Some(answer) => answer,
-                    None => return tally.decide_by_watcher(start.elapsed()),
-                },
+                answer = requests.next() => answer?,
                 () = sleep(client.get_timeout().saturating_sub(start.elapsed())),
                     if client.interrupts_requests =>
                 {
-                    return tally.decide_by_watcher(start.elapsed());
+                    return None;
                 }
                 () = self.wait_for_hedge(client, hedge_factor) => {
                     waiting_indexes.drain(..).for_each(|index| directory.suspend_node(index));
@@ -184,7 +189,7 @@ impl Poll {
             waiting_indexes.retain(|&waiting_index| waiting_index != index);
             let answer = answer.unwrap_or(Err(NodeError::Timeout(self.node_timeout)));
             match record_answer(directory, index, answer).map(|vote| tally.add_vote(vote)) {
-                Ok(Some(decision)) => return decision.map_err(ClientError::Refused),
+                Ok(Some(decision)) => return Some(decision),
                 Ok(None) if waiting_indexes.is_empty() => fanout.start_round(),
                 Ok(None) => {}
                 Err(error) => {
@@ -215,7 +220,7 @@ fn record_answer<T>(
         }
     };
     directory.restore_node(index);
-    Ok(Vote { answer, is_from_watcher: directory.is_watcher(index) })
+    Ok(Vote { answer, node_index: index })
 }
 
 impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
@@ -231,12 +236,17 @@ impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
         None
     }
 
+    fn has_watcher_agreement(&self) -> bool {
+        let mut votes = self.watcher_votes.values();
+        votes
+            .next()
+            .is_some_and(|first| votes.all(|other| first.agrees_with(other, &self.is_equal)))
+    }
+
     fn decide_by_watcher(self, elapsed: Duration) -> Result<T, ClientError> {
-        let mut votes = self.votes.into_iter().filter(|vote| vote.is_from_watcher);
-        let last_error = match votes.next() {
-            Some(first) if votes.all(|other| first.agrees_with(&other, &self.is_equal)) => {
-                return first.answer.map_err(ClientError::Refused);
-            }
+        let has_agreement = self.has_watcher_agreement();
+        let last_error = match self.watcher_votes.into_values().next() {
+            Some(vote) if has_agreement => return vote.answer.map_err(ClientError::Refused),
             Some(_) => "the watchers disagree".to_owned(),
             None => self.last_error,
         };

@@ -308,8 +308,7 @@ impl Submission {
         if refusals.iter().any(|(index, _)| *index == node_index) {
             // Every node has been asked, and too few answer. One of all the watchers is honest.
             let directory = &self.client.directory;
-            let mut watchers =
-                (0..directory.get_nodes().len()).filter(|it| directory.is_watcher(*it));
+            let mut watchers = directory.get_watcher_indexes();
             return directory.is_watcher(node_index)
                 && watchers.all(|index| refusals.contains(&(index, error.code)));
         }

@@ -106,3 +106,20 @@ async fn lying_watcher_cannot_refuse_a_transfer_that_has_executed() {
     assert_eq!(fixture.chain.lock().receipts.len(), 3);
     assert!(matches!(error, ClientError::Unacknowledged { .. }), "{error:?}");
 }
+
+#[tokio::test]
+async fn read_without_operators_waits_for_every_watcher_until_the_timeout() {
+    let fixture = start_with_liar(Refuses).await;
+    let (chain, address) = (&fixture.chain, fixture.wallet.get_address());
+    let client = fixture.client.clone().with_strict_timeout(Duration::from_secs(8));
+    chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
+    let restore_watcher = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        chain.lock().behaviours[usize::from(WATCHER)] = LacksQuorum;
+    };
+    let error = tokio::join!(client.get_account(address), restore_watcher).0.unwrap_err();
+    assert!(error.to_string().contains("the watchers disagree"), "{error}");
+
+    *chain.lock().behaviours.last_mut().unwrap() = Unavailable;
+    assert_eq!(client.get_account(address).await.unwrap().nonce, EXPECTED_ACCOUNT.1);
+}
