@@ -12,7 +12,7 @@ finding has a test that failed before its fix. None was played through to a Repa
 | 1 | A quorum stops settlement on every node, for good | On a devnet, the watcher did not challenge a false Claim | Fixed |
 | 2 | One peer plants checkpoint data that cannot be proved in a game | The proof's read panicked | Fixed |
 | 3 | A claimant slows Rejects from 240 to about 40 a block | The fee machine against the real mempool | Fixed: 131 a block |
-| 4 | Anyone keeps a package out of a block for the price of one slot | The real mempool at its default size | Mitigated, **not closed** |
+| 4 | Anyone keeps a package out of a block for the price of one slot | The real mempool at its default size | Mitigated, then [fixed](block-selection.md#spilling-to-disk) |
 
 ### 1 and 2: the sender chose the side of each sibling
 
@@ -68,7 +68,7 @@ random order. The same 10.1 MB no longer evict the package.
   about one Reject in 20. That carries a flood of some thousands of Claims, and **not a larger one**.
 
 Tests: `bids_with_a_common_ancestor_evict_no_independent_package`,
-`package_with_a_withdrawn_conflict_often_outlasts_a_flood_of_twice_the_capacity`.
+`package_with_a_withdrawn_conflict_often_confirms_if_the_spill_file_fails`.
 
 These other remedies were reasoned through, and not built:
 
@@ -79,7 +79,8 @@ These other remedies were reasoned through, and not built:
 | Keep packages by the confirmed value that they spend | The operators together have enough capital |
 | Send again, or bid more after an eviction | The attacker sends last, and steeper bids let it drain the watcher |
 
-A complete fix probably needs a price or a quota for admission that a withdrawal does not refund.
+The later fix keeps evicted packages in a [spill file](block-selection.md#spilling-to-disk) until the block. The
+figures above now apply only if that file fails.
 
 ## What held
 

@@ -13,16 +13,21 @@ use super::candidate::{Candidate, VerifiedPackage, check_structure};
 use crate::{MAX_PACKAGE_TRANSACTIONS, RejectReason, Rejection};
 
 impl Ledger {
-    /// Looks up the outputs that `transactions` spend, and leaves out the known transactions.
+    /// Looks up the outputs that `transactions` spend, and leaves out the confirmed transactions.
+    /// Those in the mempool stay, because they may be evicted while the others are verified.
     pub(crate) fn resolve_package(
         &self,
-        transactions: Vec<(Txid, Transaction)>,
+        mut transactions: Vec<(Txid, Transaction)>,
     ) -> Result<Vec<Candidate>, Rejection> {
         if let Some((txid, _)) = transactions.get(MAX_PACKAGE_TRANSACTIONS) {
             let count = transactions.len();
             return Err(RejectReason::PackageTooLarge { count }.for_txid(*txid));
         }
-        self.resolve_transactions(transactions.into_iter().filter(|(txid, _)| !self.is_known(txid)))
+        if transactions.iter().all(|(txid, _)| self.is_known(txid)) {
+            return Ok(Vec::new());
+        }
+        transactions.retain(|(txid, _)| self.chain.get_position(txid).is_none());
+        self.resolve_transactions(transactions.into_iter())
     }
 
     pub(super) fn resolve_transactions(
@@ -62,7 +67,8 @@ impl Ledger {
         }
         let members = self.mempool.insert_package(candidates)?;
         let result = self.mempool.replace_conflicts(&members);
-        self.mempool.trim(self.max_mempool_bytes, (self.salt_seed, self.mined_count));
+        let salt = (self.salt_seed, self.mined_count);
+        self.mempool.trim(self.max_mempool_bytes, salt, &self.spill_directory);
         match txids.iter().find(|txid| self.mempool.get_active(txid).is_none()) {
             Some(txid) => result.and(Err(RejectReason::MempoolFull.for_txid(*txid))),
             None => Ok(()),
@@ -116,5 +122,33 @@ impl Ledger {
             }
             None => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, OutPoint, ScriptBuf, TxIn, TxOut};
+
+    use super::*;
+    use crate::ledger::{attach_txids, build_genesis_block};
+
+    fn build_child(parent: &Transaction) -> Transaction {
+        let previous_output = OutPoint::new(parent.compute_txid(), 0);
+        Transaction { input: vec![TxIn { previous_output, ..TxIn::default() }], ..parent.clone() }
+    }
+
+    #[test]
+    fn package_is_admitted_if_its_parent_is_evicted_during_verification() {
+        let anchor = TxOut { value: Amount::ONE_SAT, script_pubkey: ScriptBuf::new_p2a() };
+        let genesis =
+            build_genesis_block(vec![anchor.clone(), TxOut { value: Amount::ZERO, ..anchor }]);
+        let parent = build_child(&genesis.txdata[0]);
+        let expected = vec![parent.clone(), build_child(&parent)];
+        let mut ledger = Ledger::new(genesis);
+        ledger.submit_transaction(parent).unwrap();
+        let candidates = ledger.resolve_package(attach_txids(expected.clone())).unwrap();
+        ledger.clear_mempool();
+        ledger.admit_package(VerifiedPackage::verify(candidates).unwrap()).unwrap();
+        assert_eq!(ledger.mine_block().txdata[1..], expected);
     }
 }

@@ -4,6 +4,7 @@
 //! others are on *standby*. Block selection makes no distinction between the two.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::path::Path;
 use std::sync::OnceLock;
 
 use bitcoin::{OutPoint, Txid};
@@ -11,13 +12,14 @@ use bitcoin::{OutPoint, Txid};
 use super::candidate::Candidate;
 use super::chain::list_spent_outpoints;
 use super::eviction::rank_for_retention;
-use super::selection::{Rank, compute_fee_rate, select_packages};
+use super::selection::{Rank, compute_fee_rate, list_members, select_packages};
+use super::spill::Spill;
 use crate::{
     BLOCK_SLOT_COUNT, FeeBand, FeeMarket, MAX_PACKAGE_TRANSACTIONS, RejectReason, Rejection,
 };
 
 /// Besides its size, an entry counts these toward the capacity, which therefore also bounds the work
-/// of selecting a block.
+/// of one eviction.
 const ENTRY_BYTES: usize = 4_096;
 const INPUT_BYTES: usize = 512;
 const ANCESTOR_BYTES: usize = 128;
@@ -59,6 +61,12 @@ pub(crate) struct Mempool {
     spenders: BTreeMap<OutPoint, EntryId>,
     /// Every node asks for it after each block, so it is computed once per change.
     fee_bands: OnceLock<Vec<FeeBand>>,
+    /// Exists from the first eviction until the next block.
+    spill: Option<Spill>,
+}
+
+fn log_spill_error(error: &redb::Error) {
+    tracing::error!(%error, "the mempool spill file failed; the next block omits evicted packages");
 }
 
 impl Mempool {
@@ -136,7 +144,7 @@ impl Mempool {
     fn store_entry(&mut self, id: EntryId, entry: Entry) {
         self.byte_count += entry.count_bytes();
         self.entries.insert(id, entry);
-        let fee_rate = compute_fee_rate(&self.entries, &self.entries[&id].package);
+        let fee_rate = compute_fee_rate(&list_members(&self.entries, id));
         self.get_entry_mut(id).rank.fee_rate = fee_rate;
     }
 
@@ -198,36 +206,52 @@ impl Mempool {
 
     /// Evicts down to 90% of `max_bytes`, so that the cost of sorting is amortized. The next block's
     /// packages always stay. `salt` must be secret, and must change only with each block.
-    pub fn trim(&mut self, max_bytes: usize, salt: ([u8; 32], u64)) {
+    ///
+    /// The evicted entries remain candidates for the next block, in a file in `spill_directory`.
+    pub fn trim(&mut self, max_bytes: usize, salt: ([u8; 32], u64), spill_directory: &Path) {
         if self.byte_count <= max_bytes {
             return;
         }
+        let spill = self.spill.take().map_or_else(|| Spill::create_in(spill_directory), Ok);
+        let spill = spill.and_then(|spill| spill.append_entries(&self.entries));
         let next_block = select_packages(&self.entries, BLOCK_SLOT_COUNT);
-        let mut retained: HashSet<_> = self.list_members(&next_block).collect();
+        let mut retained: HashSet<_> = next_block.ids.into_iter().collect();
         let mut byte_count: usize = retained.iter().map(|id| self.entries[id].count_bytes()).sum();
         let ranks = rank_for_retention(&self.entries, max_bytes / 2, salt);
-        for id in self.list_members(&ranks) {
+        for id in self.list_distinct_ids(&ranks) {
             if !retained.contains(&id) {
                 byte_count += self.entries[&id].count_bytes();
                 retained.extend((byte_count <= max_bytes / 10 * 9).then_some(id));
             }
         }
         self.rebuild(&HashSet::new(), |entry| retained.contains(&entry.rank.get_id()));
+        self.spill = spill.inspect_err(log_spill_error).ok();
     }
 
     /// Iterates over the distinct entries of `packages`, parents first.
-    fn list_members(&self, packages: &[Rank]) -> impl Iterator<Item = EntryId> {
+    fn list_distinct_ids(&self, packages: &[Rank]) -> impl Iterator<Item = EntryId> {
         let mut visited = HashSet::new();
         let members = packages.iter().flat_map(|rank| &self.entries[&rank.get_id()].package);
         members.copied().filter(move |id| visited.insert(*id))
     }
 
+    fn select_block(&mut self) -> Vec<Candidate> {
+        let spilled_block = self.spill.take().and_then(|spill| {
+            let block = spill.append_entries(&self.entries).and_then(Spill::select_block);
+            block.inspect_err(log_spill_error).ok()
+        });
+        spilled_block.unwrap_or_else(|| {
+            let ids = select_packages(&self.entries, BLOCK_SLOT_COUNT).ids;
+            ids.iter().map(|id| self.entries[id].candidate.clone()).collect()
+        })
+    }
+
     /// Removes the transactions of the next block and their conflicts. Returns them parents first.
     pub fn take_block(&mut self) -> Vec<Candidate> {
-        let packages = select_packages(&self.entries, BLOCK_SLOT_COUNT);
-        let ids: Vec<_> = self.list_members(&packages).collect();
-        let entries = ids.iter().filter_map(|id| self.entries.remove(id));
-        let block: Vec<_> = entries.map(|entry| entry.candidate).collect();
+        let block = self.select_block();
+        let ids = block.iter().filter_map(|candidate| self.ids.get(&candidate.txid));
+        let confirmed: HashSet<_> = ids.copied().collect();
+        self.entries.retain(|id, _| !confirmed.contains(id));
         let spent_outpoints: HashSet<_> = block
             .iter()
             .flat_map(|candidate| list_spent_outpoints(&candidate.transaction))
@@ -236,7 +260,7 @@ impl Mempool {
             let is_active = self.active.contains(&entry.rank);
             entry.standby_block_count = if is_active { 0 } else { entry.standby_block_count + 1 };
         }
-        self.rebuild(&ids.into_iter().collect(), |entry| {
+        self.rebuild(&confirmed, |entry| {
             let mut outpoints = list_spent_outpoints(&entry.candidate.transaction);
             entry.standby_block_count < STANDBY_BLOCKS
                 && !outpoints.any(|outpoint| spent_outpoints.contains(&outpoint))
@@ -254,7 +278,7 @@ impl Mempool {
     }
 
     /// Removes the entries that fail `is_retained` with their descendants, and activates the best of
-    /// the others. The entries in `confirmed` are already removed.
+    /// the others. The entries in `confirmed` are already removed. Discards the spill file.
     fn rebuild(&mut self, confirmed: &HashSet<EntryId>, is_retained: impl Fn(&Entry) -> bool) {
         let Self { entries, next_id, .. } = std::mem::take(self);
         for (id, mut entry) in entries {
@@ -265,7 +289,7 @@ impl Mempool {
                 self.store_entry(id, Entry { replacement_rate: 0, ..entry });
             }
         }
-        for rank in select_packages(&self.entries, usize::MAX) {
+        for rank in select_packages(&self.entries, usize::MAX).packages {
             self.activate_package(rank);
         }
         self.next_id = next_id;

@@ -1,4 +1,4 @@
-//! The chain and the mempool, with no clock, socket or disk.
+//! The chain and the mempool, with no clock or socket. Only a mempool overflow writes to disk.
 
 mod admission;
 pub(crate) mod block;
@@ -9,8 +9,10 @@ mod mempool;
 mod reorg;
 pub(crate) mod rows;
 mod selection;
+mod spill;
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 
 use bitcoin::consensus::serialize;
 use bitcoin::hashes::{Hash, sha256};
@@ -33,6 +35,7 @@ pub struct Ledger {
     pub(crate) chain: Chain,
     pub(crate) mempool: Mempool,
     max_mempool_bytes: usize,
+    spill_directory: PathBuf,
     /// Each coinbase holds a fresh hash of this and `mined_count`, so branches never share a block
     /// hash. A node makes it secret: like proof of work, that makes future hashes unpredictable.
     pub(crate) salt_seed: [u8; 32],
@@ -54,6 +57,7 @@ impl Ledger {
             chain: Chain::new(rows),
             mempool: Mempool::default(),
             max_mempool_bytes: DEFAULT_MAX_MEMPOOL_BYTES,
+            spill_directory: std::env::temp_dir(),
             salt_seed: [0; 32],
             mined_count: 0,
             recent_fees: VecDeque::new(),
@@ -63,6 +67,11 @@ impl Ledger {
     /// Sets the capacity of the mempool and standby together, so that a simulation can fill it.
     pub fn set_max_mempool_bytes(&mut self, max_mempool_bytes: usize) {
         self.max_mempool_bytes = max_mempool_bytes;
+    }
+
+    /// Sets where a full mempool creates its spill file. The default is the temporary directory.
+    pub fn set_spill_directory(&mut self, spill_directory: PathBuf) {
+        self.spill_directory = spill_directory;
     }
 
     pub(crate) fn connect_genesis(&mut self, genesis: &Block) {

@@ -52,6 +52,7 @@ impl Store {
         ledger.write().truncate_chain(block_count);
         store.flush_index(&ledger)?;
         let mut ledger = ledger.into_inner();
+        ledger.set_spill_directory(directory.to_owned());
         if block_count == 0 {
             ledger.connect_genesis(genesis);
         }

@@ -21,6 +21,11 @@ fn start_anchor_ledger(coin_count: usize) -> (Ledger, Vec<Coin>) {
     start_ledger_with(vec![build_anchor(COIN_VALUE); coin_count])
 }
 
+/// No file can be created in a directory that was deleted.
+fn disable_spill(ledger: &mut Ledger) {
+    ledger.set_spill_directory(tempfile::tempdir().unwrap().path().to_owned());
+}
+
 /// Needs no signature. Output 0 holds the value, output 1 holds none, and `nonce` changes the txid.
 fn spend_anchors(coins: &[&Coin], fee: u64, nonce: u32) -> Transaction {
     let total: u64 = coins.iter().map(|coin| coin.output.value.to_sat()).sum();
@@ -80,6 +85,7 @@ fn higher_bids_that_conflict_with_each_other_evict_no_package_of_the_next_block(
 #[test]
 fn bids_with_a_common_ancestor_evict_no_independent_package() {
     let (mut ledger, coins) = start_anchor_ledger(2);
+    disable_spill(&mut ledger);
     ledger.set_max_mempool_bytes(4 * SMALL_MEMPOOL_BYTES);
     let expected = build_package(&[&coins[0]], 1);
     ledger.submit_package(expected.clone()).unwrap();
@@ -93,9 +99,10 @@ fn bids_with_a_common_ancestor_evict_no_independent_package() {
     assert!(ledger.mine_block().txdata.contains(&expected[1]));
 }
 
-#[test]
-fn package_with_a_withdrawn_conflict_often_outlasts_a_flood_of_twice_the_capacity() {
+/// For each of 24 packages: replaces it, submits twice the capacity, and withdraws the replacement.
+fn count_confirmations_after_overflow(configure_ledger: fn(&mut Ledger)) -> usize {
     let (mut ledger, coins) = start_anchor_ledger(3 * 24);
+    configure_ledger(&mut ledger);
     ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
     let mut confirmed_count = 0;
     for [target, released, filler] in coins.as_chunks().0 {
@@ -108,8 +115,38 @@ fn package_with_a_withdrawn_conflict_often_outlasts_a_flood_of_twice_the_capacit
         ledger.submit_transaction(spend_anchors(&[released], 102, 0)).unwrap();
         confirmed_count += usize::from(ledger.mine_block().txdata.contains(&expected[1]));
     }
-    println!("{confirmed_count} of 24 packages confirmed");
-    assert!(confirmed_count >= 5, "{confirmed_count} of 24 packages confirmed");
+    confirmed_count
+}
+
+#[test]
+fn evicted_package_confirms_after_its_conflict_is_withdrawn() {
+    assert_eq!(count_confirmations_after_overflow(|_| {}), 24);
+}
+
+#[test]
+fn package_with_a_withdrawn_conflict_often_confirms_if_the_spill_file_fails() {
+    let confirmed_count = count_confirmations_after_overflow(disable_spill);
+    assert!((5..24).contains(&confirmed_count), "{confirmed_count} of 24 packages confirmed");
+}
+
+#[test]
+fn evicted_parent_that_is_submitted_again_confirms_with_both_children() {
+    let (mut ledger, coins) = start_anchor_ledger(601);
+    ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
+    let [parent, first_child] = build_package(&[&coins[0]], 100).try_into().unwrap();
+    ledger.submit_package(vec![parent.clone(), first_child.clone()]).unwrap();
+    let bid_coins: Vec<_> = coins[1..].iter().collect();
+    for coin in &bid_coins {
+        let _ = ledger.submit_transaction(spend_anchors(&[coin], 9_000, 0));
+    }
+    assert!(!ledger.is_known(&parent.compute_txid()));
+
+    let withdrawal = spend_anchors(&bid_coins, 9_001, 0);
+    ledger.submit_transaction(withdrawal.clone()).unwrap();
+    let second_child = spend_anchors(&[&list_coins(&parent)[1]], 0, 0);
+    ledger.submit_package(vec![parent.clone(), second_child.clone()]).unwrap();
+    assert_eq!(ledger.mine_block().txdata[1..], [withdrawal, parent, first_child, second_child]);
+    assert_eq!(ledger.mine_block().txdata.len(), 1);
 }
 
 #[test]
@@ -177,7 +214,14 @@ impl Adversary {
             0 => return batch.iter().map(|coin| build_single(&[coin])).collect(),
             1 => return batch.iter().map(|_| build_single(&inputs)).collect(),
             2..5 => build_single(&[batch, inputs].concat()),
-            5..20 => build_package(&inputs, fee_rate),
+            5 => {
+                let mut root = build_single(&inputs).remove(0);
+                let value = root.output[0].value.to_sat() / batch.len() as u64;
+                root.output = vec![build_anchor(value); batch.len()];
+                let build_child = |coin| vec![root.clone(), spend_anchors(&[&coin], fee_rate, 0)];
+                return list_coins(&root).into_iter().map(build_child).collect();
+            }
+            6..20 => build_package(&inputs, fee_rate),
             _ => build_single(&inputs),
         };
         if random.random_ratio(1, 6) {
@@ -204,11 +248,21 @@ fn apply_block(unspent: &mut HashMap<bitcoin::OutPoint, Amount>, block: &Block) 
 
 #[test]
 fn package_confirms_unless_an_input_is_spent_or_every_slot_pays_its_rate() {
+    check_inclusion(2_000, |_| usize::MAX);
+}
+
+#[test]
+fn inclusion_holds_at_any_mempool_capacity() {
+    check_inclusion(1_200, |seed| [0, 32 << 10, SMALL_MEMPOOL_BYTES][seed as usize % 3]);
+}
+
+fn check_inclusion(seed_count: u64, get_capacity_bytes: fn(u64) -> usize) {
     let (mut confirmed_count, mut conflicted_count, mut outbid_count) = (0, 0, 0);
-    for seed in 0..2_000 {
+    for seed in 0..seed_count {
         // Only a few seeds fill the block, because that is slow.
         let (batch_coin_count, step_count) = if seed % 40 == 0 { (600, 60) } else { (4, 25) };
         let (mut ledger, mut coins) = start_anchor_ledger(batch_coin_count + 10);
+        ledger.set_max_mempool_bytes(get_capacity_bytes(seed));
         let mut unspent = coins.iter().map(|coin| (coin.outpoint, coin.output.value)).collect();
         let (mut random, contested) =
             (ChaCha8Rng::seed_from_u64(seed), coins.split_off(batch_coin_count));
@@ -249,6 +303,8 @@ fn package_confirms_unless_an_input_is_spent_or_every_slot_pays_its_rate() {
                 assert!(total_fee >= min_total_fee, "seed {seed}: {total_fee} < {min_total_fee}");
             }
         }
+        // No remaining entry may conflict with a transaction that confirmed from the spill file.
+        apply_block(&mut unspent, &ledger.mine_block());
     }
     let counts = [confirmed_count, conflicted_count, outbid_count];
     assert!(counts.iter().all(|count| *count >= 10), "an outcome is rare: {counts:?}");
