@@ -81,8 +81,9 @@ async fn run_signing_job<T: Send + 'static>(
 /// Checks an offer as `claimant` must.
 pub async fn verify_offer(guard: &Guard, claimant: &Member, offer: &Offer) -> anyhow::Result<()> {
     let (challenger, offered) = (offer.terms.bond.challenger, &offer.terms.statement);
-    find_role(guard, &challenger)
-        .with_context(|| format!("challenger {challenger} has neither a stake nor a bond"))?;
+    find_role(guard, &challenger).with_context(|| {
+        format!("challenger {challenger} is neither a watcher nor a seated operator with a stake")
+    })?;
     let age_blocks = guard.base.get_finalized_height().count_blocks_since(offered.start_height);
     ensure!(age_blocks < REPLACEMENT_AGE_BLOCKS, "start_height is {age_blocks} blocks old");
     let expected =

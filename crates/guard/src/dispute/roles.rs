@@ -53,13 +53,17 @@ fn iterate_ledgers(guard: &Guard) -> impl Iterator<Item = Arc<LedgerSummary>> {
 }
 
 /// Returns `None` for an address with no stake or bond behind its Challenges.
+///
+/// An operator also needs a seat. One stake pays for any number of applications in turn, and
+/// their channels would outlast it, to be challenged all at once.
 pub fn find_role(guard: &Guard, address: &Address) -> Option<ChallengerRole> {
     iterate_ledgers(guard).find_map(|ledger| match ledger.get_member(address) {
         Some(record) if record.status == MemberStatus::Slashed => None,
         Some(record) if has_claimed_falsely(guard, &record.member) => None,
         Some(record) if record.member.role == Role::Operator => {
             let stake = record.stake.saturating_add(record.unfunded_stake);
-            (stake >= guard.genesis.parameters.channel_bond).then_some(ChallengerRole::Operator)
+            (record.has_seat() && stake >= guard.genesis.parameters.channel_bond)
+                .then_some(ChallengerRole::Operator)
         }
         Some(_) => Some(ChallengerRole::CosigningWatcher),
         None => (ledger.get_standing_watcher(address))
@@ -70,6 +74,22 @@ pub fn find_role(guard: &Guard, address: &Address) -> Option<ChallengerRole> {
 
 pub fn is_standing_watcher(guard: &Guard, address: &Address) -> bool {
     find_role(guard, address) == Some(ChallengerRole::StandingWatcher)
+}
+
+pub fn is_watcher(guard: &Guard, address: &Address) -> bool {
+    find_role(guard, address).is_some_and(|role| role != ChallengerRole::Operator)
+}
+
+pub fn is_claimant(guard: &Guard, address: &Address) -> bool {
+    iterate_ledgers(guard).any(|ledger| ledger.get_member(address).as_ref().is_some_and(can_claim))
+}
+
+/// Whether the member signs vaults, or a live vault names it. Anyone can apply as an operator, but
+/// a queued watcher has the signers' approval, and no vault is signed without it once it is seated.
+fn can_claim(record: &MemberRecord) -> bool {
+    record.has_seat()
+        || record.live_signer_set_count > 0
+        || (record.status, record.member.role) == (MemberStatus::Queued, Role::CosigningWatcher)
 }
 
 /// Whether a signer may require Rejects for this challenger. A signer that lags still does so for
@@ -100,12 +120,10 @@ pub fn list_signers(guard: &Guard) -> Vec<Member> {
     })
 }
 
-/// Lists the claimants against which this node keeps a channel. A member that has left stays on
-/// the list while a live vault names it, which is as long as a part of its stake is locked.
+/// Lists the claimants against which this node keeps a channel. Each can cost it a game.
 pub fn list_targets(guard: &Guard) -> Vec<Member> {
     list_other_members(guard, |record| {
-        (!matches!(record.status, MemberStatus::Left { .. }) || record.stake.0 > 0)
-            && !has_claimed_falsely(guard, &record.member)
+        can_claim(record) && !has_claimed_falsely(guard, &record.member)
     })
 }
 

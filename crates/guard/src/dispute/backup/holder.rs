@@ -1,8 +1,9 @@
-//! Stores other nodes' backups.
+//! Stores other nodes' backups, within limits: on a full disk, this node could not dispute a Claim.
 
 use std::fs::{self, DirEntry};
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use axum::Router;
@@ -12,6 +13,8 @@ use tovana_storage::{RecordTable, Store, StoreError, list_directory};
 use tovana_transport::run_blocking;
 
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
+use crate::dispute::fair_queue::KeyedLock;
+use crate::dispute::roles::{is_claimant, is_watcher};
 use crate::{Guard, peer};
 
 /// The owner, the channel, and the size, so that checking the limit reads no backup.
@@ -19,12 +22,27 @@ type BackupKey = (Address, ChannelId, u64);
 
 const BACKUPS: RecordTable<BackupKey, Backup> = RecordTable::new("channel-backups");
 
-const MAX_BYTES_PER_OWNER: u64 = 1 << 30;
+const MAX_BYTES_PER_WATCHER: u64 = 1 << 30;
+/// About 2,000 records with no label hashes.
+const MAX_BYTES_PER_CLAIMANT: u64 = 32 << 20;
+/// For all former owners together. A node that is catching up takes new members for such owners.
+const MAX_ORPHANED_BYTES: u64 = 1 << 30;
 const MAX_BACKUPS_PER_OWNER: usize = 8_192;
 
 pub fn build_routes(guard: &Guard) -> Router {
-    let store = async |guard: Guard, owner, backup: Backup| {
-        run_blocking(&guard, move |guard| store_backup(&guard.peer_store, owner, &backup)).await
+    // Concurrent requests of one owner would all pass the check of its quota.
+    let locks = Arc::new(KeyedLock::new());
+    let store = move |guard: Guard, owner, backup: Backup| {
+        let locks = locks.clone();
+        async move {
+            let lock = locks.lock(owner).await?;
+            run_blocking(&guard, move |guard| {
+                let (_lock, get_quota) = (lock, |owner: &Address| get_quota_bytes(guard, owner));
+                store_backup(&guard.peer_store, owner, &backup, get_quota(&owner))?;
+                remove_orphans(&guard.peer_store, |it| get_quota(it) == 0, MAX_ORPHANED_BYTES)
+            })
+            .await
+        }
     };
     let list = async |guard: Guard, owner, ListBackups| {
         run_blocking(&guard, move |guard| list_backups(&guard.peer_store, owner)).await
@@ -63,14 +81,47 @@ fn parse_name<T: FromStr>(entry: &DirEntry) -> Option<T> {
     entry.file_name().to_str()?.parse().ok()
 }
 
-fn store_backup(store: &Store, owner: Address, backup: &Backup) -> anyhow::Result<()> {
+/// Being a peer is not enough, because every past applicant remains one.
+fn get_quota_bytes(guard: &Guard, owner: &Address) -> u64 {
+    if is_watcher(guard, owner) {
+        MAX_BYTES_PER_WATCHER
+    } else if is_claimant(guard, owner) {
+        MAX_BYTES_PER_CLAIMANT
+    } else {
+        0
+    }
+}
+
+fn store_backup(
+    store: &Store,
+    owner: Address,
+    backup: &Backup,
+    quota_bytes: u64,
+) -> anyhow::Result<()> {
     let keys = list_keys(store, owner)?;
     let (backup_count, byte_count) = (keys.len(), keys.iter().map(|key| key.2).sum::<u64>());
     ensure!(
-        backup_count < MAX_BACKUPS_PER_OWNER && byte_count < MAX_BYTES_PER_OWNER,
+        backup_count < MAX_BACKUPS_PER_OWNER && byte_count < quota_bytes,
         "{owner} has reached its limit, with {backup_count} backups of {byte_count} bytes"
     );
     Ok(insert_backup(store, owner, backup)?)
+}
+
+/// Removes the backups of former owners that exceed one quota of `max_byte_count` together.
+fn remove_orphans(
+    store: &Store,
+    is_former: impl Fn(&Address) -> bool,
+    max_byte_count: u64,
+) -> anyhow::Result<()> {
+    let (keys, mut byte_count) = (store.list_keys(BACKUPS)?, 0);
+    let owners = keys.chunk_by(|left, right| left.0 == right.0);
+    for (index, key) in owners.filter(|keys| is_former(&keys[0].0)).flatten().enumerate() {
+        byte_count += key.2;
+        if byte_count > max_byte_count || index >= MAX_BACKUPS_PER_OWNER {
+            store.remove(BACKUPS, key)?;
+        }
+    }
+    Ok(())
 }
 
 fn insert_backup(store: &Store, owner: Address, backup: &Backup) -> Result<(), StoreError> {
@@ -107,6 +158,19 @@ mod tests {
     use tovana_storage::{MemoryDisk, Scrubber};
 
     use super::*;
+
+    #[test]
+    fn former_owners_share_one_quota() {
+        let store = Store::open(Arc::new(MemoryDisk::new(0)), None);
+        let (key, id) = (SecretKey::from_seed([1; 32]), ChannelId(Digest::ZERO));
+        let backup = Backup::sign(&NetworkId([2; 32]), &key, id, vec![7; 100]);
+        for owner in (0..10).map(|byte| Address([byte; 32])) {
+            store_backup(&store, owner, &backup, 100).unwrap();
+            remove_orphans(&store, |other| *other != owner, 200).unwrap();
+            assert_eq!(list_backups(&store, owner).unwrap(), [id]);
+        }
+        assert_eq!(store.list_keys(BACKUPS).unwrap().len(), 3);
+    }
 
     #[test]
     fn only_intact_backups_are_imported_and_listed() {

@@ -15,7 +15,7 @@ use tovana_storage::StoreError;
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
-use crate::dispute::roles::{find_role, list_signers};
+use crate::dispute::roles::{is_claimant, is_watcher, list_signers};
 use crate::dispute::tasks::retry_with_backoff;
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
@@ -42,8 +42,9 @@ pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
 
     let mut tasks = PeerTasks::default();
     let mut heights = guard.base.subscribe();
+    let address = guard.keys.get_address();
     loop {
-        if find_role(&guard, &guard.keys.get_address()).is_some() {
+        if is_watcher(&guard, &address) || is_claimant(&guard, &address) {
             let peers = list_signers(&guard).iter().map(|signer| signer.address).collect();
             tasks.set_peers(&peers, |peer| follow_changes(guard.clone(), peer));
         }

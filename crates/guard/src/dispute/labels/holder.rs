@@ -1,4 +1,4 @@
-//! Holds the labels of any challenger for as long as a game lasts.
+//! Holds the labels of any watcher for as long as a game lasts.
 
 use anyhow::ensure;
 use tovana_dispute::AssertLabels;
@@ -7,6 +7,7 @@ use tovana_protocol::{Address, BaseHeight};
 use tovana_storage::Table;
 
 use super::{FetchLabels, StoreLabels};
+use crate::dispute::roles::is_watcher;
 use crate::{Guard, Service, peer};
 use tovana_transport::run_blocking;
 
@@ -20,6 +21,7 @@ const MAX_CHANNELS_PER_OWNER: usize = 128;
 
 pub fn build_service(guard: &Guard) -> Service {
     let store = async |guard: Guard, owner, request: StoreLabels| {
+        ensure!(is_watcher(&guard, &owner), "{owner} is not a watcher");
         ensure!(guard.base.is_synced(), "this node does not know the base height");
         run_blocking(&guard, move |guard| store_labels(guard, owner, &request)).await
     };
@@ -30,13 +32,13 @@ pub fn build_service(guard: &Guard) -> Service {
     Service::from_routes("label-holder", routes)
 }
 
-/// Also removes the labels of the owner's games that must have ended.
+/// Also removes the labels of all games that must have ended, since their owners may have left.
 fn store_labels(guard: &Guard, owner: Address, request: &StoreLabels) -> anyhow::Result<()> {
     let (key, tip) = ((owner, request.channel), guard.base.get_tip_height());
-    let rows = guard.database.list_from(EXPIRY_HEIGHTS, &owner, MAX_CHANNELS_PER_OWNER)?;
-    let others = rows.into_iter().filter(|(other, _)| other.0 == owner && *other != key);
+    let others =
+        guard.database.list(EXPIRY_HEIGHTS)?.into_iter().filter(|(other, _)| *other != key);
     let (expired, live): (Vec<_>, Vec<_>) = others.partition(|(_, height)| *height < tip);
-    let count = live.len();
+    let count = live.iter().filter(|(other, _)| other.0 == owner).count();
     ensure!(count < MAX_CHANNELS_PER_OWNER, "{owner} has labels stored for {count} channels");
     guard.database.write(|batch| {
         let stored = match request.apply(batch.get(LABELS, &key)?) {
