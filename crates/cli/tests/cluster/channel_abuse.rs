@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::task::block_in_place;
 use tovana_chain::Keys;
 use tovana_client::Client;
 use tovana_dispute::setup::{Acceptance, ChannelSeed};
 use tovana_guard::peer_requests::{
-    AnnounceChannels, ConfirmChannel, OpenChannel, RelayCall, SignRejects,
+    AnnounceChannels, ConfirmChannel, FetchRejects, OpenChannel, RelayCall, SignRejects,
 };
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
@@ -118,6 +120,27 @@ async fn a_relayed_call_is_served_during_a_flood_of_offers() -> Result<()> {
         result = relay_offer => result,
         _ = join_all((0..400).map(repeat_offer)) => unreachable!(),
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_from_strangers_leaves_the_blocking_threads_to_moves() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let (pid, _) = devnet.find_pids(WATCHER).context("the watcher is not running")?;
+    let count_threads = || std::fs::read_dir(format!("/proc/{pid}/task")).map(Iterator::count);
+    let initial_count = count_threads()?;
+    let request: FetchRejects = decode(&encode(&([0_u8; 136], vec![0_u32; 1_024])))?;
+    let connect = |byte| devnet.connect_peers(Keys::from_seed([byte; 32]).identity);
+    let strangers = (1..=10).map(connect).collect::<Result<Vec<_>, _>>()?;
+    let watcher = devnet.get_address(WATCHER);
+    let calls = strangers.iter().cycle().take(600).map(|it| it.call(&watcher, &request, TIMEOUT));
+    let mut responses: FuturesUnordered<_> = calls.collect();
+    for _ in 0..100 {
+        responses.next().await.transpose()?;
+    }
+    let thread_count = count_threads()?;
+    ensure!(thread_count < initial_count + 64, "{initial_count} threads grew to {thread_count}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,11 +5,39 @@ use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use anyhow::ensure;
+use axum::Router;
 use tokio::sync::{Mutex, OwnedMutexGuard};
+use tovana_protocol::Address;
+use tovana_transport::run_blocking;
+
+use crate::Guard;
+use crate::peer::{self, PeerRequest};
 
 /// A correct node has fewer calls than this to one claimant: one for each of its own channels, and
 /// one for each standing watcher.
 const MAX_WAITERS_PER_KEY: usize = 64;
+
+/// Returns a route whose blocking `handler` runs for one known peer and one stranger at a time.
+/// Moves and settlement need the same thread pool, so no number of requests may fill it.
+pub fn build_blocking_route<R: PeerRequest>(
+    guard: &Guard,
+    handler: fn(&Guard, Address, R) -> anyhow::Result<R::Response>,
+) -> Router {
+    let queues = Arc::new([FairQueue::new(), FairQueue::new()]);
+    peer::route(guard, move |guard: Guard, sender, request| {
+        let queues = queues.clone();
+        async move {
+            let is_known = guard.peers.get_api_url(&sender).is_some();
+            let permit = queues[usize::from(is_known)].acquire_permit(sender).await?;
+            // The thread owns the permit, because it outlives a cancelled request.
+            run_blocking(&guard, move |guard| {
+                let _permit = permit;
+                handler(guard, sender, request)
+            })
+            .await
+        }
+    })
+}
 
 /// A first-in, first-out lock for each key.
 pub struct KeyedLock<K>(parking_lot::Mutex<HashMap<K, Weak<Mutex<()>>>>);

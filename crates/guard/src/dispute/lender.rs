@@ -12,6 +12,7 @@ use tovana_protocol::{Address, Amount, Signature};
 use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
+use super::fair_queue::build_blocking_route;
 use super::loan::{
     BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, Loan, LoanAction,
     read_final_transaction,
@@ -19,23 +20,17 @@ use super::loan::{
 use super::prefetcher::get_prefetched_signature;
 use super::records::{Channel, ChannelKind, HeldChannel};
 use super::seed_cipher::SeedCipher;
-use crate::{Guard, NodeKind, Service, peer};
+use crate::{Guard, NodeKind, Service};
 
 pub fn build_service(guard: &Guard) -> Service {
-    let find = async |guard: Guard, _, FindSpare { claim_txid }| {
-        run_blocking(&guard, move |guard| {
-            let claim = FinalClaim::read(guard, claim_txid)?;
-            claim.check_open(guard, claim_txid)?;
-            ensure!(find_spare(guard, &claim)?.is_some(), "no spare covers Claim {claim_txid}");
-            Ok(())
-        })
-        .await
-    };
-    let borrow = async |guard: Guard, sender, request: BorrowChannel| {
-        run_blocking(&guard, move |guard| lend_channel(guard, sender, &request)).await
-    };
-    Service::from_task("lender", settle_bonds)
-        .with_routes(peer::route(guard, find).merge(peer::route(guard, borrow)))
+    let find = build_blocking_route(guard, |guard, _, FindSpare { claim_txid }| {
+        let claim = FinalClaim::read(guard, claim_txid)?;
+        claim.check_open(guard, claim_txid)?;
+        ensure!(find_spare(guard, &claim)?.is_some(), "no spare covers Claim {claim_txid}");
+        Ok(())
+    });
+    let borrow = build_blocking_route(guard, lend_channel);
+    Service::from_task("lender", settle_bonds).with_routes(find.merge(borrow))
 }
 
 fn find_spare(guard: &Guard, claim: &FinalClaim) -> anyhow::Result<Option<Arc<HeldChannel>>> {
@@ -66,9 +61,9 @@ fn find_reject_signature(
 fn lend_channel(
     guard: &Guard,
     sender: Address,
-    request: &BorrowChannel,
+    request: BorrowChannel,
 ) -> anyhow::Result<Option<LentChannel>> {
-    let BorrowChannel { terms, bond_txid } = *request;
+    let BorrowChannel { terms, bond_txid } = request;
     ensure!(sender == terms.borrower, "the loan is for {}, not {sender}", terms.borrower);
     let cipher = SeedCipher::new(&guard.keys.claim, terms.refund_key, bond_txid)?;
     let (_, bond) = read_final_transaction(guard, bond_txid)?;

@@ -10,13 +10,13 @@ use tokio::task::spawn_blocking;
 use tovana_dispute::verify_reject_signature;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
 use tovana_protocol::{Signature, VaultIndex};
-use tovana_transport::run_blocking;
 
+use super::fair_queue::build_blocking_route;
 use super::messages::CALL_TIMEOUT;
 use super::monitor::NodeState;
 use super::prefetcher::get_prefetched_signature;
 use crate::Guard;
-use crate::peer::{self, PeerRequest};
+use crate::peer::PeerRequest;
 
 const MAX_FETCHED_SIGNATURES: usize = 1_024;
 
@@ -35,16 +35,13 @@ impl PeerRequest for FetchRejects {
 }
 
 pub fn build_routes(guard: &Guard) -> Router {
-    peer::route(guard, async |guard: Guard, _, FetchRejects { trees, indexes }| {
+    build_blocking_route(guard, |guard, _, FetchRejects { trees, indexes }| {
         let count = indexes.len();
         anyhow::ensure!(
             count <= MAX_FETCHED_SIGNATURES,
             "{count} indexes exceed the limit of {MAX_FETCHED_SIGNATURES}"
         );
-        run_blocking(&guard, move |guard| {
-            Ok(indexes.iter().map(|index| find_signature(guard, trees, *index)).collect())
-        })
-        .await
+        Ok(indexes.iter().map(|index| find_signature(guard, trees, *index)).collect())
     })
 }
 

@@ -3,19 +3,17 @@
 use std::fs::{self, DirEntry};
 use std::path::Path;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use axum::Router;
 use tovana_dispute::setup::ChannelId;
 use tovana_protocol::{Address, FormatVersion, NetworkId, decode};
 use tovana_storage::{RecordTable, Store, StoreError, list_directory};
-use tovana_transport::run_blocking;
 
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
-use crate::dispute::fair_queue::KeyedLock;
+use crate::Guard;
+use crate::dispute::fair_queue::build_blocking_route;
 use crate::dispute::roles::{is_claimant, is_watcher};
-use crate::{Guard, peer};
 
 /// The owner, the channel, and the size, so that checking the limit reads no backup.
 type BackupKey = (Address, ChannelId, u64);
@@ -30,31 +28,18 @@ const MAX_ORPHANED_BYTES: u64 = 1 << 30;
 const MAX_BACKUPS_PER_OWNER: usize = 8_192;
 
 pub fn build_routes(guard: &Guard) -> Router {
-    // Concurrent requests of one owner would all pass the check of its quota.
-    let locks = Arc::new(KeyedLock::new());
-    let store = move |guard: Guard, owner, backup: Backup| {
-        let locks = locks.clone();
-        async move {
-            let lock = locks.lock(owner).await?;
-            run_blocking(&guard, move |guard| {
-                let (_lock, get_quota) = (lock, |owner: &Address| get_quota_bytes(guard, owner));
-                store_backup(&guard.peer_store, owner, &backup, get_quota(&owner))?;
-                remove_orphans(&guard.peer_store, |it| get_quota(it) == 0, MAX_ORPHANED_BYTES)
-            })
-            .await
-        }
-    };
-    let list = async |guard: Guard, owner, ListBackups| {
-        run_blocking(&guard, move |guard| list_backups(&guard.peer_store, owner)).await
-    };
-    let fetch = async |guard: Guard, owner, FetchBackup(id)| {
-        run_blocking(&guard, move |guard| read_backup(&guard.peer_store, owner, id)).await
-    };
-    let delete = async |guard: Guard, owner, DeleteBackup(id)| {
-        run_blocking(&guard, move |guard| delete_backup(&guard.peer_store, owner, id)).await
-    };
-    (peer::route(guard, store).merge(peer::route(guard, list)))
-        .merge(peer::route(guard, fetch).merge(peer::route(guard, delete)))
+    let store = build_blocking_route(guard, |guard, owner, backup: Backup| {
+        store_backup(&guard.peer_store, owner, &backup, get_quota_bytes(guard, &owner))?;
+        remove_orphans(&guard.peer_store, |it| get_quota_bytes(guard, it) == 0, MAX_ORPHANED_BYTES)
+    });
+    let list = |guard: &Guard, owner, ListBackups| list_backups(&guard.peer_store, owner);
+    let fetch = |guard: &Guard, owner, FetchBackup(id)| read_backup(&guard.peer_store, owner, id);
+    let delete =
+        |guard: &Guard, owner, DeleteBackup(id)| delete_backup(&guard.peer_store, owner, id);
+    store
+        .merge(build_blocking_route(guard, list))
+        .merge(build_blocking_route(guard, fetch))
+        .merge(build_blocking_route(guard, delete))
 }
 
 /// Moves the files `channels/OWNER/ID` of version 0.1.0 into `store`, except corrupt ones.

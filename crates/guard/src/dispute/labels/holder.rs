@@ -7,9 +7,9 @@ use tovana_protocol::{Address, BaseHeight};
 use tovana_storage::Table;
 
 use super::{FetchLabels, StoreLabels};
+use crate::dispute::fair_queue::build_blocking_route;
 use crate::dispute::roles::is_watcher;
-use crate::{Guard, Service, peer};
-use tovana_transport::run_blocking;
+use crate::{Guard, Service};
 
 /// Both by owner and channel.
 const LABELS: Table<(Address, ChannelId), Vec<AssertLabels>> = Table::new("dispute_labels");
@@ -20,16 +20,13 @@ const EXPIRY_HEIGHTS: Table<(Address, ChannelId), BaseHeight> =
 const MAX_CHANNELS_PER_OWNER: usize = 128;
 
 pub fn build_service(guard: &Guard) -> Service {
-    let store = async |guard: Guard, owner, request: StoreLabels| {
-        ensure!(is_watcher(&guard, &owner), "{owner} is not a watcher");
+    let store = build_blocking_route(guard, |guard, owner, request: StoreLabels| {
+        ensure!(is_watcher(guard, &owner), "{owner} is not a watcher");
         ensure!(guard.base.is_synced(), "this node does not know the base height");
-        run_blocking(&guard, move |guard| store_labels(guard, owner, &request)).await
-    };
-    let fetch = async |guard: Guard, owner, FetchLabels(channel)| {
-        run_blocking(&guard, move |guard| list_labels(guard, owner, channel)).await
-    };
-    let routes = peer::route(guard, store).merge(peer::route(guard, fetch));
-    Service::from_routes("label-holder", routes)
+        store_labels(guard, owner, &request)
+    });
+    let fetch = |guard: &Guard, owner, FetchLabels(channel)| list_labels(guard, owner, channel);
+    Service::from_routes("label-holder", store.merge(build_blocking_route(guard, fetch)))
 }
 
 /// Also removes the labels of all games that must have ended, since their owners may have left.
