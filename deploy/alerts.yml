@@ -11,19 +11,55 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The admin port {{ $labels.instance }} does not answer" }
       - alert: TovanaDeadlineMargin
-        expr: tovana_min_deadline_margin_blocks < 10
+        expr: tovana_min_deadline_margin_blocks <= 15
         labels: { severity: page }
         annotations: { summary: "An unconfirmed move or Reject is {{ $value }} blocks from its deadline" }
-      - alert: TovanaFeeReserve
-        expr: tovana_base_balance < tovana_required_fee_reserve
+      - alert: TovanaFalseClaim
+        expr: tovana_false_claim_remaining_blocks > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.claimant }} filed a false claim" }
+      - alert: TovanaGameRunning
+        expr: tovana_running_games > 0
+        labels: { severity: page }
+        annotations: { summary: "The node is the {{ $labels.party }} in a dispute" }
+      - alert: TovanaSlashed
+        expr: tovana_duty_failing{duty="stake"} == 1
+        labels: { severity: page }
+        annotations: { summary: "The node has lost its stake and its seat" }
+      # Every duty that has no rule of its own.
+      - alert: TovanaDutyFailing
+        expr: tovana_duty_failing{duty!~"stake|fee_reserve|replica|mirror|settlement_files"} == 1
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "The node could not pay for its pending transactions at 4x fees" }
-      - alert: TovanaBaseStalled
-        expr: changes(tovana_base_tip_height[5m]) == 0
+        annotations: { summary: "Duty {{ $labels.duty }} is failing; `tovana status` gives the remedy" }
+      # These two duties also fail while a restarted node reads its disk.
+      - alert: TovanaReplicaDown
+        expr: tovana_duty_failing{duty="replica"} == 1
         for: 5m
         labels: { severity: page }
+        annotations: { summary: "The replica process does not answer" }
+      - alert: TovanaStorageFailing
+        expr: tovana_duty_failing{duty=~"mirror|settlement_files"} == 1
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Duty {{ $labels.duty }} is failing; `tovana status` names the file" }
+      - alert: TovanaReplicaRestarts
+        expr: increase(tovana_replica_restarts_total[15m]) > 3
+        labels: { severity: page }
+        annotations: { summary: "The replica process keeps exiting" }
+      - alert: TovanaForked
+        expr: tovana_side_is_forked == 1
+        labels: { severity: page }
+        annotations: { summary: "The replica's log conflicts with the settled one" }
+      - alert: TovanaBaseStalled
+        expr: tovana_base_tip_age_seconds > 600
+        labels: { severity: page }
         annotations: { summary: "The node has seen no base block for 10 minutes" }
+      - alert: TovanaFeeReserve
+        expr: tovana_duty_failing{duty="fee_reserve"} == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The base coins are below the fee reserve" }
       - alert: TovanaSettlementLag
         expr: tovana_settlement_lag_blocks > 60
         for: 5m
@@ -59,9 +95,14 @@ groups:
         annotations: { summary: "The node cannot afford {{ $value }} withdrawals" }
       - alert: TovanaSideStalled
         expr: time() - tovana_side_timestamp_seconds > 30
-        for: 1m
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "The side ledger has stopped, or this node is cut off from it" }
+      - alert: TovanaNotReady
+        expr: tovana_node_ready == 0
+        for: 15m
         labels: { severity: ticket }
-        annotations: { summary: "The newest side block is {{ $value | humanizeDuration }} old" }
+        annotations: { summary: "The node is not ready; `tovana status` gives the reason" }
       - alert: TovanaServiceRestarts
         expr: increase(tovana_service_restarts_total[10m]) > 5 or increase(tovana_replica_service_restarts_total[10m]) > 5
         labels: { severity: ticket }

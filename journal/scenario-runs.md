@@ -128,3 +128,18 @@ violation in their order, nor in an audit of one transfer in 20 and of all bridg
 - Open files follow the databases' tables. Each of the two keeps at most 900 open.
 - **A new node is ready in 11 s.** After the hour, with no load, one operator was erased. It took a peer's snapshot, voted after
   11.4 s, and served the whole history after 68 s.
+
+## Rotation
+
+One run of `tovana scenario rotation --seed 1` at `254b549`, with 40 operators, 40 newcomers and 2,000,000
+accounts. It ran on one 32-core AMD EPYC virtual machine beside other work, with data on tmpfs.
+
+| Measure | Result |
+|---|---|
+| The honest leaver's open claims when it lost its seat | 300 |
+| False claims defeated | 20 of 20 |
+| True claims repaid, rollovers included | 514 of 514 |
+| Vaults from before the rotation that were repaid or rolled over | 414 of 414 |
+| Committee changes | 4 |
+| Transfers across the first change: timeouts; p99; longest gap between receipts | 0; 1,390 ms; 692 ms |
+| Fewest blocks left when a dispute move confirmed | 27 |

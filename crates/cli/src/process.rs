@@ -52,6 +52,17 @@ pub fn run_command(
     result
 }
 
+/// A closed terminal or a log rotation must not stop a node that has deadlines.
+pub fn ignore_hangups() -> io::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::warn!("ignored SIGHUP; a changed config takes effect after a restart");
+        }
+    });
+    Ok(())
+}
+
 /// Completes on SIGINT or SIGTERM.
 pub async fn wait_for_shutdown() {
     let mut terminate = signal(SignalKind::terminate()).expect("SIGTERM can be handled");

@@ -22,7 +22,7 @@ use crate::health::Health;
 use crate::payout::FrontingOffers;
 use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{LedgerSummary, SegmentSource, SideChain};
-use crate::store::{open_peer_store, open_store};
+use crate::store::{check_separate, open_peer_store, open_store};
 
 /// The network and the node to which a data directory belongs.
 const OWNER: Table<(), (NetworkId, Address)> = Table::new("owner");
@@ -40,6 +40,15 @@ pub struct Config {
     pub keys: Keys,
     pub data_directory: PathBuf,
     pub mirror_directory: Option<PathBuf>,
+}
+
+impl Config {
+    /// Writes nothing, and opens no store.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        self.network.genesis.validate()?;
+        tovana_prover::find_network_program(&self.network.genesis)?;
+        self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
+    }
 }
 
 #[derive(Clone)]
@@ -82,8 +91,7 @@ impl Guard {
         load_genesis_ledger: GenesisLoader,
     ) -> anyhow::Result<Self> {
         let Config { network, keys, data_directory, .. } = &config;
-        network.genesis.validate()?;
-        tovana_prover::find_network_program(&network.genesis)?;
+        config.validate()?;
         let network_id = network.genesis.compute_network_id();
         let database = open_database(&config, network_id)?;
         let owner = (network_id, keys.get_address());

@@ -27,6 +27,7 @@ pub enum Duty {
     Payout,
     Repayment,
     Replica,
+    Stake,
 }
 
 /// Cheap to clone. Each duty has one reporter, because the last report replaces the others.

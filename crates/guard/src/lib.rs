@@ -10,6 +10,7 @@ pub mod dispute;
 mod guard;
 pub mod health;
 pub mod lease;
+mod monitor;
 pub mod payout;
 pub mod peer_requests;
 pub mod repayment;
@@ -26,6 +27,7 @@ pub type Service = tovana_transport::Service<Guard>;
 pub fn build_services(guard: &Guard) -> Vec<Service> {
     let topics = [
         store::build_services,
+        monitor::build_services,
         cosign::build_services,
         lease::build_services,
         payout::build_services,

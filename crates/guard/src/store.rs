@@ -24,6 +24,7 @@ pub(crate) fn open_store(config: &Config, owner: (NetworkId, Address)) -> anyhow
     };
     let mirror = match (&config.mirror_directory, config.kind) {
         (Some(directory), _) => {
+            // Only now does the data directory exist, so that its symbolic links resolve.
             check_separate(directory, &config.data_directory)?;
             Some(build_config(directory, true)?)
         }
@@ -51,14 +52,15 @@ pub(crate) fn create_disk(directory: &Path) -> anyhow::Result<Arc<FileSystem>> {
 }
 
 /// Compares the paths without resolving `mirror_directory`, whose volume may be unresponsive.
-fn check_separate(mirror_directory: &Path, data_directory: &Path) -> anyhow::Result<()> {
+pub(crate) fn check_separate(mirror_directory: &Path, data_directory: &Path) -> anyhow::Result<()> {
     let mirror_directory = std::path::absolute(mirror_directory)?;
     let is_inside = |parent: &PathBuf| {
         mirror_directory.strip_prefix(parent).is_ok_and(|rest| !rest.starts_with(".."))
     };
     anyhow::ensure!(
-        ![std::path::absolute(data_directory)?, data_directory.canonicalize()?]
+        ![std::path::absolute(data_directory), data_directory.canonicalize()]
             .iter()
+            .flatten()
             .any(is_inside),
         "mirror_dir {} is inside data_dir {}, and would be lost with it",
         mirror_directory.display(),

@@ -9,6 +9,7 @@ use tovana_guard::NodeKind;
 use tovana_replica::Tuning;
 
 use crate::ReplicaConfig;
+use crate::genesis::read_balances_file;
 use crate::replica_process::list_service_names;
 
 pub struct Config {
@@ -32,6 +33,22 @@ pub struct Config {
 }
 
 impl Config {
+    /// Writes nothing, and opens no store or port.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        read_balances_file(&self.balances_file, &self.network.genesis.allocation)?;
+        self.build_guard_config().validate()
+    }
+
+    pub(crate) fn build_guard_config(&self) -> tovana_guard::Config {
+        tovana_guard::Config {
+            kind: self.kind,
+            network: self.network.clone(),
+            keys: self.keys.clone(),
+            data_directory: self.data_directory.clone(),
+            mirror_directory: self.mirror_directory.clone(),
+        }
+    }
+
     pub fn build_replica_config(&self) -> ReplicaConfig {
         ReplicaConfig {
             kind: self.kind,

@@ -27,21 +27,15 @@ pub struct Context {
 
 impl Context {
     pub(crate) async fn open(config: &Config) -> anyhow::Result<Self> {
-        let Config { network, keys, data_directory, balances_file, .. } = config;
+        let Config { network, data_directory, balances_file, .. } = config;
         // A dispute about the first heights may need this file later.
         block_in_place(|| read_balances_file(balances_file, &network.genesis.allocation))?;
         let load_genesis =
             build_genesis_loader(network.genesis.clone().into(), balances_file.clone());
-        let guard_config = tovana_guard::Config {
-            kind: config.kind,
-            network: network.clone(),
-            keys: keys.clone(),
-            data_directory: data_directory.clone(),
-            mirror_directory: config.mirror_directory.clone(),
-        };
         let replica = ReplicaHandle::default();
         let source = Arc::new(replica.clone());
-        let guard = Guard::open(guard_config, source.clone(), source, load_genesis).await?;
+        let guard =
+            Guard::open(config.build_guard_config(), source.clone(), source, load_genesis).await?;
         // The guard is not halted, so whoever deleted its evidence has ended the replica's halt too.
         std::fs::remove_file(get_follower_directory(data_directory).join(HALT_EVIDENCE_FILE)).ok();
         Ok(Self { guard, replica, deposits: Arc::default(), nonce_lock: Arc::default() })

@@ -3,20 +3,26 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use tovana_chain::ToProtocol;
+use tovana_guard::dispute::overview::{
+    RecentFalseClaim, RunningGame, list_recent_false_claims, list_running_games,
+};
+use tovana_guard::health::Duty;
+use tovana_guard::lease::get_lease_end;
 use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
-use crate::Context;
-use tovana_guard::health::Duty;
-use tovana_guard::lease::get_lease_end;
+use crate::{Context, NodeKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: Address,
     pub network_id: NetworkId,
-    /// The node has caught up with both ledgers, and no duty is failing.
+    /// The node has caught up with both ledgers, votes if it is a seated operator, and has no
+    /// failing duty.
     pub is_ready: bool,
+    pub unready_reason: Option<String>,
     pub is_voting: bool,
     /// `None` for a node that is not a member.
     pub membership: Option<MemberStatus>,
@@ -50,13 +56,27 @@ pub struct NodeStatus {
     /// The cause of each failure, and its remedy.
     #[serde(default)]
     pub failing_duties: BTreeMap<Duty, String>,
+    /// The node's own games come first.
+    #[serde(default)]
+    pub running_games: Vec<RunningGame>,
+    #[serde(default)]
+    pub false_claims: Vec<RecentFalseClaim>,
 }
 
 impl Context {
-    pub fn is_ready(&self) -> bool {
-        self.base.is_synced()
-            && self.replica.get_status().is_current
-            && self.health.list_failures().is_empty()
+    /// The reason is public, so it does not say which duty is failing.
+    pub fn find_unready_reason(&self) -> Option<&'static str> {
+        let replica = self.replica.get_status();
+        let member = self.replica.get_head().get_member(&self.keys.get_address());
+        let must_vote = self.kind == NodeKind::Operator && member.is_some_and(|it| it.has_seat());
+        [
+            (!self.health.list_failures().is_empty(), "a duty is failing"),
+            (!self.base.is_synced(), "catching up with the base ledger"),
+            (!replica.is_current, "catching up with the side ledger, or no quorum is up"),
+            (must_vote && !replica.is_voting, "seated, but not exchanging votes"),
+        ]
+        .into_iter()
+        .find_map(|(applies, reason)| applies.then_some(reason))
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -67,10 +87,18 @@ impl Context {
         let imported_height = replica.imported_height;
         let lease_end =
             member.as_ref().and_then(|record| get_lease_end(record, &self.genesis.parameters));
+        let (unready_reason, mut failing_duties) =
+            (self.find_unready_reason(), self.health.list_failures());
+        let running_games = block_in_place(|| list_running_games(self)).unwrap_or_else(|error| {
+            let message = format!("cannot read the running games: {error:#}");
+            failing_duties.entry(Duty::BaseView).or_insert(message);
+            Vec::new()
+        });
         NodeStatus {
             address,
             network_id: self.network_id,
-            is_ready: self.is_ready(),
+            is_ready: unready_reason.is_none(),
+            unready_reason: unready_reason.map(String::from),
             is_voting: replica.is_voting,
             membership: member.as_ref().map(|record| record.status),
             stake: member.map_or(Amount::ZERO, |record| record.stake),
@@ -87,10 +115,12 @@ impl Context {
             required_fee_reserve: coins.required_fee_reserve.to_protocol(),
             pending_transaction_count: coins.pending_count,
             min_deadline_margin_blocks: coins.min_deadline_margin_blocks,
-            is_signing: self.get_signer().is_some(),
+            is_signing: self.get_signer().is_some() && !self.is_slashed(),
             is_mirrored: self.is_mirrored(),
             missing_graph_count: self.count_missing_graphs(),
-            failing_duties: self.health.list_failures(),
+            failing_duties,
+            running_games,
+            false_claims: list_recent_false_claims(self),
         }
     }
 }

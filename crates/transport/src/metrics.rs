@@ -51,7 +51,8 @@ impl Metrics {
         text
     }
 
-    pub(crate) fn count_restart(&self, service: &'static str) {
-        self.restarts.get_or_create(&[("service", service)]).inc();
+    /// Exports the counter from zero, because Prometheus sees no increase in a first sample.
+    pub(crate) fn get_restart_counter(&self, service: &'static str) -> Counter {
+        self.restarts.get_or_create(&[("service", service)]).clone()
     }
 }

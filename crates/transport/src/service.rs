@@ -80,6 +80,7 @@ impl<C: Clone + Send + Sync + 'static> Service<C> {
 
 /// Runs `task` until it returns `Ok`.
 async fn supervise_task<C: Clone>(name: &'static str, task: Task<C>, context: C, metrics: Metrics) {
+    let restart_count = metrics.get_restart_counter(name);
     let mut delay = MIN_RESTART_DELAY;
     loop {
         let start = Instant::now();
@@ -90,7 +91,7 @@ async fn supervise_task<C: Clone>(name: &'static str, task: Task<C>, context: C,
             }
             Err(_) => tracing::error!(service = name, "restarting after a panic"),
         }
-        metrics.count_restart(name);
+        restart_count.inc();
         if start.elapsed() > MAX_RESTART_DELAY {
             delay = MIN_RESTART_DELAY;
         }

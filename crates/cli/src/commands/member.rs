@@ -11,7 +11,7 @@ use tovana_protocol::Endpoint;
 
 use crate::files::read_json;
 use crate::http_url::parse_http_url;
-use crate::output::print_result;
+use crate::output::{confirm_on_terminal, format_rows, print_result};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,7 +45,11 @@ enum Command {
     /// Publish a new address of the node.
     Announce(EndpointArguments),
     /// Give notice. Keep the node running: it completes its claims and releases its stake.
-    Leave,
+    Leave {
+        /// Do not ask for confirmation at a terminal.
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Print a watcher's application to cosign, for the members to approve.
     Apply,
     /// Print this member's approval of an application.
@@ -85,7 +89,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Announce(endpoint) => {
             Some(MembershipChange::Announce { endpoint: endpoint.into() })
         }
-        Command::Leave => Some(MembershipChange::Leave),
+        Command::Leave { yes } => {
+            if !yes {
+                let address = client.get_membership().await?.address;
+                confirm_on_terminal(&format!(
+                    "A notice cannot be withdrawn. Let {address} leave?"
+                ))?;
+            }
+            Some(MembershipChange::Leave)
+        }
     };
     let status = match &change {
         Some(change) => client.apply_change(change).await?,
@@ -107,7 +119,7 @@ fn format_status(status: &MembershipStatus) -> String {
     let heights =
         format!("{} (next epoch at {})", status.imported_height, status.next_epoch_height);
     let member = status.member.as_ref();
-    let rows = [
+    format_rows([
         ("address", Some(status.address.to_string())),
         ("balance", Some(status.balance.to_string())),
         ("base height", Some(heights)),
@@ -116,23 +128,26 @@ fn format_status(status: &MembershipStatus) -> String {
         ("unrepaid vaults", member.map(|record| record.assignment_count.to_string())),
         ("bond", status.standing_watcher.as_ref().map(|watcher| watcher.bond.to_string())),
         ("locked because", status.lock_reason.clone()),
-    ];
-    let lines = rows.into_iter().filter_map(|(name, value)| Some(format!("{name:<17}{}", value?)));
-    lines.collect::<Vec<_>>().join("\n")
+    ])
 }
 
 fn describe_seat(status: &MembershipStatus) -> String {
     let left_height = status.standing_watcher.as_ref().map(|watcher| watcher.left_height);
     match (status.member.as_ref().map(|record| record.status), left_height) {
-        (Some(MemberStatus::Queued), _) => "queued".into(),
-        (Some(MemberStatus::Seated), _) => "seated".into(),
-        (Some(MemberStatus::Leaving), _) => "leaving at an epoch boundary".into(),
-        (Some(MemberStatus::Slashed), _) => "slashed".into(),
-        (Some(MemberStatus::Left { height }), _) | (None, Some(Some(height))) => {
-            format!("left at base height {height}")
-        }
+        (Some(status), _) => describe_member_status(status),
+        (None, Some(Some(height))) => describe_member_status(MemberStatus::Left { height }),
         (None, Some(None)) => "standing watcher".into(),
         (None, None) => "none".into(),
+    }
+}
+
+pub(super) fn describe_member_status(status: MemberStatus) -> String {
+    match status {
+        MemberStatus::Queued => "queued".into(),
+        MemberStatus::Seated => "seated".into(),
+        MemberStatus::Leaving => "leaving at an epoch boundary".into(),
+        MemberStatus::Slashed => "slashed".into(),
+        MemberStatus::Left { height } => format!("left at base height {height}"),
     }
 }
 

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, bail};
+use anyhow::{Context as _, bail, ensure};
+use rustix::fs::{Access, access};
 use serde::Deserialize;
 use tovana_client::Network;
 use tovana_node::genesis::BALANCES_FILE_NAME;
@@ -12,6 +13,7 @@ use tovana_node::{Config, Node, NodeKind, ReplicaProcess, Tuning};
 use tovana_protocol::Role;
 
 use crate::files::read_toml;
+use crate::output::print_result;
 use crate::process::{self, wait_for_shutdown};
 
 #[derive(clap::Args)]
@@ -22,6 +24,9 @@ pub struct Arguments {
     config: Option<PathBuf>,
     #[command(flatten)]
     options: Options,
+    /// Check the options and the files that they name, then exit. Safe beside a running node.
+    #[arg(long)]
+    check: bool,
     /// Run one of the harness's misbehaviours.
     #[arg(long, hide = true)]
     misbehave: Option<String>,
@@ -76,6 +81,12 @@ pub async fn run(
     replica_arguments.extend(arguments.misbehave.iter().map(|name| format!("--misbehave={name}")));
     let config = options.build_config(kind, replica_arguments)?;
     check_role(&config)?;
+    if arguments.check {
+        config.validate()?;
+        check_directories(&config)?;
+        return print_result(format!("The config of {} is valid.", config.keys.get_address()));
+    }
+    process::ignore_hangups()?;
     let node = match &arguments.misbehave {
         None => Node::open(config).await?,
         Some(name) => tovana_harness::misbehaviour::open_node(name, config).await?,
@@ -84,6 +95,7 @@ pub async fn run(
 }
 
 pub async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
+    process::ignore_hangups()?;
     let mut process = ReplicaProcess::connect().await?;
     if let Some(name) = &arguments.misbehave {
         tovana_harness::misbehaviour::configure_replica(name, &mut process)?;
@@ -144,6 +156,21 @@ fn check_role(config: &Config) -> anyhow::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Is stricter than a start, which a failed mirror must not prevent.
+fn check_directories(config: &Config) -> anyhow::Result<()> {
+    let data_directory = std::path::absolute(&config.data_directory)?;
+    // The node creates `data_dir`, but not `mirror_dir`.
+    let ancestor = data_directory.ancestors().find(|path| path.exists());
+    for (name, path) in [("data_dir", ancestor), ("mirror_dir", config.mirror_directory.as_deref())]
+    {
+        let Some(path) = path else { continue };
+        ensure!(path.is_dir(), "{name}: {} is not a directory", path.display());
+        access(path, Access::WRITE_OK | Access::EXEC_OK)
+            .with_context(|| format!("{name}: cannot write to {}", path.display()))?;
+    }
+    Ok(())
 }
 
 fn require_option<T>(value: Option<T>, name: &str) -> anyhow::Result<T> {

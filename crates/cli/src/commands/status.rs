@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use serde_json::Value;
-use tovana_node::NodeAdminClient;
+use tovana_guard::dispute::overview::{NextMove, Party, RunningGame};
+use tovana_node::{NodeAdminClient, NodeStatus};
 
-use crate::output::print_result;
+use super::member::describe_member_status;
+use crate::output::{format_rows, print_result};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,15 +27,84 @@ pub async fn run(Arguments { admin_address, json }: Arguments) -> anyhow::Result
     let client = NodeAdminClient::new(admin_address, None);
     let status = (tokio::time::timeout(TIMEOUT, client.get_node_status()).await)
         .with_context(|| format!("the admin port at {admin_address} does not answer"))??;
-    match serde_json::to_value(&status)? {
-        Value::Object(fields) if !json => {
-            for (name, value) in fields.iter().filter(|(_, value)| !value.is_null()) {
-                let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-                print_result(format!("{name:<28}{text}"))?;
-            }
-        }
-        value => print_result(format!("{value:#}"))?,
-    }
-    anyhow::ensure!(status.is_ready, "the node is catching up, or a duty is failing");
+    print_result(if json {
+        serde_json::to_string_pretty(&status)?
+    } else {
+        format_status(&status)
+    })?;
+    anyhow::ensure!(status.is_ready, "the node is not ready");
     Ok(())
+}
+
+fn format_status(status: &NodeStatus) -> String {
+    let duties = status.failing_duties.iter();
+    let duties = duties.map(|(duty, message)| format!("FAILING DUTY {duty}\n{message}"));
+    let claims = status.false_claims.iter().map(|claim| {
+        format!(
+            "FALSE CLAIM by {}\nfiled at base height {}; it is repaid in {} blocks unless rejected",
+            claim.claimant, claim.height, claim.remaining_blocks
+        )
+    });
+    let mut sections = vec![format_summary(status)];
+    sections.extend(duties.chain(claims).chain(status.running_games.iter().map(format_game)));
+    sections.join("\n\n")
+}
+
+fn format_summary(status: &NodeStatus) -> String {
+    let format_flag = |flag| if flag { "yes" } else { "no" }.to_owned();
+    let readiness = match &status.unready_reason {
+        Some(reason) => format!("NO: {reason}"),
+        None => format_flag(status.is_ready),
+    };
+    let base_height = format!(
+        "{} (final blocks not imported: {}, not settled: {})",
+        status.base_tip_height, status.import_lag_blocks, status.settlement_lag_blocks
+    );
+    let base_balance = format!(
+        "{} (fee reserve {}, fee rate {})",
+        status.base_balance, status.required_fee_reserve, status.base_fee_rate
+    );
+    format_rows([
+        ("ready", Some(readiness)),
+        ("address", Some(status.address.to_string())),
+        ("network", Some(status.network_id.to_string())),
+        ("seat", Some(status.membership.map_or("none".into(), describe_member_status))),
+        ("stake", Some(status.stake.to_string())),
+        ("voting", Some(format_flag(status.is_voting))),
+        ("signing", Some(format_flag(status.is_signing))),
+        ("mirrored", Some(format_flag(status.is_mirrored))),
+        ("lease", status.lease_remaining_blocks.map(|count| format!("{count} blocks left"))),
+        ("side height", Some(status.side_height.to_string())),
+        ("side balance", Some(status.side_balance.to_string())),
+        ("base height", Some(base_height)),
+        ("base balance", Some(base_balance)),
+        ("pending", Some(format!("{} base transactions", status.pending_transaction_count))),
+        ("next deadline", status.min_deadline_margin_blocks.map(|it| format!("in {it} blocks"))),
+    ])
+}
+
+fn format_game(game: &RunningGame) -> String {
+    let mark_own = |party, name: &str| {
+        if game.own_party == Some(party) { format!("{name} (this node)") } else { name.to_owned() }
+    };
+    let (party, name, action) = match game.next_move {
+        NextMove::Assert => (Party::Claimant, "the claimant", "must assert, and win within"),
+        NextMove::Answer => (Party::Challenger, "the challenger", "must answer within"),
+        NextMove::Forfeit => (Party::Challenger, "the challenger", "can post Forfeit in"),
+    };
+    let verdict = match game.is_claimant_guilty {
+        Some(true) => "the claimant filed a false claim, and should lose",
+        Some(false) => "the claimant filed no false claim, and should win",
+        None => "pending: settlement has not reached the Challenge",
+    };
+    let claimant = game.claimant.map_or("unknown".into(), |address| address.to_string());
+    let next_move = format!("{} {action} {} blocks", mark_own(party, name), game.remaining_blocks);
+    let rows = format_rows([
+        ("claimant", Some(mark_own(Party::Claimant, &claimant))),
+        ("challenger", Some(mark_own(Party::Challenger, &game.challenger.to_string()))),
+        ("verdict", Some(verdict.into())),
+        ("rounds", Some(game.round_count.to_string())),
+        ("next move", Some(next_move)),
+    ]);
+    format!("DISPUTE {}\n{rows}", game.challenge_txid)
 }

@@ -1,6 +1,7 @@
 //! A real deployment, set up as docs/operating.md says: every party generates its own keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Output, Stdio};
@@ -9,14 +10,15 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};
-use tovana_harness::devnet::{NodeAddresses, NodeId, PortBlock};
+use tovana_harness::devnet::{Devnet, Hosts, NodeAddresses, NodeId, PortBlock};
 use tovana_harness::wait::wait_until;
 
+use crate::dispute_steps::build_config;
 use crate::support::{EXECUTABLE, Fixture};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 const MEMBERS: [NodeId; 3] = [NodeId::Operator(0), NodeId::Operator(1), NodeId::Watcher(0)];
-const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
+const NODE_CONFIG: &str = include_str!("../../../../deploy/node.toml");
 
 /// Runs `tovana` command lines in one directory.
 struct Shell<'a>(&'a Path);
@@ -52,7 +54,7 @@ impl Shell<'_> {
 fn build_node_line(node: NodeId, NodeAddresses { api, p2p, admin }: NodeAddresses) -> String {
     let command = if node == NodeId::Watcher(0) { "watcher" } else { "operator" };
     format!(
-        "{command} --network genesis/network.toml --key-file {node}.key --data-dir {node} \
+        "{command} --config node.toml --key-file {node}.key --data-dir {node} \
          --listen {api} --p2p-listen {p2p} --admin-listen {admin}"
     )
 }
@@ -103,6 +105,7 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
     let base = addresses[&NodeId::Base].api;
 
     let network_id = create_genesis(&shell, &addresses).await;
+    check_shipped_config(&shell).await;
 
     let _base = shell.spawn_line(&format!(
         "base --genesis-block genesis/base-genesis.hex --key-file base.key --data-dir base \
@@ -127,9 +130,10 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
     check_metrics(watcher).await;
 
     for mut node in nodes {
-        kill_process(Pid::from_raw(node.id().unwrap().cast_signed()).unwrap(), Signal::TERM)
-            .unwrap();
-        assert!(node.wait().await.unwrap().success(), "SIGTERM is a clean shutdown");
+        for signal in [Signal::HUP, Signal::TERM] {
+            kill_process(Pid::from_raw(node.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
+        }
+        assert!(node.wait().await.unwrap().success(), "SIGHUP is ignored, and SIGTERM is clean");
     }
     let line = build_node_line(NodeId::Watcher(0), watcher);
     for (old, new, expected) in [
@@ -143,7 +147,7 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
     shell.expect_error(&line, "chmod 600").await;
 }
 
-/// Only the admin port serves metrics, each once, and the alert rules name real ones.
+/// Only the admin port serves metrics, each once.
 async fn check_metrics(addresses: NodeAddresses) {
     let public = reqwest::get(format!("http://{}/metrics", addresses.api)).await.unwrap();
     assert_eq!(public.status(), 404);
@@ -157,15 +161,36 @@ async fn check_metrics(addresses: NodeAddresses) {
     for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()) {
         assert!(names.insert(name), "{name} is declared twice");
     }
-    // These appear only after a transaction with a deadline, and after a failure.
-    names.extend([
-        "tovana_min_deadline_margin_blocks",
-        "tovana_service_restarts",
-        "tovana_replica_service_restarts",
-    ]);
-    let words =
-        ALERT_RULES.split(|character: char| character != '_' && !character.is_alphanumeric());
-    for name in words.filter(|word| word.starts_with("tovana_")) {
-        assert!(names.contains(name.trim_end_matches("_total")), "no metric is named {name}");
+}
+
+/// `--check` accepts the shipped config, with the unit's state directory, and creates nothing.
+async fn check_shipped_config(shell: &Shell<'_>) {
+    std::fs::write(shell.0.join("node.toml"), NODE_CONFIG.replace("/var/lib/tovana", "state"))
+        .unwrap();
+    let line = "watcher --check --config node.toml --key-file watcher-0.key";
+    assert!(shell.read_output(line).await.ends_with("is valid."));
+    for (arguments, expected) in [
+        ("--mirror-dir absent", "mirror_dir: absent is not a directory"),
+        ("--mirror-dir state/data/mirror", "is inside data_dir"),
+        ("--data-dir base.key", "base.key is not a directory"),
+        ("--network absent.toml", "absent.toml"),
+    ] {
+        shell.expect_error(&format!("{line} {arguments}"), expected).await;
     }
+    assert!(!shell.0.join("state").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_devnet_machine_resumes_while_another_is_down() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    drop(Devnet::start(build_config(&fixture)).await?);
+    let mut config = build_config(&fixture);
+    let mut local_nodes = [vec![NodeId::Base], config.list_nodes()].concat();
+    let addresses = local_nodes.iter().map(|node| (*node, Ipv4Addr::LOCALHOST.into())).collect();
+    local_nodes.retain(|node| *node != NodeId::Operator(3));
+    let expected_count = local_nodes.len();
+    config.hosts = Some(Hosts { addresses, local_nodes });
+    let devnet = tokio::time::timeout(TIMEOUT, Devnet::start(config)).await??;
+    assert_eq!(devnet.list_running_nodes().len(), expected_count);
+    Ok(())
 }

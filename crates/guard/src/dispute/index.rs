@@ -65,8 +65,7 @@ fn scan_blocks(guard: &Guard, start: BaseHeight) -> anyhow::Result<BaseHeight> {
 
 async fn list_disputes(State(guard): State<Guard>) -> ApiResult<Vec<Dispute>> {
     let disputes = run_blocking(&guard, |guard| {
-        let rows = guard.database.list_from(CHALLENGES, &(), MAX_LISTED_DISPUTES)?;
-        rows.into_iter().map(|((_, txid), ())| read_dispute(guard, txid)).collect()
+        list_newest_challenges(guard)?.into_iter().map(|txid| read_dispute(guard, txid)).collect()
     });
     disputes.await.map(Json).map_err(|error| build_error(ErrorCode::Unavailable, &error))
 }
@@ -96,7 +95,12 @@ async fn list_channels(State(guard): State<Guard>) -> ApiResult<Vec<ChannelStatu
     statuses.await.map(Json).map_err(|error| build_error(ErrorCode::Unavailable, &error))
 }
 
-fn read_dispute(guard: &Guard, txid: Txid) -> anyhow::Result<Dispute> {
+pub(super) fn list_newest_challenges(guard: &Guard) -> anyhow::Result<Vec<Txid>> {
+    let rows = guard.database.list_from(CHALLENGES, &(), MAX_LISTED_DISPUTES)?;
+    Ok(rows.into_iter().map(|((_, txid), ())| txid).collect())
+}
+
+pub(super) fn read_dispute(guard: &Guard, txid: Txid) -> anyhow::Result<Dispute> {
     let (height, transaction) = read_final_transaction(guard, txid)?;
     let Some(Tag::Challenge { claim_root, bond }) =
         Tag::from_transaction(&transaction.to_protocol())

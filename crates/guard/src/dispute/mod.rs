@@ -41,6 +41,7 @@ pub(crate) mod loan;
 pub(crate) mod messages;
 mod monitor;
 mod opener;
+pub mod overview;
 mod prefetcher;
 mod pruner;
 mod records;

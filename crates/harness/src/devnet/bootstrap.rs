@@ -10,15 +10,32 @@ use tovana_client::{Client, Wallet};
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, DepositPurpose};
 
-use super::Devnet;
+use super::{Devnet, NodeId};
 use crate::wait::{wait_for, wait_until};
 
 const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(900);
 const BOOTSTRAP_BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 const TREASURY_FEE_RESERVE: Amount = Amount(100_000_000);
 
+/// Waits for every genesis member, so that no node refuses a client's first request. One machine
+/// of several waits without a timeout, and after a restart only for its own members.
+pub(super) async fn open_ledger(devnet: &Devnet, is_resumed: bool) -> anyhow::Result<()> {
+    let mut members = devnet.config.list_members();
+    let Some(hosts) = &devnet.config.hosts else {
+        return run_bootstrap(devnet, true, &members).await;
+    };
+    members.retain(|node| !is_resumed || hosts.local_nodes.contains(node));
+    let runs_base = hosts.local_nodes.contains(&NodeId::Base);
+    while let Err(error) = run_bootstrap(devnet, runs_base, &members).await {
+        tracing::warn!("still waiting for the other machines: {error:#}");
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    Ok(())
+}
+
 /// Only the machine that runs the base ledger drives the bootstrap. The others wait for it.
-pub(super) async fn open_ledger(devnet: &Devnet, runs_base: bool) -> anyhow::Result<()> {
+async fn run_bootstrap(devnet: &Devnet, runs_base: bool, members: &[NodeId]) -> anyhow::Result<()> {
     let client = Client::new(devnet.network.clone())?;
     if runs_base {
         let admin = &devnet.base_admin;
@@ -33,20 +50,20 @@ pub(super) async fn open_ledger(devnet: &Devnet, runs_base: bool) -> anyhow::Res
             deposit_allocation(devnet, &client)
                 .await
                 .context("cannot fund the starting balances")?;
-            wait_until_open(&client).await?;
+            wait_until_open(devnet, &devnet.config.list_members()).await?;
             admin.set_block_interval(devnet.config.block_interval).await?;
         }
     }
-    wait_until_open(&client).await
+    wait_until_open(devnet, members).await
 }
 
 async fn read_totals(client: &Client) -> anyhow::Result<Totals> {
     Ok(client.read_agreed(&route::GET_TOTALS, &[], &(), 1).await?)
 }
 
-/// Waits for every genesis member, so that no node refuses a client's first request.
-async fn wait_until_open(client: &Client) -> anyhow::Result<()> {
-    for node in client.get_nodes() {
+async fn wait_until_open(devnet: &Devnet, members: &[NodeId]) -> anyhow::Result<()> {
+    for member in members {
+        let node = devnet.connect_node(*member)?;
         let description = format!("the ledger is open at {}", node.get_entry().api_url);
         wait_until(&description, BOOTSTRAP_TIMEOUT, async || {
             Ok(node.call(&route::GET_TOTALS, &[], &()).await?.is_open

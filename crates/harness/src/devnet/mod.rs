@@ -42,6 +42,7 @@ pub struct Devnet {
 impl Devnet {
     /// Creates or resumes the devnet, and returns once the side ledger accepts transfers.
     pub async fn start(config: DevnetConfig) -> anyhow::Result<Self> {
+        let is_resumed = config.load_network()?.is_some();
         let devnet = Self::prepare(config).await?;
         let local_nodes = match &devnet.config.hosts {
             Some(hosts) => hosts.local_nodes.clone(),
@@ -49,7 +50,7 @@ impl Devnet {
         };
         local_nodes.iter().try_for_each(|node| devnet.start_node(*node))?;
         tokio::select! {
-            result = bootstrap::open_ledger(&devnet, local_nodes.contains(&NodeId::Base)) => result?,
+            result = bootstrap::open_ledger(&devnet, is_resumed) => result?,
             error = devnet.wait_for_crash() => return Err(error),
         }
         devnet.network.save(&devnet.config.get_network_file())?;

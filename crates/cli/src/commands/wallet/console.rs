@@ -1,9 +1,8 @@
 //! Results go to standard output. Progress and questions go to standard error.
 
 use std::fmt::Display;
-use std::io::{self, IsTerminal as _, Write as _};
+use std::io::{self, Write as _};
 
-use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use tovana_client::ClientError;
@@ -41,12 +40,7 @@ impl Console {
         text: impl Display,
     ) -> anyhow::Result<()> {
         self.print_progress(&json!({ "event": "quote", "quote": quote }), text);
-        if self.skips_confirmation || !io::stdin().is_terminal() {
-            return Ok(());
-        }
-        let answer = read_line("Continue? [y/N] ")?.to_lowercase();
-        ensure!(matches!(answer.trim(), "y" | "yes"), "cancelled; nothing was sent");
-        Ok(())
+        if self.skips_confirmation { Ok(()) } else { output::confirm_on_terminal("Continue?") }
     }
 
     /// With `--json`, prints the error as a JSON line that has the network's error code.
@@ -66,11 +60,4 @@ impl Console {
             false => text.to_string(),
         }
     }
-}
-
-fn read_line(prompt: &str) -> io::Result<String> {
-    eprint!("{prompt}");
-    let mut line = String::new();
-    io::stdin().read_line(&mut line)?;
-    Ok(line)
 }
