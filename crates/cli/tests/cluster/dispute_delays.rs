@@ -64,7 +64,9 @@ async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signatur
     devnet.base_admin.mine_blocks(parameters.select_timeout).await?;
     restart_as(&mut devnet, WATCHER, &format!("stalled-settlement:{stall_height}"))?;
     wait_for_log(&devnet, WATCHER, "the Challenge waits for settlement").await?;
-    assert_eq!(find_challenge(&devnet).await?, None);
+    // The guard starts before the replica, which serves the public port.
+    let query = async || find_challenge(&devnet).await.map(Some);
+    assert_eq!(wait_for("the watcher answers", TIMEOUT, query).await?, None);
 
     // The watcher loses its Reject signatures, and no peer serves them.
     let peers = [1, 2, 3].map(NodeId::Operator);
