@@ -73,6 +73,8 @@ pub async fn run(
     arguments: Arguments,
     process: &process::Arguments,
 ) -> anyhow::Result<()> {
+    // A guard allocates in bursts, on threads that then idle and never run a delayed purge.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let mut options = arguments.options;
     if let Some(path) = &arguments.config {
         options = options.merge_file(path)?;
