@@ -178,6 +178,22 @@ impl Copies {
     /// Removes `file`, which is the record `path` or its partial file, from each available copy.
     pub fn remove_file(&self, path: &Path, file: &Path) -> Result<(), StoreError> {
         let _lock = self.lock_record(path);
+        self.remove_copies(file)
+    }
+
+    pub fn remove_corrupt_record(&self, path: &Path) -> Result<(), StoreError> {
+        let Ok(mirror) = self.get_writable_mirror() else { return Ok(()) };
+        let _lock = self.lock_record(path);
+        let is_corrupt_or_absent = |copy: &ReadResult| {
+            copy.as_ref().map_or_else(FileError::is_corruption, Option::is_none)
+        };
+        if self.read_copies(mirror, path).iter().all(is_corrupt_or_absent) {
+            self.remove_copies(path)?;
+        }
+        Ok(())
+    }
+
+    fn remove_copies(&self, file: &Path) -> Result<(), StoreError> {
         if let Ok(Some(mirror)) = self.get_writable_mirror() {
             mirror.start_operation(file, Volume::remove_file).wait(WRITE_TIMEOUT).ok();
         }

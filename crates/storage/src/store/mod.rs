@@ -142,6 +142,16 @@ impl Store {
         self.0.remove_file(&path, &path)
     }
 
+    /// Removes the record only if every copy is corrupt or absent. A read error or an unavailable
+    /// mirror may hide a valid copy, so the record then remains.
+    pub fn remove_if_corrupt<K: BorshSerialize, V>(
+        &self,
+        table: RecordTable<K, V>,
+        key: &K,
+    ) -> Result<(), StoreError> {
+        self.0.remove_corrupt_record(&table.build_path(key))
+    }
+
     /// Moves the rows of `source` into `table`. A record that is already stored takes precedence.
     pub fn import_table<K, V>(
         &self,

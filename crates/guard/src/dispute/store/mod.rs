@@ -143,17 +143,12 @@ impl Channels {
     /// lost pending channels, on which nothing relies.
     fn handle_lost_records(&self) -> anyhow::Result<()> {
         self.damaged_ids.write().extend(self.store.list_lost_keys(ACCEPTANCES));
-        // A failed read of a mirror looks like an absent record, so a held channel may look pending.
-        if self.store.has_mirror() {
-            return Ok(());
-        }
         let lost_ids = [self.store.list_lost_keys(PENDING), self.store.list_lost_keys(ACCEPTANCES)];
         for id in lost_ids.concat() {
             self.remove_pending(&id)?;
-            // The index lacks a held channel whose record was unreadable at the last load.
-            if matches!(self.store.get(HELD, &id), Ok(None)) && self.store.is_lost(ACCEPTANCES, &id)
-            {
-                self.store.remove(ACCEPTANCES, &id)?;
+            // A failed read of the mirror can hide a held record, so no valid copy may be deleted.
+            if matches!(self.store.get(HELD, &id), Ok(None)) {
+                self.store.remove_if_corrupt(ACCEPTANCES, &id)?;
             }
         }
         Ok(())

@@ -127,3 +127,31 @@ fn read_errors_at_a_start_neither_hide_nor_delete_a_held_channel() {
     }
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} lose the channel");
 }
+
+#[test]
+fn a_corrupt_pending_channel_is_removed_unless_the_mirror_may_have_its_acceptance() {
+    let ((directory, database, _), id) = (create_disks(), ChannelId(Digest::ZERO));
+    let [primary, mirror] = [0, 1].map(MemoryDisk::new);
+    let (disk, owner) = (Arc::new(mirror.clone()), (NetworkId([0; 32]), Address([0; 32])));
+    let config = MirrorConfig { disk, owner, is_mountable: true };
+    let store = Store::open(Arc::new(primary.clone()), Some(config));
+    for table in ["pending-channels", "channel-acceptances"] {
+        store.insert(RecordTable::new(table), &id, &0u8).unwrap();
+        let path = primary.list_files().into_iter().find(|path| path.starts_with(table)).unwrap();
+        [&primary, &mirror].iter().try_for_each(|disk| disk.corrupt_file(&path)).unwrap();
+    }
+    let channels = Channels::open(&database, directory.path(), &store).unwrap();
+    let mut scrubber = Scrubber::new(store.clone(), 0);
+
+    mirror.unmount();
+    scrubber.run_tick().unwrap();
+    channels.handle_lost_records().unwrap();
+    assert_eq!(store.list_keys(ACCEPTANCES).unwrap(), [id]);
+
+    mirror.mount();
+    scrubber.run_tick().unwrap();
+    channels.handle_lost_records().unwrap();
+    store.check_redundancy().unwrap();
+    assert_eq!(store.list_keys(PENDING).unwrap(), []);
+    assert_eq!(store.list_keys(ACCEPTANCES).unwrap(), []);
+}
