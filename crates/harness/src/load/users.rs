@@ -171,7 +171,10 @@ impl Users {
                     record.acknowledgement = Some((&*receipt).into());
                 }
                 WithdrawalProgress::Escalating { tip } => record.forced_tip = Some(tip),
-                WithdrawalProgress::Paid { txid, .. } => record.payout_txid = Some(txid),
+                // An abandoned request must not count a Payout that is still in the mempool.
+                WithdrawalProgress::Paid { txid, confirmation_count: 1.. } => {
+                    record.payout_txid = Some(txid);
+                }
                 _ => {}
             };
             let result = wallet.complete_withdrawal(&pending, record_progress).await;
