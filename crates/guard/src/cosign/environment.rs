@@ -1,14 +1,12 @@
 //! The node's view, as the signer and the coordinator need it.
 
-use std::collections::BTreeSet;
-
 use tovana_bridge::presign::{Environment, Roster};
 use tovana_chain::ToBitcoin;
-use tovana_ledger::MemberStatus;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, BaseHeight, Member, Role};
+use tovana_protocol::{Address, BaseHeight, Member};
 
+use super::checks;
 use crate::{Guard, dispute};
 
 impl Environment for Guard {
@@ -32,13 +30,8 @@ impl Environment for Guard {
     }
 
     fn list_required_channels(&self, claimant: &Member) -> Option<Vec<FanOutTree>> {
-        // A newcomer is unknown to a lagging node. The ledger checks its keys at registration.
         let records = self.list_ledgers().map(|ledger| ledger.get_member(&claimant.address));
-        if records
-            .into_iter()
-            .flatten()
-            .any(|record| record.member != *claimant || record.status == MemberStatus::Slashed)
-        {
+        if checks::is_claimant_excluded(claimant, &records) {
             return None;
         }
         dispute::list_required(self, claimant)
@@ -55,12 +48,11 @@ impl Environment for Guard {
 /// make this node certify any index.
 pub(super) fn has_operator_quorum(guard: &Guard, signers: &[Member]) -> bool {
     guard.list_ledgers().iter().any(|ledger| {
-        let operators = signers.iter().filter(|signer| signer.role == Role::Operator);
-        let is_known = |signer: &&Member| {
-            ledger.get_member(&signer.address).is_some_and(|record| record.member == **signer)
-        };
-        let addresses: BTreeSet<_> = operators.filter(is_known).map(|it| it.address).collect();
-        ledger.roster.as_ref().is_some_and(|roster| addresses.len() >= roster.quorum as usize)
+        ledger.roster.as_ref().is_some_and(|roster| {
+            checks::has_operator_quorum(signers, roster.quorum, |address| {
+                ledger.get_member(address)
+            })
+        })
     })
 }
 

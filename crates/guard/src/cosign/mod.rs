@@ -1,5 +1,6 @@
 //! Runs the signer of [`tovana_bridge::presign`], and keeps the graph of each vault that it signed.
 
+mod checks;
 mod environment;
 mod migration;
 pub(crate) mod recovery;
@@ -17,7 +18,7 @@ use tokio::sync::SetOnce;
 use tovana_bridge::presign::{Config, Signer};
 pub use workers::run_job;
 
-use crate::{Guard, NodeKind, Service};
+use crate::{Guard, Service};
 
 /// The state that the services of this module share.
 pub(crate) struct Cosigner {
@@ -51,12 +52,13 @@ impl Guard {
 
     /// Returns `None` while this node must not sign vaults.
     pub fn get_signer(&self) -> Option<&Signer> {
-        // Balances are fungible, so a new deposit shares the risk of a vault with no Rejects, and
-        // of any record that one more fault would destroy.
-        let is_unprotected = self.kind == NodeKind::Watcher
-            && (self.count_missing_graphs() > 0 || self.store.check_redundancy().is_err());
-        // Without the base tip, the node cannot tell whether a claim tree leaf is spent.
-        self.cosigner.signer.get().filter(|_| self.base.is_synced() && !is_unprotected)
+        let readiness = checks::Readiness {
+            kind: self.kind,
+            is_base_synced: self.base.is_synced(),
+            is_store_redundant: self.store.check_redundancy().is_ok(),
+            missing_graph_count: self.count_missing_graphs(),
+        };
+        self.cosigner.signer.get().filter(|_| readiness.can_sign())
     }
 }
 

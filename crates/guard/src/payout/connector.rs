@@ -1,5 +1,6 @@
 //! What the base chain says about a withdrawal's connector.
 
+use bitcoin::TxOut;
 use tovana_chain::{Confirmation, Follower, StoreError, ToBitcoin};
 use tovana_ledger::PendingWithdrawal;
 use tovana_protocol::{BaseHeight, Parameters, Withdrawal};
@@ -33,12 +34,24 @@ impl ConnectorCheck {
         let Some(creation) = base.get_confirmation(&outpoint.txid)? else {
             return Ok(ConnectorState::Unusable);
         };
-        if let Some(spend) = base.get_spend(&outpoint)? {
+        let spend = base.get_spend(&outpoint)?;
+        self.decide_state(withdrawal, creation, spend, || base.get_output(&outpoint))
+    }
+
+    /// Calls `get_output` only for an unspent connector whose validity is not cached.
+    fn decide_state(
+        &mut self,
+        withdrawal: &Withdrawal,
+        creation: Confirmation,
+        spend: Option<Confirmation>,
+        get_output: impl FnOnce() -> Result<Option<TxOut>, StoreError>,
+    ) -> Result<ConnectorState, StoreError> {
+        if let Some(spend) = spend {
             return Ok(ConnectorState::Spent { spend });
         }
         if self.is_valid.is_none() {
             let stated = withdrawal.connector.to_output().to_bitcoin();
-            self.is_valid = match base.get_output(&outpoint)? {
+            self.is_valid = match get_output()? {
                 Some(output) => Some(output == stated && withdrawal.verify_connector_signature()),
                 // Before finality, a reorg between the two lookups also gives no output.
                 None => creation.is_final.then_some(false),
@@ -58,5 +71,71 @@ pub fn get_last_payable_height(pending: &PendingWithdrawal, parameters: &Paramet
     match pending.verified_height {
         Some(_) => BaseHeight(u32::MAX),
         None => BaseHeight(deadline.0.saturating_sub(parameters.challenge_window)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::base::{TransactionPosition, Txid};
+    use tovana_protocol::{Amount, Connector, Signature};
+
+    use super::ConnectorState::{Spendable, Spent, Unusable};
+    use super::*;
+
+    fn build_withdrawal() -> Withdrawal {
+        TestNetwork::start().build_withdrawal(Actor::User(0), Amount(50_000)).0
+    }
+
+    fn build_confirmation(height: u32, is_final: bool) -> Confirmation {
+        let position = TransactionPosition { height: BaseHeight(height), index: 0 };
+        Confirmation { txid: Txid([1; 32]).to_bitcoin(), position, is_final }
+    }
+
+    fn build_output(connector: Connector) -> TxOut {
+        connector.to_output().to_bitcoin()
+    }
+
+    #[test]
+    fn connector_needs_the_stated_output_and_a_valid_signature_and_is_checked_once() {
+        let (valid, creation) = (build_withdrawal(), build_confirmation(1, false));
+        let unsigned = Withdrawal { connector_signature: Signature([1; 64]), ..valid.clone() };
+        for (withdrawal, connector, expected) in [
+            (&valid, valid.connector, Spendable { creation }),
+            (&valid, Connector { amount: Amount(1), ..valid.connector }, Unusable),
+            (&unsigned, valid.connector, Unusable),
+        ] {
+            let (mut check, output) = (ConnectorCheck::default(), build_output(connector));
+            let first = check.decide_state(withdrawal, creation, None, || Ok(Some(output)));
+            let cached = check.decide_state(withdrawal, creation, None, || unreachable!());
+            assert_eq!([first.unwrap(), cached.unwrap()], [expected; 2]);
+        }
+    }
+
+    #[test]
+    fn missing_output_is_cached_only_if_its_transaction_is_final() {
+        let withdrawal = build_withdrawal();
+        for is_final in [false, true] {
+            let (mut check, creation) =
+                (ConnectorCheck::default(), build_confirmation(1, is_final));
+            let states = [None, Some(build_output(withdrawal.connector))].map(|output| {
+                check.decide_state(&withdrawal, creation, None, || Ok(output)).unwrap()
+            });
+            assert_eq!(
+                states,
+                [Unusable, if is_final { Unusable } else { Spendable { creation } }]
+            );
+        }
+    }
+
+    #[test]
+    fn spend_overrides_the_cached_validity() {
+        let withdrawal = build_withdrawal();
+        let [creation, spend] = [1, 2].map(|height| build_confirmation(height, true));
+        for is_valid in [None, Some(false), Some(true)] {
+            let mut check = ConnectorCheck { is_valid };
+            let state = check.decide_state(&withdrawal, creation, Some(spend), || unreachable!());
+            assert_eq!(state.unwrap(), Spent { spend });
+        }
     }
 }
