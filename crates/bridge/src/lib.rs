@@ -6,6 +6,8 @@
 
 mod deposit;
 mod graph;
+pub mod joint;
+mod musig;
 pub mod presign;
 mod signer_set;
 

@@ -9,6 +9,7 @@ pub mod cosign;
 pub mod dispute;
 mod guard;
 pub mod health;
+pub mod joint;
 pub mod lease;
 mod monitor;
 pub mod payout;

@@ -37,6 +37,22 @@ pub fn compute_sighash(
         .to_byte_array()
 }
 
+/// Returns each input's sighash over all inputs and outputs, in linear time.
+///
+/// # Panics
+/// Unless `spent` holds the output that each input spends.
+pub fn compute_sighashes(transaction: &Transaction, spent: &[TxOut]) -> Vec<[u8; 32]> {
+    let (mut cache, prevouts) = (SighashCache::new(transaction), Prevouts::All(spent));
+    (0..transaction.input.len())
+        .map(|input_index| {
+            cache
+                .taproot_key_spend_signature_hash(input_index, &prevouts, TapSighashType::Default)
+                .expect("the caller passes one spent output for each input")
+                .to_byte_array()
+        })
+        .collect()
+}
+
 pub fn build_witness(signature: &Signature, sighash_type: TapSighashType) -> Witness {
     match sighash_type {
         TapSighashType::Default => Witness::from_slice(&[signature.0]),

@@ -10,10 +10,10 @@ use tovana_protocol::{
 use super::batch::Batch;
 use super::blame::{blame_signers, collect_responses};
 use super::graph::is_well_formed;
-use super::musig::{Aggregator, list_faulty_signers};
 use super::{
     BatchGraph, ChannelRejects, Config, Fault, FaultKind, Proposal, Request, Reservation, Response,
 };
+use crate::musig::{Aggregator, list_faulty_signers};
 use crate::{DepositResponse, DepositTerms, SignerSet};
 
 /// A round in progress. The caller sends [`get_request`](Self::get_request) to each recipient.

@@ -11,6 +11,7 @@ use tovana_protocol::{
 
 use super::{BatchGraph, Config, Refusal, Reservation};
 use crate::graph::Repay;
+use crate::musig::MessageBatch;
 use crate::{DepositTerms, MAX_DEPOSIT_VAULTS, SignerSet};
 
 /// A deposit is never split across batches.
@@ -99,6 +100,16 @@ impl Batch {
             vault_root: self.build_vault_tree().compute_root(),
             graph_digest: Digest::hash_value(Domain::BatchGraph, graph),
         }
+    }
+}
+
+impl MessageBatch for Batch {
+    fn get_signers(&self) -> &SignerSet {
+        &self.signers
+    }
+
+    fn get_messages(&self) -> &[[u8; 32]] {
+        &self.messages
     }
 }
 

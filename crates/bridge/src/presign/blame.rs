@@ -123,7 +123,7 @@ fn list_upheld_objections(
 }
 
 /// Faults are logged and kept, so a peer must not choose their size or control characters.
-fn truncate_refusal(refusal: Refusal) -> Refusal {
+pub(crate) fn truncate_refusal(refusal: Refusal) -> Refusal {
     const MAX_LENGTH: usize = 200;
     match refusal {
         Refusal::InvalidRequest(reason) => {

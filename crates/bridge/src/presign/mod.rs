@@ -20,7 +20,6 @@ mod blame;
 mod coordinator;
 mod graph;
 mod message;
-mod musig;
 mod reservation;
 mod roster;
 mod signer;
@@ -28,16 +27,18 @@ mod signer_state;
 
 pub use attempt::Attempt;
 pub use batch::{MAX_BATCH_VAULTS, Proposal};
+pub(crate) use blame::truncate_refusal;
 pub use blame::{Fault, FaultKind};
 pub use coordinator::{Coordinator, Progress, StartError};
 pub use graph::{BatchGraph, ChannelRejects, MAX_CLAIMANT_CHANNELS};
 pub use message::{MAX_MESSAGE_BYTES, Objection, Refusal, Request, Response};
-pub use musig::{NonceBytes, PartialBytes};
 pub use reservation::{COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK, Reservation};
 pub use roster::Roster;
 pub use signer::{Environment, Record, Signer};
 
 use tovana_protocol::{NetworkId, Parameters};
+
+pub use crate::musig::{NonceBytes, PartialBytes};
 
 /// What all parties of one network share.
 #[derive(Clone, Debug)]

@@ -11,12 +11,12 @@ use tovana_protocol::{Address, BaseHeight, Member, Role, Signature};
 
 use super::batch::Batch;
 use super::graph::{compute_attested_digest, find_channel, is_well_formed};
-use super::musig::{SecretNonces, convert_key};
 use super::signer_state::{Session, SessionId, State};
 use super::{
     BatchGraph, ChannelRejects, Config, MAX_BATCH_VAULTS, NonceBytes, Objection, Proposal, Refusal,
     Request, Reservation, Response,
 };
+use crate::musig::{SecretNonces, convert_key};
 use crate::{Reject, SignerSet};
 
 /// A signer's view. None of it needs the latest side block, so a lagging watcher still signs.

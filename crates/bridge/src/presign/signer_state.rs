@@ -6,10 +6,10 @@ use std::sync::Arc;
 use tovana_protocol::{Address, BaseHeight, Digest, Signature, VaultIndex};
 
 use super::batch::Batch;
-use super::musig::{NonceBytes, SecretNonces};
 use super::reservation::{Allowance, UsedIndexes, get_end_index, get_index_limit};
 use super::{ChannelRejects, Refusal, Reservation};
 use crate::SignerSet;
+use crate::musig::{NonceBytes, SecretNonces};
 
 /// A coordinator has one attempt at a time. The others are room for its delayed requests.
 const MAX_SESSIONS_PER_COORDINATOR: usize = 3;
@@ -18,7 +18,7 @@ const MAX_SESSIONS_PER_COORDINATOR: usize = 3;
 pub(super) type SessionId = (Address, Digest);
 
 pub(super) enum Session {
-    Proposed(SecretNonces),
+    Proposed(SecretNonces<Batch>),
     Signed { batch: Batch, rejects: Vec<Vec<ChannelRejects>>, attestation: Signature },
 }
 

@@ -4,6 +4,7 @@ mod cluster;
 mod faulty_coordinator;
 mod faulty_signer;
 mod invalid_deposit;
+mod joint;
 mod mutated_message;
 mod signer_checks;
 mod simulation;

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use environment::get_roster;
 pub use recovery::GetGraph;
+pub(crate) use signer::CallLimiter;
 pub use signer::{PresignCall, SIGNER_SERVICE, answer_call};
 pub use store::GraphStore;
 use tokio::sync::SetOnce;
@@ -26,7 +27,7 @@ pub(crate) struct Cosigner {
     signer: SetOnce<Signer>,
     /// Live vaults that this node signed, and whose graph neither it nor any peer has.
     missing_graph_count: AtomicUsize,
-    calls: signer::CallLimiter,
+    calls: CallLimiter,
     workers: rayon::ThreadPool,
 }
 
@@ -35,7 +36,7 @@ impl Cosigner {
         Ok(Self {
             signer: SetOnce::new(),
             missing_graph_count: AtomicUsize::new(0),
-            calls: signer::CallLimiter::default(),
+            calls: CallLimiter::default(),
             workers: workers::build_pool()?,
         })
     }

@@ -31,10 +31,10 @@ impl PeerRequest for PresignCall {
 }
 
 #[derive(Default)]
-pub(super) struct CallLimiter(Mutex<BTreeMap<Address, Arc<Semaphore>>>);
+pub(crate) struct CallLimiter(Mutex<BTreeMap<Address, Arc<Semaphore>>>);
 
 impl CallLimiter {
-    fn try_acquire_permit(&self, coordinator: Address) -> Option<OwnedSemaphorePermit> {
+    pub fn try_acquire_permit(&self, coordinator: Address) -> Option<OwnedSemaphorePermit> {
         let create_semaphore = || Arc::new(Semaphore::new(MAX_CALLS_PER_COORDINATOR));
         let semaphore = self.0.lock().entry(coordinator).or_insert_with(create_semaphore).clone();
         semaphore.try_acquire_owned().ok()
