@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bitcoin::{Transaction, TxIn};
+use rustix::process::{Signal, kill_process};
 use tovana_base::{Congestion, Reorg};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_client::api::WithdrawalState;
@@ -117,6 +118,24 @@ async fn races_never_pay_twice_or_leave_a_payer_uncredited() -> Result<()> {
     assert_eq!(network.count_credits([STRANGER]).await?, 2);
     assert_eq!(network.count_credits(network.list_operators()).await?, 6);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let network = Network::start(fixture.options.build_devnet_config()).await?;
+    let signal_guards = |signal| {
+        let mut operators = network.devnet.list_operators().into_iter();
+        operators
+            .try_for_each(|node| kill_process(network.devnet.find_pids(node).unwrap().0, signal))
+    };
+    signal_guards(Signal::STOP)?;
+    network.mine_blocks(20).await?;
+    let request = network.sign_request(0, 5_000).await?;
+    network.mine_blocks(1).await?;
+    network.client.submit(&request.signed.clone().into()).await?;
+    signal_guards(Signal::CONT)?;
+    network.wait_for_payout(&request, None).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! A small cluster for each test, and no more clusters at once than the machine can run.
 
+use std::path::Path;
 use std::sync::LazyLock;
 
 use tempfile::TempDir;
@@ -11,6 +12,7 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tovana");
 
 /// Base blocks do not wait for a node that has no core to run on.
 const CORES_PER_CLUSTER: usize = 6;
+const LOG_TAIL_LINES: usize = 12;
 
 static CORE_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -40,9 +42,24 @@ impl Fixture {
 
 impl Drop for Fixture {
     fn drop(&mut self) {
+        // A returned error is not visible here, and the test runner shows output only on failure.
+        print_log_tails(self.directory.path());
         if std::thread::panicking() {
             self.directory.disable_cleanup(true);
             eprintln!("the run's files are in {}", self.directory.path().display());
+        }
+    }
+}
+
+fn print_log_tails(directory: &Path) {
+    for path in std::fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
+        if path.extension().is_some_and(|extension| extension == "log") {
+            let log = std::fs::read_to_string(&path).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+            eprintln!("== {}\n{tail}", path.display());
+        } else {
+            print_log_tails(&path);
         }
     }
 }

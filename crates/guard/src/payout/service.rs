@@ -63,8 +63,10 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
     let (mut heights, mut views) = (guard.base.subscribe(), guard.settlement.watch_view());
     let mut calls = guard.fronting_offers.receiver.lock().await;
     let (mut pacer, mut call) = (Pacer::new(guard.base.get_tip_height()), None::<Call>);
+    let mut statuses = guard.broadcaster.watch_status();
     loop {
         guard.base.wait_until_synced().await;
+        statuses.wait_for(|status| status.is_wallet_loaded).await?;
         let (tip, view) = (heights.borrow_and_update().tip, views.borrow_and_update().clone());
         let (offers, reply) = call.take().unzip();
         // Returning would drop the Payouts, which must outlive an outage of the base ledger.
@@ -154,9 +156,7 @@ impl Driver {
         if !self.payer.has_queued_withdrawals() {
             return Ok(Default::default());
         }
-        let Some(liquidity) = self.fetch_liquidity(view).await else {
-            return Ok(Default::default());
-        };
+        let liquidity = self.fetch_liquidity(view).await;
         let selection = block_in_place(|| self.payer.select_withdrawals(liquidity, tip));
         let spends =
             fetch_spends(self.guard.base.get_client(), selection.connectors.clone()).await?;
@@ -232,8 +232,7 @@ impl Driver {
         Ok(())
     }
 
-    /// Returns `None` until the broadcaster has found all of its coins.
-    async fn fetch_liquidity(&mut self, view: &SettledView) -> Option<Liquidity> {
+    async fn fetch_liquidity(&mut self, view: &SettledView) -> Liquidity {
         let guard = &self.guard;
         let status = guard.broadcaster.fetch_status().await;
         let incoming = match guard.kind {
@@ -246,7 +245,7 @@ impl Driver {
             NodeKind::Operator => Amount::ZERO,
         };
         let (available, base_fee) = (status.liquidity.to_protocol(), Amount(status.fee_rate));
-        status.is_wallet_loaded.then_some(Liquidity { available, incoming, base_fee })
+        Liquidity { available, incoming, base_fee }
     }
 
     fn post_payout(&mut self, payout: &Payout, tip: BaseHeight) {

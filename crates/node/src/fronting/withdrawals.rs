@@ -50,7 +50,8 @@ pub(crate) async fn offer_withdrawals(context: ReplicaContext) -> anyhow::Result
             }
             continue;
         }
-        let mut declined = context.guard.call(&OfferWithdrawals { offers }).await?;
+        let request = OfferWithdrawals { offers, tip: context.base.get_tip_height() };
+        let mut declined = context.guard.call(&request).await?;
         declined.retain(|id| turns.mark_handed_over(*id));
         if !declined.is_empty() {
             tokio::spawn(hand_over(context.clone(), declined));

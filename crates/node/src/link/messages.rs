@@ -67,8 +67,8 @@ define_requests! {
     GetConfig {} -> Vec<u8>;
     /// Is answered as soon as the status differs from `known`.
     GetGuardStatus { known: Option<GuardStatus> } -> GuardStatus, timeout_seconds: u64::MAX;
-    /// Returns those that the guard cannot afford.
-    OfferWithdrawals { offers: Vec<FrontingOffer> } -> Vec<WithdrawalId>,
+    /// The connectors are spendable at `tip`. Returns those that the guard cannot afford.
+    OfferWithdrawals { offers: Vec<FrontingOffer>, tip: BaseHeight } -> Vec<WithdrawalId>,
         timeout_seconds: u64::MAX;
     /// Returns those whose presigned Repay the guard lacks. If there are none, it redeems all.
     OfferVaults { indexes: Vec<VaultIndex> } -> Vec<VaultIndex>, timeout_seconds: 90;

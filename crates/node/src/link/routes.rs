@@ -31,7 +31,10 @@ const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 static REPLAY_PERMIT: Semaphore = Semaphore::const_new(1);
 
 pub(super) fn build_routes(context: &Context) -> Router {
-    let accept_withdrawals = async |context: Context, OfferWithdrawals { offers }| {
+    let accept_withdrawals = async |context: Context, OfferWithdrawals { offers, tip }| {
+        // Each process follows the base chain by itself, and the guard drops an offer whose
+        // connector it has not seen.
+        context.base.wait_for_tip(tip).await;
         Ok(context.fronting_offers.submit(offers).await)
     };
     let release_stake = async |context: Context, ReleaseStake {}| {
