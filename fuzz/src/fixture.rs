@@ -6,8 +6,8 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::{
     Action, Amount, Application, DepositConflict, DepositPurpose, Digest, Era, FormatVersion,
-    InclusionProof, Operation, Parameters, Payment, PaymentKind, Proposal, Receipt, Segment,
-    VaultIndex, Vote, Withdrawal, encode, merkle,
+    InclusionProof, Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Proposal,
+    Receipt, Segment, VaultIndex, Vote, Withdrawal, encode, merkle,
 };
 
 pub struct Fixture {
@@ -64,7 +64,8 @@ fn build_era_2_fixture() -> Fixture {
     let (deposit, claim_root) = (&transactions[0], OPERATOR.build_member().claim_root);
     let input = deposit.inputs[0].previous_output;
     let kind = PaymentKind::Transfer { recipient: WATCHER.get_address(), amount: AMOUNT };
-    let payment = Payment { idempotency_key: Digest::ZERO, reference: "7".into(), kind };
+    let payment =
+        Payment { identity: PaymentIdentity::from_key(Digest::ZERO), reference: "7".into(), kind };
     actions.extend([
         (USER, Action::Pay(payment.into())),
         (USER, Action::LockBond { channel_root: input, claim_root }),

@@ -129,7 +129,7 @@ impl Rules {
 
     /// Whether a withdrawal executes once for each sender and connector. A posted one then needs
     /// no particular nonce.
-    pub(crate) fn identifies_withdrawals_by_connector(&self) -> bool {
+    pub fn identifies_withdrawals_by_connector(&self) -> bool {
         self.era_2.is_some()
     }
 

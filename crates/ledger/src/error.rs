@@ -3,7 +3,7 @@
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, BaseHeight, DecodeError, MAX_ENDPOINT_BYTES, MAX_REDEEM_VAULTS,
+    Address, Amount, BaseHeight, DecodeError, Digest, MAX_ENDPOINT_BYTES, MAX_REDEEM_VAULTS,
     MAX_REFERENCE_BYTES, VaultIndex,
 };
 
@@ -129,6 +129,8 @@ declare_errors! {
         ("the payment with this idempotency_key executed with nonce {nonce}"),
     "idempotency_key_reused": IdempotencyKeyReused { nonce: u64 } =>
         ("the payment with nonce {nonce} has the same idempotency_key and other terms"),
+    "unknown_idempotency_key": UnknownIdempotencyKey(Digest) =>
+        ("previous is not zero, and no payment has used idempotency key {0}"),
     "vault_not_registered": VaultNotRegistered(VaultIndex) =>
         ("vault {0} is not registered, or is already funded"),
     "no_deposit_conflict": NoDepositConflict { vault_index: VaultIndex, input: OutPoint } =>

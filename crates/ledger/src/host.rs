@@ -3,7 +3,7 @@
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{Address, BaseHeight, NetworkId, Signature, SignedAction};
 
-use crate::Event;
+use crate::{BalanceChange, Event};
 
 /// The ledger asks only about finalized blocks up to the one that it imports. The answers decide
 /// the state, so a host that cannot read such a block must abandon the execution. It must never
@@ -32,4 +32,7 @@ pub trait Host {
     }
 
     fn emit_event(&mut self, _event: Event) {}
+
+    /// Receives every change of a balance, in order.
+    fn record_change(&mut self, _change: BalanceChange) {}
 }

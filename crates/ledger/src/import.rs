@@ -31,7 +31,7 @@ const MAX_TAG_ITEMS: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ImportCursor {
     origin: Origin,
-    position: TransactionPosition,
+    pub(crate) position: TransactionPosition,
     transaction_count: u32,
     phase: Phase,
 }

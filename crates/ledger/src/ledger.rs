@@ -10,7 +10,8 @@ use tovana_state::{Key, ReadStore, Store};
 use crate::import::TaggedTransaction;
 use crate::storage::TOTALS;
 use crate::{
-    Account, Config, Host, LedgerError, Origin, Pool, Queries, WithdrawalId, get_account_key,
+    Account, BalanceChange, Config, EntryKind, Host, LedgerError, Origin, Pool, Queries,
+    WithdrawalId, get_account_key,
 };
 
 /// The number of operations whose tree paths fit in a core's cache together.
@@ -162,7 +163,14 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         match action {
             Action::Transfer { recipient, amount } => {
                 let account = Account { nonce: nonce.saturating_add(1), ..account };
-                return self.transfer_funds(key, account, recipient, *amount, Amount::ZERO);
+                return self.transfer_funds(
+                    &sender,
+                    key,
+                    account,
+                    recipient,
+                    *amount,
+                    Amount::ZERO,
+                );
             }
             Action::Withdraw(withdrawal) => {
                 self.create_withdrawal(WithdrawalId { sender, nonce }, withdrawal, route)?;
@@ -214,7 +222,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         }
         // A user cannot know which of its receipts will have settled before its exit.
         let accepts_any_nonce = route == Route::BaseTransaction
-            && matches!(signed.action, Action::Withdraw(_))
+            && signed.action.get_withdrawal().is_some()
             && self.config.rules.identifies_withdrawals_by_connector();
         match (signed.nonce, account.nonce) {
             _ if accepts_any_nonce => self.check_open(),
@@ -248,20 +256,48 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         address: &Address,
         amount: Amount,
         target: Pool,
+        kind: EntryKind,
     ) -> Result<(), LedgerError> {
-        let key = get_account_key(address);
-        let mut account = Account::read(self.store, &key);
-        account.balance = subtract_balance(account.balance, amount)?;
-        self.store.set(key, &account.to_bytes());
+        let balance = self.reduce_balance(address, amount)?;
+        let change = BalanceChange::new(*address, kind, balance);
+        self.host.record_change(BalanceChange { debit: amount, ..change });
         self.move_funds(Pool::Balances, target, amount);
         Ok(())
     }
 
-    pub(crate) fn credit_account(&mut self, address: &Address, amount: Amount, source: Pool) {
+    pub(crate) fn credit_account(
+        &mut self,
+        address: &Address,
+        amount: Amount,
+        source: Pool,
+        kind: EntryKind,
+    ) {
         if amount != Amount::ZERO {
-            Account::add_balance(self.store, address, amount);
+            self.add_balance(address, amount, kind);
             self.move_funds(source, Pool::Balances, amount);
         }
+    }
+
+    /// Leaves the totals unchanged, so the caller takes `amount` from a pool or another balance.
+    pub(crate) fn add_balance(&mut self, address: &Address, amount: Amount, kind: EntryKind) {
+        if amount != Amount::ZERO {
+            let balance = Account::add_balance(self.store, address, amount);
+            let change = BalanceChange::new(*address, kind, balance);
+            self.host.record_change(BalanceChange { credit: amount, ..change });
+        }
+    }
+
+    /// Returns the new balance, for the caller to record.
+    pub(crate) fn reduce_balance(
+        &mut self,
+        address: &Address,
+        amount: Amount,
+    ) -> Result<Amount, LedgerError> {
+        let key = get_account_key(address);
+        let mut account = Account::read(self.store, &key);
+        account.balance = subtract_balance(account.balance, amount)?;
+        self.store.set(key, &account.to_bytes());
+        Ok(account.balance)
     }
 
     pub(crate) fn move_funds(&mut self, source: Pool, target: Pool, amount: Amount) {

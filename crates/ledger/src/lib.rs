@@ -23,6 +23,7 @@ mod queries;
 mod records;
 mod rules;
 pub mod schedule;
+pub mod statement;
 mod storage;
 #[cfg(feature = "testkit")]
 pub mod testkit;
@@ -41,3 +42,4 @@ pub use rules::{
     MAX_STANDING_WATCHERS, judge_claim,
 };
 pub use schedule::Origin;
+pub use statement::{BalanceChange, EntryKind};

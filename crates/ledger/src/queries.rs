@@ -7,14 +7,15 @@ use tovana_protocol::{Address, BaseHeight, Committee, Digest, VaultIndex};
 use tovana_state::ReadStore;
 
 use crate::storage::{
-    CHANNEL_BONDS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, FALSE_CLAIMANTS, IMPORTED_HEIGHT,
-    MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS,
-    PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS,
-    VAULT_LISTS, VAULTS, WITHDRAWALS,
+    CHANNEL_BONDS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES, FALSE_CLAIMANTS,
+    IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST, OPEN_CLAIMS,
+    PAYMENT_KEYS, PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS,
+    STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS, WITHDRAWALS,
 };
 use crate::{
-    Account, ClaimRecord, Config, MemberRecord, PendingWithdrawal, Roster, StandingWatcher, Totals,
-    VaultList, VaultRecord, WithdrawalId, WithdrawalState, get_account_key,
+    Account, ClaimRecord, Config, MemberRecord, PaymentRecord, PendingWithdrawal, Roster,
+    StandingWatcher, Totals, VaultList, VaultRecord, WithdrawalId, WithdrawalState,
+    get_account_key,
 };
 
 /// Implemented for every store. The iterators are lazy, and cost two reads an item.
@@ -151,9 +152,17 @@ pub trait Queries: ReadStore + Sized {
         CHANNEL_BONDS.get(self, &(channel_root, claim_root))
     }
 
-    /// Returns the nonce of the payment that used this key.
-    fn find_payment(&self, sender: Address, idempotency_key: Digest) -> Option<u64> {
-        PAYMENT_KEYS.get(self, &(sender, idempotency_key)).map(|record| record.nonce)
+    fn get_payment_record(
+        &self,
+        sender: Address,
+        idempotency_key: Digest,
+    ) -> Option<PaymentRecord> {
+        PAYMENT_KEYS.get(self, &(sender, idempotency_key))
+    }
+
+    /// Returns the nonce of the withdrawal in which `sender` named `connector` under era 2.
+    fn find_connector_use(&self, sender: Address, connector: OutPoint) -> Option<u64> {
+        CONNECTOR_USES.get(self, &(sender, connector)).map(|record| record.nonce)
     }
 
     fn get_withdrawal(&self, id: &WithdrawalId) -> Option<WithdrawalState> {

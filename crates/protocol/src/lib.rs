@@ -54,7 +54,7 @@ pub use operation::{
     SignedAction,
 };
 pub use parameters::{MAX_STAGE_COUNT, ParameterError, Parameters};
-pub use payment::{MAX_REFERENCE_BYTES, Payment, PaymentKind};
+pub use payment::{MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind, Salt};
 pub use receipt::{InclusionProof, Receipt, ReceiptError};
 pub use segment::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_OPERATIONS, OPERATION_PREFIX_BYTES, SEGMENT_PREFIX_BYTES,

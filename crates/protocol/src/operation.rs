@@ -135,6 +135,23 @@ impl Action {
         }
     }
 
+    /// Returns the terms of a withdrawal in either format.
+    pub fn get_withdrawal(&self) -> Option<&Withdrawal> {
+        match self {
+            Self::Withdraw(withdrawal) => Some(withdrawal),
+            Self::Pay(payment) => match &payment.kind {
+                PaymentKind::Withdraw(withdrawal) => Some(withdrawal),
+                PaymentKind::Transfer { .. } => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Returns an empty text if the action has no reference.
+    pub fn get_reference(&self) -> &str {
+        if let Self::Pay(payment) = self { &payment.reference } else { "" }
+    }
+
     /// Returns the recipient and amount of a transfer in either format.
     pub fn get_transfer(&self) -> Option<(Address, Amount)> {
         match self {

@@ -24,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tovana_chain::Coin;
 use tovana_client::Client;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
+use tovana_ledger::Rules;
 use tovana_protocol::{Amount, Role};
 
 use self::accounts::Accounts;
@@ -95,13 +96,25 @@ impl Default for LoadOptions {
 
 impl Load {
     /// Prepares the accounts, then runs `requests`, which are in order of offset, in the
-    /// background. Nothing else may use the senders' nonces meanwhile.
+    /// background. Nothing else may use the senders' nonces meanwhile. The amounts of deposits and
+    /// withdrawals are clamped to the ledger's limits.
     pub async fn start(
         client: &Client,
         history: &HistoryWriter,
         requests: impl Iterator<Item = Request> + Clone + Send + 'static,
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
+        let rules = Rules::from_genesis(&client.get_network().genesis);
+        let min_deposit = rules.get_fees().min_vault_amount;
+        let max_withdrawal = rules.get_max_withdrawal_amount(client.get_parameters());
+        let requests = requests.map(move |request| {
+            let amount = match request.kind {
+                RequestKind::Transfer { .. } => request.amount,
+                RequestKind::Deposit => request.amount.max(min_deposit),
+                RequestKind::Withdraw => request.amount.min(max_withdrawal),
+            };
+            Request { amount, ..request }
+        });
         let (accounts, deposits) = Accounts::prepare(client, requests.clone()).await?;
         let sender = Arc::new(TransferSender::new(client, history, accounts, &options));
         let users = Users::new(client, history)?.with_timeout(options.bridge_timeout);

@@ -50,6 +50,17 @@ impl Workload {
         }
     }
 
+    /// Fails if fees would exhaust the busiest sender, whose later transfers would be refused.
+    pub fn check_fees(&self, transfer_fee: Amount) -> anyhow::Result<()> {
+        let required = (2.0 * self.count_busiest_transfers() * transfer_fee.0 as f64) as u64;
+        ensure!(
+            required <= self.starting_balance.0,
+            "starting_balance is {}; with transfer_fee {transfer_fee}, this load needs {required}",
+            self.starting_balance
+        );
+        Ok(())
+    }
+
     pub fn generate_requests(
         &self,
     ) -> anyhow::Result<impl Iterator<Item = Request> + Clone + Send + use<>> {
@@ -60,10 +71,10 @@ impl Workload {
         ensure!(account_count >= 2, "the load has {account_count} accounts; expected at least 2");
         let ranks = Zipf::new(account_count as f64, zipf_exponent)
             .with_context(|| format!("invalid Zipf exponent {zipf_exponent}"))?;
-        let transfer_count = (rate as f64 * self.duration.as_secs_f64()) as u64;
-        let max_amount = self.compute_max_amount(account_count, transfer_count);
+        let max_amount = (self.starting_balance.0 as f64 / self.count_busiest_transfers() / 2.0)
+            .clamp(1.0, MAX_AMOUNT) as u64;
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
-        Ok((0..transfer_count).map(move |index| {
+        Ok((0..self.count_transfers()).map(move |index| {
             let [mut sender, mut recipient] = [(); 2].map(|()| rng.sample(ranks) as u64 - 1);
             match hot_account.filter(|_| rng.random_bool(0.5)) {
                 Some(HotAccount::Sender) => sender = 0,
@@ -82,14 +93,18 @@ impl Workload {
         }))
     }
 
-    fn compute_max_amount(&self, account_count: u64, transfer_count: u64) -> u64 {
+    fn count_transfers(&self) -> u64 {
+        (self.rate as f64 * self.duration.as_secs_f64()) as u64
+    }
+
+    fn count_busiest_transfers(&self) -> f64 {
+        let account_count = self.accounts.end.saturating_sub(self.accounts.start);
         // Truncating the sum overestimates the share, which only makes the amounts smaller.
         let weights =
             (1..=account_count.min(10_000)).map(|rank| (rank as f64).powf(-self.zipf_exponent));
         let busiest_share =
             if self.hot_account.is_some() { 1.0 } else { weights.sum::<f64>().recip() };
-        let busiest_count = (transfer_count as f64 * busiest_share).max(10.0);
-        (self.starting_balance.0 as f64 / busiest_count / 2.0).clamp(1.0, MAX_AMOUNT) as u64
+        (self.count_transfers() as f64 * busiest_share).max(10.0)
     }
 }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tovana_protocol::{Address, Amount, BaseHeight, Digest, Domain};
 use tovana_state::{Key, ReadStore, Store};
 
-use crate::storage::Prefix;
+use crate::storage::{PAYMENT_KEYS, Prefix};
 
 /// An address that has no record has the default account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,13 +17,22 @@ pub struct Account {
     pub nonce: u64,
 }
 
-/// The payment that used an idempotency key.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct PaymentRecord {
+/// The payments that a sender has made under one idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct PaymentRecord {
+    /// The nonce of the last payment.
     pub nonce: u64,
-    pub terms_digest: Digest,
-    /// The imported height when it executed.
+    /// The end of the hash chain over the terms of all of them.
+    pub chain_digest: Digest,
+    /// The imported height when the last one executed.
     pub height: BaseHeight,
+}
+
+/// Returns the key of a [`PaymentRecord`] in the state tree.
+pub fn get_payment_record_key(sender: Address, idempotency_key: Digest) -> Key {
+    PAYMENT_KEYS.compute_key(&(sender, idempotency_key))
 }
 
 /// Returns the key of an account in the state tree.
@@ -46,11 +55,12 @@ impl Account {
         store.read(key, Self::from_bytes).flatten().unwrap_or_default()
     }
 
-    /// Cannot overflow, because the sum of all balances fits in an [`Amount`].
-    pub(crate) fn add_balance(store: &mut impl Store, address: &Address, amount: Amount) {
+    /// Returns the new balance. It cannot overflow, because the sum of all balances does not.
+    pub(crate) fn add_balance(store: &mut impl Store, address: &Address, amount: Amount) -> Amount {
         let key = get_account_key(address);
         let mut account = Self::read(store, &key);
         account.balance = account.balance.saturating_add(amount);
         store.set(key, &account.to_bytes());
+        account.balance
     }
 }

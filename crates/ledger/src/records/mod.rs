@@ -7,8 +7,7 @@ mod totals;
 mod vault;
 mod withdrawal;
 
-pub(crate) use account::PaymentRecord;
-pub use account::{Account, get_account_key};
+pub use account::{Account, PaymentRecord, get_account_key, get_payment_record_key};
 pub(crate) use member::Seats;
 pub use member::{MemberRecord, MemberStatus, StandingWatcher};
 pub use roster::Roster;

@@ -7,7 +7,9 @@ use tovana_state::Store;
 
 use super::membership::{check_endpoint, check_limit};
 use crate::storage::{CLAIM_ROOTS, MEMBER_LIST, MEMBERS, MUSIG_KEYS, SEATS};
-use crate::{Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries, Seats};
+use crate::{
+    EntryKind, Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries, Seats,
+};
 
 /// The most operators that may wait for a seat.
 pub const MAX_QUEUE_LENGTH: usize = 64;
@@ -44,7 +46,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             }
         }
         let stake = self.config.parameters.get_stake(member.role);
-        self.debit_account(&sender, stake, Pool::Stakes)?;
+        self.debit_account(&sender, stake, Pool::Stakes, EntryKind::Stake)?;
 
         SEATS.set(self.store, &seats);
         let (status, endpoint) = (MemberStatus::Queued, application.endpoint.clone());

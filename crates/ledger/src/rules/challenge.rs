@@ -8,7 +8,7 @@ use tovana_state::Store;
 use crate::import::TaggedTransaction;
 use crate::ledger::Route;
 use crate::storage::{CHANNEL_BONDS, GAME_WINNERS, GAMES, MEMBERS};
-use crate::{Event, Game, Host, Ledger, LedgerError, MemberStatus, Pool, Queries};
+use crate::{EntryKind, Event, Game, Host, Ledger, LedgerError, MemberStatus, Pool, Queries};
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Reserves a bond for one channel, so that other Challenges cannot use it up.
@@ -21,7 +21,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if CHANNEL_BONDS.contains(self.store, &(channel_root, claim_root)) {
             return Err(LedgerError::BondLocked(channel_root));
         }
-        self.debit_account(&owner, self.config.parameters.channel_bond, Pool::Stakes)?;
+        self.debit_account(
+            &owner,
+            self.config.parameters.channel_bond,
+            Pool::Stakes,
+            EntryKind::Bond,
+        )?;
         CHANNEL_BONDS.set(self.store, &(channel_root, claim_root), &owner);
         Ok(())
     }
@@ -53,7 +58,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         recipient: &Address,
     ) {
         CHANNEL_BONDS.remove(self.store, &(channel_root, claim_root));
-        self.credit_account(recipient, self.config.parameters.channel_bond, Pool::Stakes);
+        self.credit_account(
+            recipient,
+            self.config.parameters.channel_bond,
+            Pool::Stakes,
+            EntryKind::Bond,
+        );
     }
 
     pub(crate) fn record_challenge(
@@ -169,7 +179,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let Some(challenger) = record.challenger.filter(|_| amount != Amount::ZERO) else { return };
         record.reward_budget = record.reward_budget.saturating_sub(amount);
         MEMBERS.set(self.store, claimant, &record);
-        self.credit_account(&challenger, amount, Pool::Reserve);
+        self.credit_account(&challenger, amount, Pool::Reserve, EntryKind::Reward);
         self.host.emit_event(Event::ChallengerRewarded { challenger, claimant: *claimant, amount });
     }
 
@@ -178,7 +188,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let amount = (self.take_standing_bond(&challenger, channel_bond))
             .unwrap_or_else(|| self.take_unretained_stake(&challenger, channel_bond));
         if amount != Amount::ZERO {
-            self.credit_account(&claimant, amount, Pool::Stakes);
+            self.credit_account(&claimant, amount, Pool::Stakes, EntryKind::Reward);
             self.host.emit_event(Event::ChannelBondForfeited { challenger, claimant, amount });
         }
     }

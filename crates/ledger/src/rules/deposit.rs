@@ -18,7 +18,7 @@ use crate::storage::{
     VERIFIED_BATCHES,
 };
 use crate::{
-    Event, Host, Ledger, LedgerError, Pool, Queries, SignerSet, VaultList, VaultOutput,
+    EntryKind, Event, Host, Ledger, LedgerError, Pool, Queries, SignerSet, VaultList, VaultOutput,
     VaultRecord, VaultStatus,
 };
 
@@ -186,7 +186,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         totals.unfunded_allocation = totals.unfunded_allocation.saturating_sub(allocation);
         totals.reserve = totals.reserve.saturating_add(excess);
         TOTALS.set(self.store, &totals);
-        self.credit_account(&vault.recipient, excess, Pool::Reserve);
+        self.credit_account(&vault.recipient, excess, Pool::Reserve, EntryKind::Deposit);
 
         VAULT_OUTPUTS.set(self.store, &vault.outpoint, &VaultOutput::Credited(vault.index));
         self.set_vault_status(&mut record, VaultStatus::Free);

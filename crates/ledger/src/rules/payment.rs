@@ -1,27 +1,30 @@
 //! Transfers, idempotency keys and fees.
 
-use tovana_protocol::{Address, Amount, MAX_REFERENCE_BYTES, Payment, PaymentKind};
+use tovana_protocol::{
+    Address, Amount, Digest, MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind,
+};
 use tovana_state::{Key, Store};
 
 use crate::ledger::{Route, subtract_balance};
 use crate::storage::{PAYMENT_KEY_LIST, PAYMENT_KEYS};
 use crate::{
-    Account, Host, Ledger, LedgerError, PaymentRecord, Queries, Seats, WithdrawalId,
-    get_account_key,
+    Account, BalanceChange, EntryKind, Host, Ledger, LedgerError, PaymentRecord, Queries, Seats,
+    WithdrawalId, get_account_key,
 };
 
 /// Collects the fees of an epoch. It is not a curve point, so no signature is valid for it.
 pub const FEE_ACCOUNT: Address = Address([2; 32]);
 
-/// An idempotency key is remembered for at least 91 days.
+/// An idempotency key is remembered for at least 91 days after its last payment.
 pub const IDEMPOTENCY_KEY_LIFETIME_BLOCKS: u32 = 91 * 1_440;
 /// More than a payment adds, so that expired keys do not accumulate.
 const REMOVED_KEYS_PER_PAYMENT: usize = 2;
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
-    /// Pays `recipient` from `sender`, which it then writes under `sender_key`.
+    /// Pays `recipient` from `sender`, the account of `address`, which it then writes under `sender_key`.
     pub(crate) fn transfer_funds(
         &mut self,
+        address: &Address,
         sender_key: Key,
         mut sender: Account,
         recipient: &Address,
@@ -39,10 +42,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let total = amount.checked_add(fee).ok_or(LedgerError::AmountOverflow)?;
         sender.balance = subtract_balance(sender.balance, total)?;
         self.store.set(sender_key, &sender.to_bytes());
-        Account::add_balance(self.store, recipient, amount);
-        if fee != Amount::ZERO {
-            Account::add_balance(self.store, &FEE_ACCOUNT, fee);
-        }
+        let (balance, kind) = (sender.balance, EntryKind::Transfer);
+        let debit =
+            BalanceChange { debit: amount, fee, ..BalanceChange::new(*address, kind, balance) };
+        self.host.record_change(debit);
+        self.add_balance(recipient, amount, kind);
+        self.add_balance(&FEE_ACCOUNT, fee, EntryKind::Fees);
         Ok(())
     }
 
@@ -56,31 +61,70 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if payment.reference.len() > MAX_REFERENCE_BYTES {
             return Err(LedgerError::ReferenceTooLong(payment.reference.len()));
         }
-        let (key, terms_digest) =
-            ((sender, payment.idempotency_key), payment.compute_terms_digest());
-        if let Some(PaymentRecord { nonce, terms_digest: recorded, .. }) =
-            PAYMENT_KEYS.get(self.store, &key)
+        let id = WithdrawalId { sender, nonce };
+        // The connector decides first, so that the logged copy of an exit still uses its nonce.
+        if let PaymentKind::Withdraw(withdrawal) = &payment.kind
+            && self.store.find_connector_use(sender, withdrawal.connector.outpoint).is_some()
         {
-            return Err(match recorded == terms_digest {
-                true => LedgerError::DuplicatePayment { nonce },
-                false => LedgerError::IdempotencyKeyReused { nonce },
-            });
+            return self.create_withdrawal(id, withdrawal, route);
         }
+        let (account, key_fee) =
+            (self.store.get_account(&sender), self.check_key(sender, payment)?);
         match &payment.kind {
             PaymentKind::Transfer { recipient, amount } => {
-                let (account, fee) =
-                    (self.store.get_account(&sender), self.config.rules.get_fees().record_fee);
-                self.transfer_funds(get_account_key(&sender), account, recipient, *amount, fee)?;
+                let key = get_account_key(&sender);
+                self.transfer_funds(&sender, key, account, recipient, *amount, key_fee)?;
             }
             PaymentKind::Withdraw(withdrawal) => {
-                self.create_withdrawal(WithdrawalId { sender, nonce }, withdrawal, route)?;
+                let total = Amount::checked_sum([withdrawal.amount, withdrawal.fee, key_fee]);
+                subtract_balance(account.balance, total.ok_or(LedgerError::AmountOverflow)?)?;
+                self.create_withdrawal(id, withdrawal, route)?;
+                self.collect_fee(&sender, key_fee)?;
             }
         }
-        self.remove_expired_keys();
-        let height = self.store.get_imported_height();
-        PAYMENT_KEYS.set(self.store, &key, &PaymentRecord { nonce, terms_digest, height });
-        PAYMENT_KEY_LIST.push_back(self.store, (), key);
+        if let PaymentIdentity::Key { key, .. } = payment.identity {
+            self.record_key((sender, key), nonce, payment.compute_chain_digest());
+        }
         Ok(())
+    }
+
+    /// Moves `fee` from a balance to [`FEE_ACCOUNT`]. Writes nothing on failure.
+    pub(crate) fn collect_fee(&mut self, payer: &Address, fee: Amount) -> Result<(), LedgerError> {
+        if fee != Amount::ZERO {
+            let balance = self.reduce_balance(payer, fee)?;
+            let change = BalanceChange::new(*payer, EntryKind::Fees, balance);
+            self.host.record_change(BalanceChange { fee, ..change });
+            self.add_balance(&FEE_ACCOUNT, fee, EntryKind::Fees);
+        }
+        Ok(())
+    }
+
+    /// Checks that the payment continues its key's hash chain. Returns the fee for a new record.
+    fn check_key(&self, sender: Address, payment: &Payment) -> Result<Amount, LedgerError> {
+        let PaymentIdentity::Key { key, previous } = payment.identity else {
+            return Ok(Amount::ZERO);
+        };
+        match self.store.get_payment_record(sender, key) {
+            None if previous == Digest::ZERO => Ok(self.config.rules.get_fees().record_fee),
+            None => Err(LedgerError::UnknownIdempotencyKey(key)),
+            Some(record) if record.chain_digest == previous => Ok(Amount::ZERO),
+            Some(record) if record.chain_digest == payment.compute_chain_digest() => {
+                Err(LedgerError::DuplicatePayment { nonce: record.nonce })
+            }
+            Some(record) => Err(LedgerError::IdempotencyKeyReused { nonce: record.nonce }),
+        }
+    }
+
+    /// Keeps the list of keys in order of their last use.
+    fn record_key(&mut self, key: (Address, Digest), nonce: u64, chain_digest: Digest) {
+        let height = self.store.get_imported_height();
+        let previous_height = PAYMENT_KEYS.get(self.store, &key).map(|record| record.height);
+        PAYMENT_KEYS.set(self.store, &key, &PaymentRecord { nonce, chain_digest, height });
+        if previous_height != Some(height) {
+            PAYMENT_KEY_LIST.remove(self.store, (), key);
+            PAYMENT_KEY_LIST.push_back(self.store, (), key);
+            self.remove_expired_keys();
+        }
     }
 
     fn remove_expired_keys(&mut self) {
@@ -105,8 +149,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let Some(share @ 1..) = account.balance.0.checked_div(member_count) else { return };
         account.balance.0 %= member_count;
         self.store.set(get_account_key(&FEE_ACCOUNT), &account.to_bytes());
+        let change = BalanceChange::new(FEE_ACCOUNT, EntryKind::Fees, account.balance);
+        self.host.record_change(BalanceChange { debit: Amount(share * member_count), ..change });
         for member in &members {
-            Account::add_balance(self.store, member, Amount(share));
+            self.add_balance(member, Amount(share), EntryKind::Fees);
         }
     }
 }

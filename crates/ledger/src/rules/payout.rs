@@ -15,8 +15,8 @@ use crate::storage::{
     WITHDRAWALS, WITHDRAWALS_BY_CONNECTOR, WITHDRAWALS_BY_DEADLINE,
 };
 use crate::{
-    ConnectorSpend, Event, FEE_ACCOUNT, Host, Ledger, PayoutRecord, PendingWithdrawal, Pool,
-    Queries, RefundReason, WithdrawalState,
+    ConnectorSpend, EntryKind, Event, FEE_ACCOUNT, Host, Ledger, PayoutRecord, PendingWithdrawal,
+    Pool, Queries, RefundReason, WithdrawalState,
 };
 
 impl ConnectorSpend {
@@ -145,7 +145,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let (id, amount) = (pending.id, pending.get_total());
         self.close_withdrawal(pending, &WithdrawalState::Paid { payer, txid });
         let premium = if let Some(payer) = &payer {
-            self.credit_account(payer, amount, Pool::PendingWithdrawals);
+            self.credit_account(payer, amount, Pool::PendingWithdrawals, EntryKind::Reimbursement);
             self.pay_premium(payer, premium)
         } else {
             self.move_funds(Pool::PendingWithdrawals, Pool::Reserve, amount);
@@ -159,8 +159,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let (id, amount) = (pending.id, pending.get_total().saturating_sub(fee));
         self.close_withdrawal(pending, &WithdrawalState::Refunded { reason });
         WITHDRAWAL_TERMS.remove(self.store, &hash_terms(&id.sender, &pending.withdrawal));
-        self.credit_account(&id.sender, amount, Pool::PendingWithdrawals);
-        self.credit_account(&FEE_ACCOUNT, fee, Pool::PendingWithdrawals);
+        self.credit_account(&id.sender, amount, Pool::PendingWithdrawals, EntryKind::Refund);
+        self.credit_account(&FEE_ACCOUNT, fee, Pool::PendingWithdrawals, EntryKind::Fees);
         self.host.emit_event(Event::WithdrawalRefunded { id, amount, reason });
     }
 

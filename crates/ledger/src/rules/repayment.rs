@@ -11,8 +11,8 @@ use crate::storage::{
     ASSIGNMENTS, MEMBERS, OPEN_CLAIMS, TOTALS, VAULT_LISTS, VAULT_OUTPUTS, VAULTS,
 };
 use crate::{
-    Assignment, ClaimRecord, Event, Host, Ledger, LedgerError, MemberStatus, Origin, Pool, Queries,
-    VaultOutput, VaultRecord, VaultStatus,
+    Assignment, ClaimRecord, EntryKind, Event, Host, Ledger, LedgerError, MemberStatus, Origin,
+    Pool, Queries, VaultOutput, VaultRecord, VaultStatus,
 };
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
@@ -30,7 +30,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let vaults = self.collect_redeemable_vaults(member, vault_indexes)?;
         let total = Amount::checked_sum(vaults.iter().map(|record| record.vault.amount));
         let total = total.ok_or(LedgerError::AmountOverflow)?;
-        self.debit_account(&claimant, total, Pool::AssignedVaults)?;
+        self.debit_account(&claimant, total, Pool::AssignedVaults, EntryKind::Redeem)?;
 
         self.count_assignments(&claimant, vaults.len() as i32);
         for mut record in vaults {
@@ -150,7 +150,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     pub(crate) fn restore_assignment(&mut self, record: &mut VaultRecord) {
         let Some(claimant) = record.status.get_assignee() else { return };
         let Vault { index: vault_index, amount, .. } = record.vault;
-        self.credit_account(&claimant, amount, Pool::AssignedVaults);
+        self.credit_account(&claimant, amount, Pool::AssignedVaults, EntryKind::Redeem);
         self.count_assignments(&claimant, -1);
         self.set_vault_status(record, VaultStatus::Free);
         self.host.emit_event(Event::AssignmentRestored { vault_index, claimant, amount });

@@ -11,7 +11,7 @@ use tovana_state::Store;
 use crate::era::StakeLevels;
 use crate::storage::{MEMBERS, SEATS, TOTALS};
 use crate::{
-    Config, Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries,
+    Config, EntryKind, Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Pool, Queries,
     VaultRecord,
 };
 
@@ -68,7 +68,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         } else {
             self.remove_standing_watcher(&address)?
         };
-        self.credit_account(&address, amount, Pool::Stakes);
+        self.credit_account(&address, amount, Pool::Stakes, EntryKind::Stake);
         self.host.emit_event(Event::StakeReleased { address, amount });
         Ok(())
     }
@@ -166,7 +166,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             let share = total.saturating_sub(paid).0 / (members.len() - index) as u64;
             paid = paid.saturating_add(take(self, member, Amount(share)));
         }
-        self.credit_account(recipient, paid, Pool::Stakes);
+        self.credit_account(recipient, paid, Pool::Stakes, EntryKind::Reward);
         paid
     }
 

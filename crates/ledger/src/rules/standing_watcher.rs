@@ -6,7 +6,7 @@ use tovana_state::Store;
 use super::membership::{check_endpoint, check_limit};
 use super::stake::check_release_delay;
 use crate::storage::STANDING_WATCHERS;
-use crate::{Config, Event, Host, Ledger, LedgerError, Pool, Queries, StandingWatcher};
+use crate::{Config, EntryKind, Event, Host, Ledger, LedgerError, Pool, Queries, StandingWatcher};
 
 /// Each one costs every claimant a channel, and a Reject signature for every vault.
 pub const MAX_STANDING_WATCHERS: usize = 16;
@@ -41,7 +41,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let mut watchers = STANDING_WATCHERS.get(self.store);
         check_limit("standing watchers", watchers.len(), MAX_STANDING_WATCHERS)?;
         let bond = self.config.get_standing_bond().ok_or(LedgerError::AmountOverflow)?;
-        self.debit_account(&address, bond, Pool::Stakes)?;
+        self.debit_account(&address, bond, Pool::Stakes, EntryKind::Bond)?;
 
         let endpoint = endpoint.clone();
         watchers.push(StandingWatcher {

@@ -12,7 +12,7 @@ use crate::storage::{
     WITHDRAWALS_BY_CONNECTOR, WITHDRAWALS_BY_DEADLINE,
 };
 use crate::{
-    ConnectorSpend, ConnectorUse, Event, Host, Ledger, LedgerError, PayoutRecord,
+    ConnectorSpend, ConnectorUse, EntryKind, Event, Host, Ledger, LedgerError, PayoutRecord,
     PendingWithdrawal, Pool, Queries, WithdrawalId, WithdrawalState,
 };
 
@@ -35,7 +35,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let total = withdrawal.amount.checked_add(withdrawal.fee);
         let payout = self.check_withdrawal(&id, withdrawal)?;
         let total = total.ok_or(LedgerError::AmountOverflow)?;
-        self.debit_account(&id.sender, total, Pool::PendingWithdrawals)?;
+        self.debit_account(&id.sender, total, Pool::PendingWithdrawals, EntryKind::Withdrawal)?;
 
         let sequence = WITHDRAWAL_COUNT.get(self.store);
         WITHDRAWAL_COUNT.set(self.store, &sequence.saturating_add(1));

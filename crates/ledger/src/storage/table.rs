@@ -53,7 +53,7 @@ impl<K: BorshSerialize, V: BorshSerialize + BorshDeserialize> Table<K, V> {
         Some(result)
     }
 
-    fn compute_key(&self, key: &K) -> Key {
+    pub fn compute_key(&self, key: &K) -> Key {
         Digest::hash_value(Domain::StateKey, &(self.prefix as u8, key))
     }
 }

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_api::{ApiError, ErrorCode};
-use tovana_ledger::{Host, Ledger, Origin, Queries, WithdrawalId};
+use tovana_ledger::{Host, Ledger, LedgerError, Origin, Queries, WithdrawalId};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{Address, Amount, BaseHeight, Operation, Withdrawal};
 use tovana_state::Tree;
@@ -51,10 +51,20 @@ fn check_payable(
     if pending.is_some_and(|it| Withdrawal { connector_deadline, ..it.withdrawal } == *withdrawal) {
         return Ok(());
     }
+    let total = withdrawal.amount.saturating_add(withdrawal.fee);
+    if ledger.get_config().rules.identifies_withdrawals_by_connector() {
+        let connector = withdrawal.connector.outpoint;
+        let Some(nonce) = ledger.find_connector_use(*sender, connector) else {
+            return check_balance(ledger, sender, total);
+        };
+        let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender: *sender, nonce });
+        let error = LedgerError::DuplicateWithdrawal { nonce };
+        return pending.map(drop).ok_or_else(|| ApiError::new(ErrorCode::InvalidOperation, error));
+    }
     let next_nonce = ledger.get_account(sender).nonce;
     let code = match nonce.checked_sub(next_nonce) {
         Some(..=MAX_NONCE_GAP) => {
-            return check_balance(ledger, sender, withdrawal.amount.saturating_add(withdrawal.fee));
+            return check_balance(ledger, sender, total);
         }
         Some(_) => ErrorCode::NonceTooHigh,
         None => ErrorCode::NonceUsed,

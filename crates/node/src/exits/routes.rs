@@ -15,7 +15,7 @@ use tovana_api::{
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{Queries, WithdrawalId};
 use tovana_protocol::{
-    Action, Address, Amount, Connector, MAX_OPERATION_BYTES, Operation, SignedAction, encode,
+    Address, Amount, Connector, MAX_OPERATION_BYTES, Operation, SignedAction, encode,
 };
 
 use super::LedgerCheck;
@@ -113,9 +113,8 @@ async fn check_either_ledger(context: &Context, check: LedgerCheck) -> Result<()
 }
 
 async fn check_withdrawal(context: &Context, signed: &SignedAction) -> Result<(), ApiError> {
-    let SignedAction { sender, nonce, action: Action::Withdraw(withdrawal), .. } = signed else {
-        return Err(refuse_operation());
-    };
+    let SignedAction { sender, nonce, action, .. } = signed;
+    let withdrawal = action.get_withdrawal().ok_or_else(refuse_operation)?;
     if !signed.verify_signature(&context.network_id) {
         let message = format_args!("signature is not by sender {sender} for this network");
         return Err(ApiError::new(ErrorCode::InvalidSignature, message));
@@ -126,5 +125,5 @@ async fn check_withdrawal(context: &Context, signed: &SignedAction) -> Result<()
         return Err(ApiError::new(ErrorCode::FeeTooLow, message));
     }
     let id = WithdrawalId { sender: *sender, nonce: *nonce };
-    check_either_ledger(context, LedgerCheck::Withdrawal(id, withdrawal.clone())).await
+    check_either_ledger(context, LedgerCheck::Withdrawal(id, withdrawal.clone().into())).await
 }

@@ -7,7 +7,7 @@ use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::{Tag, Transaction, TxOut, WatcherDemand};
 use tovana_protocol::{
     Action, Amount, DepositConflict, DepositPurpose, Digest, Era, Operation, Parameters, Payment,
-    PaymentKind, Proposal, Segment, SignedAction, Vault, Vote, encode,
+    PaymentIdentity, PaymentKind, Proposal, Segment, SignedAction, Vault, Vote, encode,
 };
 
 pub const HONEST: Actor = Actor::Operator(0);
@@ -102,7 +102,12 @@ pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
         let kind = PaymentKind::Transfer { recipient: HONEST.get_address(), amount: Amount(5) };
         let actions = [
             Action::Pay(
-                Payment { idempotency_key: Digest::ZERO, reference: "7".into(), kind }.into(),
+                Payment {
+                    identity: PaymentIdentity::from_key(Digest::ZERO),
+                    reference: "7".into(),
+                    kind,
+                }
+                .into(),
             ),
             Action::LockBond { channel_root, claim_root },
             network.build_join_with_proof(user, &signers),

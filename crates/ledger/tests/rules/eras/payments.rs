@@ -3,7 +3,10 @@
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::STARTING_BALANCE;
 use tovana_ledger::{FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS, LedgerError, Queries};
-use tovana_protocol::{Action, Amount, Digest, Era, MAX_REFERENCE_BYTES, Payment, PaymentKind};
+use tovana_protocol::{
+    Action, Amount, Digest, Era, MAX_REFERENCE_BYTES, Operation, Payment, PaymentIdentity,
+    PaymentKind, Salt, SignedAction,
+};
 
 use super::start_network;
 use crate::assert_refused;
@@ -13,7 +16,8 @@ const SENDER: Actor = User(0);
 const RECIPIENT: Actor = User(99);
 
 fn build_payment(key: u8, reference: &str, kind: PaymentKind) -> Action {
-    let payment = Payment { idempotency_key: Digest([key; 32]), reference: reference.into(), kind };
+    let identity = PaymentIdentity::from_key(Digest([key; 32]));
+    let payment = Payment { identity, reference: reference.into(), kind };
     Action::Pay(payment.into())
 }
 
@@ -105,6 +109,64 @@ fn key_is_removed_only_after_its_lifetime() {
     {
         network.mine_blocks(block_count);
         network.execute_action(SENDER, build_transfer(key, "", 1)).unwrap();
-        assert_eq!(network.state.find_payment(SENDER.get_address(), Digest([1; 32])), expected);
+        let record = network.state.get_payment_record(SENDER.get_address(), Digest([1; 32]));
+        assert_eq!(record.map(|record| record.nonce), expected);
     }
+}
+
+fn build_row(identity: PaymentIdentity) -> Payment {
+    let kind = PaymentKind::Transfer { recipient: User(1).get_address(), amount: Amount(5) };
+    Payment { identity, reference: String::new(), kind }
+}
+
+#[test]
+fn salted_payments_are_distinct_and_add_no_state() {
+    let mut network = start_network(Era::Two, 4);
+    // The first fee creates the fee account.
+    let record_count = network.state.len() + 1;
+    let [first, second] = [1, 2].map(|byte| {
+        let payment = build_row(PaymentIdentity::Salt(Salt([byte; 16])));
+        network.sign_action(SENDER, Action::Pay(payment.into()))
+    });
+    assert_ne!(first.compute_id(), second.compute_id());
+    network.execute_operation(&first).unwrap();
+    assert_eq!(network.state.len(), record_count);
+    assert_eq!(network.get_balance(SENDER).0, STARTING_BALANCE.0 - 15);
+}
+
+#[test]
+fn payroll_takes_one_record_and_each_row_executes_once_in_order() {
+    let (mut network, key) = (start_network(Era::Two, 4), Digest([1; 32]));
+    let build_next = |row: &Payment| {
+        Some(build_row(PaymentIdentity::Key { key, previous: row.compute_chain_digest() }))
+    };
+    let rows = std::iter::successors(Some(build_row(PaymentIdentity::from_key(key))), build_next);
+    let rows: Vec<_> = rows.take(4).map(|row| Action::Pay(row.into())).collect();
+    let mut record_counts = Vec::new();
+    for due_row in &rows {
+        for row in rows.iter().filter(|row| *row != due_row) {
+            assert!(network.execute_action(SENDER, row.clone()).is_err());
+        }
+        network.execute_action(SENDER, due_row.clone()).unwrap();
+        record_counts.push(network.state.len());
+    }
+    assert_eq!(record_counts, [record_counts[0]; 4]);
+    assert_eq!(network.get_balance(SENDER).0, STARTING_BALANCE.0 - 4 * 15 - 100);
+}
+
+#[test]
+fn posted_withdrawal_with_a_key_ignores_its_nonce_and_pays_for_its_record() {
+    let mut network = start_network(Era::Two, 4);
+    let (withdrawal, _) = network.build_withdrawal(SENDER, Amount(500));
+    let expected_balance = STARTING_BALANCE.0 - 500 - withdrawal.fee.0 - 100;
+    let action = build_payment(1, "", PaymentKind::Withdraw(withdrawal.into()));
+    let exit =
+        SignedAction::sign(&network.config.network_id, &SENDER.derive_key(), 7, action.clone());
+    let transaction = network.build_posted(&[Operation::from(exit)]);
+    network.mine_block(vec![transaction]);
+    assert_eq!(network.get_balance(SENDER).0, expected_balance);
+
+    network.execute_action(SENDER, action).unwrap();
+    let account = network.state.get_account(&SENDER.get_address());
+    assert_eq!((account.balance.0, account.nonce), (expected_balance, 1));
 }

@@ -6,7 +6,8 @@ use tovana_ledger::testkit::Actor;
 use tovana_ledger::{Queries, WithdrawalId};
 use tovana_protocol::base::{OutPoint, Tag, Transaction};
 use tovana_protocol::{
-    Action, Amount, DepositConflict, Digest, Operation, Payment, PaymentKind, Proposal, Vote,
+    Action, Amount, DepositConflict, Digest, Operation, Payment, PaymentIdentity, PaymentKind,
+    Proposal, Salt, Vote,
 };
 
 use super::Search;
@@ -64,8 +65,11 @@ impl Search {
             self.withdrawals.push((id, withdrawal.clone()));
             PaymentKind::Withdraw(withdrawal.into())
         };
-        let idempotency_key = Digest([world.random.random_range(0..8); 32]);
-        let payment = Payment { idempotency_key, reference: String::new(), kind };
+        let identity = match world.random.random_range(0..8) {
+            0 => PaymentIdentity::Salt(Salt([0; 16])),
+            byte => PaymentIdentity::from_key(Digest([byte; 32])),
+        };
+        let payment = Payment { identity, reference: String::new(), kind };
         self.submit_action(world, &ledger, sender, Action::Pay(payment.into()));
     }
 

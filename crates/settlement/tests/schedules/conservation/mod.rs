@@ -4,6 +4,7 @@
 mod actions;
 mod checks;
 mod era_2;
+mod statements;
 
 use std::collections::HashMap;
 
