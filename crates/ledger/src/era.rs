@@ -41,6 +41,10 @@ impl Rules {
         Self { era_2: genesis.era_2 }
     }
 
+    pub fn from_era_parameters(era_parameters: EraParameters) -> Self {
+        Self { era_2: Some(era_parameters) }
+    }
+
     pub fn get_era(&self) -> Era {
         if self.era_2.is_some() { Era::Two } else { Era::One }
     }

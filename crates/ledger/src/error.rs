@@ -138,5 +138,7 @@ declare_errors! {
     "bond_locked": BondLocked(OutPoint) => ("channel {0} already has a bond"),
     "bond_not_releasable": BondNotReleasable(OutPoint) =>
         ("channel {0} has no bond, or the transaction did not spend its root before the last import"),
+    "vault_of_earlier_era": VaultOfEarlierEra(VaultIndex) =>
+        ("vault {0} was certified before the last upgrade; request the deposit again"),
     "no_equivocation": NoEquivocation => ("the two votes do not conflict"),
 }

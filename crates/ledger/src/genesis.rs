@@ -53,6 +53,7 @@ pub fn write_checked_genesis_state(
     genesis: &Genesis,
     balances: impl IntoIterator<Item = (Address, Amount)>,
 ) -> Result<Config, GenesisError> {
+    let genesis = &genesis.to_original();
     genesis.validate()?;
     let Genesis { parameters, allocation, .. } = genesis;
     let stakes = genesis.members.iter().map(|member| parameters.get_stake(member.role));

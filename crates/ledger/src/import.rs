@@ -124,8 +124,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             cursor.phase = phase;
             self.current_transaction = tagged;
         } else {
-            if let Some(TaggedTransaction { transaction, tag, .. }) = &tagged {
+            if let Some(tagged @ TaggedTransaction { transaction, tag, .. }) = &tagged {
                 schedule::meter_transaction(self.store, position.height, transaction, tag.as_ref());
+                self.observe_commit(tagged);
             }
             cursor.phase = Phase::Inputs { input_index: 0 };
             cursor.position.index += 1;
@@ -148,6 +149,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             return Some(cursor);
         }
         self.update_seats(height);
+        self.start_committed_era(height);
         None
     }
 
@@ -164,10 +166,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// input may match several times, so the next step starts at the same input.
     fn scan_inputs(&mut self, tagged: &TaggedTransaction, start: usize) -> Option<Phase> {
         let input_count = tagged.transaction.inputs.len();
-        let slice = get_slice(start, input_count);
+        let (slice, is_sweep) = (get_slice(start, input_count), self.is_sweep(tagged));
         for input_index in slice.clone() {
             let outpoint = tagged.transaction.inputs[input_index].previous_output;
-            if self.handle_vault_spend(outpoint, &tagged.transaction)
+            if !is_sweep && self.handle_vault_spend(outpoint, &tagged.transaction)
                 || self.handle_claim_connector_spend(outpoint)
                 || self.handle_verdict_spend(tagged, input_index)
                 || self.handle_connector_spend(outpoint, tagged, input_index)
@@ -206,6 +208,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 slice.clone().for_each(|index| self.record_payout(payer, tagged, index));
                 (slice.end, payment_count)
             }
+            Tag::Sweep { .. } => (index + 1, self.step_sweep(tagged, index)?),
             Tag::Operations(_) => return self.step_posted(origin, tagged, index, 0),
             _ => {
                 self.apply_single_step_tag(tagged);

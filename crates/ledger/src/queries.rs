@@ -15,7 +15,7 @@ use crate::storage::{
 use crate::{
     Account, ClaimRecord, Config, MemberRecord, PaymentRecord, PendingWithdrawal, Roster,
     StandingWatcher, Totals, VaultList, VaultRecord, WithdrawalId, WithdrawalState,
-    get_account_key,
+    get_account_key, schedule,
 };
 
 /// Implemented for every store. The iterators are lazy, and cost two reads an item.
@@ -81,6 +81,11 @@ pub trait Queries: ReadStore + Sized {
     /// Returns the index after the highest registered one.
     fn get_next_vault_index(&self) -> VaultIndex {
         NEXT_VAULT_INDEX.get(self)
+    }
+
+    /// Returns the index below which vaults belong to earlier eras.
+    fn get_first_vault_index(&self) -> VaultIndex {
+        schedule::get_era_start(self).map_or(VaultIndex(0), |start| start.terms.first_vault_index)
     }
 
     /// In ascending order. Empty for a set that signed no registered vault.

@@ -108,6 +108,7 @@ impl GenesisPlan {
                 .map(|(party, vout)| party.candidate.build_member(OutPoint { txid, vout }))
                 .collect(),
             era_2: self.era_2,
+            upgrade: None,
         };
         genesis.validate()?;
         let network = Network {

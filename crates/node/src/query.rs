@@ -82,7 +82,9 @@ async fn get_vault(
         VaultStatus::Registered => api::VaultState::Registered,
         VaultStatus::Free => api::VaultState::Credited,
         VaultStatus::Assigned { .. } => api::VaultState::Assigned,
-        VaultStatus::Repaid { .. } | VaultStatus::Lost => api::VaultState::Spent,
+        VaultStatus::Repaid { .. } | VaultStatus::Lost | VaultStatus::Swept => {
+            api::VaultState::Spent
+        }
     };
     Ok(Json(api::VaultStatus { vault: record.vault, state }))
 }

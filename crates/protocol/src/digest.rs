@@ -63,6 +63,7 @@ pub enum Domain {
     ChannelBackup = 82,
     LoanBond = 83,
     ConnectorRequest = 96,
+    UpgradeTerms = 160,
 }
 
 impl Digest {

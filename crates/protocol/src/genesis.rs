@@ -1,5 +1,6 @@
 //! What every party of a network agrees on before its first block.
 
+use alloc::boxed::Box;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 
@@ -9,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::base::{BlockHash, OutputKey};
 use crate::{
     Address, Amount, Committee, Digest, Domain, EraParameters, FormatVersion, MAX_OPERATORS,
-    MAX_VAULT_SIGNERS, Member, NetworkId, ParameterError, Parameters, Role, trailing_option,
+    MAX_VAULT_SIGNERS, Member, NetworkId, ParameterError, Parameters, Role, Upgrade,
+    trailing_option,
 };
 
 /// A commitment to the initial balances. The ledger opens once deposits back all of them.
@@ -44,6 +46,10 @@ pub struct Genesis {
     )]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub era_2: Option<EraParameters>,
+    /// Set once the network has upgraded. `parameters` and `era_2` are then the current ones.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<Box<Upgrade>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,7 +85,7 @@ impl Allocation {
 
 impl Genesis {
     pub fn compute_network_id(&self) -> NetworkId {
-        NetworkId(Digest::hash_value(Domain::Genesis, self).0)
+        NetworkId(Digest::hash_value(Domain::Genesis, &self.to_original()).0)
     }
 
     pub fn list_members(&self, role: Role) -> impl Iterator<Item = &Member> {

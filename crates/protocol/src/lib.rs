@@ -32,6 +32,7 @@ mod parameters;
 mod payment;
 mod receipt;
 mod segment;
+mod upgrade;
 mod vault;
 mod vote;
 mod withdrawal;
@@ -59,6 +60,9 @@ pub use receipt::{InclusionProof, Receipt, ReceiptError};
 pub use segment::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_OPERATIONS, OPERATION_PREFIX_BYTES, SEGMENT_PREFIX_BYTES,
     Segment, SegmentError, SegmentSummary,
+};
+pub use upgrade::{
+    COMMIT_ANCHOR_VOUT, Commit, EraStart, SWEEP_DELAY_BLOCKS, Upgrade, UpgradeTerms,
 };
 pub use vault::{
     BatchStatement, DepositConflict, DepositPurpose, MAX_VAULT_SIGNERS, Vault, VaultCertificate,

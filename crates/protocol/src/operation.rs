@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::{LeaseRenewal, OutPoint, TransactionPosition};
 use crate::{
-    Address, Amount, Application, DecodeError, DepositConflict, Digest, Domain, Endpoint,
-    Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, SecretKey, Signature,
-    VaultCertificate, VaultIndex, Withdrawal, decode,
+    Address, Amount, Application, DecodeError, DepositConflict, DepositPurpose, Digest, Domain,
+    Endpoint, Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, SecretKey,
+    Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
 };
 
 pub const MAX_OPERATION_BYTES: usize = 16 * 1024;
@@ -212,6 +212,7 @@ impl Operation {
     pub fn get_first_era(&self) -> Era {
         match self {
             Self::Signed(signed) => signed.action.get_first_era(),
+            Self::RegisterVault(it) if it.vault.purpose == DepositPurpose::Sweep => Era::Two,
             Self::RegisterVault(_) | Self::ProveConnector { .. } | Self::Heartbeat(_) => Era::One,
             Self::ReportEquivocation(_)
             | Self::CancelRegistration(_)

@@ -28,6 +28,8 @@ pub enum DepositPurpose {
     Stake,
     /// The initial balances that genesis lists.
     Allocation,
+    /// Era 2: replaces the vaults of an earlier era. Its import needs no certificate.
+    Sweep,
 }
 
 /// A base output under the MuSig2 key of its signers.

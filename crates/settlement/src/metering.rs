@@ -67,6 +67,12 @@ impl<S: Store> Settlement<S> {
         Ok(Some(task))
     }
 
+    /// Continues after the segments that an unmetered era has executed.
+    pub(crate) fn start_metering(&mut self) {
+        let first_segment = schedule::get_progress(&self.records).segment_count;
+        self.records.put(RecordKey::Usage.to_key(), &Usage { first_segment, ..Usage::default() });
+    }
+
     /// Counts an operation whether or not it succeeds.
     pub(crate) fn charge_operation(&mut self, operation: &[u8]) {
         let mut usage = self.get_usage();

@@ -1,7 +1,7 @@
 //! The step function.
 
 use tovana_ledger::schedule::{self, BlockContext};
-use tovana_ledger::{Config, ImportCursor, Ledger, Origin, Queries};
+use tovana_ledger::{Config, ImportCursor, Ledger, Origin, Queries, Rules};
 use tovana_protocol::base::{FinalizedBlock, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{Address, BaseHeight, Genesis};
 use tovana_state::Store;
@@ -38,8 +38,13 @@ impl<S: Store> Settlement<S> {
         let block = BlockRecord { hash: genesis.base_genesis_hash, transaction_count: 1 };
         records.put(RecordKey::Block(height).to_key(), &block);
         records.put(RecordKey::FinalityKey.to_key(), &genesis.base_finality_key);
-        schedule::initialize(&mut records, genesis);
+        schedule::initialize(&mut records, &genesis.to_original());
         Self { ledger, records, cursor: Cursor { height, phase: Phase::Finished } }
+    }
+
+    /// Returns the constants for the current block. The ledger's lag behind after an upgrade.
+    pub fn get_tip_config(&self) -> Config {
+        schedule::get_config(&self.records, &self.ledger)
     }
 
     /// Runs the first step of a height. An error changes nothing.
@@ -63,7 +68,7 @@ impl<S: Store> Settlement<S> {
         let next_segment = schedule::get_progress(&self.records).segment_count;
         let log =
             schedule::list_pending_checkpoints(&self.records).next().as_ref().map(LogId::from);
-        let parameters = self.ledger.get_config().parameters;
+        let parameters = self.get_tip_config().parameters;
         let progress = schedule::begin_block(&mut self.records, &parameters, height);
         let workload = schedule::get_workload(&self.records);
         let execution = Execution {
@@ -85,17 +90,22 @@ impl<S: Store> Settlement<S> {
         source: &mut D,
         max_step_count: u64,
     ) -> Result<u64, D::Error> {
-        let config = self.ledger.get_config();
+        let (tip_config, mut config) = (self.get_tip_config(), self.ledger.get_config());
         let mut step_count = 0;
         while step_count < max_step_count {
             self.cursor.phase = match self.cursor.phase {
                 Phase::Finished => break,
-                Phase::Scan(index) => self.scan_transaction(&config, source, index)?,
+                Phase::Scan(index) => self.scan_transaction(&tip_config, source, index)?,
                 Phase::Execute(execution) => match execution.task {
-                    Task::SelectNext => self.select_task(&config, source, execution)?,
+                    Task::SelectNext => {
+                        self.select_task(&config, &tip_config.rules, source, execution)?
+                    }
                     Task::Operations { segment_index, next_index, count } => {
                         let (bytes, is_signed) =
                             source.read_operation(&execution.log, segment_index, next_index)?;
+                        if tip_config.rules.meters_settlement() {
+                            self.charge_operation(&bytes);
+                        }
                         self.execute_operation(&config, source, segment_index, &bytes, is_signed)?;
                         let task = Task::from_operations(segment_index, next_index + 1, count);
                         Phase::Execute(Execution { task, ..execution })
@@ -105,6 +115,8 @@ impl<S: Store> Settlement<S> {
                         let (task, import_step_count) =
                             self.continue_import(&config, source, cursor, limit)?;
                         step_count += import_step_count - 1;
+                        // The import may have started an era.
+                        config = self.ledger.get_config();
                         Phase::Execute(Execution { task, ..execution })
                     }
                 },
@@ -118,13 +130,14 @@ impl<S: Store> Settlement<S> {
     fn select_task<D: Source>(
         &mut self,
         config: &Config,
+        tip_rules: &Rules,
         source: &mut D,
         mut execution: Execution,
     ) -> Result<Phase, D::Error> {
         let next_import = self.ledger.get_imported_height().next();
         let task = if next_import <= execution.forced_height {
             Some(self.start_import(config, source, Origin::ForcedImport(next_import), next_import))
-        } else if config.rules.meters_settlement() {
+        } else if tip_rules.meters_settlement() {
             self.select_granted_task(config, source, &mut execution)?
         } else {
             self.select_segment(config, source, &mut execution)?
@@ -196,9 +209,6 @@ impl<S: Store> Settlement<S> {
         bytes: &[u8],
         is_signed: Option<bool>,
     ) -> Result<(), D::Error> {
-        if config.rules.meters_settlement() {
-            self.charge_operation(bytes);
-        }
         let mut host = SourceHost::new(&self.records, source, is_signed);
         let mut ledger = Ledger::new(config, &mut self.ledger, &mut host);
         // A quorum may certify anything, and an operation that fails is a no-op.
@@ -215,6 +225,11 @@ impl<S: Store> Settlement<S> {
         let height = self.cursor.height;
         let block = self.records.get_block(height);
         let Some(block) = block.filter(|block| index < block.transaction_count) else {
+            if schedule::finish_block(&mut self.records, config, height).is_some()
+                && !config.rules.meters_settlement()
+            {
+                self.start_metering();
+            }
             return Ok(Phase::Finished);
         };
         if let Some(transaction) =
@@ -222,6 +237,12 @@ impl<S: Store> Settlement<S> {
         {
             let tag = config.rules.decode_tag(&transaction);
             schedule::meter_transaction(&mut self.records, height, &transaction, tag.as_ref());
+            let (stores, tagged) = ((&self.records, &self.ledger), (&transaction, tag.as_ref()));
+            if let Some((start, _)) =
+                schedule::authenticate_commit(stores, config, tagged, Address::verify_signature)
+            {
+                schedule::record_commit(&mut self.records, &start);
+            }
             match tag {
                 None => {}
                 Some(Tag::Claim { .. }) => self.record_claim(&transaction),

@@ -1,6 +1,6 @@
 //! Judging Claims, and recording the verdict that a dispute game is about.
 
-use tovana_ledger::{Queries, judge_claim, schedule};
+use tovana_ledger::{judge_claim, schedule};
 use tovana_protocol::base::{OutPoint, Transaction};
 use tovana_protocol::game::{Verdict, compute_verdict_key};
 use tovana_protocol::graph::ClaimTree;
@@ -14,7 +14,7 @@ impl<S: Store> Settlement<S> {
         let Some((tree, vault_index)) = ClaimTree::authenticate_claim(transaction) else { return };
         let claim_root = tree.root;
         // Only metered settlement executes a part of a checkpoint before that part has settled.
-        let is_metered = self.ledger.get_config().rules.meters_settlement();
+        let is_metered = self.get_tip_config().rules.meters_settlement();
         let is_settled =
             |origin| !is_metered || schedule::get_progress(&self.records).has_settled(origin);
         let is_true = judge_claim(&self.ledger, &tree, vault_index, is_settled);

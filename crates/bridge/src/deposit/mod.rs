@@ -25,6 +25,8 @@ pub enum DepositError {
     InputCount(usize),
     #[error("inputs lists {0} twice")]
     DuplicateInput(OutPoint),
+    #[error("purpose is sweep; expected balance, stake or allocation")]
+    SweepRequested,
     #[error("amount is {amount}; expected 1 to {limit} ({MAX_DEPOSIT_VAULTS} * max_vault_amount)")]
     Amount { amount: Amount, limit: Amount },
     #[error("ownership_proofs has {proof_count} entries; expected one per input: {input_count}")]

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tovana_keys::BaseKey;
 use tovana_keys::key_path::verify_signature;
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Amount, Digest, Domain, NetworkId, Signature};
+use tovana_protocol::{Amount, DepositPurpose, Digest, Domain, NetworkId, Signature};
 
 use super::{DepositError, DepositTerms};
 
@@ -30,6 +30,9 @@ impl DepositRequest {
     /// inputs name, in order.
     pub fn verify(&self, network_id: &NetworkId, coins: &[TxOut]) -> Result<(), DepositError> {
         let DepositTerms { inputs, amount, change_amount, .. } = &self.terms;
+        if self.terms.purpose == DepositPurpose::Sweep {
+            return Err(DepositError::SweepRequested);
+        }
         let (proof_count, input_count) = (self.ownership_proofs.len(), inputs.len());
         if proof_count != input_count {
             return Err(DepositError::ProofCount { proof_count, input_count });

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut};
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, DepositPurpose, Digest, Domain, NetworkId, Parameters, Vault, VaultIndex,
+    Address, Amount, DepositPurpose, Digest, Domain, NetworkId, Parameters, SWEEP_DELAY_BLOCKS,
+    Vault, VaultIndex,
 };
 
 use super::DepositError;
@@ -70,15 +71,23 @@ impl DepositTerms {
         let get_amount = |vout: u32| Amount(limit.min(self.amount.0 - limit * u64::from(vout)));
         let (recipient, purpose) = (self.recipient, self.purpose);
         let committed = (network_id, first_index, recipient, purpose, signers.get_digest());
-        let tag = Tag::Deposit {
-            vault_count: vault_count as u16,
-            terms: Digest::hash_value(Domain::DepositTerms, &committed),
+        let mut inputs: Vec<_> =
+            self.inputs.iter().map(|it| TxIn::new(*it, SEQUENCE_FINAL)).collect();
+        let (anchor, tag) = if purpose == DepositPurpose::Sweep {
+            inputs[0].sequence = SWEEP_DELAY_BLOCKS;
+            (
+                TxOut::to_anchor(),
+                Tag::Sweep { first_index, vault_count: vault_count as u16, recipient },
+            )
+        } else {
+            let terms = Digest::hash_value(Domain::DepositTerms, &committed);
+            let change = TxOut::to_key(self.change_key, self.change_amount);
+            (change, Tag::Deposit { vault_count: vault_count as u16, terms })
         };
         let outputs = (0..vault_count)
             .map(|vout| TxOut::to_key(key, get_amount(vout)))
-            .chain([TxOut::to_key(self.change_key, self.change_amount), tag.to_output()]);
-        let inputs = self.inputs.iter().map(|input| TxIn::new(*input, SEQUENCE_FINAL));
-        let transaction = Transaction::new(inputs.collect(), outputs.collect());
+            .chain([anchor, tag.to_output()]);
+        let transaction = Transaction::new(inputs, outputs.collect());
         let txid = transaction.compute_txid();
         let vaults = (0..vault_count).map(|vout| Vault {
             index: VaultIndex(first_index.0 + vout),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_keys::key_path::verify_signature;
 use tovana_protocol::{
-    BaseHeight, BatchStatement, Digest, Domain, FormatVersion, Member, Signature, Vault,
-    VaultIndex, merkle,
+    BaseHeight, BatchStatement, DepositPurpose, Digest, Domain, FormatVersion, Member, Signature,
+    Vault, VaultIndex, merkle,
 };
 
 use super::{BatchGraph, Config, Refusal, Reservation};
@@ -34,6 +34,11 @@ impl Proposal {
         Digest::hash_value(Domain::PresignProposal, self)
     }
 
+    /// Whether its vaults belong to the next era. Only an upgrade may propose such a batch.
+    pub fn has_sweep(&self) -> bool {
+        self.deposits.iter().any(|terms| terms.purpose == DepositPurpose::Sweep)
+    }
+
     /// Returns the vaults in the order of their indexes.
     pub fn build_vaults(&self, config: &Config) -> Result<Vec<Vault>, Refusal> {
         let signers = SignerSet::new(self.signers.clone()).map_err(Refusal::from_reason)?;
@@ -59,7 +64,10 @@ impl Batch {
         signers: Arc<SignerSet>,
     ) -> Result<Self, Refusal> {
         let vaults = build_vaults(config, &proposal, &signers)?;
-        let claim_timeout = config.parameters.claim_timeout;
+        let claim_timeout = match proposal.has_sweep() {
+            true => config.parameters.clone().extend_for_era_2().claim_timeout,
+            false => config.parameters.claim_timeout,
+        };
         let messages = vaults
             .iter()
             .flat_map(|vault| proposal.signers.iter().map(move |claimant| (vault, claimant)))

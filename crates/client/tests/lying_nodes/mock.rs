@@ -110,6 +110,7 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
             .map(|index| build_member(index as u8, get_role(index)))
             .collect(),
         era_2: None,
+        upgrade: None,
     };
     let chain = Arc::new(Mutex::new(Chain {
         genesis: genesis.clone(),

@@ -60,6 +60,9 @@ pub async fn answer_call(
                 "signers has no quorum of operators",
             )));
         }
+        if matches!(&request, Request::Propose(proposal) if proposal.has_sweep()) {
+            return Ok(Response::Refused(Refusal::from_reason("only an upgrade has sweeps")));
+        }
         let (response, record) = signer.handle_request(guard, coordinator, request);
         if let Some(record) = record {
             guard.graphs.write_record(&record).inspect_err(|error| {

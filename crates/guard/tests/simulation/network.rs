@@ -69,6 +69,7 @@ impl Network {
             allocation: Allocation::from_balances(&[]).unwrap(),
             members: keys.iter().enumerate().map(build_member).collect(),
             era_2: None,
+            upgrade: None,
         };
         let mut ledger = Tree::default();
         let network_id = write_genesis_state(&mut ledger, &genesis, &[]).unwrap().network_id;

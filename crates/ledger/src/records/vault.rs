@@ -39,6 +39,8 @@ pub enum VaultStatus {
     },
     /// Spent by anything but the Repay of its assignee.
     Lost,
+    /// Replaced by a vault of a later era.
+    Swept,
 }
 
 /// A member's Claim whose claim connector is unspent.
@@ -110,7 +112,7 @@ impl VaultStatus {
             Self::Registered => Some(VaultList::Registered),
             Self::Free => Some(VaultList::Free),
             Self::Assigned { .. } => Some(VaultList::Assigned),
-            Self::Repaid { .. } | Self::Lost => None,
+            Self::Repaid { .. } | Self::Lost | Self::Swept => None,
         }
     }
 }

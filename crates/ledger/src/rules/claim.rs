@@ -7,7 +7,7 @@ use tovana_state::{ReadStore, Store};
 
 use crate::import::TaggedTransaction;
 use crate::storage::{ASSIGNMENTS, CLAIMED_LEAVES, FALSE_CLAIMANTS, OPEN_CLAIM_LIST, OPEN_CLAIMS};
-use crate::{ClaimRecord, Event, Host, Ledger, Origin, Queries, schedule};
+use crate::{ClaimRecord, Event, Host, Ledger, Origin, Queries, VaultStatus, schedule};
 
 /// Returns whether a Claim is true: the vault is assigned to the owner of `tree`, and that
 /// assignment had settled at the Claim's height.
@@ -41,6 +41,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
         self.host.emit_event(Event::ClaimJudged { txid, claim_root, vault_index, is_true });
         let Some(claimant) = self.store.find_claimant(&claim_root) else { return };
+        let status = self.store.get_vault(vault_index).map(|record| record.status);
+        if is_true && status == Some(VaultStatus::Swept) {
+            return;
+        }
         let claim = ClaimRecord { txid, claimant, vault_index, height, is_true };
         OPEN_CLAIMS.set(self.store, &txid, &claim);
         OPEN_CLAIM_LIST.push_back(self.store, (), txid);

@@ -60,9 +60,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         route: Route,
     ) -> Result<(), LedgerError> {
         let DepositConflict { vault_index, input, position, .. } = *conflict;
-        let VaultRecord { vault, signer_set, .. } = (self.store.get_vault(vault_index))
-            .filter(|record| record.status == VaultStatus::Registered)
-            .ok_or(LedgerError::VaultNotRegistered(vault_index))?;
+        let ref record @ VaultRecord { ref vault, signer_set, .. } =
+            (self.store.get_vault(vault_index))
+                .filter(|record| record.status == VaultStatus::Registered)
+                .ok_or(LedgerError::VaultNotRegistered(vault_index))?;
         let error = LedgerError::NoDepositConflict { vault_index, input };
         let is_deposit_input = Transaction::decode(&conflict.deposit)
             .is_ok_and(|it| it.compute_txid() == vault.outpoint.txid && it.spends_output(input));
@@ -76,7 +77,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         VAULTS.remove(self.store, &vault_index);
         VAULT_LISTS.remove(self.store, VaultList::Registered, vault_index);
         VAULT_OUTPUTS.remove(self.store, &vault.outpoint);
-        self.count_live_vault(&signer_set, -1);
+        if self.locks_stakes(record) {
+            self.count_live_vault(&signer_set, -1);
+        }
         Ok(())
     }
 
@@ -91,7 +94,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let outpoint = OutPoint { txid: tagged.get_txid(), vout: output_index as u32 };
         match VAULT_OUTPUTS.get(self.store, &outpoint) {
             None => VAULT_OUTPUTS.set(self.store, &outpoint, &deposit),
-            Some(VaultOutput::Registered(index)) => {
+            Some(VaultOutput::Registered(index)) if index >= self.store.get_first_vault_index() => {
                 let record = VAULTS.get(self.store, &index);
                 if let Some(record) = record.filter(|it| describe_deposit(&it.vault) == deposit) {
                     self.credit_vault(record);
@@ -118,12 +121,16 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if vault.index.0 >= VAULT_INDEX_COUNT {
             return Err(LedgerError::VaultIndexOutOfRange(vault.index));
         }
+        if vault.index < self.store.get_first_vault_index() {
+            return Err(LedgerError::VaultOfEarlierEra(vault.index));
+        }
         if VAULTS.contains(self.store, &vault.index) {
             return Err(LedgerError::VaultRegistered(vault.index));
         }
         match vault.purpose {
             DepositPurpose::Balance => self.check_open(),
             DepositPurpose::Stake | DepositPurpose::Allocation => Ok(()),
+            DepositPurpose::Sweep => Err(LedgerError::MalformedCertificate),
         }
     }
 
@@ -159,7 +166,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         Ok(())
     }
 
-    fn hash_signer_set(&self, signers: &[Address]) -> Digest {
+    pub(super) fn hash_signer_set(&self, signers: &[Address]) -> Digest {
         let records = signers.iter().filter_map(|signer| self.store.get_member(signer));
         Member::hash_signer_set(&records.map(|record| record.member).collect::<Vec<_>>())
     }
@@ -173,7 +180,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
         let was_funded = totals.is_funded();
         let (stake, allocation) = match vault.purpose {
-            DepositPurpose::Balance => (Amount::ZERO, Amount::ZERO),
+            DepositPurpose::Balance | DepositPurpose::Sweep => (Amount::ZERO, Amount::ZERO),
             DepositPurpose::Stake => (self.fund_stake(&vault), Amount::ZERO),
             DepositPurpose::Allocation => {
                 (Amount::ZERO, totals.unfunded_allocation.min(vault.amount))

@@ -14,6 +14,7 @@ mod seats;
 mod stake;
 mod stake_locks;
 mod standing_watcher;
+mod upgrade;
 mod withdrawal;
 
 pub use admission::MAX_QUEUE_LENGTH;

@@ -113,8 +113,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let claim_txid = spender.inputs.get(CONNECTOR_INPUT_INDEX)?.previous_output.txid;
         let claim = OPEN_CLAIMS.get(self.store, &claim_txid)?;
         let payout_key = self.store.get_member(&claim.claimant)?.member.payout_key;
-        let repay =
-            build_repay(vault, claim_txid, payout_key, self.config.parameters.claim_timeout);
+        // A vault of an earlier era was presigned with that era's `claim_timeout`.
+        let claim_timeout = match vault.index < self.store.get_first_vault_index() {
+            true => spender.inputs[CONNECTOR_INPUT_INDEX].sequence,
+            false => self.config.parameters.claim_timeout,
+        };
+        let repay = build_repay(vault, claim_txid, payout_key, claim_timeout);
         (claim.vault_index == vault.index && *spender == repay).then_some(claim)
     }
 

@@ -99,8 +99,12 @@ pub(super) fn advance_schedule(
 ) {
     let mut meter = Meter::load(store).unwrap_or_default();
     meter.close_block(schedule, store);
-    let covered_totals = get_totals(store, schedule.progress.covered_height);
-    schedule.posted_heights.start = covered_totals.posted_height_count;
+    let covered_key = RecordKey::BlockTotals(schedule.progress.covered_height).to_key();
+    match store.get::<BlockTotals>(&covered_key) {
+        Some(totals) => schedule.posted_heights.start = totals.posted_height_count,
+        // The blocks of era 1 have no totals, and their posted operations keep their deadlines.
+        None => schedule.remove_covered_heights(store),
+    }
 
     let budget = MAX_HEIGHT_COST.saturating_sub(force_imports(schedule, store, parameters));
     meter.backlog_cost = meter.backlog_cost.saturating_sub(budget);
@@ -202,7 +206,11 @@ impl Meter {
                 }
             }
             let cost_key = RecordKey::CheckpointCost(checkpoint.index).to_key();
-            let cost = store.get(&cost_key).unwrap_or(0).max(MIN_CHECKPOINT_COST);
+            // A checkpoint that era 1 admitted has no recorded cost.
+            let cost = store
+                .get(&cost_key)
+                .unwrap_or(checkpoint.get_data_weight())
+                .max(MIN_CHECKPOINT_COST);
             self.granted_cost += budget;
             let surplus = self.granted_cost.checked_sub(cost);
             grants.push(Grant {

@@ -11,7 +11,7 @@
 //! ```
 //!
 //! For each height, call [`begin_block`]. Then call [`meter_transaction`] for each transaction, and
-//! [`observe_tag`] for each tagged one.
+//! [`observe_tag`] for each tagged one. Call [`record_commit`] for a commit, and [`finish_block`] last.
 
 mod availability;
 mod checkpoint;
@@ -24,6 +24,7 @@ mod quorum;
 mod records;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,9 @@ pub use self::packing::pack_post;
 #[cfg(any(test, feature = "testkit"))]
 pub use self::quorum::Quorum;
 use self::records::{RecordKey, Schedule};
+pub use self::upgrade::{
+    authenticate_commit, finish_block, get_config, get_era_start, record_commit,
+};
 
 /// What caused a step. An assignment records it, and backs a Claim only once it has settled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

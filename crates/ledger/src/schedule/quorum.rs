@@ -16,7 +16,7 @@ use crate::Rules;
 #[derive(Clone)]
 pub struct Quorum {
     network_id: NetworkId,
-    rules: Rules,
+    pub rules: Rules,
     /// In ascending order of address.
     keys: Vec<SecretKey>,
     pub segments: Vec<Segment>,

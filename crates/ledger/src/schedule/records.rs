@@ -27,6 +27,7 @@ pub(super) enum RecordKey {
     Workload,
     BlockTotals(BaseHeight),
     CheckpointCost(u64),
+    EraStart,
 }
 
 impl RecordKey {

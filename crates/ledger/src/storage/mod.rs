@@ -62,6 +62,8 @@ pub(crate) enum Prefix {
     PostedHeartbeat,
     PaymentKey,
     PaymentKeyList,
+    SweepSignerSet,
+    Era1VaultEnd,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -144,3 +146,7 @@ pub(crate) const PAYMENT_KEYS: Table<(Address, Digest), PaymentRecord> =
     Table::new(Prefix::PaymentKey);
 pub(crate) const PAYMENT_KEY_LIST: Lists<(), (Address, Digest)> =
     Lists::new(Prefix::PaymentKeyList);
+/// The signers of the vaults that the sweeps of the last commit create.
+pub(crate) const SWEEP_SIGNER_SET: Cell<Digest> = Cell::new(Prefix::SweepSignerSet);
+/// The index after the vaults of era 1.
+pub(crate) const ERA_1_VAULT_END: Cell<VaultIndex> = Cell::new(Prefix::Era1VaultEnd);

@@ -6,6 +6,7 @@
 mod actor;
 mod chain;
 mod transactions;
+mod upgrade;
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -90,6 +91,7 @@ impl TestNetwork {
             allocation: Allocation::from_balances(&balances).expect("the balances are small"),
             members: members.map(Actor::build_member).collect(),
             era_2,
+            upgrade: None,
         };
         let mut state = Tree::default();
         let config = write_genesis_state(&mut state, &genesis, &balances).expect("invalid genesis");
@@ -162,6 +164,7 @@ impl TestNetwork {
         }
         let totals = self.state.get_totals();
         assert!(totals.is_balanced(), "the invariant is broken: {totals:?}");
+        self.adopt_rules();
         self.quorum.append_segment(segment);
         Ok(())
     }
@@ -170,8 +173,15 @@ impl TestNetwork {
     pub fn log_segment(&mut self, segment: Segment) -> Vec<LedgerError> {
         let mut ledger = Ledger::new(&self.config, &mut self.state, &mut self.chain);
         let failures = ledger.execute_segment(self.quorum.header.segment_count, &segment);
+        self.adopt_rules();
         self.quorum.append_segment(segment);
         failures.into_iter().map(|(_, error)| error).collect()
+    }
+
+    /// Follows the state's rules, which the import of a commit changes.
+    pub fn adopt_rules(&mut self) {
+        self.config = self.state.get_config();
+        self.quorum.rules = self.config.rules;
     }
 
     pub fn mine_tag(&mut self, tag: &Tag) -> TransactionPosition {

@@ -12,7 +12,7 @@ use super::{
     ChannelBond, Checkpoint, DemandGrant, LeaseRenewal, OutPoint, PostedSegments, Transaction,
     TxOut, WatcherDemand,
 };
-use crate::{Address, Amount, Digest, Era, FormatVersion, VaultIndex, decode, encode};
+use crate::{Address, Amount, Commit, Digest, Era, FormatVersion, VaultIndex, decode, encode};
 
 const MAGIC: [u8; 4] = *b"TVNA";
 const OP_RETURN: u8 = 0x6a;
@@ -54,6 +54,15 @@ pub enum Tag {
     },
     PostedSegments(PostedSegments),
     DemandGrant(DemandGrant),
+    /// Starts a new era after its block.
+    Commit(Box<Commit>),
+    /// The first `vault_count` outputs are vaults, which replace those among the inputs.
+    Sweep {
+        first_index: VaultIndex,
+        vault_count: u16,
+        /// Is credited if the only old vault was not.
+        recipient: Address,
+    },
 }
 
 impl Tag {
@@ -71,6 +80,7 @@ impl Tag {
             | Self::PaidDemand { .. }
             | Self::PostedSegments(_)
             | Self::DemandGrant(_) => Era::One,
+            Self::Commit(_) | Self::Sweep { .. } => Era::Two,
         }
     }
 

@@ -38,6 +38,7 @@ pub fn build_genesis(operator_count: u8) -> Genesis {
         allocation: Allocation::from_balances(&[]).unwrap(),
         members: operators.chain([build_member(200, Role::CosigningWatcher)]).collect(),
         era_2: None,
+        upgrade: None,
     }
 }
 

@@ -1,5 +1,6 @@
 //! The guest computes what native settlement computes, at every step.
 
+use tovana_ledger::schedule::get_era_start;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::wrap_state;
 use tovana_protocol::{BaseHeight, Era, Signature};
@@ -21,6 +22,26 @@ fn guest_agrees_on_every_step() {
         run_malformed_story(&mut network);
         Fixture::new(&network).check_steps(BaseHeight(0), 1);
     }
+}
+
+#[test]
+fn guest_agrees_across_two_upgrades_and_era_1_ignores_an_invalid_commit() {
+    let mut network = start_funded_era(Era::One);
+    let operators = &network.list_seated_actors()[..4];
+    let invalid_commit = network.build_commit(network.build_upgrade_terms(), operators);
+    network.mine_block(vec![invalid_commit]);
+    for _ in 0..2 {
+        network.post_checkpoint();
+        let commit = network.mine_commit();
+        network.mine_sweeps(&commit);
+        assert_eq!(get_era_start(&network.state).unwrap().commit_txid, commit.compute_txid());
+        network.settle_log();
+    }
+    let fixture = Fixture::new(&network);
+    fixture.check_steps(BaseHeight(0), 1);
+    let settled = fixture.settle_to(fixture.tip).settlement;
+    assert_eq!(get_era_start(&settled.ledger), get_era_start(&network.state));
+    assert_eq!(get_era_start(&settled.records), get_era_start(&network.state));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use tovana_ledger::schedule::get_era_start;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::write_genesis_state;
 use tovana_protocol::base::FinalizedBlock;
@@ -24,7 +25,8 @@ pub struct Fixture {
     pub genesis_state: State,
     pub tip: BaseHeight,
     pub disk: MemoryDisk,
-    era: Era,
+    /// The image of era 1 is true only before this block, whose commit ends that era.
+    era_2_height: Option<BaseHeight>,
 }
 
 impl Fixture {
@@ -36,7 +38,8 @@ impl Fixture {
             archive: Arc::new(archive),
             tip: BaseHeight(network.chain.blocks.len() as u32 - 1),
             disk: MemoryDisk::new(0),
-            era: network.config.rules.get_era(),
+            era_2_height: (network.genesis.era_2.map(|_| BaseHeight(0)))
+                .or(get_era_start(&network.state).map(|start| start.program_height)),
         }
     }
 
@@ -108,7 +111,8 @@ impl Fixture {
             }
             (machine.get_output(), machine.get_instruction_count())
         };
-        let results = Era::ALL.into_iter().filter(|era| *era >= self.era).map(run_image);
+        let has_left_era_1 = self.era_2_height.is_some_and(|height| height <= state.get_height());
+        let results = Era::ALL.into_iter().skip(has_left_era_1.into()).map(run_image);
         let merged = results.reduce(|earlier, later| {
             assert_eq!(earlier.0, later.0, "the images differ after {:?}", state.get_position());
             earlier.max(later)

@@ -65,7 +65,7 @@ async fn get_status(State(replica): State<Replica>) -> Json<Status> {
 }
 
 async fn get_genesis(State(replica): State<Replica>) -> Json<Genesis> {
-    Json(Genesis::clone(&replica.chain.genesis))
+    Json(replica.chain.genesis.to_original())
 }
 
 async fn list_committee_changes(

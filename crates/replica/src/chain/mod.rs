@@ -78,9 +78,9 @@ impl Chain {
         // The log's lock shows that no other process writes here.
         tovana_storage::remove_partial_files(&directory)?;
         let index = Index::open(&directory.join("index"))?;
-        let ledger_config = tovana_ledger::Config::from_genesis(&config.genesis);
+        let network_id = config.genesis.compute_network_id();
         let snapshot_path = directory.join("snapshot");
-        let executor = Arc::new(Executor::new(ledger_config, base, Arc::clone(&log), directory)?);
+        let executor = Arc::new(Executor::new(network_id, base, Arc::clone(&log), directory)?);
 
         let snapshots = Snapshots::new(snapshot_path, config.tuning.snapshot_interval_operations);
         let load_genesis_state = Arc::clone(&config.load_genesis_state);
@@ -92,13 +92,13 @@ impl Chain {
         let view = View::new(&config.genesis, head, state.into(), committee_changes.len() as u64);
         Ok(Arc::new(Self {
             genesis: Arc::clone(&config.genesis),
-            network_id: executor.config.network_id,
+            network_id,
             mempool: Mempool::new(config.tuning.max_pending_operations),
             tuning: config.tuning.clone(),
             metrics: Metrics::new(executor.failed_operations.clone()),
             equivocations: EquivocationLog::open(
                 config.data_directory.join("equivocations"),
-                executor.config.network_id,
+                network_id,
             ),
             // After a power loss the index may be ahead. The log grows back to the same segments.
             indexed_count: watch::Sender::new(index.get_segment_count()?),

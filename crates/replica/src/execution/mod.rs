@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use tokio::sync::SetOnce;
 use tovana_chain::Follower;
 use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, schedule};
-use tovana_protocol::{BaseHeight, Operation, Segment};
+use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment};
 use tovana_state::{Overlay, Store, Tree};
 
 use self::host::{Host, SignatureCache};
@@ -61,7 +61,7 @@ pub struct Execution {
 }
 
 pub struct Executor {
-    pub config: tovana_ledger::Config,
+    pub network_id: NetworkId,
     pub base: Follower,
     pub settled_ledger: SetOnce<SettledLedger>,
     /// Settlement starts only after the replay of the log, so that replay cannot wait for it.
@@ -88,7 +88,7 @@ impl Violation {
 
 impl Executor {
     pub fn new(
-        config: tovana_ledger::Config,
+        network_id: NetworkId,
         base: Follower,
         log: Arc<Log>,
         directory: PathBuf,
@@ -96,7 +96,7 @@ impl Executor {
         let thread = ExecutionThread::spawn()?;
         let (settled_ledger, has_replayed_log, signatures) = Default::default();
         Ok(Self {
-            config,
+            network_id,
             base,
             settled_ledger,
             has_replayed_log,
@@ -177,7 +177,8 @@ impl Executor {
         run: impl FnOnce(&mut dyn FnMut(u64, &Operation) -> Result<(), LedgerError>) -> T,
     ) -> Result<T, StoreError> {
         let mut host = Host::new(&self.base, &self.signatures);
-        let mut ledger = Ledger::new(&self.config, store, &mut host);
+        let config = store.get_config();
+        let mut ledger = Ledger::new(&config, store, &mut host);
         let result = run(&mut |segment_index, operation| {
             ledger.execute_operation(Origin::Segment(segment_index), operation)
         });
@@ -189,7 +190,7 @@ impl Executor {
         &self,
         range: std::ops::Range<u64>,
     ) -> Result<Vec<Arc<CheckedSegment>>, StoreError> {
-        let (log, network_id) = (Arc::clone(&self.log), self.config.network_id);
+        let (log, network_id) = (Arc::clone(&self.log), self.network_id);
         run_blocking(move || {
             let mut is_verified = true;
             let mut hashed = Vec::new();
@@ -263,7 +264,8 @@ impl Executor {
         let origin = Origin::Segment(segment_index);
         let describe = |error| Violation::Ledger { segment_index, error };
         let mut violation = None;
-        let mut ledger = Ledger::new(&self.config, store, &mut host);
+        let config = store.get_config();
+        let mut ledger = Ledger::new(&config, store, &mut host);
         if let Segment::Import(height) = checked.hashed.segment {
             violation = ledger.import_block(origin, height).err().map(describe);
         }

@@ -59,7 +59,7 @@ impl Checker {
     fn advance_model(&mut self, world: &World, coverage: &Coverage) -> bool {
         let [.., previous, current] = &world.settlements[..] else { unreachable!() };
         let (parameters, height) = (world.get_parameters(), world.get_height());
-        self.model.era = world.network.config.rules.get_era();
+        self.model.era = previous.get_tip_config().rules.get_era();
         let Some(Workload { grants, .. }) = schedule::get_workload(&current.records) else {
             self.model.advance_first_checkpoint(parameters, height, coverage);
             return false;

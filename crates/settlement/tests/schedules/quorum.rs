@@ -142,6 +142,7 @@ impl Operators {
         let network = &mut world.network;
         network.quorum.header.base_height =
             network.state.get_imported_height().add_blocks(error_blocks);
+        network.adopt_rules();
         let checkpoint = network.quorum.sign_checkpoint(admitted.log.get_leaf_count());
         world.broadcast_tag(&Tag::Checkpoint(checkpoint.into()));
     }
@@ -177,6 +178,9 @@ impl Operators {
 /// Executes a segment of the log as a follower does. Returns whether any part of it failed.
 fn execute_logged(world: &mut World, index: u64) -> bool {
     let network = &mut world.network;
+    network.adopt_rules();
     let mut ledger = Ledger::new(&network.config, &mut network.state, &mut network.chain);
-    !ledger.execute_segment(index, &network.quorum.segments[index as usize]).is_empty()
+    let failures = ledger.execute_segment(index, &network.quorum.segments[index as usize]);
+    network.adopt_rules();
+    !failures.is_empty()
 }

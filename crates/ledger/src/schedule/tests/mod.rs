@@ -56,6 +56,7 @@ impl Fixture {
             allocation: Allocation::from_balances(&[]).unwrap(),
             members: (0..=WATCHER_SEED).map(build_member).collect(),
             era_2: (era == Era::Two).then(|| EraParameters::new(Digest::ZERO)),
+            upgrade: None,
         };
         let mut store = Tree::default();
         initialize(&mut store, &genesis);

@@ -4,6 +4,7 @@
 mod payments;
 mod rewards;
 mod seats;
+mod upgrade;
 mod vaults;
 mod withdrawals;
 

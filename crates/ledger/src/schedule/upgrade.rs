@@ -1,0 +1,86 @@
+//! The commit that starts a new era.
+//!
+//! It needs the signers that a vault certificate needs, and so adds no trust. Without them it
+//! changes nothing, which keeps the trace of each era's program true until its own end.
+
+use alloc::vec::Vec;
+
+use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::{Address, BaseHeight, Commit, EraStart, Signature};
+use tovana_state::{ReadStore, Store};
+
+use super::records::{RecordKey, Schedule};
+use crate::storage::CONFIG;
+use crate::{Config, Queries, Rules};
+
+/// Returns `None` until the first upgrade.
+pub fn get_era_start(store: &impl ReadStore) -> Option<EraStart> {
+    store.get(&RecordKey::EraStart.to_key())
+}
+
+/// Returns the constants of the schedule in `store`. They change before those of a `ledger` that
+/// has yet to import the commit.
+pub fn get_config(store: &impl ReadStore, ledger: &impl ReadStore) -> Config {
+    CONFIG.get(store, &()).unwrap_or_else(|| ledger.get_config())
+}
+
+/// Returns the era that `transaction` starts and the signers of its vaults, or `None` unless it is
+/// a valid commit. `tag` is what the current rules decode, and those of era 1 decode no commit.
+///
+/// The roster is a settled one that has not expired. So the settled ledger and the importing ledger
+/// both have it, and no quorum can make a signed commit invalid while its sweeps stay valid.
+pub fn authenticate_commit(
+    (store, ledger): (&impl ReadStore, &impl ReadStore),
+    config: &Config,
+    (transaction, tag): (&Transaction, Option<&Tag>),
+    mut verify_signature: impl FnMut(&Address, &[u8], &Signature) -> bool,
+) -> Option<(EraStart, Vec<Address>)> {
+    matches!(tag, None | Some(Tag::Commit(_))).then_some(())?;
+    let Tag::Commit(commit) = Tag::from_transaction(transaction)? else { return None };
+    let Commit { terms, signatures } = *commit;
+
+    let (progress, previous) = (Schedule::load(store).progress, get_era_start(store));
+    let age_blocks = progress.height.count_blocks_since(terms.roster_height);
+    let is_usable = terms.roster_height <= progress.forced_height
+        && age_blocks <= config.parameters.certificate_lifetime
+        && previous.as_ref().is_none_or(|previous| previous.height < terms.roster_height);
+    let roster = ledger.get_roster(terms.roster_height).filter(|_| is_usable)?;
+    let signers: Vec<_> = signatures.iter().map(|(signer, _)| *signer).collect();
+    roster.check_signers(&signers).ok()?;
+
+    let coins: Vec<_> = transaction.inputs.iter().map(|input| input.previous_output).collect();
+    let digest = terms.compute_signed_digest(&config.network_id, &coins);
+    signatures.iter().all(|(signer, it)| verify_signature(signer, &digest.0, it)).then_some(())?;
+
+    let program_height = match terms.era_parameters.program_root {
+        root if root != config.rules.get_program_root() => progress.height,
+        _ => previous.map_or(BaseHeight(0), |previous| previous.program_height),
+    };
+    let start = EraStart {
+        terms,
+        commit_txid: transaction.compute_txid(),
+        height: progress.height,
+        program_height,
+        cosigning_watchers: roster.cosigning_watchers,
+    };
+    Some((start, signers))
+}
+
+/// Takes the result of [`authenticate_commit`]. The rules change in [`finish_block`].
+pub fn record_commit(store: &mut impl Store, start: &EraStart) {
+    store.put(RecordKey::EraStart.to_key(), start);
+}
+
+/// Changes the rules in `store` if the block at `height` had a commit, and returns that era.
+pub fn finish_block(
+    store: &mut impl Store,
+    config: &Config,
+    height: BaseHeight,
+) -> Option<EraStart> {
+    let start = get_era_start(store).filter(|start| start.height == height)?;
+    let rules = Rules::from_era_parameters(start.terms.era_parameters);
+    let parameters = config.parameters.clone().extend_for_era_2();
+    CONFIG.set(store, &(), &Config { parameters, rules, ..*config });
+    Schedule { rules, ..Schedule::load(store) }.save(store);
+    Some(start)
+}

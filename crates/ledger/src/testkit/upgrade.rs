@@ -1,0 +1,65 @@
+//! Commits and sweeps.
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut};
+use tovana_protocol::{Amount, Commit, Digest, EraParameters, UpgradeTerms, Vault, VaultIndex};
+
+use super::{Actor, TestNetwork};
+use crate::{Queries, schedule};
+
+const VAULT_KEY: OutputKey = OutputKey([8; 32]);
+
+impl TestNetwork {
+    /// Returns terms with the default fees and the newest settled roster.
+    pub fn build_upgrade_terms(&self) -> UpgradeTerms {
+        UpgradeTerms {
+            era_parameters: EraParameters::new(Digest::ZERO),
+            roster_height: schedule::get_progress(&self.state).forced_height,
+            first_vault_index: VaultIndex(self.sequence),
+        }
+    }
+
+    pub fn build_commit(&mut self, terms: UpgradeTerms, signers: &[Actor]) -> Transaction {
+        let coins = [self.build_spend(&[], Vec::new()).inputs[0].previous_output];
+        let digest = terms.compute_signed_digest(&self.config.network_id, &coins);
+        let signatures = Self::collect_signatures(signers, &digest);
+        Commit { terms, signatures }.build_transaction(&coins, VAULT_KEY, 1)
+    }
+
+    /// Returns a sweep of `vaults` into one new vault, and the index of that one.
+    pub fn build_sweep(
+        &mut self,
+        commit: &Transaction,
+        vaults: &[Vault],
+    ) -> (Transaction, VaultIndex) {
+        let first_index = VaultIndex(self.sequence);
+        self.sequence += 1;
+        let connector = OutPoint { txid: commit.compute_txid(), vout: self.sequence };
+        let outpoints = [connector].into_iter().chain(vaults.iter().map(|vault| vault.outpoint));
+        let amount = Amount(vaults.iter().map(|vault| vault.amount.0).sum());
+        let tag = Tag::Sweep { first_index, vault_count: 1, recipient: vaults[0].recipient };
+        let sweep = Transaction::new(
+            outpoints.map(|outpoint| TxIn::new(outpoint, SEQUENCE_FINAL)).collect(),
+            vec![TxOut::to_key(VAULT_KEY, amount), TxOut::to_anchor(), tag.to_output()],
+        );
+        (sweep, first_index)
+    }
+
+    /// Mines a commit by every seated member, and returns it.
+    pub fn mine_commit(&mut self) -> Transaction {
+        let commit = self.build_commit(self.build_upgrade_terms(), &self.list_seated_actors());
+        self.mine_block(vec![commit.clone()]);
+        commit
+    }
+
+    /// Mines a sweep of each credited vault of an earlier era.
+    pub fn mine_sweeps(&mut self, commit: &Transaction) {
+        let records = self.state.list_free_vaults().chain(self.state.list_assigned_vaults());
+        let mut vaults: Vec<_> = records.map(|record| record.vault).collect();
+        vaults.retain(|vault| vault.index < self.state.get_first_vault_index());
+        let sweeps = vaults.chunks(2).map(|pair| self.build_sweep(commit, pair).0).collect();
+        self.mine_block(sweeps);
+    }
+}
