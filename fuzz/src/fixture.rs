@@ -61,14 +61,13 @@ fn build_fixture(era: Era) -> Fixture {
 fn build_era_2_fixture() -> Fixture {
     let mut fixture = build_fixture(Era::Two);
     let Fixture { network, actions, operations, transactions, .. } = &mut fixture;
-    let (deposit, claim_root) = (&transactions[0], OPERATOR.build_member().claim_root);
+    let deposit = &transactions[0];
     let input = deposit.inputs[0].previous_output;
     let kind = PaymentKind::Transfer { recipient: WATCHER.get_address(), amount: AMOUNT };
     let payment =
         Payment { identity: PaymentIdentity::from_key(Digest::ZERO), reference: "7".into(), kind };
     actions.extend([
         (USER, Action::Pay(payment.into())),
-        (USER, Action::LockBond { channel_root: input, claim_root }),
         (USER, network.build_join(USER, &network.list_seated_actors())),
     ]);
 
@@ -80,7 +79,6 @@ fn build_era_2_fixture() -> Fixture {
         [Vote::Nullify, Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO })];
     operations.extend([
         Operation::CancelRegistration(conflict.into()),
-        Operation::ReleaseBond { channel_root: input, claim_root, position },
         Operation::ReportEquivocation(network.build_equivocation(Actor::Operator(2), votes).into()),
     ]);
     fixture

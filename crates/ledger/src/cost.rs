@@ -61,9 +61,7 @@ pub fn compute_posted_cost(operation: &[u8]) -> u64 {
 
 pub(crate) fn estimate_posted_cost(operation: &Operation) -> u64 {
     let proof_cost = match operation {
-        Operation::ProveConnector { .. }
-        | Operation::CancelRegistration(_)
-        | Operation::ReleaseBond { .. } => SMALL_PROOF_COST,
+        Operation::ProveConnector { .. } | Operation::CancelRegistration(_) => SMALL_PROOF_COST,
         _ => 0,
     };
     compute_posted_cost(&encode(operation)) + proof_cost

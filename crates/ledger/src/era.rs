@@ -27,13 +27,11 @@ pub(crate) struct StakeLevels {
     /// No reward is paid from this after a slashing.
     pub burned: Amount,
     pub rollover_floor: Amount,
-    /// For premiums and channel bonds.
-    pub charge_floor: Amount,
-    /// A leaver cannot release this while a live vault lists it.
+    /// A leaver cannot release this while a live vault lists it. No premium or bond takes it.
     pub retained: Amount,
 }
 
-/// In era 2, a premium or rollover fee is at most the amount that it is for, divided by this.
+/// In era 2, a rollover fee is at most the amount that it is for, divided by this.
 const VALUE_PER_REWARD: u64 = 10_000;
 
 impl Rules {
@@ -157,22 +155,41 @@ impl Rules {
 impl Rules {
     pub(crate) fn get_stake_levels(&self, stake: Amount) -> StakeLevels {
         let eighths = match self.get_era() {
-            Era::One => [0, 0, 4, 4],
-            Era::Two => [4, 5, 5, 6],
+            Era::One => [0, 0, 4],
+            Era::Two => [4, 5, 6],
         };
-        let [burned, rollover_floor, charge_floor, retained] =
+        let [burned, rollover_floor, retained] =
             eighths.map(|count| Amount((u128::from(stake.0) * count / 8) as u64));
-        StakeLevels { burned, rollover_floor, charge_floor, retained }
+        StakeLevels { burned, rollover_floor, retained }
     }
 
-    /// Limits a premium or a rollover fee by the `value` that was moved, so that dust earns nothing.
+    /// Limits a rollover fee by the `value` that was moved, so that dust earns nothing.
     pub(crate) fn limit_reward(&self, reward: Amount, value: Amount) -> Amount {
         self.era_2.map_or(reward, |_| reward.min(Amount(value.0 / VALUE_PER_REWARD)))
     }
 
-    /// Whether only a cosigning watcher earns premiums. Operators could otherwise stall the side
-    /// chain, and then pay withdrawals of their own.
-    pub(crate) fn pays_premiums_only_to_watchers(&self) -> bool {
+    /// Whether the operators' stakes pay for a late withdrawal. The ledger cannot tell who stalled,
+    /// so stallers can take such premiums from honest stakes with withdrawals of their own.
+    pub(crate) fn pays_premiums(&self) -> bool {
+        self.era_2.is_none()
+    }
+
+    /// Whether each channel's root holds its bond, so that a Challenge charges no stake.
+    pub fn has_root_bonds(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    pub fn get_root_amount(&self, parameters: &Parameters) -> Amount {
+        if self.has_root_bonds() { parameters.channel_bond } else { Amount::ZERO }
+    }
+
+    /// Returns what the borrower of a spare channel posts. It gets the key of the channel's root.
+    pub fn get_loan_bond(&self, parameters: &Parameters) -> Amount {
+        parameters.channel_bond.saturating_add(self.get_root_amount(parameters))
+    }
+
+    /// Whether the Reject of a true Claim sets [`Queries::get_claim_floor`](crate::Queries).
+    pub(crate) fn records_claim_floors(&self) -> bool {
         self.era_2.is_some()
     }
 

@@ -135,9 +135,6 @@ declare_errors! {
         ("vault {0} is not registered, or is already funded"),
     "no_deposit_conflict": NoDepositConflict { vault_index: VaultIndex, input: OutPoint } =>
         ("{input} is not an input of both the deposit of vault {vault_index} and another transaction"),
-    "bond_locked": BondLocked(OutPoint) => ("channel {0} already has a bond"),
-    "bond_not_releasable": BondNotReleasable(OutPoint) =>
-        ("channel {0} has no bond, or the transaction did not spend its root before the last import"),
     "vault_of_earlier_era": VaultOfEarlierEra(VaultIndex) =>
         ("vault {0} was certified before the last upgrade; request the deposit again"),
     "no_equivocation": NoEquivocation => ("the two votes do not conflict"),

@@ -144,9 +144,6 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(heartbeat),
             Operation::ReportEquivocation(evidence) => self.slash_equivocator(evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(conflict, route),
-            &Operation::ReleaseBond { channel_root, claim_root, position } => {
-                self.release_bond(channel_root, claim_root, position, route)
-            }
         }
     }
 
@@ -186,9 +183,6 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             Action::ReleaseStake => self.release_stake(sender)?,
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, endpoint)?,
             Action::Announce { endpoint } => self.announce_endpoint(sender, endpoint)?,
-            &Action::LockBond { channel_root, claim_root } => {
-                self.lock_bond(sender, channel_root, claim_root)?;
-            }
             Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route)?,
         }
         if nonce == account.nonce {

@@ -7,7 +7,7 @@ use tovana_protocol::{Address, BaseHeight, Committee, Digest, VaultIndex};
 use tovana_state::ReadStore;
 
 use crate::storage::{
-    CHANNEL_BONDS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES, FALSE_CLAIMANTS,
+    CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES, FALSE_CLAIMANTS,
     IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST, OPEN_CLAIMS,
     PAYMENT_KEYS, PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS,
     STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS, WITHDRAWALS,
@@ -152,9 +152,10 @@ pub trait Queries: ReadStore + Sized {
         OPEN_CLAIM_LIST.iterate(self, ()).filter_map(|txid| OPEN_CLAIMS.get(self, &txid))
     }
 
-    /// Returns who locked the bond that an innocent claimant receives if this channel is used.
-    fn find_bond_owner(&self, channel_root: OutPoint, claim_root: OutPoint) -> Option<Address> {
-        CHANNEL_BONDS.get(self, &(channel_root, claim_root))
+    /// Returns the index of the first vault that was registered after a true Claim of `claimant` was
+    /// last rejected. Whoever won a game against it can reject its Claims on older vaults.
+    fn get_claim_floor(&self, claimant: &Address) -> VaultIndex {
+        CLAIM_FLOORS.get(self, claimant).unwrap_or_default()
     }
 
     fn get_payment_record(

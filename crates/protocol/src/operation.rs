@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::base::{LeaseRenewal, OutPoint, TransactionPosition};
+use crate::base::{LeaseRenewal, TransactionPosition};
 use crate::{
     Address, Amount, Application, DecodeError, DepositConflict, DepositPurpose, Digest, Domain,
     Endpoint, Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, SecretKey,
@@ -43,12 +43,6 @@ pub enum Operation {
     ReportEquivocation(Box<Equivocation>),
     /// Era 2: removes a vault that can never be funded.
     CancelRegistration(Box<DepositConflict>),
-    /// Era 2: returns the bond of a channel whose root the transaction at `position` spent.
-    ReleaseBond {
-        channel_root: OutPoint,
-        claim_root: OutPoint,
-        position: TransactionPosition,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,11 +78,6 @@ pub enum Action {
     JoinWithProof {
         application: Box<Application>,
         key_proof: Signature,
-    },
-    /// Era 2: locks `channel_bond` for one dispute channel.
-    LockBond {
-        channel_root: OutPoint,
-        claim_root: OutPoint,
     },
     /// Era 2: a transfer or withdrawal with a reference and an idempotency key.
     Pay(Box<Payment>),
@@ -131,7 +120,7 @@ impl Action {
             | Self::ReleaseStake
             | Self::BondWatcher { .. }
             | Self::Announce { .. } => Era::One,
-            Self::JoinWithProof { .. } | Self::LockBond { .. } | Self::Pay(_) => Era::Two,
+            Self::JoinWithProof { .. } | Self::Pay(_) => Era::Two,
         }
     }
 
@@ -214,9 +203,7 @@ impl Operation {
             Self::Signed(signed) => signed.action.get_first_era(),
             Self::RegisterVault(it) if it.vault.purpose == DepositPurpose::Sweep => Era::Two,
             Self::RegisterVault(_) | Self::ProveConnector { .. } | Self::Heartbeat(_) => Era::One,
-            Self::ReportEquivocation(_)
-            | Self::CancelRegistration(_)
-            | Self::ReleaseBond { .. } => Era::Two,
+            Self::ReportEquivocation(_) | Self::CancelRegistration(_) => Era::Two,
         }
     }
 

@@ -8,7 +8,7 @@ use tovana_bridge::{DepositTerms, sign_branch, sign_claim};
 use tovana_chain::{BaseKey, Keys, ToBitcoin as _, ToProtocol as _};
 use tovana_client::api::route;
 use tovana_dispute::graph::Graph;
-use tovana_dispute::setup::{ChannelSeed, Confirmation, Offer};
+use tovana_dispute::setup::{ChannelSeed, Confirmation, Offer, RootBond};
 use tovana_guard::dispute::{Channel, ChannelKind};
 use tovana_guard::peer_requests::{ConfirmChannel, GetGraph, OpenChannel, PresignCall};
 use tovana_harness::devnet::{Devnet, NodeId};
@@ -85,6 +85,12 @@ pub async fn offer_channel(
     };
     let (parameters, identity) = (&genesis.parameters, &challenger.identity);
     let offer = Offer::new(&network_id, parameters, statement, member.claim_key, identity, seed)?;
+    let root_bond = genesis.era_2.map(|_| RootBond {
+        amount: parameters.channel_bond,
+        claimant_key: member.payout_key,
+        challenger_key: challenger.payout.get_output_key(),
+    });
+    let offer = Offer { root_bond, ..offer };
     let (peers, request) = (devnet.connect_peers(identity.clone())?, OpenChannel { offer });
     let send_offer = async || Ok(Some(peers.call(&member.address, &request, TIMEOUT).await?));
     let acceptance = wait_for("the offer is accepted", TIMEOUT, send_offer).await?;

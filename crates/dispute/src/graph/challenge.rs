@@ -2,7 +2,7 @@
 //!
 //! | Input | Outputs |
 //! |---|---|
-//! | the channel root, on the challenger's key path | verdict output, disprove output, challenger's anchor, every stage's commit outputs, tag |
+//! | the channel root, on the challenger's key path | verdict output with the root's value, disprove output, challenger's anchor, every stage's commit outputs, tag |
 //!
 //! The tag makes settlement record a verdict on the claimant, which is what the game is about.
 
@@ -11,11 +11,11 @@ use std::ops::Range;
 use bitcoin::{Transaction, Witness};
 use tovana_circuit::{Scripts, StageId};
 use tovana_keys::BaseKey;
-use tovana_protocol::base::{SEQUENCE_FINAL, Tag};
+use tovana_protocol::base::{SEQUENCE_FINAL, Tag, TxOut};
 
 use super::template::{Input, Template, build_key_output, build_script_output};
 use super::{Graph, VerdictOutput};
-use crate::setup::Terms;
+use crate::setup::Offer;
 
 pub const VERDICT_VOUT: u32 = tovana_protocol::graph::VERDICT_VOUT;
 pub const DISPROVE_VOUT: u32 = 1;
@@ -34,17 +34,18 @@ pub fn count_outputs() -> usize {
 }
 
 pub(super) fn build_template(
-    terms: &Terms,
+    offer: &Offer,
     scripts: &Scripts,
     verdict: &VerdictOutput,
 ) -> Template {
+    let (terms, amount) = (&offer.terms, offer.get_root_amount());
     let root = Input {
         outpoint: terms.statement.channel_root,
-        spent: build_key_output(terms.channel_key),
+        spent: TxOut::to_key(terms.channel_key, amount),
         sequence: SEQUENCE_FINAL,
     };
     let mut outputs = vec![
-        build_script_output(verdict.script_pubkey.clone()),
+        TxOut { amount, ..build_script_output(verdict.script_pubkey.clone()) },
         build_script_output(scripts.get_disprove_output()),
         build_key_output(terms.channel_key),
     ];

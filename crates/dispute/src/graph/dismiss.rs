@@ -1,8 +1,8 @@
 //! Dismiss: the claimant wins, because the challenger did not answer an Assert in time.
 //!
-//! | Inputs, each with both signatures | Output |
+//! | Inputs, each with both signatures | Outputs |
 //! |---|---|
-//! | the stage's select output, after `select_timeout`; the verdict output; the disprove output | claimant's anchor |
+//! | the stage's select output, after `select_timeout`; the verdict output; the disprove output | claimant's anchor, any root bond |
 //!
 //! The challenger presigns it. A Select, a Disprove or the Forfeit takes away one of its inputs.
 
@@ -12,6 +12,7 @@ use bitcoin::Transaction;
 use tovana_circuit::StageId;
 use tovana_keys::BaseKey;
 use tovana_protocol::Signature;
+use tovana_protocol::base::TxOut;
 
 use super::template::{Template, build_key_output, to_taproot};
 use super::{Graph, assert, challenge};
@@ -57,6 +58,8 @@ impl Graph {
             self.challenge.spend_output(challenge::VERDICT_VOUT),
             self.challenge.spend_output(challenge::DISPROVE_VOUT),
         ];
-        Template::new(inputs, vec![build_key_output(self.terms.claim_key)])
+        let mut outputs = vec![build_key_output(self.terms.claim_key)];
+        outputs.extend(self.root_bond.map(|bond| TxOut::to_key(bond.claimant_key, bond.amount)));
+        Template::new(inputs, outputs)
     }
 }

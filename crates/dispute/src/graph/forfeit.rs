@@ -2,7 +2,7 @@
 //!
 //! | Input | Outputs |
 //! |---|---|
-//! | the verdict output: both signatures, after `game_timeout` | root of the reject tree, anchor (both under the challenger's key) |
+//! | the verdict output: both signatures, after `game_timeout` | root of the reject tree, anchor (both under the challenger's key), any root bond |
 //!
 //! The claimant presigns it. Its txid is the same however the game went, so each Reject needs
 //! only one signature.
@@ -10,6 +10,7 @@
 use bitcoin::Transaction;
 use tovana_keys::BaseKey;
 use tovana_protocol::Signature;
+use tovana_protocol::base::TxOut;
 use tovana_protocol::graph::FanOutTree;
 
 use super::template::{Template, build_key_output, to_taproot};
@@ -41,7 +42,8 @@ impl Graph {
 
     fn build_forfeit(&self) -> Template {
         let verdict_output = self.challenge.spend_output(challenge::VERDICT_VOUT);
-        let output = build_key_output(self.terms.channel_key);
-        Template::new([verdict_output.delay_by(self.terms.game_timeout)], vec![output; 2])
+        let mut outputs = vec![build_key_output(self.terms.channel_key); 2];
+        outputs.extend(self.root_bond.map(|bond| TxOut::to_key(bond.challenger_key, bond.amount)));
+        Template::new([verdict_output.delay_by(self.terms.game_timeout)], outputs)
     }
 }

@@ -8,8 +8,8 @@
 //! ```
 //!
 //! Stages form a directed acyclic graph, so no output links `Select[s]` to the next Assert. The
-//! link is the selection preimage, which Select reveals and that Assert needs. Every output has
-//! zero value, and every transaction has an anchor under the key of the party that broadcasts it.
+//! link is the selection preimage, which Select reveals and that Assert needs. Only the
+//! [`RootBond`] has value. Every transaction has an anchor under the key of the party that sends it.
 
 pub mod assert;
 pub mod challenge;
@@ -27,16 +27,17 @@ pub use dismiss::DismissSignatures;
 use template::Template;
 use verdict::VerdictOutput;
 
-use crate::setup::{Offer, SetupError, Terms};
+use crate::setup::{Offer, RootBond, SetupError, Terms};
 use crate::{ChainError, FinalizedChain, Transcript};
 
-/// The anchor of Select, Dismiss and Disprove, which is their only output.
+/// The anchor of Select, Dismiss and Disprove, which is their first output.
 pub const SOLE_ANCHOR_VOUT: u32 = 0;
 
 /// Both parties compile the same graph from the offer and the claimant's label hashes.
 #[derive(Clone)]
 pub struct Graph {
     terms: Terms,
+    root_bond: Option<RootBond>,
     scripts: Scripts,
     verdict: VerdictOutput,
     challenge: Template,
@@ -57,11 +58,11 @@ impl Graph {
             selection_hashes: offer.selection_hashes.clone(),
         });
         let verdict = VerdictOutput::new(claimant_key, challenger_key, terms.game_timeout);
-        let challenge = challenge::build_template(&terms, &scripts, &verdict);
+        let challenge = challenge::build_template(offer, &scripts, &verdict);
         let asserts = StageId::iterate_all()
             .map(|stage| assert::build_template(&terms, &scripts, &challenge, stage))
             .collect();
-        Ok(Self { terms, scripts, verdict, challenge, asserts })
+        Ok(Self { terms, root_bond: offer.root_bond, scripts, verdict, challenge, asserts })
     }
 
     pub fn get_terms(&self) -> &Terms {

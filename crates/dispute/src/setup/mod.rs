@@ -22,5 +22,5 @@ mod signatures;
 pub use acceptance::Acceptance;
 pub use confirmation::Confirmation;
 pub use error::SetupError;
-pub use offer::{ChannelId, Offer, Terms};
+pub use offer::{ChannelId, Offer, RootBond, Terms};
 pub use secrets::{ChannelSeed, derive_labels};

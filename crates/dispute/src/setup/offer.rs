@@ -8,7 +8,7 @@ use serde::Serialize;
 use tovana_circuit::{SelectionHashes, Statement};
 use tovana_protocol::base::{ChannelBond, OutputKey};
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Digest, Domain, FormatVersion, NetworkId, Parameters, SecretKey};
+use tovana_protocol::{Amount, Digest, Domain, NetworkId, Parameters, SecretKey};
 
 use super::{ChannelSeed, SetupError};
 
@@ -21,17 +21,29 @@ pub struct ChannelId(pub Digest);
 pub struct Terms {
     pub statement: Statement,
     pub claim_key: OutputKey,
-    /// The challenger's key for this channel alone. The channel root is a zero-value output to it.
+    /// The challenger's key for this channel alone. The channel root is an output to it.
     pub channel_key: OutputKey,
-    /// Names the side account that pays if the claimant is innocent, and is rewarded otherwise.
+    /// Names the side account that is rewarded if the claimant is guilty. In era 1 it pays otherwise.
     pub bond: ChannelBond,
     pub select_timeout: u16,
     pub game_timeout: u16,
 }
 
+/// The value of the channel root, which the winner of the game receives. The Challenge is invalid
+/// without it, so no ledger has to lock it or to know of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RootBond {
+    pub amount: Amount,
+    /// Paid by Dismiss.
+    pub claimant_key: OutputKey,
+    /// Paid by Forfeit.
+    pub challenger_key: OutputKey,
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
-    pub version: FormatVersion,
+    /// `None` in era 1. Its first byte is the version of the format.
+    pub root_bond: Option<RootBond>,
     pub terms: Terms,
     pub selection_hashes: SelectionHashes,
 }
@@ -69,7 +81,22 @@ impl Offer {
             game_timeout: narrow_timeout("game_timeout", parameters.game_timeout)?,
         };
         let selection_hashes = seed.derive_selections(&statement).compute_hashes();
-        Ok(Self { version: FormatVersion::V1, terms, selection_hashes })
+        Ok(Self { root_bond: None, terms, selection_hashes })
+    }
+
+    pub fn get_root_amount(&self) -> Amount {
+        self.root_bond.map_or(Amount::ZERO, |bond| bond.amount)
+    }
+
+    /// The claimant's check that Dismiss pays `amount` to `payout_key`.
+    pub fn verify_root_bond(
+        &self,
+        amount: Amount,
+        payout_key: OutputKey,
+    ) -> Result<(), SetupError> {
+        check_term("root_bond.amount", self.get_root_amount(), amount)?;
+        let claimant_key = self.root_bond.map_or(payout_key, |bond| bond.claimant_key);
+        check_term("root_bond.claimant_key", claimant_key, payout_key)
     }
 
     pub fn compute_id(&self) -> ChannelId {

@@ -8,6 +8,8 @@ use tovana_bridge::Reject;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, Offer, derive_labels};
 use tovana_dispute::{ChannelPhase, FinalizedChain as _};
+use tovana_keys::ToBitcoin as _;
+use tovana_protocol::base::TxOut;
 use tovana_protocol::{Address, Member, Signature, VaultIndex};
 
 use super::chain_view::ChainView;
@@ -15,7 +17,10 @@ use super::fair_queue::FairQueue;
 use super::games::build_statement;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SignRejects};
 use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, REPLACEMENT_AGE_BLOCKS};
-use super::roles::{ChallengerRole, find_role, get_member, get_next_vault_index};
+use super::roles::{
+    ChallengerRole, find_role, get_channel_capacity, get_member, get_next_vault_index,
+};
+use super::root_bonds::get_root_amount;
 use crate::{Guard, Service, peer};
 use tovana_transport::run_blocking;
 
@@ -90,7 +95,18 @@ pub async fn verify_offer(guard: &Guard, claimant: &Member, offer: &Offer) -> an
         build_statement(guard, offered.start_height, offered.channel_root, claimant.claim_root)
             .await?;
     offer.verify(&guard.network_id, &guard.genesis.parameters, &expected, claimant.claim_key)?;
-    Ok(())
+    offer.verify_root_bond(get_root_amount(guard), claimant.payout_key)?;
+    let Some(bond) = offer.root_bond else { return Ok(()) };
+    // Otherwise channels that can never be used would fill the claimant's capacity for free.
+    let (root, output) =
+        (offered.channel_root, TxOut::to_key(offer.terms.channel_key, bond.amount));
+    run_blocking(guard, move |guard| {
+        let transaction = guard.base.get_transaction(&root.txid.to_bitcoin())?;
+        let actual = transaction.as_ref().and_then(|it| it.output.get(root.vout as usize));
+        ensure!(actual == Some(&output.to_bitcoin()), "channel_root {root} does not hold the bond");
+        Ok(())
+    })
+    .await
 }
 
 /// A channel on a spent root counts toward no limit, and its game may be over.
@@ -159,6 +175,15 @@ fn store_channel(
         return sibling.cloned().with_context(|| {
             format!("challenger {challenger} may hold no {kind:?} channel against this node")
         });
+    }
+    if offer.root_bond.is_some() {
+        let count = guard.channels.list_accepted().len();
+        let capacity =
+            get_channel_capacity(&guard.settlement.get_view().get_summary(), &challenger);
+        ensure!(
+            count < capacity,
+            "this node has {count} channels; {challenger} may fill {capacity}"
+        );
     }
     let graph = Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes())?;
     let accepted = Arc::new(request.verify(&guard.network_id, guard.keys.get_address(), &graph)?);

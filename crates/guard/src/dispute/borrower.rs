@@ -16,7 +16,7 @@ use tovana_storage::{RecordTable, Store};
 
 use super::chain_view::ChainView;
 use super::games::build_statement;
-use super::loan::{BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanTerms};
+use super::loan::{BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanTerms, get_loan_bond};
 use super::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use super::prefetcher::SINGLES;
 use super::records::{Channel, SeedSource};
@@ -135,7 +135,7 @@ async fn borrow_channel(
     let broadcast =
         Broadcast::new(Class::Move, transaction).with_anchor(bond.change_vout, guard.keys.payout);
     guard.broadcaster.submit(vec![broadcast.with_deadline(deadline)]).await;
-    let amount = guard.genesis.parameters.channel_bond;
+    let amount = get_loan_bond(guard);
     report(BorrowerEvent::BondPosted { lender, amount, txid: bond_txid });
     guard.base.wait_for_finality(&bond_txid.to_bitcoin()).await?;
 

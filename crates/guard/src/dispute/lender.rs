@@ -14,7 +14,7 @@ use tovana_transport::run_blocking;
 use super::chain_view::ChainView;
 use super::fair_queue::build_blocking_route;
 use super::loan::{
-    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, Loan, LoanAction,
+    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, Loan, LoanAction, get_loan_bond,
     read_final_transaction,
 };
 use super::prefetcher::get_prefetched_signature;
@@ -137,7 +137,7 @@ fn settle_loan(guard: &Guard, loan: &Loan) -> anyhow::Result<Option<Broadcast>> 
         (None, Some(held)) => decide_earlier_loan(guard, &held.channel, is_expired)?,
         (None, None) => Some(LoanAction::ReturnBond),
     };
-    let amount = guard.genesis.parameters.channel_bond;
+    let amount = get_loan_bond(guard);
     let pay_bond = |recipient| Some(build_sweep(bond, amount, &guard.keys.claim, recipient));
     Ok(action.and_then(|action| match action {
         LoanAction::ReturnBond => pay_bond(loan.refund_key),
@@ -149,7 +149,8 @@ fn settle_loan(guard: &Guard, loan: &Loan) -> anyhow::Result<Option<Broadcast>> 
 /// Closes an unused channel, so that it no longer counts toward the claimant's limit.
 pub fn build_root_spend(guard: &Guard, held: &HeldChannel) -> Broadcast {
     let key = held.derive_seed(&guard.keys).derive_key();
-    build_sweep(held.channel.get_root(), Amount::ZERO, &key, key.get_output_key())
+    let amount = held.channel.offer.get_root_amount();
+    build_sweep(held.channel.get_root(), amount, &key, guard.keys.payout.get_output_key())
 }
 
 /// Earlier versions promised the bond back unless the game was lost or the lender was charged.
@@ -171,7 +172,7 @@ fn decide_earlier_loan(
 }
 
 /// Moves an output under `key` to `recipient`.
-fn build_sweep(
+pub fn build_sweep(
     outpoint: OutPoint,
     amount: Amount,
     key: &BaseKey,

@@ -14,9 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
+use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
-use tovana_protocol::{Address, BaseHeight, Digest, Domain, Signature, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest, Domain, Signature, VaultIndex};
 
 use super::chain_view::ChainView;
 use super::messages::MAX_CHANNEL_BYTES;
@@ -72,13 +73,17 @@ impl PeerRequest for BorrowChannel {
     type Response = Option<LentChannel>;
 }
 
+pub fn get_loan_bond(guard: &Guard) -> Amount {
+    Rules::from_genesis(&guard.genesis).get_loan_bond(&guard.genesis.parameters)
+}
+
 impl LoanTerms {
     /// Returns the first and the last output of the bond transaction.
     pub fn build_bond_outputs(&self, guard: &Guard, lender_key: OutputKey) -> [bitcoin::TxOut; 2] {
         let digest = Digest::hash_value(Domain::LoanBond, &(guard.network_id, self));
         let script_pubkey = ScriptBuf::new_op_return(digest.0);
         [
-            TxOut::to_key(lender_key, guard.genesis.parameters.channel_bond).to_bitcoin(),
+            TxOut::to_key(lender_key, get_loan_bond(guard)).to_bitcoin(),
             bitcoin::TxOut { value: bitcoin::Amount::ZERO, script_pubkey },
         ]
     }

@@ -48,6 +48,7 @@ mod records;
 pub(crate) mod rejects;
 pub(crate) mod relay;
 mod roles;
+mod root_bonds;
 mod seed_cipher;
 pub mod setup;
 mod spare_refusals;

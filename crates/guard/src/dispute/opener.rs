@@ -4,15 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use prometheus_client::metrics::gauge::Gauge;
 use rand::seq::SliceRandom as _;
 use tokio::sync::Semaphore;
-use tovana_broadcaster::{Broadcast, Class, Outcome};
 use tovana_dispute::FinalizedChain as _;
-use tovana_dispute::setup::{ChannelSeed, Offer};
-use tovana_keys::{ToBitcoin, ToProtocol};
-use tovana_protocol::base::{OutPoint, TxOut, Txid};
+use tovana_dispute::setup::{ChannelSeed, Offer, RootBond};
+use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Amount, Digest, Member, Role};
 use tovana_transport::run_blocking;
@@ -22,6 +20,9 @@ use super::chain_view::ChainView;
 use super::games::build_statement;
 use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{ChallengerRole, find_role, is_ledger_open, list_targets};
+use super::root_bonds::{
+    ChannelRoot, count_affordable_roots, create_roots, get_root_amount, plan_root_spends,
+};
 use super::setup::{ChannelSetup, LimitReached, OfferedChannel, SetupAction, SetupEvent};
 use super::tasks::{TaskSet, retry_with_backoff};
 use crate::health::Duty;
@@ -76,12 +77,20 @@ async fn maintain_channels(guard: Guard, uncovered_count: Gauge) -> anyhow::Resu
     };
     loop {
         guard.base.wait_until_synced().await;
-        guard.health.report(Duty::Channels, opener.start_setups().await);
+        let result = opener.start_setups().await;
+        guard.health.report(Duty::Channels, result.and(opener.recover_bonds().await));
         heights.changed().await?;
     }
 }
 
 impl Opener {
+    async fn recover_bonds(&self) -> anyhow::Result<()> {
+        let offered_roots = self.setups.keys().copied().collect();
+        let spends = run_blocking(&self.guard, |guard| plan_root_spends(guard, offered_roots));
+        self.guard.broadcaster.submit(spends.await?).await;
+        Ok(())
+    }
+
     async fn start_setups(&mut self) -> anyhow::Result<()> {
         let guard = self.guard.clone();
         let Some(role) = find_role(&guard, &guard.keys.get_address()) else {
@@ -100,13 +109,21 @@ impl Opener {
         }
         // Otherwise all members would call the same claimant at the same time.
         missing.shuffle(&mut rand::rng());
-        let nonces: Vec<_> = missing.iter().map(|_| Digest(rand::random())).collect();
-        let txid = create_roots(&guard, &nonces).await;
+        missing.sort_by_key(|it| (it.kind == ChannelKind::Spare, it.is_background));
+        missing.truncate(count_affordable_roots(&guard, missing.len())?);
+        let build_root = |channel: &MissingChannel| ChannelRoot {
+            nonce: Digest(rand::random()),
+            amount: get_root_amount(&guard),
+            claim_root: channel.claimant.claim_root,
+            kind: channel.kind,
+        };
+        let roots: Vec<_> = missing.iter().map(build_root).collect();
+        let txid = create_roots(&guard, roots.clone()).await;
         let txid = txid.context("cannot create channel roots; check the node's base coins")?;
 
         let interval = BACKGROUND_INTERVAL_PER_CLAIMANT * targets.len() as u32;
         let mut background_delay = Duration::ZERO;
-        for ((vout, nonce), channel) in (0..).zip(nonces).zip(missing) {
+        for ((vout, ChannelRoot { nonce, .. }), channel) in (0..).zip(roots).zip(missing) {
             let MissingChannel { claimant, kind, is_background } = channel;
             let root = OutPoint { txid, vout };
             let offer = build_offer(&guard, &claimant, root, &nonce).await?;
@@ -220,23 +237,6 @@ impl Opener {
     }
 }
 
-/// Creates all the roots in one base transaction. A root must be final before any Reject relies
-/// on it, because a channel whose root never confirms cannot be used.
-async fn create_roots(guard: &Guard, nonces: &[Digest]) -> anyhow::Result<Txid> {
-    let build_root = |nonce| {
-        let key = ChannelSeed::derive(&guard.keys, nonce).derive_key();
-        TxOut::to_key(key.get_output_key(), Amount::ZERO).to_bitcoin()
-    };
-    let funded = guard.broadcaster.fund(nonces.iter().map(build_root).collect()).await?;
-    let txid = funded.transaction.compute_txid();
-    let broadcast = Broadcast::new(Class::Move, funded.transaction)
-        .with_anchor(funded.change_vout, guard.keys.payout);
-    guard.broadcaster.submit(vec![broadcast]).await;
-    let outcome = guard.broadcaster.wait_for_outcome(txid).await;
-    ensure!(matches!(outcome, Outcome::Finalized(_)), "root transaction {txid} was conflicted");
-    Ok(txid.to_protocol())
-}
-
 async fn build_offer(
     guard: &Guard,
     claimant: &Member,
@@ -244,14 +244,21 @@ async fn build_offer(
     nonce: &Digest,
 ) -> anyhow::Result<Offer> {
     let start_height = guard.settlement.get_view().height;
-    Ok(Offer::new(
+    let offer = Offer::new(
         &guard.network_id,
         &guard.genesis.parameters,
         build_statement(guard, start_height, root, claimant.claim_root).await?,
         claimant.claim_key,
         &guard.keys.identity,
         &ChannelSeed::derive(&guard.keys, nonce),
-    )?)
+    )?;
+    let amount = get_root_amount(guard);
+    let root_bond = (amount != Amount::ZERO).then(|| RootBond {
+        amount,
+        claimant_key: claimant.payout_key,
+        challenger_key: guard.keys.payout.get_output_key(),
+    });
+    Ok(Offer { root_bond, ..offer })
 }
 
 /// Performs the action of `setup` once, and returns the next state.

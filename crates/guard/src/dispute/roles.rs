@@ -14,12 +14,13 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use tovana_dispute::guarding::RejectTurn;
-use tovana_ledger::{MemberRecord, MemberStatus, Queries};
+use tovana_ledger::{MemberRecord, MemberStatus, Queries, Rules};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Address, Member, Role, Vault, VaultIndex};
 
 use super::records::ChannelKind;
+use super::root_bonds::needs_bond;
 use crate::side_chain::LedgerSummary;
 use crate::{Guard, NodeKind};
 
@@ -72,6 +73,18 @@ pub fn find_role(guard: &Guard, address: &Address) -> Option<ChallengerRole> {
     })
 }
 
+/// Returns the number of open channels, of all challengers together, at which a claimant refuses
+/// `challenger` another. That bounds its simultaneous games, although channels outlast seats.
+///
+/// Neither a fork nor the turnover of one role can use up the capacity of a higher one.
+pub fn get_channel_capacity(settled: &LedgerSummary, challenger: &Address) -> usize {
+    match settled.get_member(challenger) {
+        Some(record) if record.member.role == Role::CosigningWatcher => 1_536,
+        None if settled.get_standing_watcher(challenger).is_some() => 1_280,
+        _ => 512,
+    }
+}
+
 pub fn is_standing_watcher(guard: &Guard, address: &Address) -> bool {
     find_role(guard, address) == Some(ChallengerRole::StandingWatcher)
 }
@@ -122,8 +135,11 @@ pub fn list_signers(guard: &Guard) -> Vec<Member> {
 
 /// Lists the claimants against which this node keeps a channel. Each can cost it a game.
 pub fn list_targets(guard: &Guard) -> Vec<Member> {
+    let (settled, rules) = (guard.settlement.get_view(), Rules::from_genesis(&guard.genesis));
     list_other_members(guard, |record| {
-        can_claim(record) && !has_claimed_falsely(guard, &record.member)
+        can_claim(record)
+            && !has_claimed_falsely(guard, &record.member)
+            && (!rules.has_root_bonds() || needs_bond(&settled.ledger, &record.member.claim_root))
     })
 }
 
@@ -190,7 +206,8 @@ pub fn iterate_registered_vaults(
 mod tests {
     use tovana_bridge::presign::MAX_CLAIMANT_CHANNELS;
     use tovana_ledger::MAX_STANDING_WATCHERS;
-    use tovana_protocol::MAX_COSIGNING_WATCHERS;
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Action, MAX_COSIGNING_WATCHERS};
 
     use super::*;
 
@@ -201,5 +218,29 @@ mod tests {
         let channel_count = MAX_COSIGNING_WATCHERS * get_limit(ChallengerRole::CosigningWatcher)
             + MAX_STANDING_WATCHERS * get_limit(ChallengerRole::StandingWatcher);
         assert!(channel_count <= MAX_CLAIMANT_CHANNELS);
+    }
+
+    #[test]
+    fn turnover_of_a_lower_role_leaves_capacity_for_every_watcher() {
+        let mut network = TestNetwork::start();
+        let endpoint = Actor::User(0).build_endpoint();
+        network.execute_action(Actor::User(0), Action::BondWatcher { endpoint }).unwrap();
+        let settled = LedgerSummary::from_ledger(&network.state);
+        let [unsettled, operator, standing, cosigning] =
+            [Actor::Watcher(1), Actor::Operator(0), Actor::User(0), Actor::Watcher(0)]
+                .map(|actor| get_channel_capacity(&settled, &actor.get_address()));
+        let get_limit = |role: ChallengerRole| {
+            role.get_channel_limit(ChannelKind::Primary)
+                + role.get_channel_limit(ChannelKind::Spare)
+        };
+        assert_eq!(unsettled, operator);
+        assert!(
+            standing - operator
+                >= MAX_STANDING_WATCHERS * get_limit(ChallengerRole::StandingWatcher)
+        );
+        assert!(
+            cosigning - standing
+                >= MAX_COSIGNING_WATCHERS * get_limit(ChallengerRole::CosigningWatcher)
+        );
     }
 }

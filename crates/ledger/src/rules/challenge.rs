@@ -1,71 +1,15 @@
 //! What a Challenge costs or earns: channel bonds and rewards.
 
-use tovana_protocol::base::{ChannelBond, OutPoint, TransactionPosition};
+use tovana_protocol::base::{ChannelBond, OutPoint};
 use tovana_protocol::graph::VERDICT_VOUT;
 use tovana_protocol::{Address, Amount, Role};
 use tovana_state::Store;
 
 use crate::import::TaggedTransaction;
-use crate::ledger::Route;
-use crate::storage::{CHANNEL_BONDS, GAME_WINNERS, GAMES, MEMBERS};
-use crate::{EntryKind, Event, Game, Host, Ledger, LedgerError, MemberStatus, Pool, Queries};
+use crate::storage::{GAME_WINNERS, GAMES, MEMBERS};
+use crate::{EntryKind, Event, Game, Host, Ledger, MemberStatus, Pool, Queries};
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
-    /// Reserves a bond for one channel, so that other Challenges cannot use it up.
-    pub(crate) fn lock_bond(
-        &mut self,
-        owner: Address,
-        channel_root: OutPoint,
-        claim_root: OutPoint,
-    ) -> Result<(), LedgerError> {
-        if CHANNEL_BONDS.contains(self.store, &(channel_root, claim_root)) {
-            return Err(LedgerError::BondLocked(channel_root));
-        }
-        self.debit_account(
-            &owner,
-            self.config.parameters.channel_bond,
-            Pool::Stakes,
-            EntryKind::Bond,
-        )?;
-        CHANNEL_BONDS.set(self.store, &(channel_root, claim_root), &owner);
-        Ok(())
-    }
-
-    pub(crate) fn release_bond(
-        &mut self,
-        channel_root: OutPoint,
-        claim_root: OutPoint,
-        position: TransactionPosition,
-        route: Route,
-    ) -> Result<(), LedgerError> {
-        let error = LedgerError::BondNotReleasable(channel_root);
-        // A spend in the current block may be a Challenge that the import has not reached yet.
-        let is_imported = position.height < self.store.get_imported_height();
-        let owner = self.store.find_bond_owner(channel_root, claim_root);
-        let Some(owner) = owner.filter(|_| is_imported) else { return Err(error) };
-        let spender = self.read_proved_transaction(position, route)?;
-        if !spender.transaction.spends_output(channel_root) {
-            return Err(error);
-        }
-        self.pay_locked_bond(channel_root, claim_root, &owner);
-        Ok(())
-    }
-
-    fn pay_locked_bond(
-        &mut self,
-        channel_root: OutPoint,
-        claim_root: OutPoint,
-        recipient: &Address,
-    ) {
-        CHANNEL_BONDS.remove(self.store, &(channel_root, claim_root));
-        self.credit_account(
-            recipient,
-            self.config.parameters.channel_bond,
-            Pool::Stakes,
-            EntryKind::Bond,
-        );
-    }
-
     pub(crate) fn record_challenge(
         &mut self,
         challenge: &TaggedTransaction,
@@ -80,17 +24,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if self.check_signature(&bond.challenger, &digest, &bond.signature).is_err() {
             return;
         }
-        let bond_owner = self.store.find_bond_owner(channel_root, claim_root);
         if self.store.has_false_claim(&claim_root) {
-            if let Some(owner) = bond_owner {
-                self.pay_locked_bond(channel_root, claim_root, &owner);
-            }
             self.credit_challenge(challenge, bond.challenger, claimant);
-        } else if let Some(challenger) = bond_owner {
-            self.pay_locked_bond(channel_root, claim_root, &claimant);
-            let amount = self.config.parameters.channel_bond;
-            self.host.emit_event(Event::ChannelBondForfeited { challenger, claimant, amount });
-        } else {
+        } else if !self.config.rules.has_root_bonds() {
             self.forfeit_channel_bond(bond.challenger, claimant);
         }
     }

@@ -6,7 +6,9 @@ use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
 use tovana_state::{ReadStore, Store};
 
 use crate::import::TaggedTransaction;
-use crate::storage::{ASSIGNMENTS, CLAIMED_LEAVES, FALSE_CLAIMANTS, OPEN_CLAIM_LIST, OPEN_CLAIMS};
+use crate::storage::{
+    ASSIGNMENTS, CLAIM_FLOORS, CLAIMED_LEAVES, FALSE_CLAIMANTS, OPEN_CLAIM_LIST, OPEN_CLAIMS,
+};
 use crate::{ClaimRecord, Event, Host, Ledger, Origin, Queries, VaultStatus, schedule};
 
 /// Returns whether a Claim is true: the vault is assigned to the owner of `tree`, and that
@@ -67,6 +69,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             && record.status.get_assignee() == Some(claimant)
         {
             self.restore_assignment(&mut record);
+        }
+        if is_true && self.config.rules.records_claim_floors() {
+            CLAIM_FLOORS.set(self.store, &claimant, &self.store.get_next_vault_index());
         }
         self.reward_reject(claimant, is_true);
         true

@@ -53,7 +53,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
     /// Resolves one withdrawal that names `outpoint`. Returns `false` if there is none.
     ///
-    /// A metered import defers all but the first, which alone earns a premium.
+    /// A metered import defers all but the first.
     pub(crate) fn handle_connector_spend(
         &mut self,
         outpoint: OutPoint,
@@ -124,15 +124,15 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         payout_height: BaseHeight,
     ) -> Amount {
         let parameters = &self.config.parameters;
-        let is_payable = pending.withdrawal.amount <= parameters.max_vault_amount;
+        let is_payable = self.config.rules.pays_premiums()
+            && pending.withdrawal.amount <= parameters.max_vault_amount;
         let Some(verified_height) = pending.verified_height.filter(|_| is_payable) else {
             return Amount::ZERO;
         };
         let due_height = verified_height.add_blocks(parameters.fronting_timeout);
         let late_blocks = u64::from(payout_height.count_blocks_since(due_height));
         let premium = parameters.exit_premium_per_block.0.saturating_mul(late_blocks);
-        let premium = Amount(premium).min(parameters.max_exit_premium);
-        self.config.rules.limit_reward(premium, pending.withdrawal.amount)
+        Amount(premium).min(parameters.max_exit_premium)
     }
 
     pub(super) fn credit_payer(

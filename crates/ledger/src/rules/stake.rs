@@ -126,11 +126,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             return premium;
         }
         let seats = SEATS.get(self.store);
-        if self.config.rules.pays_premiums_only_to_watchers()
-            && !seats.cosigning_watchers.contains(payer)
-        {
-            return Amount::ZERO;
-        }
         self.pay_from_stakes(payer, premium, &seats.operators, Self::take_unretained_stake)
     }
 
@@ -172,7 +167,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
     /// Takes up to `amount` from a member's record, and returns it for the caller to credit.
     pub(crate) fn take_unretained_stake(&mut self, address: &Address, amount: Amount) -> Amount {
-        self.take_stake(address, amount, |levels| levels.charge_floor)
+        self.take_stake(address, amount, |levels| levels.retained)
     }
 
     fn take_stake(

@@ -118,11 +118,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let connector = pending.withdrawal.connector;
         let inputs = &tagged.transaction.inputs;
         if let Some(index) = inputs.iter().position(|it| it.previous_output == connector.outpoint) {
-            let premium = match self.config.rules.meters_settlement() {
-                // The import of the spend pays the connector's only premium.
-                true => Amount::ZERO,
-                false => self.compute_premium(&pending, position.height),
-            };
+            let premium = self.compute_premium(&pending, position.height);
             self.resolve_withdrawal(&pending, &ConnectorSpend::new(&tagged, index), premium);
             return Ok(());
         }

@@ -58,7 +58,7 @@ pub(crate) enum Prefix {
     AssignmentByLockEnd,
     Game,
     GameWinner,
-    ChannelBond,
+    ClaimFloor,
     PostedHeartbeat,
     PaymentKey,
     PaymentKeyList,
@@ -135,9 +135,8 @@ pub(crate) const ASSIGNMENTS_BY_LOCK_END: Lists<BaseHeight, VaultIndex> =
 pub(crate) const GAMES: Table<Txid, Game> = Table::new(Prefix::Game);
 /// By claimant and challenger.
 pub(crate) const GAME_WINNERS: Table<(Address, Address), ()> = Table::new(Prefix::GameWinner);
-/// The owner of each locked bond, by channel root and claim root.
-pub(crate) const CHANNEL_BONDS: Table<(OutPoint, OutPoint), Address> =
-    Table::new(Prefix::ChannelBond);
+/// By claimant.
+pub(crate) const CLAIM_FLOORS: Table<Address, VaultIndex> = Table::new(Prefix::ClaimFloor);
 /// The height of each member's last renewal on the base ledger.
 pub(crate) const POSTED_HEARTBEATS: Table<Address, BaseHeight> =
     Table::new(Prefix::PostedHeartbeat);

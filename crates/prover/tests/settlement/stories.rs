@@ -93,9 +93,8 @@ pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
         network
             .execute_operation(&network.certify_vault(&vault, &signers, network.get_height()))
             .unwrap();
-        let (channel_root, claim_root) =
-            (deposit.inputs[0].previous_output, HONEST.build_member().claim_root);
-        let spend = network.build_spend(&[channel_root], vec![TxOut::to_anchor()]);
+        let input = deposit.inputs[0].previous_output;
+        let spend = network.build_spend(&[input], vec![TxOut::to_anchor()]);
         let position = network.mine_block(vec![spend]);
         network.mine_blocks(1);
 
@@ -109,7 +108,6 @@ pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
                 }
                 .into(),
             ),
-            Action::LockBond { channel_root, claim_root },
             network.build_join_with_proof(user, &signers),
         ];
         let nonces = network.state.get_account(&user.get_address()).nonce..;
@@ -119,14 +117,13 @@ pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
         let conflict = DepositConflict {
             vault_index: vault.index,
             deposit: deposit.encode(),
-            input: channel_root,
+            input,
             position,
         };
         let finalize = Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO });
         let evidence =
             network.build_equivocation(Actor::Operator(index), [Vote::Nullify, finalize]);
         let unsigned = [
-            Operation::ReleaseBond { channel_root, claim_root, position },
             Operation::CancelRegistration(conflict.into()),
             Operation::ReportEquivocation(evidence.into()),
         ];

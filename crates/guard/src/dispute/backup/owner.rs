@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::FutureExt as _;
 use futures::future::join_all;
 use tokio::task::{AbortHandle, JoinSet};
 use tovana_dispute::setup::{Acceptance, ChannelId};
@@ -21,6 +22,8 @@ use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
 
 const HELD_COPY_COUNT: usize = 3;
+/// The longest that one peer can delay the opener, and the exchanges with other peers, at a start.
+const RECOVERY_TIMEOUT: Duration = CALL_TIMEOUT;
 /// Restores the copies of a peer that has lost its disk.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -37,15 +40,30 @@ enum Record {
 
 pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
     let signers = list_signers(&guard);
-    join_all(signers.iter().map(|peer| fetch_backups(&guard, peer.address))).await;
-    guard.channels.mark_recovered();
+    let fetches = join_all(signers.iter().map(|peer| fetch_backups(&guard, peer.address)));
+    let recovery = run_recovery(fetches, RECOVERY_TIMEOUT, || guard.channels.mark_recovered());
+    tokio::try_join!(recovery.map(Ok), follow_peers(&guard)).map(drop)
+}
 
+/// Calls `mark_recovered` once all `fetches` have ended, or after `timeout`. A channel
+/// that a slower peer restores later is only redundant.
+async fn run_recovery(fetches: impl Future, timeout: Duration, mark_recovered: impl FnOnce()) {
+    let mut fetches = std::pin::pin!(fetches);
+    let is_late = tokio::time::timeout(timeout, &mut fetches).await.is_err();
+    mark_recovered();
+    if is_late {
+        fetches.await;
+    }
+}
+
+async fn follow_peers(guard: &Guard) -> anyhow::Result<()> {
+    guard.channels.wait_until_recovered().await;
     let mut tasks = PeerTasks::default();
     let mut heights = guard.base.subscribe();
     let address = guard.keys.get_address();
     loop {
-        if is_watcher(&guard, &address) || is_claimant(&guard, &address) {
-            let peers = list_signers(&guard).iter().map(|signer| signer.address).collect();
+        if is_watcher(guard, &address) || is_claimant(guard, &address) {
+            let peers = list_signers(guard).iter().map(|signer| signer.address).collect();
             tasks.set_peers(&peers, |peer| follow_changes(guard.clone(), peer));
         }
         tokio::time::sleep(BATCH_DELAY).await;
@@ -109,6 +127,7 @@ async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
 /// Returns the identifiers of all the backups that `peer` has.
 async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<ChannelId>> {
     let ids = guard.peers.call(&peer, &ListBackups, CALL_TIMEOUT).await?;
+    let ids = HashSet::from_iter(ids);
     for &id in &ids {
         if guard.channels.is_retired(&id) {
             // A peer of version 0.1.0 does not know this request.
@@ -119,7 +138,7 @@ async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<C
             run_blocking(guard, move |guard| restore_backup(guard, &backup)).await?;
         }
     }
-    Ok(ids.into_iter().collect())
+    Ok(ids)
 }
 
 /// Lists the channels of which `peer` should have a copy.
@@ -189,6 +208,15 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_slow_fetch_continues_after_the_recovery_has_ended() {
+        let ((sender, receiver), mut is_fetched) = (tokio::sync::oneshot::channel(), false);
+        let fetch = async { is_fetched = receiver.await.is_ok() };
+        let recovery = run_recovery(fetch, Duration::ZERO, || sender.send(()).unwrap());
+        tokio::time::timeout(REPAIR_INTERVAL, recovery).await.unwrap();
+        assert!(is_fetched);
+    }
 
     #[tokio::test]
     async fn the_task_of_a_departed_peer_stops_and_that_of_a_returning_one_starts() {

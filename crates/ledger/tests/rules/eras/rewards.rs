@@ -1,14 +1,14 @@
 //! No penalty returns to the guilty party, and dust earns nothing.
 
+use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
-use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
-use tovana_protocol::base::{OutPoint, SEQUENCE_FINAL, Transaction, TransactionPosition};
+use tovana_ledger::testkit::TestNetwork;
+use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TransactionPosition};
 use tovana_protocol::{Action, Amount, Era, Operation, Parameters, VaultIndex};
 
 use super::{
     claim_vaults, join_network, repay_vaults, start_network, start_with_parameters, sum_holdings,
 };
-use crate::assert_refused;
 use crate::claims::mine_claim;
 use crate::membership::finish_epoch;
 
@@ -30,16 +30,6 @@ fn mine_reject(network: &mut TestNetwork, index: VaultIndex) {
 fn move_stake_to_accomplice(network: &mut TestNetwork, challenger: Actor) {
     let challenges = (0..100).map(|_| network.build_challenge(challenger, ACCOMPLICE)).collect();
     network.mine_block(challenges);
-}
-
-/// Returns the channel root and the claim root.
-fn lock_bond(network: &mut TestNetwork, owner: Actor, challenge: &Transaction) -> [OutPoint; 2] {
-    let (channel_root, claim_root) =
-        (challenge.inputs[0].previous_output, CLAIMANT.build_member().claim_root);
-    let action = Action::LockBond { channel_root, claim_root };
-    network.execute_action(owner, action.clone()).unwrap();
-    assert_refused(network.execute_action(owner, action), "bond_locked");
-    [channel_root, claim_root]
 }
 
 /// The accomplice challenges first, and the cheater voids true and false Claims of its own. A high
@@ -67,7 +57,7 @@ fn false_claim_costs_half_a_stake_and_rewards_the_watcher() {
             network.get_balance(Watcher(0)).0,
         )
     };
-    assert_eq!(Era::ALL.map(run_history), [(0, 0), (625_000_000, 125_000_000)]);
+    assert_eq!(Era::ALL.map(run_history), [(0, 0), (1_000_000_000, 200_000_000)]);
 }
 
 #[test]
@@ -98,61 +88,30 @@ fn only_the_first_forfeit_and_rejects_of_false_claims_are_rewarded() {
     }
 }
 
+/// In era 2 the channel's root pays the claimant, so a borrower cannot have its lender charged.
 #[test]
-fn frivolous_challenge_pays_the_claimant_after_the_stake_has_moved() {
+fn frivolous_challenges_move_no_stake() {
     let run_history = |era| {
-        let (mut network, challenger) = (start_network(era, 4), Operator(2));
-        network.deposit(challenger, network.config.parameters.channel_bond);
-        let challenge = network.build_challenge(challenger, CLAIMANT);
-        if era == Era::Two {
-            lock_bond(&mut network, challenger, &challenge);
-        }
-        move_stake_to_accomplice(&mut network, challenger);
-        network.mine_block(vec![challenge]);
-        network.get_balance(CLAIMANT)
+        let mut network = start_network(era, 4);
+        move_stake_to_accomplice(&mut network, CLAIMANT);
+        network.get_balance(ACCOMPLICE).0
     };
-    assert_eq!(Era::ALL.map(run_history), [Amount::ZERO, Parameters::default().channel_bond]);
+    assert_eq!(Era::ALL.map(run_history), [500_000_000, 0]);
 }
 
 #[test]
-fn bond_returns_after_a_justified_challenge() {
-    let mut network = start_network(Era::Two, 4);
-    let challenge = network.build_challenge(User(0), CLAIMANT);
-    lock_bond(&mut network, User(0), &challenge);
-    network.mine_block(vec![network.build_claim(CLAIMANT, VaultIndex(0)), challenge]);
-    assert_eq!(network.get_balance(User(0)), STARTING_BALANCE);
-}
-
-#[test]
-fn bond_is_released_once_and_only_after_a_spend_of_its_root() {
-    let mut network = start_network(Era::Two, 4);
-    let challenge = network.build_challenge(User(0), CLAIMANT);
-    let [channel_root, claim_root] = lock_bond(&mut network, User(0), &challenge);
-    let block = vec![
-        network.build_spend(&[], Vec::new()),
-        network.build_spend(&[channel_root], Vec::new()),
-    ];
-    let height = network.mine_block(block).height;
-    network.mine_blocks(1);
-    let results = [1, 2, 2].map(|index| {
-        let position = TransactionPosition { height, index };
-        network
-            .execute_operation(&Operation::ReleaseBond { channel_root, claim_root, position })
-            .is_ok()
-    });
-    assert_eq!((results, network.get_balance(User(0))), ([false, true, false], STARTING_BALANCE));
-}
-
-#[test]
-fn bond_cannot_be_released_ahead_of_its_challenge_in_one_block() {
-    let mut network = start_network(Era::Two, 4);
-    let challenge = network.build_challenge(User(0), CLAIMANT);
-    let [channel_root, claim_root] = lock_bond(&mut network, User(0), &challenge);
-    let position = TransactionPosition { height: network.get_height().next(), index: 2 };
-    let release =
-        network.build_posted(&[Operation::ReleaseBond { channel_root, claim_root, position }]);
-    network.mine_block(vec![release, challenge]);
-    assert_eq!(network.get_balance(CLAIMANT), network.config.parameters.channel_bond);
+fn reject_of_a_true_claim_sets_the_claim_floor() {
+    let run_history = |era| {
+        let mut network = start_network(era, 5);
+        let vault = network.deposit(CLAIMANT, Amount(10_000));
+        claim_vaults(&mut network, CLAIMANT, std::slice::from_ref(&vault));
+        assert!(!mine_claim(&mut network, CLAIMANT, VaultIndex(0)));
+        [VaultIndex(0), vault.index].map(|index| {
+            mine_reject(&mut network, index);
+            network.state.get_claim_floor(&CLAIMANT.get_address()) > vault.index
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[false, false], [false, true]]);
 }
 
 /// A high `rollover_fee` stands for thousands of vaults.
@@ -180,7 +139,7 @@ fn rollover_fees_follow_the_amount_and_stop_at_a_floor() {
 }
 
 #[test]
-fn late_payment_earns_a_watcher_one_premium_in_proportion_to_its_amount() {
+fn late_payment_takes_nothing_from_stakes() {
     let sum_premiums = |era, payer, amount| {
         let mut network = start_network(era, 4);
         let (withdrawal, connector) = network.build_withdrawal(User(0), Amount(amount));
@@ -201,12 +160,7 @@ fn late_payment_earns_a_watcher_one_premium_in_proportion_to_its_amount() {
         network.mine_block(block);
         network.get_balance(payer).0 - total
     };
-    for (payer, amount, expected) in [
-        (Watcher(0), 1, 0),
-        (Watcher(0), 30_000_000, 3_000),
-        (Watcher(0), 900_000_000, 10_000),
-        (User(9), 900_000_000, 0),
-    ] {
-        assert_eq!(Era::ALL.map(|era| sum_premiums(era, payer, amount)), [80_000, expected]);
+    for (payer, amount) in [(Watcher(0), 1), (Watcher(0), 900_000_000), (User(9), 900_000_000)] {
+        assert_eq!(Era::ALL.map(|era| sum_premiums(era, payer, amount)), [80_000, 0]);
     }
 }

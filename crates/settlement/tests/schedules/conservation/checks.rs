@@ -12,7 +12,6 @@ use tovana_settlement::Records;
 use tovana_simulation::Coverage;
 use tovana_state::Tree;
 
-use super::era_2::get_channel;
 use super::{HONEST_MEMBER, Search, list_actors};
 use crate::world::World;
 
@@ -37,13 +36,7 @@ impl Search {
         let totals = ledger.get_totals();
         let balances: u64 = addresses.map(|it| ledger.get_account(&it).balance.0).sum();
         let stakes: u64 = ledger.list_members().map(|record| record.stake.0).sum();
-        let channels: HashSet<_> = self.challenges.iter().map(get_channel).collect();
-        let owners = channels
-            .into_iter()
-            .filter_map(|(channel, claim)| ledger.find_bond_owner(channel, claim));
-        let channel_bonds = owners.map(|_| world.get_parameters().channel_bond.0);
-        let bonds: u64 =
-            ledger.list_standing_watchers().iter().map(|it| it.bond.0).chain(channel_bonds).sum();
+        let bonds: u64 = ledger.list_standing_watchers().iter().map(|it| it.bond.0).sum();
         let pending: u64 = ledger.list_pending_withdrawals().map(|it| it.get_total().0).sum();
         let assigned: u64 = ledger.list_assigned_vaults().map(|it| it.vault.amount.0).sum();
         let reward_budgets: u64 = ledger.list_members().map(|it| it.reward_budget.0).sum();

@@ -4,7 +4,6 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{Queries, WithdrawalId};
-use tovana_protocol::base::{OutPoint, Tag, Transaction};
 use tovana_protocol::{
     Action, Amount, DepositConflict, Digest, Operation, Payment, PaymentIdentity, PaymentKind,
     Proposal, Salt, Vote,
@@ -14,32 +13,11 @@ use super::Search;
 use super::actions::choose_actor;
 use crate::world::World;
 
-/// Returns the channel root and the claim root.
-pub fn get_channel(challenge: &Transaction) -> (OutPoint, OutPoint) {
-    let Some(Tag::Challenge { claim_root, .. }) = Tag::from_transaction(challenge) else {
-        panic!("{challenge:?} is not a Challenge");
-    };
-    (challenge.inputs[0].previous_output, claim_root)
-}
-
 impl Search {
     pub fn run_era_2_action(&mut self, world: &mut World) {
         let (actor, other) = (choose_actor(world), choose_actor(world));
         match world.random.random_range(0..400) {
             0..40 => self.submit_payment(world, actor, other),
-            40..70 => {
-                let challenge = world.network.build_challenge(actor, other);
-                let (channel_root, claim_root) = get_channel(&challenge);
-                self.challenges.push(challenge);
-                let ledger = world.network.state.clone();
-                self.submit_action(
-                    world,
-                    &ledger,
-                    actor,
-                    Action::LockBond { channel_root, claim_root },
-                );
-            }
-            70..130 => self.close_channel(world),
             130..170 => self.cancel_deposit(world),
             170 => {
                 let proposal = Proposal { parent_view: 0, header_digest: Digest::ZERO };
@@ -71,25 +49,6 @@ impl Search {
         };
         let payment = Payment { identity, reference: String::new(), kind };
         self.submit_action(world, &ledger, sender, Action::Pay(payment.into()));
-    }
-
-    fn close_channel(&mut self, world: &mut World) {
-        let Some(challenge) = self.challenges.iter().rev().take(4).choose(&mut world.random) else {
-            return;
-        };
-        let (channel_root, claim_root) = get_channel(challenge);
-        if let Some(&(position, _)) = self.spends.get(&channel_root) {
-            self.submit_operation(
-                world,
-                Operation::ReleaseBond { channel_root, claim_root, position },
-            );
-        } else {
-            let spend = match world.random.random() {
-                true => challenge.clone(),
-                false => world.network.build_spend(&[channel_root], Vec::new()),
-            };
-            world.broadcast_transaction(spend);
-        }
     }
 
     /// Races a deposit, or cancels its registration with whichever spend won.

@@ -36,7 +36,6 @@ struct Search {
     spends: HashMap<OutPoint, (TransactionPosition, usize)>,
     claims: Vec<(Actor, VaultIndex)>,
     /// The Challenges of the channels that may have a locked bond.
-    challenges: Vec<Transaction>,
     deposits: Vec<(VaultIndex, Transaction)>,
     indexed_block_count: usize,
     allows_theft: bool,

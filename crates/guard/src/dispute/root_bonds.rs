@@ -1,0 +1,284 @@
+//! Creates channel roots, and recovers the bonds of those that no longer guard anything.
+//!
+//! Both read only the settled ledger, so a fork can neither lock this node's coins nor close a channel.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::ensure;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_broadcaster::{Broadcast, Class, Outcome};
+use tovana_dispute::FinalizedChain as _;
+use tovana_dispute::setup::ChannelSeed;
+use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
+use tovana_ledger::{MemberRecord, MemberStatus, Queries, Roster, Rules};
+use tovana_protocol::base::{OutPoint, TxOut, Txid};
+use tovana_protocol::{Amount, BaseHeight, Digest};
+use tovana_storage::RecordTable;
+use tovana_transport::run_blocking;
+
+use super::chain_view::ChainView;
+use super::lender::build_sweep;
+use super::prefetcher::is_prefetched;
+use super::records::{ChannelKind, HeldChannel, SeedSource};
+use crate::Guard;
+
+/// The first outputs of each transaction that holds bonds. A record can only close its roots: it
+/// never leads to a second offer for one.
+const BONDED_ROOTS: RecordTable<Txid, Vec<ChannelRoot>> = RecordTable::new("bonded-channel-roots");
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct ChannelRoot {
+    pub nonce: Digest,
+    pub amount: Amount,
+    pub claim_root: OutPoint,
+    pub kind: ChannelKind,
+}
+
+/// What decides whether an unspent root is closed.
+#[derive(Clone, Copy)]
+struct RootStatus {
+    kind: ChannelKind,
+    /// It has a running setup, or a channel for which the claimant still signs.
+    is_in_use: bool,
+    /// Another primary channel against the claimant covers every vault.
+    has_replacement: bool,
+    is_claimant_guilty: bool,
+    /// This node or the claimant has left, and has no vault to guard.
+    is_party_retired: bool,
+}
+
+impl ChannelRoot {
+    fn from_held(held: &HeldChannel) -> Option<Self> {
+        let SeedSource::Derived { nonce } = held.seed_source else { return None };
+        let (amount, kind) = (held.channel.offer.root_bond?.amount, held.channel.kind);
+        Some(Self { nonce, amount, claim_root: held.channel.get_claim_tree().root, kind })
+    }
+
+    fn derive_key(&self, guard: &Guard) -> BaseKey {
+        ChannelSeed::derive(&guard.keys, &self.nonce).derive_key()
+    }
+}
+
+impl RootStatus {
+    fn is_obsolete(self) -> bool {
+        match self.kind {
+            ChannelKind::Spare => self.is_party_retired || !self.is_in_use,
+            ChannelKind::Primary if self.is_claimant_guilty => false,
+            // After a restore from a stale disk, vaults may rely on a root that looks unused.
+            ChannelKind::Primary => {
+                self.is_party_retired || (!self.is_in_use && self.has_replacement)
+            }
+        }
+    }
+}
+
+pub fn get_root_amount(guard: &Guard) -> Amount {
+    Rules::from_genesis(&guard.genesis).get_root_amount(&guard.genesis.parameters)
+}
+
+/// Whether the settled ledger has this claimant, and it is not retired.
+pub fn needs_bond(settled: &impl Queries, claim_root: &OutPoint) -> bool {
+    find_member(settled, claim_root).is_some_and(|record| !is_retired(settled, &record))
+}
+
+fn find_member(settled: &impl Queries, claim_root: &OutPoint) -> Option<MemberRecord> {
+    settled.get_member(&settled.find_claimant(claim_root)?)
+}
+
+/// Whether no unspent vault names the member, and no certificate that does can still be registered.
+fn is_retired(settled: &impl Queries, record: &MemberRecord) -> bool {
+    let has_left = matches!(record.status, MemberStatus::Left { .. } | MemberStatus::Slashed);
+    if !has_left || record.live_signer_set_count > 0 {
+        return false;
+    }
+    let (address, height) = (&record.member.address, settled.get_imported_height().0);
+    let first_height = height.saturating_sub(settled.get_config().parameters.certificate_lifetime);
+    let mut rosters = (first_height..=height).filter_map(|it| settled.get_roster(BaseHeight(it)));
+    let is_listed =
+        |it: Roster| it.operators.contains(address) || it.cosigning_watchers.contains(address);
+    // An assigned vault stops counting as live after a timeout, and can still be stolen.
+    let mut signer_sets = HashSet::new();
+    !rosters.any(is_listed)
+        && !(settled.list_assigned_vaults().filter(|it| signer_sets.insert(it.signer_set)))
+            .any(|record| settled.get_signers(&record.signer_set).contains(address))
+}
+
+/// Returns how many of `count` roots the coins above the fee reserve can fund. None is an error.
+pub fn count_affordable_roots(guard: &Guard, count: usize) -> anyhow::Result<usize> {
+    let (status, amount) = (guard.broadcaster.get_status(), get_root_amount(guard));
+    let available = status.balance.to_sat().saturating_sub(status.required_fee_reserve.to_sat());
+    ensure!(
+        available >= amount.0,
+        "{count} channels each need a bond of {amount}, and the coins above the fee reserve hold \
+         {available}; send coins to the node's payout address"
+    );
+    Ok(available.checked_div(amount.0).map_or(count, |it| it.min(count as u64) as usize))
+}
+
+/// Creates all the roots in one base transaction. A root must be final before any Reject relies
+/// on it, because a channel whose root never confirms cannot be used.
+pub async fn create_roots(guard: &Guard, roots: Vec<ChannelRoot>) -> anyhow::Result<Txid> {
+    let build_output = |root: &ChannelRoot| {
+        TxOut::to_key(root.derive_key(guard).get_output_key(), root.amount).to_bitcoin()
+    };
+    let funded = guard.broadcaster.fund(roots.iter().map(build_output).collect()).await?;
+    let txid = funded.transaction.compute_txid();
+    if roots.iter().any(|root| root.amount != Amount::ZERO) {
+        let insert = move |guard: &Guard| {
+            Ok(guard.store.insert(BONDED_ROOTS, &txid.to_protocol(), &roots)?)
+        };
+        let result = run_blocking(guard, insert).await;
+        result.inspect_err(|_| guard.broadcaster.release(&funded.transaction))?;
+    }
+    let broadcast = Broadcast::new(Class::Move, funded.transaction)
+        .with_anchor(funded.change_vout, guard.keys.payout);
+    guard.broadcaster.submit(vec![broadcast]).await;
+    let outcome = guard.broadcaster.wait_for_outcome(txid).await;
+    ensure!(matches!(outcome, Outcome::Finalized(_)), "root transaction {txid} was conflicted");
+    Ok(txid.to_protocol())
+}
+
+/// Returns a spend of each obsolete root. `used_roots` starts as those with a running setup.
+pub fn plan_root_spends(
+    guard: &Guard,
+    mut used_roots: HashSet<OutPoint>,
+) -> anyhow::Result<Vec<Broadcast>> {
+    let (chain, settled) = (ChainView::new(guard), guard.settlement.get_view());
+    // Settlement that lags may not know of a false Claim, or of the vaults to cover.
+    if chain.height.count_blocks_since(settled.height) > guard.genesis.parameters.select_timeout {
+        return Ok(Vec::new());
+    }
+    let (mut roots, mut covered_claim_roots) = (list_unspent_roots(guard, &chain)?, HashSet::new());
+    used_roots.extend(guard.channels.list_pending().iter().map(|it| it.channel.get_root()));
+    for held in guard.channels.list_held() {
+        let (channel, outpoint) = (&held.channel, held.channel.get_root());
+        let Some(root) = ChannelRoot::from_held(&held) else { continue };
+        if guard.channels.is_lent(&channel.id) || chain.find_spender(outpoint)?.is_some() {
+            roots.remove(&outpoint);
+            continue;
+        }
+        roots.insert(outpoint, root);
+        if chain.is_live(channel)? {
+            used_roots.insert(outpoint);
+            if held.is_playable()
+                && guard.channels.is_intact(&channel.id)
+                && is_prefetched(guard, &held)
+            {
+                covered_claim_roots.insert(root.claim_root);
+            }
+        }
+    }
+    if roots.is_empty() {
+        return Ok(Vec::new());
+    }
+
+    let (ledger, address) = (&settled.ledger, guard.keys.get_address());
+    let has_retired = match ledger.get_member(&address) {
+        Some(record) => is_retired(ledger, &record),
+        None => ledger.get_standing_watcher(&address).is_some_and(|it| it.left_height.is_some()),
+    };
+    roots.retain(|outpoint, &mut ChannelRoot { claim_root, kind, .. }| {
+        let claimant = find_member(ledger, &claim_root);
+        let status = RootStatus {
+            kind,
+            is_in_use: used_roots.contains(outpoint),
+            has_replacement: covered_claim_roots.contains(&claim_root),
+            is_claimant_guilty: settled.get_first_false_claim(&claim_root).is_some(),
+            is_party_retired: has_retired || claimant.is_some_and(|it| is_retired(ledger, &it)),
+        };
+        status.is_obsolete()
+    });
+    let recipient = guard.keys.payout.get_output_key();
+    let build_spend = |(outpoint, root): (_, ChannelRoot)| {
+        build_sweep(outpoint, root.amount, &root.derive_key(guard), recipient)
+    };
+    Ok(roots.into_iter().map(build_spend).collect())
+}
+
+/// Also deletes each record whose roots are all spent.
+fn list_unspent_roots(
+    guard: &Guard,
+    chain: &ChainView,
+) -> anyhow::Result<HashMap<OutPoint, ChannelRoot>> {
+    let mut roots = HashMap::new();
+    for txid in guard.store.list_keys(BONDED_ROOTS)? {
+        // A crash can come between the record and the broadcast.
+        if !guard.base.get_confirmation(&txid.to_bitcoin())?.is_some_and(|it| it.is_final) {
+            continue;
+        }
+        let Some(record) = guard.store.get(BONDED_ROOTS, &txid)? else { continue };
+        let previous_count = roots.len();
+        for (outpoint, root) in (0..).map(|vout| OutPoint { txid, vout }).zip(record) {
+            if chain.find_spender(outpoint)?.is_none() {
+                roots.insert(outpoint, root);
+            }
+        }
+        if roots.len() == previous_count {
+            guard.store.remove(BONDED_ROOTS, &txid)?;
+        }
+    }
+    Ok(roots)
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Action, Era, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn primary_root_is_closed_only_if_no_vault_can_rely_on_it() {
+        let unused = RootStatus {
+            kind: ChannelKind::Primary,
+            is_in_use: false,
+            has_replacement: false,
+            is_claimant_guilty: false,
+            is_party_retired: false,
+        };
+        let replaced = RootStatus { has_replacement: true, ..unused };
+        let retired = RootStatus { is_in_use: true, is_party_retired: true, ..unused };
+        for (status, expected) in [
+            (unused, [false, true]),
+            (replaced, [true, true]),
+            (RootStatus { is_in_use: true, ..replaced }, [false, false]),
+            (RootStatus { is_claimant_guilty: true, ..replaced }, [false, true]),
+            (retired, [true, true]),
+            (RootStatus { is_claimant_guilty: true, ..retired }, [false, true]),
+        ] {
+            let spare = RootStatus { kind: ChannelKind::Spare, ..status };
+            assert_eq!([status, spare].map(RootStatus::is_obsolete), expected);
+        }
+    }
+
+    #[test]
+    fn former_member_needs_a_bond_while_a_vault_or_a_certificate_can_name_it() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 5, 1);
+        network.fund_genesis();
+        let (leaver, assignee) = (Actor::Operator(0), Actor::Operator(1));
+        let is_needed =
+            |network: &TestNetwork| needs_bond(&network.state, &leaver.build_member().claim_root);
+        let spend_vaults = |network: &mut TestNetwork, outpoints: &[OutPoint]| {
+            let spend = network.build_spend(outpoints, Vec::new());
+            network.mine_block(vec![spend]);
+        };
+        assert!(!needs_bond(&network.state, &Actor::Operator(9).build_member().claim_root));
+        let vault = network.deposit(assignee, Amount(1_000_000));
+        let redeem = Action::Redeem { vault_indexes: vec![vault.index] };
+        network.execute_action(assignee, redeem).unwrap();
+        let free: Vec<_> = network.state.list_free_vaults().map(|it| it.vault.outpoint).collect();
+        spend_vaults(&mut network, &free);
+
+        let (mut emptied, parameters) = (network.clone(), network.config.parameters.clone());
+        spend_vaults(&mut emptied, &[vault.outpoint]);
+        assert!(is_needed(&emptied));
+        emptied.mine_blocks(parameters.certificate_lifetime);
+        assert!(!is_needed(&emptied));
+
+        network.mine_blocks(network.config.rules.get_assignment_lock_blocks(&parameters).unwrap());
+        assert_eq!(network.get_member(leaver).live_signer_set_count, 0);
+        assert!(is_needed(&network));
+        spend_vaults(&mut network, &[vault.outpoint]);
+        assert!(!is_needed(&network));
+    }
+}
