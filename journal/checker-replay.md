@@ -29,6 +29,9 @@ beside it: requests add up to balances, vaults cover what is owed, and only a fa
 - **Failed scripts.** Waiting for a dropped load could take its timeout of an hour. Each request in flight now writes its
   record when it is dropped, and the log says whether it executed.
 - **Base scripts.** Only transactions that touch the bridge are verified. Full blocks are mostly unrelated payments.
+- **Era 2's schedule** depends on the settled ledger's committee, so it can no longer be computed before the replay. The
+  model owns it, and they advance together. The audit needs it to know which forked logs to fetch, so it runs the same
+  settlement with a callback that downloads them, but only if some checkpoint is not a prefix of the certified log.
 
 ## Measured
 

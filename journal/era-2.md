@@ -49,7 +49,7 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 | Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
 | `ReportEquivocation` | Replicas do not collect evidence. |
 | `Pay` | The wallet, the SDK, the Python client and the explorer neither send nor show it. |
-| Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. The checker has no fees, so scenarios set them to zero. |
+| Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. |
 | One withdrawal for each connector | A wallet must sign again with the same connector, and take a new one after a refund. |
 
 ## Known gaps in the rules

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use tovana_client::api::{Dispute, route};
-use tovana_protocol::{Amount, Vault};
+use tovana_protocol::{Amount, EraParameters, Vault};
 
 use crate::check::{ClaimOutcome, Report};
 use crate::devnet::NodeId;
@@ -39,10 +39,11 @@ struct Demo<'a> {
 pub async fn run_demo(
     output_directory: &Path,
     executable: &Path,
+    era_2: Option<EraParameters>,
     print_line: &dyn Fn(&str),
 ) -> anyhow::Result<Report> {
     let options =
-        Options { account_count: 2, ..Options::new(output_directory, executable).shrink() };
+        Options { account_count: 2, era_2, ..Options::new(output_directory, executable).shrink() };
     let mut config = options.build_devnet_config();
     config.has_challenging_operators = false;
     config.starting_balance = Amount::ZERO;

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::bail;
 use clap::builder::PossibleValuesParser;
 use tovana_harness::scenarios::{Options, SCENARIO_NAMES, build_short_parameters, run_scenario};
+use tovana_node::genesis::build_era_2_parameters;
 
 use crate::output::print_result;
 use crate::process::wait_for_shutdown;
@@ -43,6 +44,9 @@ pub struct Arguments {
     /// In a challenge flood, let every honest operator challenge as well as the watcher.
     #[arg(long)]
     operators_challenge: bool,
+    /// Use the rules of era 2.
+    #[arg(long)]
+    era_2: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -61,6 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             defaults.parameters
         },
+        era_2: arguments.era_2.then(build_era_2_parameters),
         ..defaults
     };
     let report = tokio::select! {

@@ -1,15 +1,12 @@
 //! Scenarios under the rules of era 2.
 
 use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::{EraParameters, Fees};
 
 use crate::support::Fixture;
 
 async fn pass_scenario(name: &str) {
     let mut fixture = Fixture::acquire().await;
-    // The checker's model of balances has no fees.
-    fixture.options.era_2 =
-        Some(EraParameters { fees: Fees::default(), ..build_era_2_parameters() });
+    fixture.options.era_2 = Some(build_era_2_parameters());
     fixture.pass_scenario(name).await;
 }
 

@@ -2,34 +2,52 @@
 
 use std::fs::File;
 use std::io::Write as _;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail};
 use borsh::BorshDeserialize;
 use rayon::prelude::*;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 use tovana_client::NodeClient;
-use tovana_protocol::{Genesis, Segment, SideHeight, decode, encode, merkle};
+use tovana_protocol::base::Tag;
+use tovana_protocol::{Digest, Segment, SideHeight, encode, merkle};
+use tovana_transport::{PageReader, build_http_client};
 
 use super::requests::retry_request;
-use crate::check::{Chain, Commit, Prefixes, SETTLED_FORK_FILE_NAME, SIDE_LOG_FILE_NAME, Schedule};
+use crate::check::{Chain, Commit, Prefixes, SIDE_LOG_FILE_NAME, save_settled_fork};
 
-pub(super) struct LogRecorder<'a> {
+/// Above the largest commit.
+const MAX_PAGE_BYTES: usize = 256 << 20;
+
+pub(super) struct LogRecorder {
     http: reqwest::Client,
-    nodes: &'a [&'a NodeClient],
+    pages: PageReader,
+    api_urls: Vec<String>,
     /// Counts the failed requests. Each one moves on to the next node.
     failure_count: usize,
-    output_directory: &'a Path,
+    output_directory: PathBuf,
     prefixes: Prefixes,
 }
 
-impl<'a> LogRecorder<'a> {
-    pub fn new(nodes: &'a [&'a NodeClient], output_directory: &'a Path) -> anyhow::Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().build()?;
-        Ok(Self { http, nodes, failure_count: 0, output_directory, prefixes: Prefixes::default() })
+impl LogRecorder {
+    pub fn new(nodes: &[&NodeClient], output_directory: &Path) -> anyhow::Result<Self> {
+        Ok(Self {
+            http: build_http_client().build()?,
+            pages: PageReader::default(),
+            api_urls: nodes.iter().map(|node| node.get_entry().api_url.clone()).collect(),
+            failure_count: 0,
+            output_directory: output_directory.into(),
+            prefixes: Prefixes::default(),
+        })
     }
 
     pub async fn record_commits(&mut self, min_height: SideHeight) -> anyhow::Result<()> {
-        let (mut file, mut height) = (self.create_file(SIDE_LOG_FILE_NAME)?, SideHeight(0));
+        let path = self.output_directory.join(SIDE_LOG_FILE_NAME);
+        let mut file =
+            File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut height = SideHeight(0);
         while height < min_height {
             let query =
                 format!("height={height}&segment_count={}", self.prefixes.get_segment_count());
@@ -45,52 +63,54 @@ impl<'a> LogRecorder<'a> {
         Ok(())
     }
 
-    /// Does nothing if the recorded commits hold all that has settled on `chain`.
-    pub async fn record_fork(&mut self, genesis: &Genesis, chain: &Chain) -> anyhow::Result<()> {
-        // Only the replay reads the fork, and it has no model of era 2.
-        if genesis.era_2.is_some() {
+    /// Does nothing if the recorded commits hold all that has settled on `chain`. The rest of the
+    /// audit must be in the output directory.
+    pub async fn record_fork(mut self, chain: &Chain) -> anyhow::Result<()> {
+        let has_fork = chain.list_transactions().iter().any(|entry| {
+            let Some(Tag::Checkpoint(checkpoint)) = &entry.tag else { return false };
+            self.prefixes.find_segment_count(&checkpoint.certified_header.header.log_root).is_none()
+        });
+        if !has_fork {
             return Ok(());
         }
-        let schedule = Schedule::compute(genesis, chain);
-        let ((first_index, logs), mut segments) =
-            (schedule.list_forked_logs(&self.prefixes), Vec::new());
-        for (log_root, segment_count) in logs {
-            while let start = first_index + segments.len() as u64
-                && start < *segment_count
-            {
-                let query =
-                    format!("log_root={log_root}&segment_count={segment_count}&start={start}");
-                let page: Vec<(Segment, merkle::Proof)> =
-                    self.fetch_page(&["segments", "checkpoint-segments"], &query).await?;
-                segments.extend(page.into_iter().map(|(segment, _)| segment));
-            }
-        }
-        if !segments.is_empty() {
-            self.create_file(SETTLED_FORK_FILE_NAME)?.write_all(&encode(&segments))?;
-        }
-        Ok(())
+        let (runtime, directory) = (Handle::current(), self.output_directory.clone());
+        let fetch_segments =
+            move |log_root, range| runtime.block_on(self.fetch_segments(log_root, range));
+        spawn_blocking(move || save_settled_fork(&directory, fetch_segments)).await?
     }
 
-    fn create_file(&self, name: &str) -> anyhow::Result<File> {
-        let path = self.output_directory.join(name);
-        File::create(&path).with_context(|| format!("cannot create {}", path.display()))
+    /// `range` ends where the log with `log_root` does.
+    async fn fetch_segments(
+        &mut self,
+        log_root: Digest,
+        range: Range<u64>,
+    ) -> anyhow::Result<Vec<Segment>> {
+        let mut segments = Vec::new();
+        while let start = range.start + segments.len() as u64
+            && start < range.end
+        {
+            let query = format!("log_root={log_root}&segment_count={}&start={start}", range.end);
+            let page: Vec<(Segment, merkle::Proof)> =
+                self.fetch_page(&["segments", "checkpoint-segments"], &query).await?;
+            segments.extend(page.into_iter().map(|(segment, _)| segment));
+        }
+        Ok(segments)
     }
 
     /// Returns the first page that is not empty, from any of `routes` on any node.
-    async fn fetch_page<T: BorshDeserialize>(
+    async fn fetch_page<T: BorshDeserialize + Send + 'static>(
         &mut self,
         routes: &[&str],
         query: &str,
     ) -> anyhow::Result<Vec<T>> {
-        let (http, mut attempts) = (&self.http, self.failure_count..);
+        let (http, pages, mut attempts) = (&self.http, &self.pages, self.failure_count..);
         retry_request(|| {
             self.failure_count = attempts.next().unwrap_or_default();
-            let api_url = &self.nodes[self.failure_count % self.nodes.len()].get_entry().api_url;
+            let api_url = &self.api_urls[self.failure_count % self.api_urls.len()];
             async move {
                 for route in routes {
                     let url = format!("{}/v1/sync/{route}?{query}", api_url.trim_end_matches('/'));
-                    let body = http.get(url).send().await?.error_for_status()?.bytes().await?;
-                    let page: Vec<T> = decode(&body)?;
+                    let page = pages.fetch_page(http.get(url), MAX_PAGE_BYTES).await?;
                     if !page.is_empty() {
                         return Ok(page);
                     }

@@ -84,7 +84,7 @@ impl<'a> Auditor<'a> {
         let network = self.client.get_network();
         let base = BaseClient::new(&network.base_url);
         chain.record_blocks(&base, retry_request(|| base.get_tip_height()).await?).await?;
-        log.record_fork(&network.genesis, &chain.chain).await
+        log.record_fork(&chain.chain).await
     }
 
     async fn get_newest_height(&self) -> anyhow::Result<SideHeight> {

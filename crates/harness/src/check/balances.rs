@@ -20,19 +20,10 @@ pub(super) struct FinalState {
     pub segment_count: u64,
     /// The error code of each operation that failed, by position.
     pub failures: BTreeMap<(u64, u64), &'static str>,
-}
-
-impl FinalState {
-    /// Takes the nodes' readings as true, and every certified operation as successful.
-    pub fn from_audit(&AuditedRun { evidence, ledger, .. }: &AuditedRun) -> Self {
-        Self {
-            base_height: ledger.totals.base_height,
-            accounts: evidence.accounts.iter().map(|audit| (audit.address, audit.into())).collect(),
-            withdrawals: ledger.withdrawals.clone(),
-            segment_count: u64::MAX,
-            failures: BTreeMap::new(),
-        }
-    }
+    /// The fees that each account paid into the fee account.
+    pub paid_fees: HashMap<Address, u64>,
+    /// The operators that were slashed for conflicting votes.
+    pub equivocators: HashSet<Address>,
 }
 
 impl From<&AccountAudit> for Account {
@@ -44,7 +35,9 @@ impl From<&AccountAudit> for Account {
 /// What the recorded operations did to one account.
 #[derive(Clone, Copy, Default)]
 struct Change {
+    /// Before fees, which depend on the order of execution.
     balance: i128,
+    max_fees: u64,
     action_count: u64,
 }
 
@@ -64,7 +57,15 @@ pub(super) fn check_balances(
         }
         let change = changes.get(address).copied().unwrap_or_default();
         let initial_balance = run.initial_balances.get(address).copied().unwrap_or_default();
-        let expected = i128::from(initial_balance.0) + change.balance;
+        let paid_fees = state.paid_fees.get(address).copied().unwrap_or_default();
+        report.require(
+            paid_fees <= change.max_fees,
+            format_args!(
+                "{address} paid {paid_fees} in fees, but owes at most {}",
+                change.max_fees
+            ),
+        );
+        let expected = i128::from(initial_balance.0) + change.balance - i128::from(paid_fees);
         report.require(
             i128::from(account.balance) == expected,
             format_args!(
@@ -83,14 +84,16 @@ pub(super) fn check_balances(
 }
 
 fn compute_changes(
-    &AuditedRun { evidence, chain, .. }: &AuditedRun,
+    run @ &AuditedRun { evidence, chain, .. }: &AuditedRun,
     state: &FinalState,
     mut executed: HashSet<OperationId>,
 ) -> HashMap<Address, Change> {
     let mut changes = HashMap::<Address, Change>::new();
-    let mut debit = |sender, amount: i128| {
+    let fees = run.get_fees();
+    let mut debit = |sender, amount: i128, max_fee: u64| {
         let change = changes.entry(sender).or_default();
         change.balance -= amount;
+        change.max_fees += max_fee;
         change.action_count += 1;
     };
     // A client may record one operation twice, by retrying it.
@@ -98,7 +101,9 @@ fn compute_changes(
     let mut credits = Vec::new();
     for transfer in &evidence.transfers {
         if executed.remove(&transfer.id) {
-            debit(transfer.sender, transfer.amount.0.into());
+            // It may add an account and an idempotency key.
+            let max_fee = fees.transfer_fee.0 + 2 * fees.record_fee.0;
+            debit(transfer.sender, transfer.amount.0.into(), max_fee);
             credits.push((transfer.recipient, transfer.amount));
         }
     }
@@ -109,8 +114,10 @@ fn compute_changes(
         };
         let total = i128::from(request.withdrawal.amount.0) + i128::from(request.withdrawal.fee.0);
         match state.withdrawals.get(&request.id) {
-            Some(WithdrawalState::Refunded) => debit(record.sender, 0),
-            Some(_) => debit(record.sender, total),
+            Some(WithdrawalState::Refunded) => {
+                debit(record.sender, 0, fees.refund_fee.0 + fees.record_fee.0)
+            }
+            Some(_) => debit(record.sender, total, fees.record_fee.0),
             None => {}
         }
     }

@@ -11,7 +11,7 @@ use bitcoin::consensus::deserialize;
 use bitcoin::hex::FromHex as _;
 use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxOut, Txid};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Amount, BaseHeight};
+use tovana_protocol::{Amount, BaseHeight, Era};
 
 pub const BASE_BLOCKS_FILE_NAME: &str = "base-blocks.hex";
 
@@ -35,6 +35,13 @@ pub struct Chain {
     tip_hash: Option<BlockHash>,
     /// Outputs that the chain spends more than once. A valid chain has none.
     pub double_spends: Vec<OutPoint>,
+}
+
+impl ChainTransaction {
+    /// A tag of a later era is malformed in `era`.
+    pub(super) fn get_tag(&self, era: Era) -> Option<&Tag> {
+        self.tag.as_ref().filter(|tag| tag.get_first_era() <= era)
+    }
 }
 
 impl Chain {

@@ -7,9 +7,9 @@ use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
 use tovana_client::Network;
 use tovana_node::genesis::NETWORK_FILE_NAME;
-use tovana_protocol::{Address, Allocation, Amount, Member, Parameters};
+use tovana_protocol::{Address, Allocation, Amount, Fees, Member, Parameters};
 
-use super::{BASE_BLOCKS_FILE_NAME, Chain, Report, SIDE_LOG_FILE_NAME};
+use super::{BASE_BLOCKS_FILE_NAME, Chain, Report, SIDE_LOG_FILE_NAME, VerifiedLog};
 use crate::audit::{AccountAudit, AuditRecord, Coverage, LedgerAudit};
 use crate::history::{
     DepositRecord, Record, TransferRecord, WithdrawalRecord, WithdrawalRequest, read_history,
@@ -114,6 +114,15 @@ impl<'a> AuditedRun<'a> {
 
     pub fn get_parameters(&self) -> &Parameters {
         &self.network.genesis.parameters
+    }
+
+    pub fn get_fees(&self) -> Fees {
+        self.network.genesis.era_2.map(|era| era.fees).unwrap_or_default()
+    }
+
+    pub fn verify_log(&self) -> anyhow::Result<VerifiedLog> {
+        let path = self.evidence.directory.join(SIDE_LOG_FILE_NAME);
+        VerifiedLog::verify(&path, &self.network.genesis, &self.ledger.committees)
     }
 
     pub fn check_completeness(&self, report: &mut Report) {

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use tovana_protocol::merkle::Accumulator;
 use tovana_protocol::{
-    Action, CertifiedHeader, Committee, Digest, Genesis, Header, NetworkId, Operation, OperationId,
-    Segment, SegmentSummary, SignedAction, StateCommitment, merkle,
+    Action, Address, CertifiedHeader, Committee, Digest, Genesis, Header, NetworkId, Operation,
+    OperationId, Segment, SegmentSummary, StateCommitment, merkle,
 };
 use tovana_signatures::{verify_actions, verify_certificates};
 
@@ -47,15 +47,15 @@ pub(super) struct VerifiedLog {
     pub operation_ids: Vec<Vec<Digest>>,
     /// The segments with a malformed operation, or an action with an invalid signature.
     pub forged_segments: HashSet<u64>,
-    /// Each `Redeem` and `ReleaseStake` with a valid signature, and the index of its segment.
-    pub member_actions: Vec<(SignedAction, u64)>,
+    /// The sender of each `ReleaseStake` with a valid signature.
+    pub stake_releasers: Vec<Address>,
 }
 
 struct HashedSegment {
     digest: Digest,
     operation_ids: Vec<Digest>,
     is_forged: bool,
-    member_actions: Vec<SignedAction>,
+    stake_releasers: Vec<Address>,
 }
 
 pub fn read_commits(
@@ -103,7 +103,7 @@ impl VerifiedLog {
             prefixes: Prefixes::default(),
             operation_ids: Vec::new(),
             forged_segments: HashSet::new(),
-            member_actions: Vec::new(),
+            stake_releasers: Vec::new(),
         };
         let mut commits = read_commits(path)?;
         loop {
@@ -146,7 +146,7 @@ impl VerifiedLog {
             self.prefixes.append(segment.digest);
             self.operation_ids.push(segment.operation_ids);
             self.forged_segments.extend(segment.is_forged.then_some(index));
-            self.member_actions.extend(segment.member_actions.into_iter().map(|it| (it, index)));
+            self.stake_releasers.extend(segment.stake_releasers);
         }
         let (previous, header, state) =
             (self.get_head(), &commit.certified.header, &commit.parent_state);
@@ -196,12 +196,12 @@ fn hash_segment(segment: &Segment, network_id: &NetworkId) -> HashedSegment {
         segment.get_operations().iter().flat_map(|bytes| Operation::decode(bytes)).collect();
     let verdicts = verify_actions(network_id, operations.iter());
     let is_forged = operations.len() < operation_ids.len() || verdicts.contains(&false);
-    let member_actions = operations.into_iter().zip(verdicts).filter_map(|entry| match entry {
+    let stake_releasers = operations.into_iter().zip(verdicts).filter_map(|entry| match entry {
         (Operation::Signed(signed), true) => {
-            matches!(signed.action, Action::Redeem { .. } | Action::ReleaseStake).then_some(signed)
+            (signed.action == Action::ReleaseStake).then_some(signed.sender)
         }
         _ => None,
     });
-    let member_actions = member_actions.collect();
-    HashedSegment { digest: summary.compute_digest(), operation_ids, is_forged, member_actions }
+    let stake_releasers = stake_releasers.collect();
+    HashedSegment { digest: summary.compute_digest(), operation_ids, is_forged, stake_releasers }
 }

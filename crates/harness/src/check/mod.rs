@@ -8,6 +8,7 @@ mod balances;
 mod base_rules;
 mod chain;
 mod claims;
+mod cost;
 mod deposits;
 mod disputes;
 mod evidence;
@@ -15,10 +16,10 @@ mod latency;
 mod log;
 mod model;
 mod readings;
-mod redemptions;
 mod replay;
 mod report;
 mod schedule;
+mod settlement;
 mod stakes;
 mod transfers;
 mod votes;
@@ -36,9 +37,9 @@ pub(crate) use log::Prefixes;
 use log::VerifiedLog;
 pub use log::{Commit, SIDE_LOG_FILE_NAME, read_commits};
 pub use replay::SETTLED_FORK_FILE_NAME;
+pub(crate) use replay::save_settled_fork;
 pub use report::{Check, REPORT_FILE_NAME, Report};
-pub(crate) use schedule::Schedule;
-use tovana_protocol::{Fees, Role};
+use tovana_protocol::{Era, Genesis, Role};
 
 use crate::audit::Coverage;
 
@@ -80,16 +81,9 @@ fn check_run(run: &AuditedRun, report: &mut Report) -> anyhow::Result<()> {
     let log = check_log(run, report.start_check(Check::CertifiedLog))
         .with_context(|| format!("invalid {SIDE_LOG_FILE_NAME}"))?;
 
-    let era_2 = run.network.genesis.era_2;
-    let (state, true_claims) = if era_2.is_none() {
+    let (state, true_claims) =
         replay::replay_ledger(run, &log, report.start_check(Check::LedgerReplay))
-            .context("the replay failed")?
-    } else {
-        let reason = "the model has only the rules of era 1, so members' balances, stakes and the \
-                      totals are as a node reported them, and a signed Redeem counts as successful";
-        report.skipped_checks.insert(Check::LedgerReplay, reason);
-        (balances::FinalState::from_audit(run), redemptions::list_redeemed_claims(run, &log))
-    };
+            .context("the replay failed")?;
 
     let executed =
         transfers::check_inclusion(run, &log, &state, report.start_check(Check::ReceiptInclusion));
@@ -97,19 +91,16 @@ fn check_run(run: &AuditedRun, report: &mut Report) -> anyhow::Result<()> {
         report
             .skipped_checks
             .insert(Check::HistoryBalances, "the audit was partial, and read no account");
-    } else if era_2.is_some_and(|era| era.fees != Fees::default()) {
-        report.skipped_checks.insert(Check::HistoryBalances, "the fees of era 2 are not modelled");
     } else {
         balances::check_balances(run, &state, executed, report.start_check(Check::HistoryBalances));
     }
     let false_claims = claims::check_claims(run, &true_claims, report.start_check(Check::Claims));
-    stakes::check_stakes(run, &log, &false_claims, report.start_check(Check::Stakes));
+    stakes::check_stakes(run, &log, &state, &false_claims, report.start_check(Check::Stakes));
     disputes::check_games(run, &false_claims, report.start_check(Check::Games))
 }
 
 fn check_log(run: &AuditedRun, report: &mut Report) -> anyhow::Result<VerifiedLog> {
-    let path = run.evidence.directory.join(SIDE_LOG_FILE_NAME);
-    let log = VerifiedLog::verify(&path, &run.network.genesis, &run.ledger.committees)?;
+    let log = run.verify_log()?;
     let (head, start_height, tip) =
         (log.get_head(), run.ledger.start_height, run.chain.get_tip_height());
     ensure!(
@@ -128,4 +119,8 @@ fn check_log(run: &AuditedRun, report: &mut Report) -> anyhow::Result<VerifiedLo
         ));
     }
     Ok(log)
+}
+
+fn get_first_era(genesis: &Genesis) -> Era {
+    if genesis.era_2.is_some() { Era::Two } else { Era::One }
 }

@@ -2,22 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use tovana_protocol::Equivocation;
+use tovana_protocol::{Equivocation, NetworkId};
 
 use super::{AuditedRun, Report};
 
 pub(super) fn check_votes(&AuditedRun { network, ledger, .. }: &AuditedRun, report: &mut Report) {
     let network_id = network.genesis.compute_network_id();
-    let is_proved = |&&Equivocation { operator, epoch, view, ref votes }: &&Equivocation| {
-        votes[0].0.conflicts_with(&votes[1].0)
-            && votes.iter().all(|(vote, signature)| {
-                operator.verify_signature(&vote.build_message(&network_id, epoch, view), signature)
-            })
-    };
     let conflicts: BTreeSet<_> = ledger
         .equivocations
         .iter()
-        .filter(is_proved)
+        .filter(|evidence| verify_equivocation(&network_id, evidence))
         .map(|it| (it.operator, it.epoch, it.view))
         .collect();
     report.add_measurement("conflicting_vote_count", conflicts.len());
@@ -27,4 +21,12 @@ pub(super) fn check_votes(&AuditedRun { network, ledger, .. }: &AuditedRun, repo
             format_args!("honest operator {operator} voted twice in view {view} of epoch {epoch}"),
         );
     }
+}
+
+pub(super) fn verify_equivocation(network_id: &NetworkId, evidence: &Equivocation) -> bool {
+    let &Equivocation { operator, epoch, view, ref votes } = evidence;
+    votes[0].0.conflicts_with(&votes[1].0)
+        && votes.iter().all(|(vote, signature)| {
+            operator.verify_signature(&vote.build_message(network_id, epoch, view), signature)
+        })
 }

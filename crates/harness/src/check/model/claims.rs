@@ -1,14 +1,13 @@
-//! Claims and Challenges, and the stakes and rewards that they move.
+//! Which Claims are true, and how each one ends.
 
 use std::collections::{HashMap, HashSet};
 
 use tovana_chain::ToProtocol;
-use tovana_protocol::base::{ChannelBond, OutPoint, OutputKey};
+use tovana_protocol::base::{OutPoint, OutputKey};
 use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, build_repay};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
-use tovana_protocol::{Address, Amount, Role, Vault, VaultIndex};
+use tovana_protocol::{Address, Vault, VaultIndex};
 
-use super::members::Status;
 use super::{ChainTransaction, Model, Origin};
 
 /// A claim root and a vault index.
@@ -20,24 +19,8 @@ pub(super) struct Claims {
     pub entitlements: HashMap<Leaf, (OutputKey, Origin)>,
     pub used_leaves: HashSet<Leaf>,
     pub guilty_roots: HashSet<OutPoint>,
-    /// The claimant and vault of each unspent claim connector.
-    open: HashMap<OutPoint, (Address, VaultIndex)>,
-    rewards: HashMap<Address, Rewards>,
-}
-
-/// What is left of one claimant's forfeited stake, and who earns it.
-#[derive(Default)]
-struct Rewards {
-    budget: u64,
-    challenger: Option<Address>,
-}
-
-/// A challenger takes the rewards only from one of a lower rank.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Unbonded,
-    Bonded,
-    CosigningWatcher,
+    /// The claimant and vault of each unspent claim connector, and whether its Claim is true.
+    open: HashMap<OutPoint, (Address, VaultIndex, bool)>,
 }
 
 impl Model<'_> {
@@ -57,14 +40,15 @@ impl Model<'_> {
     pub(super) fn import_claim(&mut self, claim: &ChainTransaction) {
         let Some((tree, index)) = authenticate_claim(claim) else { return };
         let owner = self.members.find_owner(tree.root);
-        if !self.is_true_claim(claim) {
+        let is_true = self.is_true_claim(claim);
+        if !is_true {
             self.claims.guilty_roots.insert(tree.root);
             owner.into_iter().for_each(|owner| self.slash_member(owner));
         }
         self.claims.entitlements.remove(&(tree.root, index));
         self.claims.used_leaves.insert((tree.root, index));
         let connector = OutPoint { txid: claim.txid.to_protocol(), vout: CLAIM_CONNECTOR_VOUT };
-        self.claims.open.extend(owner.map(|owner| (connector, (owner, index))));
+        self.claims.open.extend(owner.map(|owner| (connector, (owner, index, is_true))));
     }
 
     /// Returns the claimant that `spender` pays, if it is a presigned Repay of `vault`.
@@ -75,7 +59,7 @@ impl Model<'_> {
     ) -> Option<Address> {
         let spender = spender.transaction.to_protocol();
         let connector = spender.inputs.get(CONNECTOR_INPUT_INDEX)?.previous_output;
-        let &(claimant, index) = self.claims.open.get(&connector)?;
+        let &(claimant, index, _) = self.claims.open.get(&connector)?;
         let payout_key = self.members.claimants[&claimant].member.payout_key;
         let repay = build_repay(vault, connector.txid, payout_key, self.parameters.claim_timeout);
         (index == vault.index && spender == repay).then(|| {
@@ -85,77 +69,9 @@ impl Model<'_> {
     }
 
     pub(super) fn reject_claim(&mut self, connector: OutPoint) {
-        if let Some((claimant, index)) = self.claims.open.remove(&connector) {
+        if let Some((claimant, index, is_true)) = self.claims.open.remove(&connector) {
             self.cancel_assignment(index, claimant);
-            self.pay_reward(claimant, self.parameters.reject_reward);
-        }
-    }
-
-    pub(super) fn import_challenge(
-        &mut self,
-        challenge: &ChainTransaction,
-        claim_root: OutPoint,
-        bond: &ChannelBond,
-    ) {
-        let is_signed = challenge.transaction.input.first().is_some_and(|input| {
-            bond.verify_signature(&self.network_id, input.previous_output.to_protocol(), claim_root)
-        });
-        let Some(claimant) = self.members.find_owner(claim_root).filter(|_| is_signed) else {
-            return;
-        };
-        if !self.claims.guilty_roots.contains(&claim_root) {
-            let amount = self.take_channel_bond(&bond.challenger);
-            return self.credit_account(claimant, amount);
-        }
-        let previous = self.claims.rewards.get(&claimant).and_then(|rewards| rewards.challenger);
-        let previous_rank =
-            previous.map_or(Rank::Unbonded, |it| self.get_rank(&it).max(Rank::Bonded));
-        if self.get_rank(&bond.challenger) > previous_rank {
-            self.claims.rewards.entry(claimant).or_default().challenger = Some(bond.challenger);
-            self.pay_reward(claimant, self.parameters.challenge_reward);
-        }
-    }
-
-    pub(super) fn slash_member(&mut self, address: Address) {
-        let claimant = self.members.get_claimant_mut(&address);
-        self.reserve += claimant.stake;
-        self.claims.rewards.entry(address).or_default().budget += claimant.stake;
-        (claimant.status, claimant.stake, claimant.unfunded_stake) = (Status::Slashed, 0, 0);
-        self.open_if_funded();
-    }
-
-    fn take_channel_bond(&mut self, challenger: &Address) -> u64 {
-        let channel_bond = self.parameters.channel_bond.0;
-        let Some(watcher) = self.members.standing_watchers.get_mut(challenger) else {
-            return self.take_stake(challenger, channel_bond, self.get_retained_stake(challenger));
-        };
-        let amount = channel_bond.min(watcher.bond);
-        watcher.bond -= amount;
-        if watcher.bond == 0 {
-            self.members.standing_watchers.remove(challenger);
-        }
-        amount
-    }
-
-    fn get_rank(&self, challenger: &Address) -> Rank {
-        match self.members.claimants.get(challenger).filter(|it| it.status != Status::Slashed) {
-            Some(claimant) if claimant.member.role == Role::CosigningWatcher => {
-                Rank::CosigningWatcher
-            }
-            Some(claimant) if claimant.stake > 0 => Rank::Bonded,
-            _ if self.members.standing_watchers.contains_key(challenger) => Rank::Bonded,
-            _ => Rank::Unbonded,
-        }
-    }
-
-    fn pay_reward(&mut self, claimant: Address, reward: Amount) {
-        if let Some(rewards) = self.claims.rewards.get_mut(&claimant)
-            && let Some(challenger) = rewards.challenger
-        {
-            let amount = reward.0.min(rewards.budget);
-            rewards.budget -= amount;
-            self.reserve -= amount;
-            self.credit_account(challenger, amount);
+            self.reward_reject(claimant, is_true);
         }
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tovana_protocol::base::{LeaseRenewal, OutPoint};
 use tovana_protocol::{
-    Address, Application, BaseHeight, Endpoint, Genesis, MAX_COSIGNING_WATCHERS,
-    MAX_ENDPOINT_BYTES, Member, Role,
+    Address, Application, BaseHeight, Endpoint, Era, Genesis, MAX_COSIGNING_WATCHERS,
+    MAX_ENDPOINT_BYTES, Member, Role, Signature,
 };
 
 use super::{Model, RuleResult, require, verify_signatures};
@@ -22,12 +22,27 @@ pub(super) enum Status {
     Slashed,
 }
 
+/// A part of a full stake.
+#[derive(Clone, Copy)]
+pub(super) enum StakeLevel {
+    /// Pays no reward after a slashing.
+    Burned,
+    /// Pays no rollover fee.
+    RolloverFloor,
+    /// Pays no premium or channel bond.
+    ChargeFloor,
+    /// Is not released while a vault locks it.
+    Retained,
+}
+
 pub(in crate::check) struct Claimant {
     pub member: Member,
     pub stake: u64,
     pub(super) unfunded_stake: u64,
     pub(super) status: Status,
     pub(super) last_seen: BaseHeight,
+    /// The same, from base transactions alone.
+    pub(super) last_posted: Option<BaseHeight>,
     /// The number of earlier members. Seats are given and taken in this order.
     pub(super) join_index: usize,
 }
@@ -80,8 +95,15 @@ impl Members {
     fn insert_claimant(&mut self, member: Member, status: Status) -> &mut Claimant {
         let (address, join_index, last_seen) =
             (member.address, self.claimants.len(), BaseHeight(0));
-        let claimant =
-            Claimant { member, stake: 0, unfunded_stake: 0, status, last_seen, join_index };
+        let claimant = Claimant {
+            member,
+            stake: 0,
+            unfunded_stake: 0,
+            status,
+            last_seen,
+            last_posted: None,
+            join_index,
+        };
         self.claimants.entry(address).or_insert(claimant)
     }
 }
@@ -91,29 +113,46 @@ impl Model<'_> {
         &self.members.claimants
     }
 
-    pub(super) fn queue_member(&mut self, sender: Address, application: Application) -> RuleResult {
+    pub(super) fn queue_member(
+        &mut self,
+        sender: Address,
+        application: Application,
+        key_proof: Option<Signature>,
+    ) -> RuleResult {
         let Application { member, endpoint, approvals } = application;
         require(!self.members.contains_address(&sender), "already_member")?;
         check_endpoint(&endpoint)?;
         let is_valid = member.address == sender
             && self.members.claimants.values().all(|it| it.member.musig_key != member.musig_key)
             && self.members.find_owner(member.claim_root).is_none()
-            && !self.claims.guilty_roots.contains(&member.claim_root);
+            && !self.claims.guilty_roots.contains(&member.claim_root)
+            && (self.era == Era::One
+                || key_proof.is_some_and(|it| member.verify_key_proof(&self.network_id, &it)));
         require(is_valid, "invalid_application")?;
         let queued_count = self.list_queued(member.role).len();
         if member.role == Role::Operator {
-            require(approvals.is_empty(), "invalid_application")?;
+            self.check_operator_approvers(&approvals)?;
             require(queued_count < MAX_QUEUED_OPERATORS, "limit_reached")?;
         } else {
             let watcher_count = queued_count + self.list_seated(member.role).len();
             require(watcher_count < MAX_COSIGNING_WATCHERS, "limit_reached")?;
             self.build_roster().count_signing_watchers(&approvals)?;
-            verify_signatures(&approvals, member.compute_approval_digest(&self.network_id))?;
         }
+        verify_signatures(&approvals, member.compute_approval_digest(&self.network_id))?;
         let stake = self.parameters.get_stake(member.role).0;
         self.debit_account(sender, stake)?;
         self.members.insert_claimant(member, Status::Queued).stake = stake;
         Ok(())
+    }
+
+    fn check_operator_approvers(&self, approvals: &[(Address, Signature)]) -> RuleResult {
+        if self.era == Era::One {
+            return require(approvals.is_empty(), "invalid_application");
+        }
+        let members = self.list_seated_members();
+        require(approvals.is_sorted_by(|left, right| left.0 < right.0), "unordered_signers")?;
+        require(approvals.iter().all(|(signer, _)| members.contains(signer)), "unknown_signer")?;
+        require(approvals.len() > members.len() / 3, "invalid_application")
     }
 
     pub(super) fn bond_watcher(&mut self, sender: Address, endpoint: &Endpoint) -> RuleResult {
@@ -162,13 +201,11 @@ impl Model<'_> {
             let claimant = self.members.claimants.get(&sender).ok_or("not_a_member")?;
             let Status::Left(left_height) = claimant.status else { return Err("wrong_status") };
             check_delay(left_height)?;
-            let vaults = || self.vaults.live.values();
-            require(
-                vaults().all(|vault| vault.get_assignee() != Some(sender)),
-                "claims_unresolved",
-            )?;
-            let is_signer = vaults().any(|vault| vault.signers.contains(&sender));
-            let floor = if is_signer { self.get_retained_stake(&sender) } else { 0 };
+            let has_assignment =
+                self.vaults.live.values().any(|it| it.get_assignee() == Some(sender));
+            require(self.era > Era::One || !has_assignment, "claims_unresolved")?;
+            let retained = self.get_stake_level(&sender, StakeLevel::Retained);
+            let floor = if self.is_stake_locked(&sender) { retained } else { 0 };
             let amount = self.take_stake(&sender, u64::MAX, floor);
             require(amount > 0, "nothing_to_release")?;
             amount
@@ -186,8 +223,12 @@ impl Model<'_> {
 
     pub(super) fn renew_lease(&mut self, renewal: &LeaseRenewal) {
         // A reorg can put a renewal below the tip that it names.
-        if renewal.height <= self.height.add_blocks(self.parameters.confirmations) {
-            self.update_last_seen(renewal).ok();
+        if renewal.height <= self.height.add_blocks(self.parameters.confirmations)
+            && self.update_last_seen(renewal).is_ok()
+            && self.era > Era::One
+        {
+            let claimant = self.members.get_claimant_mut(&renewal.watcher);
+            claimant.last_posted = Some(claimant.last_seen);
         }
     }
 
@@ -202,10 +243,16 @@ impl Model<'_> {
         Ok(())
     }
 
-    /// Returns the part of a stake that neither premiums nor channel bonds are paid from.
-    pub(super) fn get_retained_stake(&self, address: &Address) -> u64 {
+    pub(super) fn get_stake_level(&self, address: &Address, level: StakeLevel) -> u64 {
+        let eighths = match (self.era, level) {
+            (Era::One, StakeLevel::Burned | StakeLevel::RolloverFloor) => 0,
+            (Era::One, _) | (Era::Two, StakeLevel::Burned) => 4,
+            (Era::Two, StakeLevel::RolloverFloor | StakeLevel::ChargeFloor) => 5,
+            (Era::Two, StakeLevel::Retained) => 6,
+        };
         let claimant = self.members.claimants.get(address);
-        claimant.map_or(0, |claimant| self.parameters.get_stake(claimant.member.role).0 / 2)
+        let stake = claimant.map_or(0, |it| self.parameters.get_stake(it.member.role).0);
+        (u128::from(stake) * eighths / 8) as u64
     }
 
     /// Takes up to `amount` of the stake above `floor`, and returns what it took.
@@ -222,11 +269,12 @@ impl Model<'_> {
         payers: &[Address],
         recipient: Address,
         amount: u64,
-        get_floor: fn(&Self, &Address) -> u64,
+        floor: StakeLevel,
     ) {
         let mut unpaid = amount;
         for (payer, payer_count) in payers.iter().zip((1..=payers.len() as u64).rev()) {
-            unpaid -= self.take_stake(payer, unpaid / payer_count, get_floor(self, payer));
+            unpaid -=
+                self.take_stake(payer, unpaid / payer_count, self.get_stake_level(payer, floor));
         }
         self.credit_account(recipient, amount - unpaid);
     }

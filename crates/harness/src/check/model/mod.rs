@@ -1,28 +1,37 @@
-//! A second implementation of the ledger of era 1, as `docs/ledger.md` describes it.
+//! A second implementation of the ledger, as `docs/ledger.md` and `docs/era-2.md` describe it.
 //!
 //! Only its test may import `tovana_ledger`. It keeps plain maps and no counters: a total is summed
 //! from the records when it is needed, so an accounting error in the nodes has no counterpart here.
+//!
+//! Each file holds the state and the rules of one subject. This one dispatches to them.
 
+mod bonds;
 mod claims;
+mod equivocations;
 mod members;
+mod payments;
+mod proofs;
+mod rewards;
 mod seats;
 #[cfg(test)]
 mod tests;
 mod vaults;
 mod withdrawals;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
 use tovana_chain::ToProtocol;
 use tovana_client::api::Totals;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, Digest, Genesis, NetworkId, Operation, Parameters,
-    Segment, Signature, SignedAction,
+    Action, Address, Amount, BaseHeight, Digest, Era, Fees, Genesis, NetworkId, Operation,
+    Parameters, Segment, Signature, SignedAction,
 };
 
-use super::{Chain, ChainTransaction, Schedule};
+use super::cost::{ITEM_COST, MAX_DUE_TASKS, MAX_POSTED_COST};
+use super::schedule::Schedule;
+use super::{Chain, ChainTransaction, get_first_era};
 
 /// The most vaults, payments or operations of one base transaction that count.
 const MAX_TAG_ITEMS: usize = 256;
@@ -43,17 +52,34 @@ enum Origin {
     ForcedImport(BaseHeight),
 }
 
+/// How an operation reached the ledger.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Logged,
+    Posted,
+}
+
 pub(super) struct Model<'a> {
     network_id: NetworkId,
-    parameters: &'a Parameters,
+    era: Era,
+    parameters: Parameters,
+    fees: Fees,
     chain: &'a Chain,
-    schedule: &'a Schedule,
+    /// Settlement advances it ahead of the imports. In the head, they do.
+    pub schedule: Schedule,
     /// The last imported base block.
     pub height: BaseHeight,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
+    /// What each account has paid into the fee account.
+    pub paid_fees: HashMap<Address, u64>,
+    pub equivocators: HashSet<Address>,
+    /// Of the operation that is executing.
     origin: Origin,
+    route: Route,
+    /// All timeouts up to this height have run.
+    due_height: BaseHeight,
     initial_balances: &'a HashMap<Address, Amount>,
     changed_accounts: HashMap<Address, Account>,
     reserve: u64,
@@ -64,6 +90,10 @@ pub(super) struct Model<'a> {
     vaults: vaults::Vaults,
     claims: claims::Claims,
     withdrawals: withdrawals::Withdrawals,
+    payments: payments::Payments,
+    proofs: proofs::Proofs,
+    bonds: bonds::Bonds,
+    rewards: rewards::Rewards,
 }
 
 impl<'a> Model<'a> {
@@ -71,17 +101,22 @@ impl<'a> Model<'a> {
         genesis: &'a Genesis,
         initial_balances: &'a HashMap<Address, Amount>,
         chain: &'a Chain,
-        schedule: &'a Schedule,
     ) -> Self {
         let mut model = Self {
             network_id: genesis.compute_network_id(),
-            parameters: &genesis.parameters,
+            era: get_first_era(genesis),
+            parameters: genesis.parameters.clone(),
+            fees: genesis.era_2.map(|era| era.fees).unwrap_or_default(),
             chain,
-            schedule,
+            schedule: Schedule::new(genesis),
             height: BaseHeight(0),
             segment_count: 0,
             failures: BTreeMap::new(),
+            paid_fees: HashMap::new(),
+            equivocators: HashSet::new(),
             origin: Origin::Segment(0),
+            route: Route::Logged,
+            due_height: BaseHeight(0),
             initial_balances,
             changed_accounts: HashMap::new(),
             reserve: 0,
@@ -92,6 +127,10 @@ impl<'a> Model<'a> {
             vaults: vaults::Vaults::default(),
             claims: claims::Claims::default(),
             withdrawals: withdrawals::Withdrawals::default(),
+            payments: payments::Payments::default(),
+            proofs: proofs::Proofs::default(),
+            bonds: bonds::Bonds::default(),
+            rewards: rewards::Rewards::default(),
         };
         model.record_roster();
         model.open_if_funded();
@@ -115,7 +154,7 @@ impl<'a> Model<'a> {
             base_height: self.height,
             is_open: self.is_open,
             balances: Amount(unchanged + changed),
-            stakes: Amount(self.members.sum_stakes()),
+            stakes: Amount(self.members.sum_stakes() + self.sum_locked_bonds()),
             reserve: Amount(self.reserve),
             pending_withdrawals: Amount(self.withdrawals.sum_pending()),
             assigned_vaults: Amount(self.vaults.sum_live(|vault| vault.assignment.is_some())),
@@ -142,10 +181,23 @@ impl<'a> Model<'a> {
             }
         }
         for (index, bytes) in (0..).zip(segment.get_operations()) {
-            if let Err(code) = self.execute_operation(bytes, is_verified) {
+            if let Err(code) = self.execute_operation(bytes, Route::Logged, is_verified) {
                 self.failures.insert((segment_index, index), code);
             }
         }
+    }
+
+    /// Passes over a segment that its checkpoint's `byte_count` does not cover.
+    pub fn skip_segment(&mut self, segment: &Segment) {
+        for index in 0..segment.get_operations().len().max(1) as u64 {
+            self.failures.insert((self.segment_count, index), "undeclared_segment");
+        }
+        self.segment_count += 1;
+    }
+
+    /// Ends the schedule's current height.
+    pub fn scan_block(&mut self) {
+        self.schedule.scan_block(self.chain.get_block(self.schedule.height), &self.seats.committee);
     }
 
     pub fn force_imports(&mut self, last_height: BaseHeight) {
@@ -157,26 +209,47 @@ impl<'a> Model<'a> {
 
     fn import_next_block(&mut self) {
         self.height = self.height.next();
-        self.withdrawals.proof_count = 0;
+        if self.schedule.height < self.height {
+            self.schedule.begin_height();
+            self.scan_block();
+        }
+        self.proofs = proofs::Proofs::default();
         for entry in self.chain.get_block(self.height).iter().skip(1) {
             for (index, input) in entry.transaction.input.iter().enumerate() {
                 let outpoint = input.previous_output.to_protocol();
                 self.spend_vault(outpoint, entry);
                 self.reject_claim(outpoint);
+                self.spend_verdict(input);
                 self.spend_connector(outpoint, entry, index);
             }
             self.import_tag(entry);
         }
-        self.expire_withdrawals();
+        self.run_due_tasks();
         self.update_seats();
     }
 
+    /// Completing a height counts as a task too.
+    fn run_due_tasks(&mut self) {
+        for _ in 0..if self.era == Era::One { u64::MAX } else { MAX_DUE_TASKS } {
+            if self.resolve_deferred_spend() {
+                continue;
+            }
+            let height = self.due_height.next();
+            if height > self.height {
+                return;
+            }
+            if !self.expire_withdrawal(height) && !self.expire_assignment_lock(height) {
+                self.due_height = height;
+            }
+        }
+    }
+
     fn import_tag(&mut self, entry: &ChainTransaction) {
-        match &entry.tag {
-            &Some(Tag::Deposit { vault_count, .. }) => {
+        match entry.get_tag(self.era) {
+            Some(&Tag::Deposit { vault_count, .. }) => {
                 self.import_deposit(entry, MAX_TAG_ITEMS.min(vault_count.into()));
             }
-            &Some(Tag::Payout { payer, payment_count }) => {
+            Some(&Tag::Payout { payer, payment_count }) => {
                 self.import_payout(entry, payer, MAX_TAG_ITEMS.min(payment_count.into()));
             }
             Some(Tag::Claim { .. }) => self.import_claim(entry),
@@ -184,56 +257,76 @@ impl<'a> Model<'a> {
                 self.import_challenge(entry, *claim_root, bond)
             }
             Some(Tag::LeaseRenewal(renewal)) => self.renew_lease(renewal),
-            Some(Tag::Operations(operations)) => {
-                for bytes in operations.iter().take(MAX_TAG_ITEMS) {
-                    // Anyone can post an operation that fails.
-                    self.execute_operation(bytes, false).ok();
-                }
-            }
+            Some(Tag::Operations(operations)) => self.execute_posted(operations),
             _ => {}
         }
     }
 
-    fn execute_operation(&mut self, bytes: &[u8], is_verified: bool) -> RuleResult {
-        match Operation::decode(bytes) {
-            Ok(Operation::Signed(signed)) => {
+    fn execute_posted(&mut self, operations: &[Vec<u8>]) {
+        self.proofs.posted_cost = 0;
+        for bytes in operations.iter().take(MAX_TAG_ITEMS) {
+            self.proofs.posted_cost += ITEM_COST + bytes.len() as u64;
+            if self.era > Era::One && self.proofs.posted_cost > MAX_POSTED_COST {
+                return;
+            }
+            // Anyone can post an operation that fails.
+            self.execute_operation(bytes, Route::Posted, false).ok();
+        }
+    }
+
+    fn execute_operation(&mut self, bytes: &[u8], route: Route, is_verified: bool) -> RuleResult {
+        self.route = route;
+        let operation = Operation::decode(bytes).ok().filter(|it| it.get_first_era() <= self.era);
+        match operation.ok_or("malformed_operation")? {
+            Operation::Signed(signed) => {
                 require(
                     is_verified || signed.verify_signature(&self.network_id),
                     "invalid_signature",
                 )?;
                 self.execute_action(signed)
             }
-            Ok(Operation::RegisterVault(certificate)) => self.register_vault(&certificate),
-            Ok(Operation::ProveConnector { sender, nonce, position }) => {
+            Operation::RegisterVault(certificate) => self.register_vault(&certificate),
+            Operation::ProveConnector { sender, nonce, position } => {
                 self.prove_connector((sender, nonce), position)
             }
-            Ok(Operation::Heartbeat(heartbeat)) => self.record_heartbeat(&heartbeat),
-            _ => Err("malformed_operation"),
+            Operation::Heartbeat(heartbeat) => self.record_heartbeat(&heartbeat),
+            Operation::ReportEquivocation(evidence) => self.slash_equivocator(&evidence),
+            Operation::CancelRegistration(conflict) => self.cancel_registration(&conflict),
+            Operation::ReleaseBond { channel_root, claim_root, position } => {
+                self.release_bond((channel_root, claim_root), position)
+            }
         }
     }
 
     fn execute_action(&mut self, signed: SignedAction) -> RuleResult {
         let SignedAction { sender, nonce, action, .. } = signed;
         let next_nonce = self.get_account(&sender).nonce;
-        require(nonce >= next_nonce, "nonce_used")?;
-        require(nonce == next_nonce, "nonce_gap")?;
+        let is_exit = self.route == Route::Posted && action.get_withdrawal().is_some();
+        if self.era == Era::One || !is_exit {
+            require(nonce >= next_nonce, "nonce_used")?;
+            require(nonce == next_nonce, "nonce_gap")?;
+        }
         require(self.is_open || matches!(action, Action::Announce { .. }), "not_open")?;
         match action {
             Action::Transfer { recipient, amount } => {
-                require(amount.0 > 0, "zero_amount")?;
-                self.debit_account(sender, amount.0)?;
-                self.credit_account(recipient, amount.0);
+                self.transfer_funds(sender, recipient, amount, 0)?
             }
             Action::Withdraw(withdrawal) => self.create_withdrawal((sender, nonce), *withdrawal)?,
             Action::Redeem { vault_indexes } => self.redeem_vaults(sender, &vault_indexes)?,
-            Action::Join(application) => self.queue_member(sender, *application)?,
+            Action::Join(application) => self.queue_member(sender, *application, None)?,
+            Action::JoinWithProof { application, key_proof } => {
+                self.queue_member(sender, *application, Some(key_proof))?
+            }
             Action::Leave => self.give_notice(sender)?,
             Action::ReleaseStake => self.release_stake(sender)?,
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, &endpoint)?,
             Action::Announce { endpoint } => self.check_announcement(&sender, &endpoint)?,
-            _ => return Err("malformed_operation"),
+            Action::LockBond { channel_root, claim_root } => {
+                self.lock_bond(sender, (channel_root, claim_root))?
+            }
+            Action::Pay(payment) => self.execute_payment(sender, nonce, *payment)?,
         }
-        self.get_account_mut(sender).nonce += 1;
+        self.get_account_mut(sender).nonce += u64::from(nonce == next_nonce);
         Ok(())
     }
 
@@ -243,13 +336,16 @@ impl<'a> Model<'a> {
     }
 
     fn debit_account(&mut self, address: Address, amount: u64) -> RuleResult {
-        let balance = &mut self.get_account_mut(address).balance;
-        *balance = balance.checked_sub(amount).ok_or("insufficient_balance")?;
+        require(self.get_account(&address).balance >= amount, "insufficient_balance")?;
+        self.get_account_mut(address).balance -= amount;
         Ok(())
     }
 
+    /// An `amount` of zero creates no account.
     fn credit_account(&mut self, address: Address, amount: u64) {
-        self.get_account_mut(address).balance += amount;
+        if amount > 0 {
+            self.get_account_mut(address).balance += amount;
+        }
     }
 
     fn open_if_funded(&mut self) {

@@ -1,6 +1,8 @@
 //! Who holds a seat, orders blocks and must sign vaults.
 
-use tovana_protocol::{Address, Committee, Genesis, Role, Signature};
+use tovana_protocol::{
+    Address, BaseHeight, Committee, Era, Genesis, MAX_COSIGNING_WATCHERS, Role, Signature,
+};
 
 use super::members::{Claimant, Status};
 use super::{Model, RuleResult, require};
@@ -11,7 +13,7 @@ pub(super) struct Seats {
     pub seat_count: usize,
     /// By base height.
     pub rosters: Vec<Roster>,
-    committee: Committee,
+    pub committee: Committee,
 }
 
 pub(super) struct Roster {
@@ -19,6 +21,15 @@ pub(super) struct Roster {
     operators: Vec<Address>,
     watchers: Vec<Address>,
     live_watchers: Vec<Address>,
+}
+
+/// Which operators have a recent heartbeat.
+#[derive(PartialEq, Eq)]
+enum Liveness {
+    Quorum,
+    /// On the base ledger.
+    Majority,
+    Minority,
 }
 
 impl Seats {
@@ -50,6 +61,10 @@ impl Model<'_> {
 
     pub(super) fn list_seated(&self, role: Role) -> Vec<Address> {
         self.list_members(role, Claimant::has_seat)
+    }
+
+    pub(super) fn list_seated_members(&self) -> Vec<Address> {
+        [Role::Operator, Role::CosigningWatcher].map(|role| self.list_seated(role)).concat()
     }
 
     pub(super) fn list_queued(&self, role: Role) -> Vec<Address> {
@@ -86,24 +101,72 @@ impl Model<'_> {
     pub(super) fn update_seats(&mut self) {
         self.seat_members(&self.list_queued(Role::CosigningWatcher), usize::MAX);
         if self.height.0.is_multiple_of(self.parameters.epoch_length) {
+            self.distribute_fees();
             let leavers =
                 self.list_members(Role::CosigningWatcher, |it| it.status == Status::Leaving);
             let spare_count = self.list_seated(Role::CosigningWatcher).len().saturating_sub(1);
             self.unseat_members(&leavers, spare_count);
+            if self.era > Era::One {
+                self.free_watcher_slots();
+            }
             self.rotate_operators();
         }
         self.record_roster();
+    }
+
+    fn free_watcher_slots(&mut self) {
+        for watcher in Vec::from_iter(self.members.standing_watchers.keys().copied()) {
+            // It fails unless the watcher's notice has run out.
+            self.release_stake(watcher).ok();
+        }
+        let watchers = self.list_seated(Role::CosigningWatcher);
+        let timeout = self.parameters.certificate_lifetime.max(self.parameters.cosigner_lease);
+        let get_last_seen = |address: &Address| self.members.claimants[address].last_seen;
+        if watchers.len() >= MAX_COSIGNING_WATCHERS
+            && let Some(silent) = watchers.into_iter().min_by_key(get_last_seen)
+            && self.height > get_last_seen(&silent).add_blocks(timeout)
+        {
+            self.unseat_members(&[silent], 1);
+        }
+    }
+
+    fn assess_liveness(&self) -> Liveness {
+        let count_recent = |get_height: fn(&Claimant) -> Option<BaseHeight>| {
+            let is_recent = |height: BaseHeight| {
+                self.height <= height.add_blocks(self.parameters.silence_timeout / 2)
+            };
+            self.list_members(Role::Operator, |it| {
+                it.has_seat() && get_height(it).is_some_and(is_recent)
+            })
+            .len()
+        };
+        let seated_count = self.list_seated(Role::Operator).len();
+        let quorum = seated_count - seated_count.saturating_sub(1) / 3;
+        if self.era == Era::One || count_recent(|it| Some(it.last_seen)) >= quorum {
+            Liveness::Quorum
+        } else if count_recent(|it| it.last_posted) > seated_count / 2 {
+            Liveness::Majority
+        } else {
+            Liveness::Minority
+        }
     }
 
     fn rotate_operators(&mut self) {
         let seat_count = self.seats.seat_count;
         let min_size = MIN_COMMITTEE_SIZE.min(seat_count);
         let queue = self.list_queued(Role::Operator);
-        let newcomer_count = queue.len().min(((seat_count - 1) / 3).max(1));
-        let candidate_count = self.list_seated(Role::Operator).len() + newcomer_count;
+        let (seated_count, liveness) =
+            (self.list_seated(Role::Operator).len(), self.assess_liveness());
+        let incumbent_count = if self.era == Era::One { seat_count } else { seated_count };
+        let newcomer_count = queue.len().min((incumbent_count.saturating_sub(1) / 3).max(1));
+        let candidate_count = seated_count + newcomer_count;
 
         // A leaver goes without a successor only if nobody stays in the queue.
-        let kept_count = if newcomer_count == queue.len() { min_size } else { seat_count };
+        let kept_count = match self.era {
+            _ if newcomer_count < queue.len() => seat_count,
+            Era::One => min_size,
+            Era::Two => (3 * newcomer_count + 1).clamp(min_size, seat_count),
+        };
         let leavers = self.list_members(Role::Operator, |it| it.status == Status::Leaving);
         self.unseat_members(&leavers, candidate_count.saturating_sub(kept_count));
 
@@ -112,9 +175,16 @@ impl Model<'_> {
                 && self.height > claimant.last_seen.add_blocks(self.parameters.silence_timeout)
         });
         let candidate_count = self.list_seated(Role::Operator).len() + newcomer_count;
-        self.unseat_members(&silent, candidate_count.saturating_sub(seat_count));
-        let vacancy_count = seat_count - self.list_seated(Role::Operator).len();
-        self.seat_members(&queue, newcomer_count.min(vacancy_count));
+        let max_eviction_count = match liveness {
+            Liveness::Quorum => candidate_count.saturating_sub(seat_count),
+            Liveness::Majority => usize::MAX,
+            Liveness::Minority => 0,
+        };
+        self.unseat_members(&silent, max_eviction_count);
+        if liveness != Liveness::Majority {
+            let vacancy_count = seat_count - self.list_seated(Role::Operator).len();
+            self.seat_members(&queue, newcomer_count.min(vacancy_count));
+        }
 
         let operators = self.list_seated(Role::Operator);
         let former =

@@ -9,13 +9,14 @@ use rayon::prelude::*;
 use tovana_chain::ToBitcoin;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries as _, schedule};
-use tovana_protocol::base::{Tag, Transaction, TransactionPosition, WatcherDemand};
+use tovana_protocol::base::{OutPoint, Tag, Transaction, TransactionPosition, WatcherDemand};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, DepositPurpose, Operation, Parameters, Segment, Vault, Withdrawal,
-    encode,
+    Action, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Era, Operation,
+    Parameters, Payment, PaymentIdentity, PaymentKind, Proposal, Salt, Segment, SignedAction,
+    Vault, Vote, Withdrawal, encode,
 };
 
-use super::{Chain, Model, Schedule};
+use super::{Chain, Model};
 use crate::scenarios::build_short_parameters;
 
 const STEP_COUNT: usize = 400;
@@ -32,10 +33,10 @@ struct Generator {
 }
 
 impl Generator {
-    fn new(seed: u64) -> Self {
+    fn new(era: Era, seed: u64) -> Self {
         let parameters =
             Parameters { epoch_length: 50, silence_timeout: 1_000, ..build_short_parameters() };
-        let mut network = TestNetwork::from_parameters(parameters, 7, 2);
+        let mut network = TestNetwork::from_era(era, parameters, 7, 2);
         network.fund_genesis();
         let members = (0..10).map(Actor::Operator).chain((0..3).map(Actor::Watcher));
         let actors: Vec<_> = members.chain((0..2).map(Actor::User)).collect();
@@ -73,7 +74,7 @@ impl Generator {
         let (actor, other) =
             (*self.actors.choose(&mut self.rng)?, *self.actors.choose(&mut self.rng)?);
         let amount = Amount(self.rng.random_range(0..10) * 1_000_000);
-        match self.rng.random_range(0..32) {
+        match self.rng.random_range(0..42) {
             0 => self
                 .submit_action(actor, Action::Transfer { recipient: other.get_address(), amount }),
             1..6 => self.generate_deposit(actor, other, amount),
@@ -91,7 +92,11 @@ impl Generator {
             }
             11..14 => {
                 let vault = self.vaults.choose(&mut self.rng)?.clone();
-                self.submit_action(actor, Action::Redeem { vault_indexes: vec![vault.index] });
+                let mut vault_indexes = vec![vault.index];
+                if self.rng.random_bool(0.2) {
+                    vault_indexes.push(self.vaults.choose(&mut self.rng)?.index);
+                }
+                self.submit_action(actor, Action::Redeem { vault_indexes });
                 let assignee = self.network.state.get_vault(vault.index)?.status.get_assignee();
                 if assignee == Some(actor.get_address()) || self.rng.random_bool(0.05) {
                     self.redemptions.push((actor, vault));
@@ -110,7 +115,16 @@ impl Generator {
                 let (claimant, vault) = self.claims.pop()?;
                 let challenges =
                     [actor, other].map(|it| self.network.build_challenge(it, claimant));
-                self.network.mine_block(challenges.into());
+                if self.rng.random() {
+                    self.lock_bond(actor, claimant, &challenges[0]);
+                }
+                self.network.mine_block(challenges.to_vec());
+                if self.rng.random() {
+                    let timeout = self.network.genesis.parameters.game_timeout;
+                    self.network.mine_blocks(timeout - 1 - u32::from(self.rng.random_ratio(1, 8)));
+                    self.network
+                        .mine_block(challenges.map(|it| self.network.build_forfeit(&it)).into());
+                }
                 let spender = match self.rng.random_range(0..40) {
                     0 => self.network.build_spend(&[vault.outpoint], Vec::new()),
                     1..14 => self.network.build_reject(claimant, vault.index),
@@ -122,7 +136,11 @@ impl Generator {
             19..22 => self.submit_action(actor, Action::ReleaseStake),
             22..25 => {
                 let mut approvers = self.network.list_seated_actors();
-                approvers.retain(|it| matches!(actor, Actor::Watcher(_)) && *it != other);
+                approvers.retain(|it| *it != other);
+                if !matches!(actor, Actor::Watcher(_)) {
+                    let max_count = if self.network.genesis.era_2.is_some() { 8 } else { 0 };
+                    approvers.truncate(self.rng.random_range(0..=max_count));
+                }
                 self.submit_action(actor, self.network.build_join(actor, &approvers));
             }
             25 => {
@@ -133,6 +151,35 @@ impl Generator {
                 self.network.mine_tag(&Tag::LeaseRenewal(self.network.sign_renewal(actor)));
             }
             28 => self.generate_demand()?,
+            29..31 => self.generate_payment(actor, amount),
+            31 => self.generate_exits(actor, other, amount),
+            32 => {
+                let spender = self.network.build_spend(&[], Vec::new());
+                let (channel_root, claim_root) = self.lock_bond(actor, other, &spender);
+                let position = self.mine_transaction(spender);
+                self.network.mine_blocks(self.rng.random_range(0..2));
+                self.submit_operation(Operation::ReleaseBond {
+                    channel_root,
+                    claim_root,
+                    position,
+                });
+            }
+            33 => self.generate_unfunded_vault(actor, amount),
+            34 if self.rng.random_bool(0.3) => {
+                let proposal = Proposal { parent_view: 0, header_digest: Digest::ZERO };
+                let vote =
+                    *[Vote::Finalize(proposal), Vote::Notarize(proposal)].choose(&mut self.rng)?;
+                let evidence = self.network.build_equivocation(actor, [vote, Vote::Nullify]);
+                self.submit_operation(Operation::ReportEquivocation(evidence.into()));
+            }
+            35 => {
+                for index in 0..self.rng.random_range(3..8) {
+                    self.network.mine_tag(&Tag::LeaseRenewal(
+                        self.network.sign_renewal(Actor::Operator(index)),
+                    ));
+                }
+            }
+            36..38 => self.generate_checkpoints(),
             _ => self.network.mine_blocks(self.rng.random_range(1..60)),
         }
         Some(())
@@ -171,6 +218,93 @@ impl Generator {
         }
     }
 
+    fn generate_payment(&mut self, sender: Actor, amount: Amount) {
+        let kind = if self.rng.random_bool(0.8) {
+            PaymentKind::Transfer {
+                recipient: Actor::User(self.rng.random_range(0..16)).get_address(),
+                amount,
+            }
+        } else {
+            PaymentKind::Withdraw(self.network.build_withdrawal(sender, amount).0.into())
+        };
+        let identity = match self.rng.random_range(0..4) {
+            0 => PaymentIdentity::Salt(Salt([0; 16])),
+            byte => PaymentIdentity::from_key(Digest([byte; 32])),
+        };
+        let reference = "x".repeat(self.rng.random_range(250..258));
+        let payment = Payment { identity, reference, kind };
+        self.submit_action(sender, Action::Pay(payment.clone().into()));
+        if let PaymentIdentity::Key { key, .. } = identity {
+            let identity = PaymentIdentity::Key { key, previous: payment.compute_chain_digest() };
+            self.submit_action(sender, Action::Pay(Payment { identity, ..payment }.into()));
+        }
+    }
+
+    /// Posts up to more exits than one transaction may hold, with any nonces. Two senders share
+    /// each connector.
+    fn generate_exits(&mut self, owner: Actor, other: Actor, amount: Amount) {
+        let mut exits = Vec::new();
+        for _ in 0..if self.rng.random_bool(0.1) { 50 } else { 1 } {
+            let (withdrawal, _) = self.network.build_withdrawal(owner, amount);
+            for sender in [owner, other] {
+                let (network_id, nonce) =
+                    (&self.network.config.network_id, self.rng.random_range(0..200));
+                let action = Action::Withdraw(withdrawal.clone().into());
+                exits.push(SignedAction::sign(network_id, &sender.derive_key(), nonce, action));
+            }
+            if exits.len() == 2 {
+                self.withdrawals.push(withdrawal);
+            }
+        }
+        let copy = exits[0].action.clone();
+        let posted =
+            self.network.build_posted(&Vec::from_iter(exits.into_iter().map(Operation::from)));
+        self.mine_transaction(posted);
+        self.submit_action(owner, copy);
+    }
+
+    /// Bonds the channel whose root `spender` spends. Returns that root and the claim root.
+    fn lock_bond(
+        &mut self,
+        owner: Actor,
+        claimant: Actor,
+        spender: &Transaction,
+    ) -> (OutPoint, OutPoint) {
+        let (channel_root, claim_root) =
+            (spender.inputs[0].previous_output, claimant.build_member().claim_root);
+        self.submit_action(owner, Action::LockBond { channel_root, claim_root });
+        (channel_root, claim_root)
+    }
+
+    fn generate_unfunded_vault(&mut self, recipient: Actor, amount: Amount) {
+        let (vault, deposit) =
+            self.network.build_deposit(recipient.get_address(), amount, DepositPurpose::Balance);
+        let signers = self.network.list_seated_actors();
+        self.submit_operation(self.network.certify_vault(
+            &vault,
+            &signers,
+            self.network.get_height(),
+        ));
+        let input = deposit.inputs[0].previous_output;
+        let conflict = self.rng.random_bool(0.9).then_some(input);
+        let spender = self.network.build_spend(conflict.as_slice(), Vec::new());
+        let (position, deposit) = (self.mine_transaction(spender), deposit.encode());
+        let conflict = DepositConflict { vault_index: vault.index, deposit, input, position };
+        self.submit_operation(Operation::CancelRegistration(conflict.into()));
+    }
+
+    /// Mines two checkpoints in one block, which may declare the work of several heights.
+    fn generate_checkpoints(&mut self) {
+        let start = schedule::get_admitted_position(&self.network.state).log.get_leaf_count();
+        let checkpoints = [(); 2].map(|()| {
+            self.network.mine_blocks(1);
+            self.network.quorum.header.byte_count += self.rng.random_range(0..50_000_000);
+            let checkpoint = self.network.quorum.sign_checkpoint(start);
+            self.network.build_tagged(Vec::new(), &Tag::Checkpoint(checkpoint.into()))
+        });
+        self.network.mine_block(checkpoints.into());
+    }
+
     /// Demands the oldest pending checkpoint, and posts its data half of the time.
     fn generate_demand(&mut self) -> Option<()> {
         self.network.post_checkpoint();
@@ -200,17 +334,16 @@ impl Generator {
 }
 
 /// Returns the names of the ledger's events.
-fn compare_history(seed: u64) -> BTreeSet<String> {
-    let mut generator = Generator::new(seed);
+fn compare_history(era: Era, seed: u64) -> BTreeSet<String> {
+    let mut generator = Generator::new(era, seed);
     let generate_state = |_| {
         generator.generate_step();
         (generator.network.quorum.segments.len(), generator.network.state.clone())
     };
     let states: Vec<_> = (0..STEP_COUNT).map(generate_state).collect();
     let (chain, network) = (generator.build_chain(), &generator.network);
-    let (schedule, balances) =
-        (Schedule::compute(&network.genesis, &chain), HashMap::from_iter(network.balances.clone()));
-    let mut model = Model::new(&network.genesis, &balances, &chain, &schedule);
+    let balances = HashMap::from_iter(network.balances.clone());
+    let mut model = Model::new(&network.genesis, &balances, &chain);
     let addresses: Vec<_> = generator.actors.iter().map(|actor| actor.get_address()).collect();
     for (segment_count, state) in states {
         for segment in &network.quorum.segments[model.segment_count as usize..segment_count] {
@@ -253,7 +386,7 @@ fn compare_history(seed: u64) -> BTreeSet<String> {
         );
         assert_eq!(*model.get_committee(), state.get_committee(), "{context}");
         let (step, expected) =
-            (schedule.steps[model.height.0 as usize], schedule::get_progress(&state));
+            (model.schedule.steps[model.height.0 as usize], schedule::get_progress(&state));
         assert_eq!(
             (step.segment_count, step.forced_height, step.is_resumption),
             (
@@ -271,8 +404,18 @@ fn compare_history(seed: u64) -> BTreeSet<String> {
 }
 
 #[test]
-fn model_agrees_with_the_ledger_on_random_histories() {
-    let events: BTreeSet<_> = (0..24).into_par_iter().flat_map(compare_history).collect();
+fn model_agrees_with_the_ledger_of_era_1() {
+    compare_histories(Era::One);
+}
+
+#[test]
+fn model_agrees_with_the_ledger_of_era_2() {
+    compare_histories(Era::Two);
+}
+
+fn compare_histories(era: Era) {
+    let events: BTreeSet<_> =
+        (0..24).into_par_iter().flat_map(|seed| compare_history(era, seed)).collect();
     for name in [
         "AssignmentRestored",
         "ChallengerRewarded",

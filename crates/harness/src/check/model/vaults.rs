@@ -1,17 +1,18 @@
 //! A vault's life: registration, credit, assignment and spend.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use tovana_chain::ToProtocol;
-use tovana_protocol::base::{OutPoint, TxOut};
+use tovana_protocol::base::{OutPoint, Transaction, TxOut};
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, Member, Role, Vault,
-    VaultCertificate, VaultIndex,
+    Address, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Era, MAX_REDEEM_VAULTS,
+    Member, Role, Vault, VaultCertificate, VaultIndex,
 };
 
-use super::members::Status;
+use super::members::{StakeLevel, Status};
+use super::proofs::find_input;
 use super::{ChainTransaction, Model, RuleResult, require, verify_signatures};
 
 #[derive(Default)]
@@ -25,6 +26,8 @@ pub(super) struct Vaults {
     used_indexes: HashSet<VaultIndex>,
     /// By the signed digest of each verified batch.
     batch_signers: HashMap<Digest, Arc<[Address]>>,
+    /// By `lock_end`, in the order of assignment.
+    assignment_locks: HashMap<BaseHeight, VecDeque<VaultIndex>>,
 }
 
 pub(super) struct VaultRecord {
@@ -37,11 +40,22 @@ pub(super) struct VaultRecord {
 pub(super) struct Assignment {
     claimant: Address,
     is_rollover: bool,
+    /// When the vault stops locking its signers' stakes. Era 1 has no such timeout.
+    lock_end: Option<BaseHeight>,
+    is_lock_expired: bool,
 }
 
 impl Vaults {
     pub fn sum_live(&self, condition: fn(&VaultRecord) -> bool) -> u64 {
         self.live.values().filter(|it| condition(it)).map(|record| record.vault.amount.0).sum()
+    }
+
+    fn take_assignment(&mut self, index: VaultIndex) -> Option<Assignment> {
+        let assignment = self.live.get_mut(&index)?.assignment.take()?;
+        if let Some(locks) = assignment.lock_end.and_then(|it| self.assignment_locks.get_mut(&it)) {
+            locks.retain(|locked| *locked != index);
+        }
+        Some(assignment)
     }
 }
 
@@ -54,7 +68,8 @@ impl VaultRecord {
 impl Model<'_> {
     pub(super) fn register_vault(&mut self, certificate: &VaultCertificate) -> RuleResult {
         let vault = certificate.vault.clone();
-        let amounts = Amount(1)..=self.parameters.max_vault_amount;
+        let min_amount = if self.is_open { self.fees.min_vault_amount } else { Amount::ZERO };
+        let amounts = min_amount.max(Amount(1))..=self.parameters.max_vault_amount;
         require(amounts.contains(&vault.amount), "vault_amount_out_of_range")?;
         require(vault.index.0 < VAULT_INDEX_COUNT, "vault_index_out_of_range")?;
         require(!self.vaults.used_indexes.contains(&vault.index), "vault_registered")?;
@@ -71,6 +86,22 @@ impl Model<'_> {
         if self.vaults.unregistered.remove(&outpoint).is_some() {
             self.credit_vault(outpoint);
         }
+        Ok(())
+    }
+
+    pub(super) fn cancel_registration(&mut self, conflict: &DepositConflict) -> RuleResult {
+        let mut vaults = self.vaults.unfunded.values().map(|record| &record.vault);
+        let vault = vaults.find(|vault| vault.index == conflict.vault_index);
+        let outpoint = vault.ok_or("vault_not_registered")?.outpoint;
+        let deposit = Transaction::decode(&conflict.deposit).or(Err("no_deposit_conflict"))?;
+        let is_input =
+            deposit.compute_txid() == outpoint.txid && deposit.spends_output(conflict.input);
+        require(is_input, "no_deposit_conflict")?;
+        let spender = self.read_proved_transaction(conflict.position)?;
+        find_input(spender, conflict.input).ok_or("no_deposit_conflict")?;
+        require(spender.txid.to_protocol() != outpoint.txid, "no_deposit_conflict")?;
+        self.vaults.unfunded.remove(&outpoint);
+        self.vaults.used_indexes.remove(&conflict.vault_index);
         Ok(())
     }
 
@@ -137,20 +168,33 @@ impl Model<'_> {
         let record = self.members.claimants.get(&claimant).ok_or("not_a_member")?;
         require(record.status != Status::Slashed, "wrong_status")?;
         require((1..=MAX_REDEEM_VAULTS).contains(&indexes.len()), "redeem_count_out_of_range")?;
-        require(indexes.iter().collect::<HashSet<_>>().len() == indexes.len(), "vault_not_free")?;
         let Member { claim_root, claim_key, .. } = record.member;
+        let mut free_indexes = Vec::new();
+        for index in indexes {
+            let is_free = self.vaults.live.get(index).is_some_and(|it| it.assignment.is_none());
+            if is_free && !free_indexes.contains(index) {
+                free_indexes.push(*index);
+            }
+        }
+        let min_count = if self.era == Era::One { indexes.len() } else { 1 };
+        require(free_indexes.len() >= min_count, "vault_not_free")?;
         let mut total = 0;
-        for &index in indexes {
-            let record = self.vaults.live.get(&index).filter(|record| record.assignment.is_none());
-            let record = record.ok_or("vault_not_free")?;
+        for &index in &free_indexes {
+            let record = &self.vaults.live[&index];
             require(record.signers.contains(&claimant), "not_a_signer")?;
             require(!self.claims.used_leaves.contains(&(claim_root, index)), "already_claimed")?;
             total += record.vault.amount.0;
         }
         self.debit_account(claimant, total)?;
-        for &index in indexes {
+        let lock_blocks = self.parameters.inclusion_timeout + 2 * self.parameters.claim_timeout;
+        let lock_end = (self.era > Era::One).then(|| self.height.add_blocks(lock_blocks));
+        if let Some(height) = lock_end {
+            self.vaults.assignment_locks.entry(height).or_default().extend(&free_indexes);
+        }
+        for index in free_indexes {
             let is_rollover = self.needs_rollover(&self.vaults.live[&index].signers);
-            let assignment = Some(Assignment { claimant, is_rollover });
+            let assignment =
+                Some(Assignment { claimant, is_rollover, lock_end, is_lock_expired: false });
             self.vaults.live.entry(index).and_modify(|record| record.assignment = assignment);
             self.claims.entitlements.insert((claim_root, index), (claim_key, self.origin));
         }
@@ -160,15 +204,32 @@ impl Model<'_> {
     fn needs_rollover(&self, signers: &[Address]) -> bool {
         let fault_count = self.get_committee().get_operators().len().saturating_sub(1) / 3;
         let operators = self.list_seated(Role::Operator);
+        let watchers = self.list_seated(Role::CosigningWatcher);
         signers.iter().filter(|signer| operators.contains(signer)).count() <= 2 * fault_count
+            || self.era > Era::One && !watchers.iter().any(|watcher| signers.contains(watcher))
+    }
+
+    /// Ends one lock that times out at `height`. Returns `false` if there is none.
+    pub(super) fn expire_assignment_lock(&mut self, height: BaseHeight) -> bool {
+        let index = self.vaults.assignment_locks.get_mut(&height).and_then(VecDeque::pop_front);
+        let assignment = index.and_then(|it| self.vaults.live.get_mut(&it)?.assignment.as_mut());
+        assignment.map(|assignment| assignment.is_lock_expired = true).is_some()
+    }
+
+    pub(super) fn is_stake_locked(&self, signer: &Address) -> bool {
+        let unfunded = self.vaults.unfunded.values().filter(|_| self.era > Era::One);
+        (self.vaults.live.values().chain(unfunded))
+            .filter(|record| record.assignment.is_none_or(|it| !it.is_lock_expired))
+            .any(|record| record.signers.contains(signer))
     }
 
     /// Frees the vault and refunds `claimant`, if that is its assignee.
     pub(super) fn cancel_assignment(&mut self, index: VaultIndex, claimant: Address) {
-        if let Some(record) = self.vaults.live.get_mut(&index)
-            && record.assignment.take_if(|it| it.claimant == claimant).is_some()
+        if let Some(record) = self.vaults.live.get(&index)
+            && record.get_assignee() == Some(claimant)
         {
             let amount = record.vault.amount.0;
+            self.vaults.take_assignment(index);
             self.credit_account(claimant, amount);
         }
     }
@@ -176,19 +237,21 @@ impl Model<'_> {
     pub(super) fn spend_vault(&mut self, outpoint: OutPoint, spender: &ChainTransaction) {
         self.vaults.unregistered.remove(&outpoint);
         let index = self.vaults.live_indexes.remove(&outpoint);
+        let assignment = index.and_then(|index| self.vaults.take_assignment(index));
         let Some(record) = index.and_then(|index| self.vaults.live.remove(&index)) else { return };
         let recipient = self.close_repaid_claim(&record.vault, spender);
         if recipient.is_none() {
             record.signers.iter().for_each(|signer| self.slash_member(*signer));
         }
-        let Some(Assignment { claimant, is_rollover }) = record.assignment else { return };
+        let Some(Assignment { claimant, is_rollover, .. }) = assignment else { return };
         if recipient != Some(claimant) {
             return self.credit_account(claimant, record.vault.amount.0);
         }
         let mut leavers = record.signers.to_vec();
         leavers.retain(|signer| matches!(self.members.claimants[signer].status, Status::Left(_)));
         if is_rollover && !leavers.contains(&claimant) {
-            self.charge_stakes(&leavers, claimant, self.parameters.rollover_fee.0, |_, _| 0);
+            let fee = self.limit_reward(self.parameters.rollover_fee.0, record.vault.amount);
+            self.charge_stakes(&leavers, claimant, fee, StakeLevel::RolloverFloor);
         }
     }
 }

@@ -1,35 +1,47 @@
 //! Withdrawals, which the spend of their connector decides.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use tovana_chain::ToProtocol;
 use tovana_client::api::WithdrawalState;
 use tovana_protocol::base::{OutPoint, Tag, TransactionPosition, TxOut};
-use tovana_protocol::{Address, BaseHeight, Role, Withdrawal, encode};
+use tovana_protocol::{Address, BaseHeight, Era, Role, Withdrawal, encode};
 
-use super::{ChainTransaction, Model, RuleResult, require};
-
-const MAX_PROOFS_PER_HEIGHT: usize = 1_024;
+use super::members::StakeLevel;
+use super::proofs::find_input;
+use super::{ChainTransaction, Model, Route, RuleResult, require};
 
 /// A sender and a nonce.
 type WithdrawalId = (Address, u64);
+/// By the order of creation.
+type Queue = BTreeMap<usize, WithdrawalId>;
 
 #[derive(Default)]
 pub(super) struct Withdrawals {
-    /// `ProveConnector` operations since the last import began, failed ones included.
-    pub proof_count: usize,
+    created_count: usize,
     states: HashMap<WithdrawalId, WithdrawalState>,
     pending: HashMap<WithdrawalId, Pending>,
-    /// These two indexes may list withdrawals that are no longer pending.
-    by_connector: HashMap<OutPoint, Vec<WithdrawalId>>,
-    by_deadline: HashMap<BaseHeight, Vec<WithdrawalId>>,
-    /// Of the withdrawals that were not refunded.
+    by_connector: HashMap<OutPoint, Queue>,
+    /// Only those with an unverified connector.
+    by_deadline: HashMap<BaseHeight, Queue>,
+    /// Era 1: of the withdrawals that were not refunded.
     used_terms: HashSet<Vec<u8>>,
+    /// Era 2: the route by which each sender used each connector.
+    used_connectors: HashMap<(Address, OutPoint), Route>,
+    /// Era 2: spent connectors that more than one withdrawal names.
+    deferred_spends: VecDeque<(OutPoint, Spend)>,
     /// The payer and payment of each connector that a Payout spent.
     payouts: HashMap<OutPoint, (Address, TxOut)>,
 }
 
+/// What the transaction that spends a connector does for it.
+struct Spend {
+    payment: Option<TxOut>,
+    payer: Option<Address>,
+}
+
 struct Pending {
+    creation_index: usize,
     withdrawal: Withdrawal,
     /// The amount and the fee.
     total: u64,
@@ -40,11 +52,41 @@ impl Withdrawals {
     pub fn sum_pending(&self) -> u64 {
         self.pending.values().map(|pending| pending.total).sum()
     }
+
+    fn find_oldest(&self, connector: OutPoint) -> Option<WithdrawalId> {
+        self.by_connector.get(&connector)?.values().next().copied()
+    }
+
+    /// `id` must be pending.
+    fn close_withdrawal(&mut self, id: WithdrawalId, state: WithdrawalState) -> Pending {
+        let pending = self.pending.remove(&id).expect("id is pending");
+        let (withdrawal, index) = (&pending.withdrawal, &pending.creation_index);
+        self.by_connector.entry(withdrawal.connector.outpoint).or_default().remove(index);
+        self.by_deadline.entry(withdrawal.connector_deadline).or_default().remove(index);
+        self.states.insert(id, state);
+        pending
+    }
+}
+
+impl Spend {
+    fn new(spender: &ChainTransaction, input_index: usize) -> Self {
+        let payer = match spender.tag {
+            Some(Tag::Payout { payer, payment_count }) if input_index < payment_count.into() => {
+                Some(payer)
+            }
+            _ => None,
+        };
+        Self { payment: get_output(spender, input_index), payer }
+    }
 }
 
 impl Model<'_> {
     pub fn get_withdrawal_state(&self, id: WithdrawalId) -> Option<WithdrawalState> {
         self.withdrawals.states.get(&id).copied()
+    }
+
+    pub(super) fn has_used_connector(&self, sender: Address, withdrawal: &Withdrawal) -> bool {
+        self.withdrawals.used_connectors.contains_key(&(sender, withdrawal.connector.outpoint))
     }
 
     pub(super) fn create_withdrawal(
@@ -53,7 +95,16 @@ impl Model<'_> {
         withdrawal: Withdrawal,
     ) -> RuleResult {
         let Withdrawal { amount, fee, connector, connector_deadline, .. } = withdrawal;
+        match self.withdrawals.used_connectors.get(&(id.0, connector.outpoint)) {
+            // The logged copy of an exit only uses its nonce.
+            Some(Route::Posted) if self.route == Route::Logged => return Ok(()),
+            Some(_) => return Err("duplicate_withdrawal"),
+            None => {}
+        }
         require(amount.0 > 0, "zero_amount")?;
+        let is_payable = self.era == Era::One || amount <= self.parameters.max_vault_amount;
+        require(is_payable, "withdrawal_too_large")?;
+        require(!self.withdrawals.pending.contains_key(&id), "withdrawal_pending")?;
         require(fee >= self.parameters.min_withdrawal_fee, "fee_too_low")?;
         let payment = withdrawal.build_payment().ok_or("amount_overflow")?;
         let total = amount.0.checked_add(fee.0).ok_or("amount_overflow")?;
@@ -67,15 +118,31 @@ impl Model<'_> {
         self.debit_account(id.0, total)?;
 
         let withdrawals = &mut self.withdrawals;
-        withdrawals.used_terms.insert(terms);
+        if self.era == Era::One {
+            withdrawals.used_terms.insert(terms);
+        } else {
+            withdrawals.used_connectors.insert((id.0, connector.outpoint), self.route);
+        }
         if let Some((payer, _)) = payout {
             withdrawals.states.insert(id, WithdrawalState::Paid);
             self.credit_account(payer, total);
         } else {
             withdrawals.states.insert(id, WithdrawalState::Pending);
-            withdrawals.pending.insert(id, Pending { withdrawal, total, verified_height: None });
-            withdrawals.by_connector.entry(connector.outpoint).or_default().push(id);
-            withdrawals.by_deadline.entry(connector_deadline).or_default().push(id);
+            let creation_index = withdrawals.created_count;
+            withdrawals.created_count += 1;
+            withdrawals
+                .pending
+                .insert(id, Pending { creation_index, withdrawal, total, verified_height: None });
+            withdrawals
+                .by_connector
+                .entry(connector.outpoint)
+                .or_default()
+                .insert(creation_index, id);
+            withdrawals
+                .by_deadline
+                .entry(connector_deadline)
+                .or_default()
+                .insert(creation_index, id);
         }
         Ok(())
     }
@@ -85,16 +152,15 @@ impl Model<'_> {
         id: WithdrawalId,
         position: TransactionPosition,
     ) -> RuleResult {
-        self.withdrawals.proof_count += 1;
-        require(self.withdrawals.proof_count <= MAX_PROOFS_PER_HEIGHT, "limit_reached")?;
-        let pending = self.withdrawals.pending.get_mut(&id).ok_or("withdrawal_not_pending")?;
-        require(position.height <= self.height, "height_not_imported")?;
-        let entry = self.chain.get_block(position.height).get(position.index as usize);
-        let (entry, connector) =
-            (entry.ok_or("unrelated_transaction")?, pending.withdrawal.connector);
-        let mut inputs = entry.transaction.input.iter().map(|it| it.previous_output.to_protocol());
-        if let Some(input_index) = inputs.position(|outpoint| outpoint == connector.outpoint) {
-            self.resolve_withdrawal(id, entry, input_index);
+        self.count_connector_proof()?;
+        require(self.withdrawals.pending.contains_key(&id), "withdrawal_not_pending")?;
+        let entry = self.read_proved_transaction(position)?;
+        let pending = &self.withdrawals.pending[&id];
+        let Withdrawal { connector, connector_deadline, .. } = pending.withdrawal;
+        if let Some(input_index) = find_input(entry, connector.outpoint) {
+            let premium =
+                if self.era == Era::One { self.compute_premium(id, entry.height) } else { 0 };
+            self.resolve_withdrawal(id, &Spend::new(entry, input_index), premium);
             return Ok(());
         }
         let is_creator = entry.txid.to_protocol() == connector.outpoint.txid
@@ -102,7 +168,12 @@ impl Model<'_> {
         require(is_creator, "unrelated_transaction")?;
         require(pending.verified_height.is_none(), "connector_already_verified")?;
         require(pending.withdrawal.verify_connector_signature(), "invalid_connector_signature")?;
-        pending.verified_height = Some(self.height);
+        self.withdrawals
+            .by_deadline
+            .entry(connector_deadline)
+            .or_default()
+            .remove(&pending.creation_index);
+        self.withdrawals.pending.entry(id).and_modify(|it| it.verified_height = Some(self.height));
         Ok(())
     }
 
@@ -127,57 +198,67 @@ impl Model<'_> {
         spender: &ChainTransaction,
         input_index: usize,
     ) {
-        for id in self.withdrawals.by_connector.remove(&outpoint).unwrap_or_default() {
-            self.resolve_withdrawal(id, spender, input_index);
-        }
-    }
-
-    pub(super) fn expire_withdrawals(&mut self) {
-        for id in self.withdrawals.by_deadline.remove(&self.height).unwrap_or_default() {
-            if self.withdrawals.pending.get(&id).is_some_and(|it| it.verified_height.is_none()) {
-                self.refund_withdrawal(id);
+        while let Some(id) = self.withdrawals.find_oldest(outpoint) {
+            let spend = Spend::new(spender, input_index);
+            self.resolve_withdrawal(id, &spend, self.compute_premium(id, spender.height));
+            if self.era > Era::One && self.withdrawals.find_oldest(outpoint).is_some() {
+                return self.withdrawals.deferred_spends.push_back((outpoint, spend));
             }
         }
     }
 
-    fn resolve_withdrawal(
-        &mut self,
-        id: WithdrawalId,
-        spender: &ChainTransaction,
-        input_index: usize,
-    ) {
-        let Some(pending) = self.withdrawals.pending.get(&id) else { return };
-        if get_output(spender, input_index) != pending.withdrawal.build_payment() {
+    /// Resolves one withdrawal of the oldest deferred spend, or drops that spend if it has no more.
+    /// Returns `false` if no spend is deferred.
+    pub(super) fn resolve_deferred_spend(&mut self) -> bool {
+        let Some((connector, spend)) = self.withdrawals.deferred_spends.pop_front() else {
+            return false;
+        };
+        if let Some(id) = self.withdrawals.find_oldest(connector) {
+            self.resolve_withdrawal(id, &spend, 0);
+            self.withdrawals.deferred_spends.push_front((connector, spend));
+        }
+        true
+    }
+
+    /// Refunds one unverified withdrawal with this `deadline`. Returns `false` if there is none.
+    pub(super) fn expire_withdrawal(&mut self, deadline: BaseHeight) -> bool {
+        let queue = self.withdrawals.by_deadline.get(&deadline);
+        let id = queue.and_then(|queue| queue.values().next().copied());
+        id.map(|id| self.refund_withdrawal(id)).is_some()
+    }
+
+    fn resolve_withdrawal(&mut self, id: WithdrawalId, spend: &Spend, premium: u64) {
+        if spend.payment != self.withdrawals.pending[&id].withdrawal.build_payment() {
             return self.refund_withdrawal(id);
         }
-        let (total, premium) = (pending.total, self.compute_premium(pending, spender.height));
-        self.withdrawals.pending.remove(&id);
-        self.withdrawals.states.insert(id, WithdrawalState::Paid);
-        match spender.tag {
-            Some(Tag::Payout { payer, payment_count }) if input_index < payment_count.into() => {
-                self.credit_account(payer, total);
-                let operators = self.list_seated(Role::Operator);
-                self.charge_stakes(&operators, payer, premium, Self::get_retained_stake);
-            }
-            _ => self.reserve += total,
+        let total = self.withdrawals.close_withdrawal(id, WithdrawalState::Paid).total;
+        let Some(payer) = spend.payer else {
+            self.reserve += total;
+            return;
+        };
+        self.credit_account(payer, total);
+        if self.era == Era::One || self.list_seated(Role::CosigningWatcher).contains(&payer) {
+            let operators = self.list_seated(Role::Operator);
+            self.charge_stakes(&operators, payer, premium, StakeLevel::ChargeFloor);
         }
     }
 
-    fn compute_premium(&self, pending: &Pending, payout_height: BaseHeight) -> u64 {
-        let parameters = self.parameters;
+    fn compute_premium(&self, id: WithdrawalId, payout_height: BaseHeight) -> u64 {
+        let (parameters, pending) = (&self.parameters, &self.withdrawals.pending[&id]);
         let is_payable = pending.withdrawal.amount <= parameters.max_vault_amount;
         let start = pending.verified_height.filter(|_| is_payable).unwrap_or(payout_height);
         let late_blocks =
             payout_height.count_blocks_since(start.add_blocks(parameters.fronting_timeout));
         let premium = parameters.exit_premium_per_block.0.saturating_mul(late_blocks.into());
-        premium.min(parameters.max_exit_premium.0)
+        self.limit_reward(premium.min(parameters.max_exit_premium.0), pending.withdrawal.amount)
     }
 
     fn refund_withdrawal(&mut self, id: WithdrawalId) {
-        let Some(pending) = self.withdrawals.pending.remove(&id) else { return };
-        self.withdrawals.states.insert(id, WithdrawalState::Refunded);
+        let pending = self.withdrawals.close_withdrawal(id, WithdrawalState::Refunded);
+        let fee = self.fees.refund_fee.min(pending.withdrawal.fee).0;
         self.withdrawals.used_terms.remove(&encode_terms(id.0, &pending.withdrawal));
-        self.credit_account(id.0, pending.total);
+        self.credit_account(id.0, pending.total - fee);
+        self.collect_fee(id.0, fee);
     }
 }
 

@@ -1,0 +1,121 @@
+//! Which checkpoints are admitted.
+
+use std::collections::HashSet;
+
+use tovana_protocol::base::{self, OutputKey};
+use tovana_protocol::merkle::Accumulator;
+use tovana_protocol::{BaseHeight, Committee, Digest, Era};
+use tovana_signatures::verify_certificates;
+
+use super::{Mode, SEGMENT_WEIGHT_BYTES, Schedule};
+
+const MAX_PENDING_CHECKPOINTS: usize = 4_096;
+
+#[derive(Clone, Default)]
+pub(super) struct LogEnd {
+    pub log: Accumulator,
+    pub weight_bytes: u64,
+    pub next_committee: Digest,
+}
+
+pub(super) struct Checkpoint {
+    pub start: LogEnd,
+    pub end: LogEnd,
+    pub height: BaseHeight,
+    /// The first height at which it can settle, and cannot be demanded.
+    pub window_end: BaseHeight,
+    pub imported_height: BaseHeight,
+    /// Of the imports that no earlier checkpoint or forced import has paid for.
+    pub import_cost: u64,
+    pub poster_key: OutputKey,
+    pub is_demanded: bool,
+    pub posted_segments: HashSet<u64>,
+}
+
+impl Checkpoint {
+    pub fn get_weight_bytes(&self) -> u64 {
+        self.end.weight_bytes - self.start.weight_bytes
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        let segment_count = self.end.log.get_leaf_count() - self.start.log.get_leaf_count();
+        self.is_demanded && (self.posted_segments.len() as u64) < segment_count
+    }
+}
+
+impl Schedule {
+    pub(super) fn admit_checkpoint(
+        &mut self,
+        posted: &base::Checkpoint,
+        ledger_committee: &Committee,
+    ) -> Option<()> {
+        let header = &posted.certified_header.header;
+        let previous = self.pending.values().next_back();
+        let start = previous.map_or(&self.settled, |previous| &previous.end);
+        let (prefix, is_in_order) = match self.era {
+            Era::One => (&start.log, previous.is_none_or(|it| it.height < self.height)),
+            Era::Two => (
+                &Accumulator::default(),
+                previous.is_none_or(|it| it.imported_height <= header.base_height),
+            ),
+        };
+        let segment_bytes = header.segment_count.saturating_mul(SEGMENT_WEIGHT_BYTES);
+        let end = LogEnd {
+            log: posted.extension.apply(prefix, header.segment_count)?,
+            weight_bytes: header.byte_count.saturating_add(segment_bytes),
+            next_committee: header.next_committee,
+        };
+        let is_admissible = is_in_order
+            && self.pending.len() < MAX_PENDING_CHECKPOINTS
+            && self.is_authorized(posted, start.next_committee, ledger_committee)
+            && header.base_height < self.height
+            && header.log_root == end.log.compute_root()
+            && header.segment_count > start.log.get_leaf_count()
+            && end.weight_bytes > start.weight_bytes
+            && end.weight_bytes - self.settled.weight_bytes
+                <= self.parameters.get_max_unsettled_bytes();
+        is_admissible.then_some(())?;
+        verify_certificates([&posted.certified_header], &self.network_id, &posted.committee)
+            .ok()?;
+        let mut checkpoint = Checkpoint {
+            start: start.clone(),
+            end,
+            height: self.height,
+            window_end: self.height.add_blocks(self.parameters.availability_window),
+            imported_height: header.base_height,
+            import_cost: self.charge_imports(header.base_height),
+            poster_key: posted.poster_key,
+            is_demanded: false,
+            posted_segments: HashSet::new(),
+        };
+        match self.pending.values().next_back().filter(|it| it.height == self.height) {
+            Some(replaced) => {
+                checkpoint.start = replaced.start.clone();
+                checkpoint.import_cost += replaced.import_cost;
+            }
+            None => self.checkpoint_count += 1,
+        }
+        self.pending.insert(self.checkpoint_count - 1, checkpoint);
+        if matches!(self.mode, Mode::Forced { since } if header.base_height >= since) {
+            self.mode = Mode::Resuming { until: self.height };
+        }
+        Some(())
+    }
+
+    /// `named` is the digest of the committee that the previous header names.
+    fn is_authorized(&self, posted: &base::Checkpoint, named: Digest, current: &Committee) -> bool {
+        let is_named = posted.committee.compute_digest() == named;
+        let is_ledger_current = matches!(self.mode, Mode::Forced { .. })
+            && self.step.forced_height.next() == self.height;
+        if self.era == Era::One || !is_ledger_current {
+            return is_named;
+        }
+        let (signers, operators) = (posted.committee.get_operators(), current.get_operators());
+        let current_voters =
+            posted.certified_header.certificate.votes.iter().filter(|(index, _)| {
+                signers.get(usize::from(*index)).is_some_and(|voter| operators.contains(voter))
+            });
+        posted.committee == *current
+            || is_named && current_voters.count() + current.get_quorum() > operators.len()
+    }
+}

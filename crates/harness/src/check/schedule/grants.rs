@@ -1,0 +1,151 @@
+//! How much of the due checkpoints executes at one height.
+
+use std::collections::BTreeMap;
+
+use tovana_protocol::{BaseHeight, Digest, Era};
+
+use super::{ChainTransaction, Checkpoint, MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, Schedule};
+use crate::check::cost::compute_import_cost;
+
+/// The limit of era 1.
+const MAX_SEGMENTS_PER_HEIGHT: u64 = 65_536;
+/// The limits of era 2.
+const MAX_HEIGHT_COST: u64 = 64_000_000;
+const MAX_CHECKPOINTS_PER_HEIGHT: u64 = 16;
+
+/// The permission to execute one checkpoint, or a part of it.
+pub(in crate::check) struct Grant {
+    pub log_root: Digest,
+    pub segment_count: u64,
+    pub limits: Limits,
+}
+
+pub(in crate::check) enum Limits {
+    /// The segments before this index execute.
+    Unmetered { end_index: u64 },
+    Metered {
+        /// Segments and imports past these two, which the header declares, are no-ops.
+        weight_bytes: u64,
+        imported_height: BaseHeight,
+        /// The sum of the checkpoint's grants, or `None` if this one is its last.
+        max_cost: Option<u64>,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Meter {
+    import_costs: BTreeMap<BaseHeight, u64>,
+    /// The last block whose import an admitted checkpoint pays for.
+    charged_height: BaseHeight,
+    /// What earlier heights gave to the oldest pending checkpoint.
+    granted_cost: u64,
+}
+
+impl Meter {
+    pub fn has_partial_checkpoint(&self) -> bool {
+        self.granted_cost > 0
+    }
+}
+
+impl Checkpoint {
+    fn build_grant(&self, limits: Limits) -> Grant {
+        let log = &self.end.log;
+        Grant { log_root: log.compute_root(), segment_count: log.get_leaf_count(), limits }
+    }
+}
+
+impl Schedule {
+    pub(super) fn meter_block(&mut self, block: &[ChainTransaction]) {
+        let cost = compute_import_cost(block);
+        self.meter.import_costs.insert(self.height, cost);
+        if self.era > Era::One && cost * u64::from(MAX_FORCED_IMPORTS_PER_HEIGHT) > MAX_HEIGHT_COST
+        {
+            self.urgent_heights.insert(self.height);
+        }
+    }
+
+    /// Returns the cost of the imports up to `last_height` that nothing has paid for yet.
+    pub(super) fn charge_imports(&mut self, last_height: BaseHeight) -> u64 {
+        let paid_height = self.meter.charged_height.max(self.step.forced_height);
+        self.meter.charged_height = paid_height.max(last_height);
+        let unpaid = self.meter.import_costs.range(paid_height.next()..);
+        unpaid.take_while(|(height, _)| **height <= last_height).map(|(_, cost)| cost).sum()
+    }
+
+    pub(super) fn grant_unmetered(
+        &mut self,
+        forced_height: BaseHeight,
+    ) -> (BaseHeight, Vec<Grant>) {
+        self.step.forced_height = forced_height;
+        let max_index = self.step.segment_count + MAX_SEGMENTS_PER_HEIGHT;
+        let Some(checkpoint) = self.find_due_checkpoint() else {
+            return (forced_height, Vec::new());
+        };
+        let end_index = checkpoint.end.log.get_leaf_count().min(max_index);
+        let grant = checkpoint.build_grant(Limits::Unmetered { end_index });
+        self.step.segment_count = end_index;
+        if end_index == grant.segment_count {
+            self.settle_oldest_checkpoint();
+        }
+        (forced_height, vec![grant])
+    }
+
+    pub(super) fn grant_metered(
+        &mut self,
+        max_forced_height: BaseHeight,
+    ) -> (BaseHeight, Vec<Grant>) {
+        let mut budget = MAX_HEIGHT_COST;
+        while self.step.forced_height < max_forced_height
+            && let cost = self.meter.import_costs[&self.step.forced_height.next()]
+            // The first import may exceed the budget.
+            && (cost <= budget || budget == MAX_HEIGHT_COST)
+        {
+            budget = budget.saturating_sub(cost);
+            self.step.forced_height = self.step.forced_height.next();
+        }
+        let (forced_height, mut grants) = (self.step.forced_height, Vec::new());
+        budget += self.meter.granted_cost;
+        while let Some(checkpoint) = self.find_due_checkpoint() {
+            let (weight_bytes, imported_height) =
+                (checkpoint.get_weight_bytes(), checkpoint.imported_height);
+            let cost = (weight_bytes + checkpoint.import_cost)
+                .max(MAX_HEIGHT_COST / MAX_CHECKPOINTS_PER_HEIGHT);
+            let max_cost = (budget < cost).then_some(budget);
+            grants.push(checkpoint.build_grant(Limits::Metered {
+                weight_bytes,
+                imported_height,
+                max_cost,
+            }));
+            self.meter.granted_cost = max_cost.unwrap_or(0);
+            if max_cost.is_some() {
+                break;
+            }
+            budget -= cost;
+            self.settle_oldest_checkpoint();
+            self.step.forced_height = self.step.forced_height.max(imported_height);
+            if matches!(self.mode, Mode::Resuming { .. }) {
+                break;
+            }
+        }
+        (forced_height, grants)
+    }
+
+    /// Voids all pending checkpoints if the data of the oldest is overdue.
+    fn find_due_checkpoint(&mut self) -> Option<&Checkpoint> {
+        let oldest = self.pending.values().next()?;
+        let deadline = oldest.window_end.add_blocks(self.parameters.max_availability_delay);
+        if oldest.is_withheld() && self.height > deadline {
+            self.pending.clear();
+            (self.meter.charged_height, self.meter.granted_cost) = Default::default();
+        }
+        self.pending.values().next().filter(|it| !it.is_withheld() && self.height >= it.window_end)
+    }
+
+    fn settle_oldest_checkpoint(&mut self) {
+        if let Some((_, checkpoint)) = self.pending.pop_first() {
+            self.step.segment_count = checkpoint.end.log.get_leaf_count();
+            self.covered_height = self.covered_height.max(checkpoint.imported_height);
+            self.settled = checkpoint.end;
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What settles at each base height.
+//!
+//! It follows from the base chain alone, except that in era 2 the settled ledger's committee may
+//! end forced progress.
+
+mod admission;
+mod demands;
+mod grants;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use tovana_protocol::base::Tag;
+use tovana_protocol::{Address, BaseHeight, Committee, Era, Genesis, NetworkId, Parameters, Role};
+
+use self::admission::{Checkpoint, LogEnd};
+pub(super) use self::demands::SEGMENT_WEIGHT_BYTES;
+pub(super) use self::grants::{Grant, Limits};
+use super::{ChainTransaction, get_first_era};
+
+const MAX_FORCED_IMPORTS_PER_HEIGHT: u32 = 64;
+/// A base block with no posted operation is forced after this many inclusion timeouts.
+const IDLE_TIMEOUT_FACTOR: u32 = 4;
+
+pub(super) struct Schedule {
+    network_id: NetworkId,
+    era: Era,
+    parameters: Parameters,
+    pub height: BaseHeight,
+    /// By base height.
+    pub steps: Vec<Step>,
+    step: Step,
+    mode: Mode,
+    /// The last base block that a settled checkpoint or forced progress imports.
+    covered_height: BaseHeight,
+    /// The blocks that must be imported within `inclusion_timeout`.
+    urgent_heights: BTreeSet<BaseHeight>,
+    /// By checkpoint index.
+    pending: BTreeMap<u64, Checkpoint>,
+    checkpoint_count: u64,
+    settled: LogEnd,
+    free_demanders: HashSet<Address>,
+    meter: grants::Meter,
+}
+
+/// What has settled when the Claims of one base block are judged.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Step {
+    /// Base blocks up to this one are imported, with or without a segment.
+    pub forced_height: BaseHeight,
+    pub segment_count: u64,
+    /// Forced progress ends here, and replicas adopt the settled ledger.
+    pub is_resumption: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Mode {
+    Normal,
+    Forced { since: BaseHeight },
+    Resuming { until: BaseHeight },
+}
+
+impl Schedule {
+    pub fn new(genesis: &Genesis) -> Self {
+        let watchers = genesis.list_members(Role::CosigningWatcher);
+        let next_committee = genesis.get_committee().compute_digest();
+        Self {
+            network_id: genesis.compute_network_id(),
+            era: get_first_era(genesis),
+            parameters: genesis.parameters.clone(),
+            height: BaseHeight(0),
+            steps: vec![Step::default()],
+            step: Step::default(),
+            mode: Mode::Normal,
+            covered_height: BaseHeight(0),
+            urgent_heights: BTreeSet::new(),
+            pending: BTreeMap::new(),
+            checkpoint_count: 0,
+            settled: LogEnd { next_committee, ..LogEnd::default() },
+            free_demanders: watchers.map(|member| member.address).collect(),
+            meter: grants::Meter::default(),
+        }
+    }
+
+    /// Starts the next height. Returns the last block to import by force, and what executes then.
+    pub fn begin_height(&mut self) -> (BaseHeight, Vec<Grant>) {
+        self.height = self.height.next();
+        self.update_covered_height();
+        let limit = self.step.forced_height.add_blocks(MAX_FORCED_IMPORTS_PER_HEIGHT);
+        let workload = match self.era {
+            Era::One => self.grant_unmetered(self.covered_height.min(limit)),
+            Era::Two => self.grant_metered(self.covered_height.min(limit)),
+        };
+        self.step.is_resumption = !self.meter.has_partial_checkpoint()
+            && matches!(self.mode, Mode::Resuming { until } if until <= self.step.forced_height);
+        if self.step.is_resumption {
+            self.mode = Mode::Normal;
+        }
+        self.steps.push(self.step);
+        workload
+    }
+
+    /// Ends the height. `block` starts with its coinbase, and `committee` is the ledger's.
+    pub fn scan_block(&mut self, block: &[ChainTransaction], committee: &Committee) {
+        self.meter_block(block);
+        for entry in block.iter().skip(1) {
+            self.read_tag(entry, committee);
+        }
+    }
+
+    fn update_covered_height(&mut self) {
+        let timeout = self.parameters.inclusion_timeout;
+        let oldest_urgent = self.urgent_heights.range(self.covered_height.next()..).next();
+        let is_overdue = oldest_urgent.is_some_and(|it| self.height >= it.add_blocks(timeout))
+            || self.height >= self.covered_height.add_blocks(IDLE_TIMEOUT_FACTOR * timeout);
+        if is_overdue && matches!(self.mode, Mode::Normal) {
+            self.mode = Mode::Forced { since: self.height };
+        }
+        self.covered_height = self.covered_height.max(match self.mode {
+            Mode::Normal => self.covered_height,
+            Mode::Forced { .. } => BaseHeight(self.height.0 - 1),
+            Mode::Resuming { until } => until,
+        });
+    }
+
+    /// Anyone can write any tag, so an invalid one is ignored, and gives `None`.
+    fn read_tag(&mut self, entry: &ChainTransaction, committee: &Committee) -> Option<()> {
+        match entry.get_tag(self.era)? {
+            Tag::Checkpoint(checkpoint) => self.admit_checkpoint(checkpoint, committee),
+            Tag::Operations(_) => self.urgent_heights.insert(self.height).then_some(()),
+            Tag::DemandGrant(grant) => self.accept_demand_grant(grant),
+            Tag::WatcherDemand(demand) => self.accept_watcher_demand(demand),
+            Tag::PaidDemand { checkpoint_index } => {
+                self.accept_paid_demand(entry, *checkpoint_index)
+            }
+            Tag::PostedSegments(post) => self.accept_post(post),
+            _ => None,
+        }
+    }
+}
