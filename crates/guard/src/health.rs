@@ -23,6 +23,8 @@ pub enum Duty {
     Game,
     Rejects,
     Lease,
+    Registry,
+    Attestation,
     Cosigning,
     Payout,
     Repayment,

@@ -1,18 +1,18 @@
-//! A cosigning watcher's lease. While it is live, the ledger registers no vault without the watcher.
+//! A watcher's lease. While a cosigning watcher's is live, no vault is registered without it.
 //!
 //! Renewal needs only the base ledger, so a watcher that lags behind the side ledger keeps its lease.
 
 use std::sync::Arc;
 
-use anyhow::bail;
+use anyhow::anyhow;
 use tovana_broadcaster::{Class, Post, PostHandle};
-use tovana_ledger::MemberRecord;
+use tovana_ledger::{MemberRecord, Rules};
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{Address, BaseHeight, Parameters, Role};
 
 use crate::health::Duty;
 use crate::side_chain::LedgerSummary;
-use crate::{Guard, NodeKind, Service};
+use crate::{Guard, NodeKind, Service, registry};
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
     match guard.kind {
@@ -34,33 +34,48 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
         let tip = guard.base.get_tip_height();
         let next_height = tip.add_blocks(interval);
 
-        let is_seated = is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address());
-        // The next renewal supersedes one that is still unconfirmed, so the handle ends with it.
-        let mut handle = is_seated.then(|| {
-            let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);
-            guard.broadcaster.post(
-                Post::from_tag(Class::Move, &Tag::LeaseRenewal(renewal)).with_deadline(next_height),
-            )
-        });
-        guard
-            .health
-            .report(Duty::Lease, confirm_renewal(&guard, handle.as_mut(), next_height).await);
+        // The next renewal supersedes this one, so the handle ends with it.
+        let _handle = match build_renewal(&guard, tip) {
+            Some(post) => confirm_post(&guard, Duty::Lease, post, next_height).await,
+            None => {
+                guard.health.report(Duty::Lease, anyhow::Ok(()));
+                None
+            }
+        };
         guard.base.wait_for_tip(next_height).await;
     }
 }
 
-async fn confirm_renewal(
-    guard: &Guard,
-    handle: Option<&mut PostHandle>,
-    deadline: BaseHeight,
-) -> anyhow::Result<()> {
-    let Some(handle) = handle else { return Ok(()) };
-    tokio::select! {
-        result = handle.wait_for_confirmation() => Ok(result.map(drop)?),
-        () = guard.base.wait_for_tip(deadline) => {
-            bail!("the lease renewal is unconfirmed at height {deadline}; check the base coins")
-        }
+fn build_renewal(guard: &Guard, tip: BaseHeight) -> Option<Post> {
+    if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+        return registry::build_renewal(guard);
     }
+    is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address()).then(|| {
+        let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);
+        Post::from_tag(Class::Move, &Tag::LeaseRenewal(renewal))
+    })
+}
+
+/// Returns the handle once `post` has confirmed. Otherwise it reports that `duty` is failing, and
+/// returns at `deadline`.
+pub(crate) async fn confirm_post(
+    guard: &Guard,
+    duty: Duty,
+    post: Post,
+    deadline: BaseHeight,
+) -> Option<PostHandle> {
+    let mut handle = guard.broadcaster.post(post.with_deadline(deadline));
+    let result = tokio::select! {
+        result = handle.wait_for_confirmation() => result.map(drop).map_err(anyhow::Error::from),
+        () = guard.base.wait_for_tip(deadline) => Err(anyhow!(
+            "the {duty} transaction is unconfirmed at height {deadline}; check the base coins"
+        )),
+    };
+    guard.health.report(duty, result.as_ref().copied());
+    if result.is_err() {
+        guard.base.wait_for_tip(deadline).await;
+    }
+    result.ok().map(|()| handle)
 }
 
 /// The replica's ledger shows a new seat first. But a colluding quorum can feed it a fork in which

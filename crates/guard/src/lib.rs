@@ -14,6 +14,7 @@ pub mod lease;
 mod monitor;
 pub mod payout;
 pub mod peer_requests;
+pub mod registry;
 pub mod repayment;
 pub mod settlement;
 pub mod side_chain;
@@ -31,6 +32,7 @@ pub fn build_services(guard: &Guard) -> Vec<Service> {
         monitor::build_services,
         cosign::build_services,
         lease::build_services,
+        registry::build_services,
         payout::build_services,
         repayment::build_services,
         settlement::build_services,

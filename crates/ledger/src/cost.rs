@@ -5,11 +5,10 @@
 //! from its base block alone, which the schedule reads. journal/metered-settlement.md has the
 //! measurements behind these values.
 
+pub use tovana_protocol::MAX_HEIGHT_COST;
 use tovana_protocol::base::{MAX_TRANSACTION_BYTES, Tag, Transaction};
 use tovana_protocol::{Operation, encode};
 
-/// What settlement may spend at one height, on forced imports and checkpoints together.
-pub const MAX_HEIGHT_COST: u64 = 64_000_000;
 /// Bounds the checkpoints that settle at one height.
 pub(crate) const MIN_CHECKPOINT_COST: u64 = MAX_HEIGHT_COST / 16;
 

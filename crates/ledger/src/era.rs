@@ -117,6 +117,11 @@ impl Rules {
         self.era_2.is_some()
     }
 
+    /// Returns `None` if no checkpoint settles before the end of `availability_window`.
+    pub fn get_early_window(&self) -> Option<u32> {
+        self.era_2.map(|era| era.early_window)
+    }
+
     /// Whether a paid demand has a capped price, none of which goes to the checkpoint's poster.
     pub(crate) fn caps_demand_price(&self) -> bool {
         self.era_2.is_some()
@@ -218,8 +223,8 @@ impl Rules {
         self.era_2.is_some()
     }
 
-    /// Whether watchers that are silent, or past their notice, lose their slots.
-    pub(crate) fn frees_watcher_slots(&self) -> bool {
+    /// Whether the registry on the base ledger decides who the watchers are.
+    pub fn has_watcher_registry(&self) -> bool {
         self.era_2.is_some()
     }
 }

@@ -98,6 +98,8 @@ declare_errors! {
         ("the sender has already spent its claim tree leaf for vault {0}"),
 
     "not_a_member": NotAMember(Address) => ("{0} is not a member in the role that this needs"),
+    "not_registered": NotRegistered(Address) =>
+        ("{0} has no live lease for this role in the watcher registry"),
     "wrong_status": WrongStatus(MemberStatus) => ("the member's status is {0:?}"),
     "already_member": AlreadyMember(Address) =>
         ("{0} is or was a member, or is a standing watcher"),

@@ -27,6 +27,8 @@ pub enum Era {
 pub struct EraParameters {
     /// The root of the guest image that dispute games execute.
     pub program_root: Digest,
+    /// A checkpoint settles this many blocks after every watcher has attested to it.
+    pub early_window: u32,
     pub fees: Fees,
 }
 
@@ -37,6 +39,8 @@ pub struct EraParameters {
 #[serde(deny_unknown_fields)]
 pub struct Fees {
     pub transfer_fee: Amount,
+    /// What a standing watcher burns on the base ledger for each block of its lease.
+    pub standing_fee_per_block: Amount,
     /// For each account or idempotency key that a payment adds to the state.
     pub record_fee: Amount,
     /// The part of a withdrawal's fee that a refund does not return.
@@ -53,10 +57,11 @@ impl EraParameters {
     pub fn new(program_root: Digest) -> Self {
         let fees = Fees {
             transfer_fee: Amount(10),
+            standing_fee_per_block: Amount(1_000),
             record_fee: Amount(100),
             refund_fee: Amount(1_000),
             min_vault_amount: Amount(10_000),
         };
-        Self { program_root, fees }
+        Self { program_root, early_window: 20, fees }
     }
 }

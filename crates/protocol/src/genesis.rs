@@ -99,7 +99,7 @@ impl Genesis {
     pub fn validate(&self) -> Result<(), GenesisError> {
         self.parameters.validate()?;
         if let Some(era) = self.era_2 {
-            self.parameters.validate_for_era_2()?;
+            self.parameters.validate_for_era_2(&era)?;
             let (minimum, maximum) = (era.fees.min_vault_amount, self.parameters.max_vault_amount);
             if minimum > maximum {
                 return Err(GenesisError::VaultAmountRange { minimum, maximum });

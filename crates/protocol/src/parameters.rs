@@ -5,10 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::MAX_BLOCK_TRANSACTIONS;
 use crate::graph::FAN_OUT_ARITY;
-use crate::{Amount, MAX_VAULT_SIGNERS, Role};
+use crate::{Amount, EraParameters, MAX_VAULT_SIGNERS, Role};
 
 /// The most stages that a dispute game may have.
 pub const MAX_STAGE_COUNT: u32 = 36;
+
+/// What metered settlement may spend at one height, on forced imports and checkpoints together.
+/// A byte of the log costs one unit.
+pub const MAX_HEIGHT_COST: u64 = 64_000_000;
 
 /// Consensus constants of one network. Windows and timeouts count base blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,6 +126,19 @@ impl Parameters {
         self.confirmations.saturating_sub(1)
     }
 
+    /// The most blocks from a receipt until its checkpoint is due. Posting it may take a quarter of
+    /// `availability_window`.
+    pub fn get_settlement_delay(&self) -> u32 {
+        (self.availability_window.saturating_add(self.availability_window / 4))
+            .saturating_add(self.max_availability_delay)
+    }
+
+    /// The blocks from an announcement until a silent watcher can be passed over. A user who sees
+    /// the announcement has `availability_window` to start a forced exit that completes first.
+    pub fn get_pass_over_delay(&self) -> u32 {
+        self.inclusion_timeout.max(self.cosigner_lease).saturating_add(self.availability_window)
+    }
+
     pub fn get_stake(&self, role: Role) -> Amount {
         match role {
             Role::Operator => self.operator_stake,
@@ -175,15 +192,22 @@ impl Parameters {
     }
 
     /// Checks the inequalities that era 2 adds to those of [`Self::validate`].
-    pub fn validate_for_era_2(&self) -> Result<(), ParameterError> {
-        let lease = u64::from(self.challenge_window) + u64::from(self.lease_renewal_interval);
+    pub fn validate_for_era_2(&self, era: &EraParameters) -> Result<(), ParameterError> {
         require!(
-            self.cosigner_lease >= lease + 2 * u64::from(self.confirmations),
+            era.early_window > 2 * u64::from(self.confirmations),
+            "2 * confirmations, for the last attestation to be final and a demand to confirm"
+        );
+        require!(
+            era.early_window <= 1_024u32,
+            "the bound on the schedule's record of attestations"
+        );
+        require!(
+            self.cosigner_lease >= self.count_lease_blocks(),
             "challenge_window + lease_renewal_interval + 2 * confirmations"
         );
         require!(
-            self.inclusion_timeout >= 2 * u64::from(self.max_availability_delay),
-            "the heights that executing all unsettled data takes"
+            self.inclusion_timeout > self.count_receipt_margin_blocks(),
+            "1.25 * availability_window + max_availability_delay + executing all unsettled data"
         );
         require!(
             self.reject_window >= self.count_reject_blocks(),
@@ -196,13 +220,29 @@ impl Parameters {
         Ok(())
     }
 
-    /// Raises `reject_window` and `claim_timeout` to the minimums of era 2.
+    /// Raises each window to its minimum in era 2.
     #[must_use]
-    pub fn extend_for_era_2(self) -> Self {
+    pub fn extend_for_era_2(mut self) -> Self {
         let saturate = |blocks: u64| u32::try_from(blocks).unwrap_or(u32::MAX);
+        self.cosigner_lease = self.cosigner_lease.max(saturate(self.count_lease_blocks()));
+        self.inclusion_timeout =
+            self.inclusion_timeout.max(saturate(self.count_receipt_margin_blocks() + 1));
         let reject_window = self.reject_window.max(saturate(self.count_reject_blocks()));
         let minimum = saturate(self.count_dispute_blocks() + u64::from(reject_window));
         Self { reject_window, claim_timeout: self.claim_timeout.max(minimum), ..self }
+    }
+
+    /// The longest absence of a watcher, and the time for its next renewal to confirm and be final.
+    fn count_lease_blocks(&self) -> u64 {
+        u64::from(self.challenge_window)
+            + u64::from(self.lease_renewal_interval)
+            + 2 * u64::from(self.confirmations)
+    }
+
+    /// Receipts stop at most this long before forced progress.
+    fn count_receipt_margin_blocks(&self) -> u64 {
+        u64::from(self.get_settlement_delay())
+            + self.get_max_unsettled_bytes().div_ceil(MAX_HEIGHT_COST)
     }
 
     /// The most blocks from a false Claim to the Forfeit. Settlement runs at twice the speed of the

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut, Txid};
+use crate::registry::RegistryOrigin;
 use crate::{
     Address, Amount, BaseHeight, Digest, Domain, EraParameters, Genesis, NetworkId, Parameters,
     Signature, VaultIndex,
@@ -55,8 +56,8 @@ pub struct EraStart {
     pub height: BaseHeight,
     /// The `height` of the last commit that changed the program, or else 0.
     pub program_height: BaseHeight,
-    /// The seated ones at `terms.roster_height`.
-    pub cosigning_watchers: Vec<Address>,
+    /// Set by the commit that ended era 1. `None` if the network has had a registry since genesis.
+    pub registry_origin: Option<RegistryOrigin>,
 }
 
 /// The last upgrade of a network, and the fields of its [`Genesis`] that upgrades have replaced.

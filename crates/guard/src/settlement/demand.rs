@@ -40,6 +40,9 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
 }
 
 pub(super) async fn grant_free_demands(guard: Guard) -> anyhow::Result<()> {
+    if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+        return std::future::pending().await;
+    }
     let own_address = guard.keys.get_address();
     let find_grantee = |view: &SettledView| {
         let roster = view.ledger.get_roster(view.ledger.get_imported_height())?;
@@ -86,15 +89,22 @@ fn choose_demand_height(
 }
 
 /// No demand waits for another. Each is cancelled once its data arrives, another node's demand is
-/// final, or its window ends.
+/// final, or its window ends. It is due at once when the last watcher's attestation is final.
 fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64, Demand>) {
     let (parameters, tip) = (&guard.genesis.parameters, guard.base.get_tip_height());
     let is_free = schedule::has_free_demands(&view.records, &guard.keys.get_address());
+    // A node that is catching up sees old attestations, for data that it has yet to ask for.
+    let find_early_height = |checkpoint: &CheckpointRecord| {
+        schedule::get_early_height(&view.records, parameters, checkpoint.index).filter(|height| {
+            tip.next() < *height || view.height >= guard.base.get_finalized_height()
+        })
+    };
     let (mut previous, mut due) = (std::mem::take(demands), Vec::new());
     for checkpoint in view.list_pending_checkpoints() {
         if checkpoint.availability != Availability::NotDemanded
             || tip.next() >= checkpoint.get_window_end(parameters)
             || guard.settlement.data.is_stored(&checkpoint)
+            || schedule::has_started_execution(&view.records, checkpoint.index)
         {
             continue;
         }
@@ -102,7 +112,11 @@ fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64,
             Demand::Scheduled(choose_demand_height(checkpoint.height, tip, parameters, is_free))
         });
         match demand {
-            Demand::Scheduled(height) if height <= tip => due.push(checkpoint),
+            Demand::Scheduled(height)
+                if height <= tip || find_early_height(&checkpoint).is_some() =>
+            {
+                due.push(checkpoint)
+            }
             demand => drop(demands.insert(checkpoint.index, demand)),
         }
     }
@@ -126,7 +140,9 @@ fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64,
         } else {
             build_paid_demand(&guard.genesis, first)
         };
-        let deadline = BaseHeight(first.get_window_end(parameters).0 - 1);
+        let window_end = first.get_window_end(parameters);
+        let due_height = find_early_height(first).map_or(window_end, |it| it.min(window_end));
+        let deadline = BaseHeight(due_height.0 - 1);
         let handle = guard.broadcaster.post(post.with_deadline(deadline));
         demands.extend(
             checkpoints

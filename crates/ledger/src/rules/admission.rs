@@ -2,6 +2,7 @@
 
 use alloc::vec::Vec;
 
+use tovana_protocol::registry::WatcherKind;
 use tovana_protocol::{Address, Application, MAX_COSIGNING_WATCHERS, Role, Signature};
 use tovana_state::Store;
 
@@ -41,7 +42,11 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 seats.queued_operators.push(sender);
             }
             Role::CosigningWatcher => {
-                self.check_watcher_approvals(application, &seats)?;
+                if self.config.rules.has_watcher_registry() {
+                    self.check_registered(&sender, WatcherKind::Cosigning)?;
+                } else {
+                    self.check_watcher_approvals(application, &seats)?;
+                }
                 seats.queued_watchers.push(sender);
             }
         }

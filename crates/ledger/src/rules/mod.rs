@@ -15,6 +15,7 @@ mod stake;
 mod stake_locks;
 mod standing_watcher;
 mod upgrade;
+mod watcher_seats;
 mod withdrawal;
 
 pub use admission::MAX_QUEUE_LENGTH;

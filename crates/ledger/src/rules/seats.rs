@@ -5,9 +5,7 @@
 
 use alloc::vec::Vec;
 
-use tovana_protocol::{
-    Address, BaseHeight, Committee, Digest, Domain, MAX_COSIGNING_WATCHERS, Parameters,
-};
+use tovana_protocol::{Address, BaseHeight, Committee, Digest, Domain, Parameters};
 use tovana_state::{ReadStore, Store};
 
 use crate::storage::{POSTED_HEARTBEATS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS};
@@ -65,6 +63,10 @@ pub(crate) fn record_roster(
 impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// The last step of an import.
     pub(crate) fn update_seats(&mut self, height: BaseHeight) {
+        let has_registry = self.config.rules.has_watcher_registry();
+        if has_registry {
+            self.follow_registry(height);
+        }
         let mut seats = SEATS.get(self.store);
         let is_boundary = height.0.is_multiple_of(self.config.parameters.epoch_length);
         if is_boundary || !seats.queued_watchers.is_empty() {
@@ -74,9 +76,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             }
             if is_boundary {
                 self.distribute_fees(&seats);
-                self.retire_watchers(&mut seats, height);
-                if self.config.rules.frees_watcher_slots() {
-                    self.free_watcher_slots(&mut seats, height);
+                if has_registry {
+                    self.release_standing_watchers();
+                } else {
+                    self.retire_watchers(&mut seats, height);
                 }
                 self.rotate_operators(&mut seats, height);
                 self.elect_committee(&mut seats);
@@ -92,24 +95,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             if record.status == MemberStatus::Leaving && seats.cosigning_watchers.len() > 1 {
                 self.unseat_member(seats, record, height);
             }
-        }
-    }
-
-    /// Releases the standing watchers whose notice has run out. If no cosigning seat is vacant,
-    /// also unseats the watcher that has been silent longest, and for longer than a forced exit takes.
-    fn free_watcher_slots(&mut self, seats: &mut Seats, height: BaseHeight) {
-        for watcher in self.store.list_standing_watchers() {
-            // It fails for every other standing watcher.
-            let _ = self.release_stake(watcher.address);
-        }
-        let watchers = self.read_members(&seats.cosigning_watchers);
-        if watchers.len() >= MAX_COSIGNING_WATCHERS
-            && let Some(record) = watchers.into_iter().min_by_key(|record| record.last_seen)
-            && height.count_blocks_since(record.last_seen)
-                > self.config.parameters.certificate_lifetime
-            && !record.has_live_lease(&self.config.parameters, height)
-        {
-            self.unseat_member(seats, record, height);
         }
     }
 

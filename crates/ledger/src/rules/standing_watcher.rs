@@ -1,5 +1,7 @@
 //! Standing watchers: anyone who locks one channel bond for each operator seat.
 
+pub use tovana_protocol::registry::MAX_STANDING_WATCHERS;
+use tovana_protocol::registry::WatcherKind;
 use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Parameters};
 use tovana_state::Store;
 
@@ -7,9 +9,6 @@ use super::membership::{check_endpoint, check_limit};
 use super::stake::check_release_delay;
 use crate::storage::STANDING_WATCHERS;
 use crate::{Config, EntryKind, Event, Host, Ledger, LedgerError, Pool, Queries, StandingWatcher};
-
-/// Each one costs every claimant a channel, and a Reject signature for every vault.
-pub const MAX_STANDING_WATCHERS: usize = 16;
 
 impl Config {
     /// Returns what a standing watcher locks, or `None` if that overflows.
@@ -38,6 +37,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     ) -> Result<(), LedgerError> {
         self.check_newcomer(&address)?;
         check_endpoint(endpoint)?;
+        if self.config.rules.has_watcher_registry() {
+            self.check_registered(&address, WatcherKind::Standing)?;
+        }
         let mut watchers = STANDING_WATCHERS.get(self.store);
         check_limit("standing watchers", watchers.len(), MAX_STANDING_WATCHERS)?;
         let bond = self.config.get_standing_bond().ok_or(LedgerError::AmountOverflow)?;
@@ -66,6 +68,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         self.update_standing_watcher(&address, |watcher| watcher.left_height = Some(height))?;
         self.host.emit_event(Event::StandingWatcherLeft { address });
         Ok(())
+    }
+
+    /// Releases the standing watchers whose notice has run out.
+    pub(super) fn release_standing_watchers(&mut self) {
+        for watcher in self.store.list_standing_watchers() {
+            // It fails for every other standing watcher.
+            let _ = self.release_stake(watcher.address);
+        }
     }
 
     /// Frees the slot of a watcher whose notice has run out, and returns its bond.

@@ -4,11 +4,15 @@ use alloc::vec::Vec;
 use core::ops::Range;
 
 use tovana_protocol::base::{DemandGrant, PostedSegments, Tag, Transaction, TxOut, WatcherDemand};
+use tovana_protocol::registry::WatcherKind;
 use tovana_protocol::{Address, Amount, Digest, Parameters, Segment, Signature};
 use tovana_state::{Key, ReadStore, Store};
 
+use super::meter::Meter;
 use super::records::{RecordKey, Schedule};
-use super::{Availability, BlockContext, CheckpointRecord, ScheduleError, get_checkpoint};
+use super::{
+    Availability, BlockContext, CheckpointRecord, ScheduleError, get_checkpoint, get_registry,
+};
 use crate::Rules;
 
 /// The segment bytes that fit in a transaction next to its proof, inputs and change.
@@ -87,8 +91,26 @@ impl CheckpointRecord {
     }
 }
 
-/// Whether `address` is a cosigning watcher of genesis, or has a grant from one that is or has.
+/// Whether pending checkpoint `index` has executed in part, and so can no longer be demanded.
+pub fn has_started_execution(store: &impl ReadStore, index: u64) -> bool {
+    Schedule::load(store).is_executing(store, index)
+}
+
+impl Schedule {
+    fn is_executing(&self, store: &impl ReadStore, index: u64) -> bool {
+        index == self.checkpoints.start
+            && self.rules.meters_settlement()
+            && Meter::load(store).is_some_and(|meter| meter.has_partial_checkpoint())
+    }
+}
+
+/// Whether `address` is a cosigning or retired watcher in the registry. In era 1, whether it is a
+/// cosigning watcher of genesis, or has a grant from one that is or has.
 pub fn has_free_demands(store: &impl ReadStore, address: &Address) -> bool {
+    if Schedule::load(store).rules.has_watcher_registry() {
+        let registry = get_registry(store);
+        return registry.get_entry(address).is_some_and(|it| it.kind != WatcherKind::Standing);
+    }
     store.contains(&RecordKey::Watcher(*address).to_key())
 }
 
@@ -165,7 +187,9 @@ fn find_demandable(
     index: u64,
 ) -> Option<CheckpointRecord> {
     CheckpointRecord::load(store, index).filter(|it| {
-        index >= schedule.checkpoints.start && it.is_demandable(&schedule.rules, block)
+        index >= schedule.checkpoints.start
+            && !schedule.is_executing(store, index)
+            && it.is_demandable(&schedule.rules, block)
     })
 }
 

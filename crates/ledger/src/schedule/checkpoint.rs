@@ -71,7 +71,7 @@ impl CheckpointRecord {
         self.weight - self.start.weight
     }
 
-    /// The first height at which the checkpoint can settle, and can no longer be demanded.
+    /// The first height at which the checkpoint needs no attestations, and cannot be demanded.
     pub fn get_window_end(&self, parameters: &Parameters) -> BaseHeight {
         self.height.add_blocks(parameters.availability_window)
     }
@@ -81,13 +81,19 @@ impl CheckpointRecord {
         self.get_window_end(parameters).add_blocks(parameters.max_availability_delay)
     }
 
-    pub(super) fn get_status(&self, parameters: &Parameters, height: BaseHeight) -> Status {
+    /// The checkpoints below index `early_end` do not wait for the end of their window.
+    pub(super) fn get_status(
+        &self,
+        parameters: &Parameters,
+        height: BaseHeight,
+        early_end: u64,
+    ) -> Status {
         match self.availability {
             Availability::Demanded { .. } if height > self.get_posting_deadline(parameters) => {
                 Status::Void
             }
             Availability::Demanded { .. } => Status::Waiting,
-            _ if height >= self.get_window_end(parameters) => Status::Due,
+            _ if height >= self.get_window_end(parameters) || self.index < early_end => Status::Due,
             _ => Status::Waiting,
         }
     }
@@ -232,7 +238,7 @@ impl Schedule {
             return;
         };
         let reachable_count = self.progress.segment_count + MAX_SEGMENTS_PER_HEIGHT;
-        match checkpoint.get_status(parameters, self.progress.height) {
+        match checkpoint.get_status(parameters, self.progress.height, 0) {
             Status::Waiting => {}
             Status::Due if reachable_count < checkpoint.segment_count => {
                 self.progress.segment_count = reachable_count;

@@ -1,5 +1,6 @@
 //! Why a tag has no effect, and why receipts are suspended.
 
+use tovana_protocol::registry::RegistryError;
 use tovana_protocol::{Address, BaseHeight, CertificateError, Digest, SegmentError};
 
 use super::DemandPrice;
@@ -34,6 +35,12 @@ pub enum ScheduleError {
     Segment(#[from] SegmentError),
     #[error("segments from index {0} on are not part of the checkpoint")]
     WrongSegments(u64),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+    #[error("attestation is not signed by {0} as a registered watcher")]
+    NotRegistered(Address),
+    #[error("checkpoint {index} with log root {log_root} is not pending, or is already attested")]
+    NotAttestable { index: u64, log_root: Digest },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -14,7 +14,7 @@ use tovana_state::{ReadStore, Store};
 use super::checkpoint::Status;
 use super::forced_progress::record_posted_operation;
 use super::records::{RecordKey, Schedule};
-use super::{CheckpointRecord, MAX_FORCED_IMPORTS_PER_HEIGHT, Mode};
+use super::{CheckpointRecord, MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, early};
 use crate::cost::{EMPTY_BLOCK_COST, MAX_HEIGHT_COST, MIN_CHECKPOINT_COST, compute_import_cost};
 
 /// A costlier block has the deadline of a posted operation. So the backlog in front of the oldest
@@ -111,7 +111,7 @@ pub(super) fn advance_schedule(
     let forced_height = schedule.progress.forced_height;
     let grants = meter.grant_checkpoints(schedule, store, parameters, budget);
     // Replicas adopt the settled ledger at a resumption, so it must hold only whole checkpoints.
-    if meter.granted_cost == 0 {
+    if !meter.has_partial_checkpoint() {
         schedule.complete_resumption();
     }
     store.put(RecordKey::Workload.to_key(), &Workload { forced_height, grants });
@@ -139,6 +139,11 @@ impl Meter {
 
     fn save(&self, store: &mut impl Store) {
         store.put(RecordKey::Meter.to_key(), self);
+    }
+
+    /// Whether the first pending checkpoint has started to execute.
+    pub fn has_partial_checkpoint(&self) -> bool {
+        self.granted_cost > 0
     }
 
     /// Adds the cost of a newly admitted header to `checkpoint`.
@@ -194,8 +199,11 @@ impl Meter {
         mut budget: u64,
     ) -> Vec<Grant> {
         let mut grants = Vec::new();
+        // Execution cannot be undone, so a checkpoint that has started stays due.
+        let started_end = schedule.checkpoints.start + u64::from(self.has_partial_checkpoint());
+        let early_end = early::advance_window(schedule, store, parameters).max(started_end);
         while let Some(checkpoint) = CheckpointRecord::load(store, schedule.checkpoints.start) {
-            match checkpoint.get_status(parameters, schedule.progress.height) {
+            match checkpoint.get_status(parameters, schedule.progress.height, early_end) {
                 Status::Due => {}
                 Status::Waiting => break,
                 Status::Void => {

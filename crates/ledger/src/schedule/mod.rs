@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! Checkpoint ─► pending ─┬─ availability_window ─────────────────────────► settled
+//!                        ├─ every watcher attests, early_window (era 2) ──► settled
 //!                        └─ demand ─┬─ all data posted, window over ─────► settled
 //!                                   └─ max_availability_delay too ─► void, with its successors
 //! ```
@@ -15,6 +16,7 @@
 
 mod availability;
 mod checkpoint;
+mod early;
 mod error;
 mod forced_progress;
 mod meter;
@@ -22,6 +24,7 @@ mod packing;
 #[cfg(any(test, feature = "testkit"))]
 mod quorum;
 mod records;
+mod registry;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -29,6 +32,7 @@ mod upgrade;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::registry::{Registry, SettledCommittee};
 use tovana_protocol::{
     Address, BaseHeight, Committee, Genesis, Header, NetworkId, Parameters, Role, Signature,
 };
@@ -36,11 +40,12 @@ use tovana_state::{ReadStore, Store};
 
 pub use self::availability::{
     DemandPrice, MAX_DEMANDED_CHECKPOINTS, MAX_POST_BYTES, MAX_POST_OPERATIONS, MAX_POST_SEGMENTS,
-    has_free_demands, is_segment_posted,
+    has_free_demands, has_started_execution, is_segment_posted,
 };
 pub use self::checkpoint::{
     Availability, CheckpointRecord, LogPosition, MAX_SEGMENTS_PER_HEIGHT, SEGMENT_WEIGHT, weigh_log,
 };
+pub use self::early::{get_attested_end, get_early_height};
 pub use self::error::{ScheduleError, Suspension};
 pub use self::forced_progress::{MAX_FORCED_IMPORTS_PER_HEIGHT, Mode};
 use self::meter::Meter;
@@ -49,6 +54,7 @@ pub use self::packing::pack_post;
 #[cfg(any(test, feature = "testkit"))]
 pub use self::quorum::Quorum;
 use self::records::{RecordKey, Schedule};
+pub use self::registry::get_registry;
 pub use self::upgrade::{
     authenticate_commit, finish_block, get_config, get_era_start, record_commit,
 };
@@ -102,7 +108,11 @@ pub struct BlockContext<'a> {
 }
 
 pub fn initialize(store: &mut impl Store, genesis: &Genesis) {
-    Schedule::new(genesis).save(store);
+    let schedule = Schedule::new(genesis);
+    schedule.save(store);
+    if schedule.rules.has_watcher_registry() {
+        return registry::save_registry(store, &Registry::from_genesis(genesis));
+    }
     for watcher in genesis.list_members(Role::CosigningWatcher) {
         store.set(RecordKey::Watcher(watcher.address).to_key(), &[]);
     }
@@ -143,13 +153,19 @@ pub fn observe_tag(
         Tag::WatcherDemand(demand) => {
             availability::accept_watcher_demand(store, block, demand, verify_signature)
         }
-        Tag::DemandGrant(grant) => {
+        Tag::DemandGrant(grant) if !Schedule::load(store).rules.has_watcher_registry() => {
             availability::accept_grant(store, block, grant, verify_signature)
         }
         Tag::PaidDemand { checkpoint_index } => {
             availability::accept_paid_demand(store, block, transaction, *checkpoint_index)
         }
         Tag::PostedSegments(post) => availability::accept_post(store, post),
+        Tag::Registry(tag) => {
+            registry::accept_tag(store, block, transaction, tag, verify_signature)
+        }
+        Tag::Attestation(attestation) => {
+            early::accept_attestation(store, block, attestation, verify_signature)
+        }
         Tag::Operations(_) => {
             forced_progress::record_posted_operation(store, block.height);
             Ok(())
@@ -172,6 +188,18 @@ pub fn get_settled_position(store: &impl ReadStore) -> LogPosition {
     let schedule = Schedule::load(store);
     CheckpointRecord::load(store, schedule.checkpoints.start)
         .map_or(schedule.admitted, |it| it.start)
+}
+
+/// Returns what a watcher signs in its lease.
+pub fn get_settled_committee(store: &impl ReadStore) -> SettledCommittee {
+    let LogPosition { side_height, next_committee, .. } = get_settled_position(store);
+    SettledCommittee { side_height, committee: next_committee }
+}
+
+/// Whether forced progress is running, or could start before a new checkpoint is certain to be due.
+/// Nothing settles early then.
+pub fn is_forced_progress_near(store: &impl ReadStore, parameters: &Parameters) -> bool {
+    Schedule::load(store).check_forced_progress_margin(store, parameters, 0).is_err()
 }
 
 /// Returns the height of the last admitted checkpoint, even if it is void, or else 0.
@@ -198,21 +226,10 @@ pub fn check_receipts_allowed(
     header: &Header,
 ) -> Result<(), Suspension> {
     let schedule = Schedule::load(store);
-    if schedule.progress.mode != Mode::Normal {
-        return Err(Suspension::ForcedProgress);
-    }
     let weight = weigh_log(header);
     let execution_heights = Meter::load(store)
         .map_or(0, |meter| meter.count_execution_heights(&schedule, store, weight));
-    let checkpoint_slack = parameters.availability_window / 4;
-    let latest_settlement = (schedule.progress.height.add_blocks(checkpoint_slack))
-        .add_blocks(parameters.availability_window)
-        .add_blocks(parameters.max_availability_delay)
-        .add_blocks(execution_heights);
-    let deadline = schedule.get_inclusion_deadline(store, parameters);
-    if deadline <= latest_settlement {
-        return Err(Suspension::ForcedProgressNear { deadline });
-    }
+    schedule.check_forced_progress_margin(store, parameters, execution_heights)?;
     // One eighth is left for blocks that are already in flight.
     let limit = parameters.get_max_unsettled_bytes() / 8 * 7;
     let byte_count = weight.saturating_sub(schedule.settled_weight);
@@ -220,4 +237,23 @@ pub fn check_receipts_allowed(
         return Err(Suspension::UnsettledData { byte_count, limit });
     }
     Ok(())
+}
+
+impl Schedule {
+    fn check_forced_progress_margin(
+        &self,
+        store: &impl ReadStore,
+        parameters: &Parameters,
+        execution_heights: u32,
+    ) -> Result<(), Suspension> {
+        if self.progress.mode != Mode::Normal {
+            return Err(Suspension::ForcedProgress);
+        }
+        let latest_due_height = self.progress.height.add_blocks(parameters.get_settlement_delay());
+        let deadline = self.get_inclusion_deadline(store, parameters);
+        if deadline <= latest_due_height.add_blocks(execution_heights) {
+            return Err(Suspension::ForcedProgressNear { deadline });
+        }
+        Ok(())
+    }
 }

@@ -21,13 +21,15 @@ pub(super) enum RecordKey {
         checkpoint_index: u64,
         word_index: u64,
     },
-    /// Present for each address that may demand data at no price.
+    /// Present for each address that may demand data at no price in era 1.
     Watcher(Address),
     Meter,
     Workload,
     BlockTotals(BaseHeight),
     CheckpointCost(u64),
     EraStart,
+    Registry,
+    Attestations,
 }
 
 impl RecordKey {

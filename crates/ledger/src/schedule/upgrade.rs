@@ -6,10 +6,13 @@
 use alloc::vec::Vec;
 
 use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::registry::{Registry, RegistryOrigin};
 use tovana_protocol::{Address, BaseHeight, Commit, EraStart, Signature};
 use tovana_state::{ReadStore, Store};
 
+use super::get_settled_committee;
 use super::records::{RecordKey, Schedule};
+use super::registry::save_registry;
 use crate::storage::CONFIG;
 use crate::{Config, Queries, Rules};
 
@@ -54,14 +57,22 @@ pub fn authenticate_commit(
 
     let program_height = match terms.era_parameters.program_root {
         root if root != config.rules.get_program_root() => progress.height,
-        _ => previous.map_or(BaseHeight(0), |previous| previous.program_height),
+        _ => previous.as_ref().map_or(BaseHeight(0), |previous| previous.program_height),
+    };
+    let registry_origin = match config.rules.has_watcher_registry() {
+        true => previous.and_then(|previous| previous.registry_origin),
+        false => Some(RegistryOrigin {
+            height: progress.height,
+            watchers: roster.cosigning_watchers,
+            settled: get_settled_committee(store),
+        }),
     };
     let start = EraStart {
         terms,
         commit_txid: transaction.compute_txid(),
         height: progress.height,
         program_height,
-        cosigning_watchers: roster.cosigning_watchers,
+        registry_origin,
     };
     Some((start, signers))
 }
@@ -82,5 +93,8 @@ pub fn finish_block(
     let parameters = config.parameters.clone().extend_for_era_2();
     CONFIG.set(store, &(), &Config { parameters, rules, ..*config });
     Schedule { rules, ..Schedule::load(store) }.save(store);
+    if let Some(origin) = start.registry_origin.as_ref().filter(|origin| origin.height == height) {
+        save_registry(store, &Registry::from_origin(origin));
+    }
     Some(start)
 }

@@ -5,6 +5,7 @@
 
 mod actor;
 mod chain;
+mod registry;
 mod transactions;
 mod upgrade;
 

@@ -8,13 +8,14 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_guard::registry;
 use tovana_ledger::{MemberStatus, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{Action, Amount, Application, Member, Role};
+use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role};
 
 use super::directory::{complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
-use super::{Approval, MembershipChange, MembershipStatus};
+use super::{Approval, MIN_CHECK_INTERVAL, MembershipChange, MembershipStatus};
 use crate::link::messages::{GetMembership, GetStandingBond};
 use crate::{Context, NodeKind};
 
@@ -42,7 +43,7 @@ pub(crate) fn build_admin_routes() -> Router<Context> {
         .route(
             APPROVAL_PATH,
             post(async |State(context), Json(member)| {
-                build_response(approve_watcher(&context, &member))
+                build_response(approve_watcher(&context, &member).await)
             }),
         )
 }
@@ -68,22 +69,31 @@ async fn apply_change(
         return Ok(status);
     }
     let action = match change {
-        MembershipChange::Join { endpoint, approvals } => {
+        MembershipChange::Join { endpoint, mut approvals } => {
             check_balance(&status, context.genesis.parameters.get_stake(get_role(context)))?;
             ensure!(
                 endpoint.consensus_address.is_some() == (context.kind == NodeKind::Operator),
                 "an operator must give a consensus address, and a watcher must not"
             );
-            let mut approvals: Vec<_> =
-                approvals.iter().map(|approval| (approval.approver, approval.signature)).collect();
-            approvals.sort_unstable();
-            approvals.dedup();
+            approvals.sort_unstable_by_key(|approval| approval.approver);
+            approvals.dedup_by_key(|approval| approval.approver);
             let member = build_member(context).await?;
+            if needs_registry_entry(context, member.role) {
+                let signatures = (approvals.drain(..))
+                    .filter_map(|approval| Some((approval.approver, approval.registry_signature?)));
+                let height = registry::enter_as_cosigning(context, signatures.collect()).await?;
+                wait_for_import(context, height).await;
+            }
+            let approvals =
+                approvals.iter().map(|approval| (approval.approver, approval.signature)).collect();
             build_join(context, Box::new(Application { member, endpoint, approvals }))
         }
         MembershipChange::Bond { endpoint } => {
             ensure!(context.kind == NodeKind::Watcher, "only a watcher node can post a bond");
             check_balance(&status, context.replica.call(&GetStandingBond {}).await?)?;
+            if needs_registry_entry(context, get_role(context)) {
+                wait_for_import(context, registry::acquire_lease(context).await?).await;
+            }
             Action::BondWatcher { endpoint }
         }
         MembershipChange::Announce { endpoint } => {
@@ -94,6 +104,16 @@ async fn apply_change(
     let height = context.execute_action(action).await?.certified_header.header.height;
     context.replica.wait_for_status(|status| status.height >= height).await;
     fetch_status(context).await
+}
+
+fn needs_registry_entry(context: &Context, role: Role) -> bool {
+    role != Role::Operator && Rules::from_genesis(&context.genesis).has_watcher_registry()
+}
+
+async fn wait_for_import(context: &Context, height: BaseHeight) {
+    while context.replica.get_head().imported_height < height {
+        tokio::time::sleep(MIN_CHECK_INTERVAL).await;
+    }
 }
 
 fn build_join(context: &Context, application: Box<Application>) -> Action {
@@ -175,7 +195,7 @@ async fn find_claim_root(context: &Context) -> anyhow::Result<Option<OutPoint>> 
     Ok(roots.min().map(|(_, outpoint)| outpoint.to_protocol()))
 }
 
-fn approve_watcher(context: &Context, member: &Member) -> anyhow::Result<Approval> {
+async fn approve_watcher(context: &Context, member: &Member) -> anyhow::Result<Approval> {
     ensure!(
         member.role == Role::CosigningWatcher
             || Rules::from_genesis(&context.genesis).verifies_applicants(),
@@ -184,5 +204,9 @@ fn approve_watcher(context: &Context, member: &Member) -> anyhow::Result<Approva
     );
     let digest = member.compute_approval_digest(&context.network_id);
     let signature = context.keys.identity.sign_digest(&digest);
-    Ok(Approval { approver: context.keys.get_address(), signature })
+    let registry_signature = match needs_registry_entry(context, member.role) {
+        true => Some(registry::approve_admission(context, member.address).await),
+        false => None,
+    };
+    Ok(Approval { approver: context.keys.get_address(), signature, registry_signature })
 }

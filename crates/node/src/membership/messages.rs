@@ -37,6 +37,9 @@ pub enum MembershipChange {
 pub struct Approval {
     pub approver: Address,
     pub signature: Signature,
+    /// In era 2, admits a cosigning watcher to the registry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registry_signature: Option<Signature>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

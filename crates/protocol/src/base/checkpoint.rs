@@ -43,6 +43,17 @@ pub struct DemandGrant {
     pub signature: Signature,
 }
 
+/// A watcher's statement that it holds the data of a final checkpoint and of all earlier ones.
+///
+/// It names the index too, because a void checkpoint's log can be admitted again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub watcher: Address,
+    pub checkpoint_index: u64,
+    pub log_root: Digest,
+    pub signature: Signature,
+}
+
 /// Consecutive segments of a demanded checkpoint. Posts may confirm in any order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PostedSegments {
@@ -79,5 +90,23 @@ impl DemandGrant {
 
     pub fn compute_signed_digest(network_id: &NetworkId, grantee: &Address) -> Digest {
         Digest::hash_value(Domain::DemandGrant, &(network_id, grantee))
+    }
+}
+
+impl Attestation {
+    pub fn sign(
+        network_id: &NetworkId,
+        key: &SecretKey,
+        checkpoint_index: u64,
+        log_root: Digest,
+    ) -> Self {
+        let signature = Signature([0; 64]);
+        let unsigned = Self { watcher: key.get_address(), checkpoint_index, log_root, signature };
+        Self { signature: key.sign_digest(&unsigned.compute_signed_digest(network_id)), ..unsigned }
+    }
+
+    pub fn compute_signed_digest(&self, network_id: &NetworkId) -> Digest {
+        let message = (network_id, self.checkpoint_index, self.log_root);
+        Digest::hash_value(Domain::CheckpointAttestation, &message)
     }
 }

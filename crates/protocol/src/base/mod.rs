@@ -10,10 +10,11 @@ mod statement;
 mod tag;
 mod transaction;
 
-pub use checkpoint::{Checkpoint, DemandGrant, PostedSegments, WatcherDemand};
+pub use checkpoint::{Attestation, Checkpoint, DemandGrant, PostedSegments, WatcherDemand};
 pub use finality::FinalizedBlock;
 pub(crate) use identifiers::start_tagged_hash;
 pub use identifiers::{BlockHash, OutPoint, OutputKey, TransactionPosition, Txid, hash_twice};
+pub(crate) use statement::limit_signed_height;
 pub use statement::{ChannelBond, LeaseRenewal};
 pub use tag::Tag;
 pub use transaction::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};

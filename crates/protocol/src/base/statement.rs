@@ -40,17 +40,24 @@ impl LeaseRenewal {
     }
 
     /// Returns the height that this renewal counts for in the block at `block_height`.
-    ///
-    /// A reorg may put a renewal below the tip that it names, so up to `confirmations` blocks of
-    /// lead are tolerated. Returns `None` for a larger lead.
     pub fn get_effective_height(
         &self,
         block_height: BaseHeight,
         confirmations: u32,
     ) -> Option<BaseHeight> {
-        (self.height <= block_height.add_blocks(confirmations))
-            .then(|| self.height.min(block_height))
+        limit_signed_height(self.height, block_height, confirmations)
     }
+}
+
+/// A reorg may put a renewal below the tip that it names, so up to `confirmations` blocks of lead
+/// count as `block_height`. Returns `None` for a larger lead.
+pub(crate) fn limit_signed_height(
+    signed_height: BaseHeight,
+    block_height: BaseHeight,
+    confirmations: u32,
+) -> Option<BaseHeight> {
+    (signed_height <= block_height.add_blocks(confirmations))
+        .then(|| signed_height.min(block_height))
 }
 
 impl ChannelBond {

@@ -9,9 +9,10 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    ChannelBond, Checkpoint, DemandGrant, LeaseRenewal, OutPoint, PostedSegments, Transaction,
-    TxOut, WatcherDemand,
+    Attestation, ChannelBond, Checkpoint, DemandGrant, LeaseRenewal, OutPoint, PostedSegments,
+    Transaction, TxOut, WatcherDemand,
 };
+use crate::registry::RegistryTag;
 use crate::{Address, Amount, Commit, Digest, Era, FormatVersion, VaultIndex, decode, encode};
 
 const MAGIC: [u8; 4] = *b"TVNA";
@@ -63,6 +64,9 @@ pub enum Tag {
         /// Is credited if the only old vault was not.
         recipient: Address,
     },
+    /// Output 0 is the tag's [`Marker`](crate::registry::Marker).
+    Registry(Box<RegistryTag>),
+    Attestation(Attestation),
 }
 
 impl Tag {
@@ -81,6 +85,7 @@ impl Tag {
             | Self::PostedSegments(_)
             | Self::DemandGrant(_) => Era::One,
             Self::Commit(_) | Self::Sweep { .. } => Era::Two,
+            Self::Registry(_) | Self::Attestation(_) => Era::Two,
         }
     }
 

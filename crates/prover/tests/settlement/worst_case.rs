@@ -217,7 +217,10 @@ fn steps_that_touch_every_member_or_the_most_vaults() {
         TestNetwork::from_era(Era::Two, parameters, MAX_OPERATORS as u32, watcher_count);
     network.fund_genesis();
     let amount = network.config.get_standing_bond().unwrap();
-    for watcher in (100..).map(Actor::User).take(MAX_STANDING_WATCHERS) {
+    let standing_watchers = (100..).map(Actor::User).take(MAX_STANDING_WATCHERS);
+    let leases = standing_watchers.clone().map(|it| network.build_renewal(it)).collect();
+    network.mine_block(leases);
+    for watcher in standing_watchers {
         network.deposit(watcher, amount);
         network
             .execute_action(watcher, Action::BondWatcher { endpoint: watcher.build_endpoint() })

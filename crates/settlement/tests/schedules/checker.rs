@@ -64,6 +64,7 @@ impl Checker {
             self.model.advance_first_checkpoint(parameters, height, coverage);
             return false;
         };
+        self.model.count_attested_height(parameters, height, coverage);
         for checkpoint in schedule::list_pending_checkpoints(&previous.records) {
             if schedule::get_checkpoint(&current.records, checkpoint.index).is_none() {
                 self.model.advance_first_checkpoint(parameters, height, coverage);
@@ -75,6 +76,15 @@ impl Checker {
             schedule::sum_import_costs(&current.records, start, end) < MAX_HEIGHT_COST * 21 / 20
         );
         let is_partial = grants.last().is_some_and(|grant| grant.cost_limit.is_some());
+        if grants.last().is_some_and(|grant| grant.cost_limit > Some(0)) {
+            self.model.start_first_checkpoint(parameters, height);
+        }
+        let is_idle = !is_partial
+            && ![previous, current]
+                .iter()
+                .any(|it| schedule::is_forced_progress_near(&it.records, parameters));
+        let is_due = self.model.pending.front().is_some_and(|first| first.is_due_early());
+        assert!(!(is_idle && is_due), "an attested checkpoint waits at height {height}");
         coverage.record_case_if(is_partial, "partly executed checkpoint");
         coverage.record_case_if(grants.len() > 1, "several checkpoints at one height");
         is_partial

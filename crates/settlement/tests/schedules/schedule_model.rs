@@ -1,16 +1,32 @@
 //! Which segments have settled, computed from the table in docs/settlement.md and from nothing in
 //! the code under test. In era 2 the caller supplies how many checkpoints the budget covers.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use tovana_protocol::base::{Checkpoint, Tag};
 use tovana_protocol::merkle::Accumulator;
-use tovana_protocol::{BaseHeight, Era, Parameters, Segment};
+use tovana_protocol::registry::RegistryTag;
+use tovana_protocol::{Address, BaseHeight, Digest, Era, Parameters, Segment};
 use tovana_simulation::Coverage;
+
+use crate::watchers::COSIGNING_WATCHER;
+
+const EARLY_WINDOW: u32 = 20;
+
+#[derive(Default)]
+struct Watcher {
+    lease_height: BaseHeight,
+    is_terminated: bool,
+    attested_index: Option<u64>,
+}
 
 pub struct PendingCheckpoint {
     index: u64,
+    log_root: Digest,
+    /// For how many consecutive heights every active watcher has attested to it.
+    attested_blocks: u32,
+    has_started: bool,
     pub height: BaseHeight,
     pub segments: Range<u64>,
     imported_height: BaseHeight,
@@ -24,9 +40,55 @@ pub struct ScheduleModel {
     pub settled_count: u64,
     pub pending: VecDeque<PendingCheckpoint>,
     next_index: u64,
+    watchers: BTreeMap<Address, Watcher>,
+}
+
+impl PendingCheckpoint {
+    fn lacks_data(&self) -> bool {
+        self.missing_segments.as_ref().is_some_and(|missing| !missing.is_empty())
+    }
+
+    pub fn is_due_early(&self) -> bool {
+        self.has_started || (self.attested_blocks >= EARLY_WINDOW && !self.lacks_data())
+    }
+}
+
+impl Watcher {
+    fn is_active(&self, parameters: &Parameters, height: BaseHeight) -> bool {
+        let max_age = parameters.cosigner_lease + parameters.availability_window;
+        !self.is_terminated && height.count_blocks_since(self.lease_height) <= max_age
+    }
 }
 
 impl ScheduleModel {
+    pub fn count_attested_height(
+        &mut self,
+        parameters: &Parameters,
+        height: BaseHeight,
+        coverage: &Coverage,
+    ) {
+        if self.watchers.is_empty() {
+            self.watchers.insert(COSIGNING_WATCHER.get_address(), Watcher::default());
+        }
+        let active = self.watchers.values().filter(|watcher| watcher.is_active(parameters, height));
+        let common_index = active.map(|watcher| watcher.attested_index).min().flatten();
+        for pending in &mut self.pending {
+            let is_attested = Some(pending.index) <= common_index;
+            pending.attested_blocks = if is_attested { pending.attested_blocks + 1 } else { 0 };
+            let is_stopped = pending.attested_blocks == EARLY_WINDOW && pending.lacks_data();
+            coverage.record_case_if(is_stopped, "demand stops an attested checkpoint");
+        }
+    }
+
+    /// Records that the first checkpoint has executed in part, which it may only if it is due.
+    pub fn start_first_checkpoint(&mut self, parameters: &Parameters, height: BaseHeight) {
+        let first = self.pending.front_mut().unwrap();
+        let is_window_over =
+            height.count_blocks_since(first.height) >= parameters.availability_window;
+        assert!(is_window_over || first.is_due_early(), "checkpoint {} is not due", first.index);
+        first.has_started = true;
+    }
+
     /// Settles or voids the first checkpoint if it is due.
     pub fn advance_first_checkpoint(
         &mut self,
@@ -37,12 +99,18 @@ impl ScheduleModel {
         let Some(first) = self.pending.front() else { return };
         let (window, age) =
             (parameters.availability_window, height.count_blocks_since(first.height));
-        if first.missing_segments.as_ref().is_some_and(|missing| !missing.is_empty()) {
+        if first.lacks_data() {
             if age > window + parameters.max_availability_delay {
                 coverage.record_case("void checkpoint");
                 self.pending.clear();
             }
-        } else if age >= window {
+        } else if age >= window || first.is_due_early() {
+            if age < window {
+                let has_ended = self.watchers.values().any(|it| !it.is_active(parameters, height));
+                coverage.record_case("early settlement");
+                coverage.record_case_if(first.has_started, "early settlement over several heights");
+                coverage.record_case_if(has_ended, "early settlement after a lease has ended");
+            }
             coverage.record_case_if(first.missing_segments.is_some(), "posted data settles");
             self.settled_count = first.segments.end;
             self.pending.pop_front();
@@ -61,6 +129,7 @@ impl ScheduleModel {
             Tag::WatcherDemand(demand) => {
                 for pending in &mut self.pending {
                     if (demand.first_index..=demand.last_index).contains(&pending.index)
+                        && !pending.has_started
                         && (self.era == Era::One || pending.height < height)
                         && height.count_blocks_since(pending.height)
                             < parameters.availability_window
@@ -77,6 +146,29 @@ impl ScheduleModel {
                     post.first_segment_index..post.first_segment_index + post.segments.len() as u64;
                 if let Some(missing) = pending.and_then(|it| it.missing_segments.as_mut()) {
                     missing.retain(|index| !posted.contains(index));
+                }
+            }
+            Tag::Registry(tag) => {
+                let RegistryTag::Renewal(renewal) = &**tag else { return };
+                if renewal.lease.is_terminated && !self.watchers.contains_key(&renewal.watcher) {
+                    return;
+                }
+                let watcher = self.watchers.entry(renewal.watcher).or_default();
+                if renewal.lease.height > watcher.lease_height {
+                    watcher.lease_height = renewal.lease.height;
+                    watcher.is_terminated = renewal.lease.is_terminated
+                        && renewal.watcher != COSIGNING_WATCHER.get_address();
+                }
+            }
+            Tag::Attestation(attestation) => {
+                let named = (attestation.checkpoint_index, attestation.log_root);
+                if self
+                    .pending
+                    .iter()
+                    .any(|it| (it.index, it.log_root) == named && it.height < height)
+                    && let Some(watcher) = self.watchers.get_mut(&attestation.watcher)
+                {
+                    watcher.attested_index = watcher.attested_index.max(Some(named.0));
                 }
             }
             _ => {}
@@ -102,11 +194,15 @@ impl ScheduleModel {
         if let Some(last) = self.pending.back_mut().filter(|last| last.height == height) {
             if self.era == Era::Two {
                 (last.segments.end, last.imported_height) = (segments.end, header.base_height);
+                last.log_root = header.log_root;
             }
         } else {
             let index = self.next_index;
             self.pending.push_back(PendingCheckpoint {
                 index,
+                log_root: header.log_root,
+                attested_blocks: 0,
+                has_started: false,
                 height,
                 segments,
                 imported_height: header.base_height,

@@ -6,6 +6,7 @@ mod rewards;
 mod seats;
 mod upgrade;
 mod vaults;
+mod watcher_seats;
 mod withdrawals;
 
 use tovana_ledger::testkit::{Actor, TestNetwork};
@@ -33,6 +34,9 @@ fn get_code(result: Result<(), LedgerError>) -> Result<(), &'static str> {
 /// Funds `actor`, and applies with every approval that the era accepts.
 fn join_network(network: &mut TestNetwork, actor: Actor) -> Result<(), LedgerError> {
     network.deposit(actor, network.config.parameters.get_stake(actor.build_member().role));
+    if matches!(actor, Actor::Watcher(_)) && network.config.rules.has_watcher_registry() {
+        network.mine_admission(actor);
+    }
     let needs_approvals =
         network.config.rules.verifies_applicants() || matches!(actor, Actor::Watcher(_));
     let approvers = if needs_approvals { network.list_seated_actors() } else { Vec::new() };

@@ -5,13 +5,9 @@ use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{
-    Action, Digest, Era, MAX_COSIGNING_WATCHERS, Member, Operation, Parameters, Proposal,
-    VaultIndex, Vote,
-};
+use tovana_protocol::{Action, Digest, Era, Member, Operation, Proposal, VaultIndex, Vote};
 
 use super::{get_code, join_network, start_network};
-use crate::assert_refused;
 use crate::claims::mine_claim;
 use crate::membership::finish_epoch;
 
@@ -153,22 +149,6 @@ fn applicant_cannot_take_the_musig_key_of_another() {
 }
 
 #[test]
-fn silent_cosigning_watchers_leave_one_seat_vacant() {
-    let run_history = |era| {
-        let mut network =
-            TestNetwork::from_era(era, Parameters::default(), 4, MAX_COSIGNING_WATCHERS as u32);
-        network.fund_genesis();
-        let results = [8, 2].map(|epoch_count| {
-            post_heartbeats(&mut network, 4, epoch_count);
-            join_network(&mut network, Watcher(99)).is_ok()
-        });
-        assert_refused(join_network(&mut network, Watcher(100)), "limit_reached");
-        results
-    };
-    assert_eq!(Era::ALL.map(run_history), [[false, false], [false, true]]);
-}
-
-#[test]
 fn standing_watchers_past_their_notice_are_released() {
     let run_history = |era| {
         let mut network = start_network(era, 4);
@@ -176,6 +156,7 @@ fn standing_watchers_past_their_notice_are_released() {
         let holders = (100..).map(User).take(MAX_STANDING_WATCHERS);
         for holder in holders.clone() {
             network.deposit(holder, bond);
+            network.mine_renewal(holder);
             network
                 .execute_action(holder, Action::BondWatcher { endpoint: holder.build_endpoint() })
                 .unwrap();

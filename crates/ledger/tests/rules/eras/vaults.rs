@@ -4,6 +4,7 @@ use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Transaction, TransactionPosition};
+use tovana_protocol::registry::Change;
 use tovana_protocol::{Action, Amount, DepositConflict, DepositPurpose, Era, Operation, Vault};
 
 use super::{claim_vaults, get_code, join_network, repay_vaults, start_network};
@@ -163,6 +164,9 @@ fn vault_needs_a_rollover_after_its_only_watcher_leaves() {
         let signer_set = network.state.list_free_vaults().next().unwrap().signer_set;
         join_network(&mut network, Watcher(1)).unwrap();
         network.execute_action(Watcher(0), Action::Leave).unwrap();
+        let change =
+            network.build_registry_change(Change::Retire(Watcher(0).get_address()), &[Watcher(0)]);
+        network.mine_block(vec![change]);
         assert!(!network.state.needs_rollover(&signer_set));
         finish_epoch(&mut network);
         network.state.needs_rollover(&signer_set)

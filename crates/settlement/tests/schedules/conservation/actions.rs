@@ -56,6 +56,10 @@ impl Search {
             187..191 => {
                 let renewal = world.network.sign_renewal(actor);
                 world.broadcast_tag(&Tag::LeaseRenewal(renewal));
+                if world.network.config.rules.has_watcher_registry() {
+                    let lease = world.network.build_renewal(actor);
+                    world.broadcast_transaction(lease);
+                }
             }
             191 if self.allows_theft && world.random.random_bool(0.2) => {
                 let vault = self.vaults.choose(&mut world.random).unwrap();

@@ -1,0 +1,159 @@
+//! Entering the registry, and approving another node's entry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, bail, ensure};
+use tovana_ledger::{Queries, Rules, schedule};
+use tovana_protocol::registry::{
+    Change, Registry, RegistryError, RegistryTag, SignedChange, TagContext,
+};
+use tovana_protocol::{Address, Amount, BaseHeight, Committee, Signature};
+
+use super::plan::{LeaseStep, list_announceable};
+use super::{build_post, sign_lease};
+use crate::Guard;
+use crate::settlement::SettledView;
+
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Signs the admission of `entrant`. The signature is void after any change of the cosigning set.
+pub async fn approve_admission(guard: &Guard, entrant: Address) -> Signature {
+    let revision =
+        schedule::get_registry(&wait_for_finalized_view(guard).await.records).get_revision();
+    let digest = Change::Admit(entrant).compute_signed_digest(&guard.network_id, revision);
+    guard.keys.identity.sign_digest(&digest)
+}
+
+/// Registers this node as a cosigning watcher. Returns a final height at which it is one.
+pub async fn enter_as_cosigning(
+    guard: &Guard,
+    approvals: Vec<(Address, Signature)>,
+) -> anyhow::Result<BaseHeight> {
+    let (view, address) = (wait_for_finalized_view(guard).await, guard.keys.get_address());
+    let registry = schedule::get_registry(&view.records);
+    if registry.is_cosigning(&address) {
+        return acquire_lease(guard).await;
+    }
+    let own_keys = [&guard.keys.identity];
+    let mut signed = SignedChange {
+        committee: find_appointing_committee(guard, &view, &registry).await,
+        ..Change::Admit(address).sign(&guard.network_id, registry.get_revision(), own_keys)
+    };
+    signed.signatures.extend(approvals);
+    let tag = RegistryTag::Change(signed);
+    if let Err(RegistryError::MissingSignature(watcher)) = try_tag(guard, &view, &tag, Amount::ZERO)
+    {
+        let remedy = announce_silent_watchers(guard, &view, &watcher).await?.map_or_else(
+            || "an approval is void after any change of the cosigning watchers".into(),
+            |height| format!("it is silent, and is passed over from base height {height} on"),
+        );
+        bail!("cosigning watcher {watcher} has not approved this node; {remedy}");
+    }
+    finalize_tag(guard, &view, tag, Amount::ZERO).await?;
+    let view = guard.settlement.get_view();
+    ensure!(
+        schedule::get_registry(&view.records).is_cosigning(&address),
+        "the cosigning watchers changed before the admission confirmed; collect new approvals"
+    );
+    Ok(view.height)
+}
+
+/// Returns a final height at which this node has a live lease. That makes an unregistered node a
+/// standing watcher.
+pub async fn acquire_lease(guard: &Guard) -> anyhow::Result<BaseHeight> {
+    let (view, parameters) = (wait_for_finalized_view(guard).await, &guard.genesis.parameters);
+    let next_renewal = guard.base.get_tip_height().add_blocks(parameters.lease_renewal_interval);
+    let registry = schedule::get_registry(&view.records);
+    let entry = registry.get_entry(&guard.keys.get_address());
+    if entry.is_some_and(|entry| entry.has_live_lease(parameters, next_renewal)) {
+        return Ok(view.height);
+    }
+    let (tag, fee) = sign_lease(guard, &view, LeaseStep::Renew);
+    finalize_tag(guard, &view, tag, fee).await
+}
+
+/// Returns the height from which `watcher` can be passed over, if it is one of them.
+async fn announce_silent_watchers(
+    guard: &Guard,
+    view: &SettledView,
+    watcher: &Address,
+) -> anyhow::Result<Option<BaseHeight>> {
+    let (registry, parameters) = (schedule::get_registry(&view.records), &guard.genesis.parameters);
+    let silent = list_announceable(registry.list_cosigning(), parameters, view.height);
+    if !silent.is_empty() {
+        finalize_tag(guard, view, RegistryTag::Announcement(silent), Amount::ZERO).await?;
+    }
+    let registry = schedule::get_registry(&guard.settlement.get_view().records);
+    Ok(registry.get_entry(watcher).and_then(|entry| entry.get_pass_over_height(parameters)))
+}
+
+/// Returns the last committee that a watcher signed, if no watcher remains to approve an entrant.
+async fn find_appointing_committee(
+    guard: &Guard,
+    view: &SettledView,
+    registry: &Registry,
+) -> Option<Committee> {
+    let (parameters, next_height) = (&guard.genesis.parameters, guard.base.get_tip_height().next());
+    if !registry.list_cosigning().all(|entry| entry.is_overdue(parameters, next_height)) {
+        return None;
+    }
+    let expected = registry.get_last_committee()?.committee;
+    let mut known = [view.ledger.get_committee(), guard.genesis.get_committee()].into_iter();
+    if let Some(committee) = known.find(|committee| committee.compute_digest() == expected) {
+        return Some(committee);
+    }
+    let last_tip = registry.list_cosigning().map(|entry| entry.lease.height).max()?;
+    let height = BaseHeight(last_tip.0.saturating_sub(parameters.get_finality_depth()));
+    let replay = guard.settlement.build_ledger_reader()(height);
+    Some(tokio::time::timeout(REPLAY_TIMEOUT, replay).await.ok()?.get_committee())
+}
+
+/// Posts `tag`, unless the registry would refuse it, and waits until settlement has read it.
+async fn finalize_tag(
+    guard: &Guard,
+    view: &SettledView,
+    tag: RegistryTag,
+    fee: Amount,
+) -> anyhow::Result<BaseHeight> {
+    try_tag(guard, view, &tag, fee).context("the watcher registry would refuse this node")?;
+    let coins = guard.base.get_client().list_coins(&guard.keys.payout.build_script()).await?;
+    let balance = Amount(coins.iter().map(|coin| coin.amount.to_sat()).sum());
+    ensure!(
+        balance > fee,
+        "the node holds {balance} in base coins, and its registry entry costs {fee} plus a base \
+         fee; send more to the base address that `tovana key show` prints"
+    );
+    let mut handle = guard.broadcaster.post(build_post(guard, tag, fee));
+    let height = handle.wait_for_finality().await?.position.height;
+    guard.settlement.wait_for_height(height).await;
+    Ok(height)
+}
+
+fn try_tag(
+    guard: &Guard,
+    view: &SettledView,
+    tag: &RegistryTag,
+    fee: Amount,
+) -> Result<(), RegistryError> {
+    let context = TagContext {
+        network_id: &guard.network_id,
+        parameters: &guard.genesis.parameters,
+        standing_fee_per_block: Rules::from_genesis(&guard.genesis)
+            .get_fees()
+            .standing_fee_per_block,
+        height: guard.base.get_tip_height().next(),
+    };
+    let outputs = tag.clone().into_outputs(&guard.network_id, fee);
+    schedule::get_registry(&view.records).apply_tag(
+        &context,
+        tag,
+        &outputs,
+        Address::verify_signature,
+    )
+}
+
+pub(super) async fn wait_for_finalized_view(guard: &Guard) -> Arc<SettledView> {
+    guard.base.wait_until_synced().await;
+    guard.settlement.wait_for_height(guard.base.get_finalized_height()).await
+}

@@ -1,0 +1,129 @@
+//! A watcher's duties in the registry of era 2.
+//!
+//! | Service | Duty |
+//! |---|---|
+//! | `registry` | Retires after its notice, and announces and passes over silent watchers |
+//! | `attestation` | Attests to the checkpoints whose data it holds |
+
+mod attestation;
+mod entrance;
+mod plan;
+
+use anyhow::{Context as _, bail};
+use tovana_broadcaster::{Class, Post};
+use tovana_chain::ToBitcoin;
+use tovana_ledger::{Queries, Rules, schedule};
+use tovana_protocol::Amount;
+use tovana_protocol::registry::{Lease, RegistryTag};
+
+use self::entrance::wait_for_finalized_view;
+pub use self::entrance::{acquire_lease, approve_admission, enter_as_cosigning};
+use self::plan::{LeaseStep, MembershipStep, Planner, find_missing_predecessor};
+use crate::health::Duty;
+use crate::lease::confirm_post;
+use crate::settlement::SettledView;
+use crate::{Guard, NodeKind, Service};
+
+pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
+    match (guard.kind, Rules::from_genesis(&guard.genesis).get_early_window()) {
+        (NodeKind::Watcher, Some(early_window)) => vec![
+            Service::from_task("registry", maintain_membership),
+            Service::from_task("attestation", move |guard| {
+                attestation::attest_checkpoints(guard, early_window)
+            }),
+        ],
+        _ => Vec::new(),
+    }
+}
+
+/// Fails until a watcher's entry is final and it holds every checkpoint that precedes the entry.
+/// Without that data it could not guard a vault that it signed.
+pub fn check_cosigning_allowed(guard: &Guard) -> anyhow::Result<()> {
+    if guard.kind == NodeKind::Operator
+        || !Rules::from_genesis(&guard.genesis).has_watcher_registry()
+    {
+        return Ok(());
+    }
+    let (view, data) = (guard.settlement.get_view(), &guard.settlement.data);
+    let registry = schedule::get_registry(&view.records);
+    let entry = (registry.get_entry(&guard.keys.get_address())).with_context(|| {
+        format!("this watcher is not registered at base height {}", view.height)
+    })?;
+    match find_missing_predecessor(&view.records, entry, |it| data.is_stored(it)) {
+        Some(checkpoint) => bail!("this watcher lacks the data of checkpoint {}", checkpoint.index),
+        None => Ok(()),
+    }
+}
+
+/// Returns the renewal to post at the current tip, if the watcher has a reason to.
+pub(crate) fn build_renewal(guard: &Guard) -> Option<Post> {
+    let (view, head) = (guard.settlement.get_view(), guard.side_chain.get_head());
+    let step = run_planner(guard, &view, |planner| planner.plan_lease(&head))?;
+    let (tag, fee) = sign_lease(guard, &view, step);
+    // A member that is replaying settlement may not see its entry yet, and must not buy another.
+    let address = guard.keys.get_address();
+    let is_member =
+        head.get_member(&address).is_some() && view.ledger.get_standing_watcher(&address).is_none();
+    Some(build_post(guard, tag, if is_member { Amount::ZERO } else { fee }))
+}
+
+async fn maintain_membership(guard: Guard) -> anyhow::Result<()> {
+    loop {
+        let view = wait_for_finalized_view(&guard).await;
+        let Some(step) = run_planner(&guard, &view, |planner| planner.plan_membership()) else {
+            guard.health.report(Duty::Registry, anyhow::Ok(()));
+            guard.settlement.wait_for_height(view.height.next()).await;
+            continue;
+        };
+        tracing::warn!(?step, "updating the watcher registry");
+        let tag = match step {
+            MembershipStep::Announce(watchers) => RegistryTag::Announcement(watchers),
+            MembershipStep::Change(change) => {
+                let revision = schedule::get_registry(&view.records).get_revision();
+                RegistryTag::Change(change.sign(
+                    &guard.network_id,
+                    revision,
+                    [&guard.keys.identity],
+                ))
+            }
+        };
+        let timeout_blocks = guard.genesis.parameters.lease_renewal_interval;
+        let deadline = guard.base.get_tip_height().add_blocks(timeout_blocks);
+        let post = build_post(&guard, tag, Amount::ZERO);
+        if let Some(mut handle) = confirm_post(&guard, Duty::Registry, post, deadline).await {
+            let height = handle.wait_for_finality().await?.position.height;
+            guard.settlement.wait_for_height(height).await;
+        }
+    }
+}
+
+fn run_planner<T>(guard: &Guard, view: &SettledView, plan: impl FnOnce(&Planner) -> T) -> T {
+    plan(&Planner {
+        address: guard.keys.get_address(),
+        parameters: &guard.genesis.parameters,
+        height: view.height,
+        registry: &schedule::get_registry(&view.records),
+        settled: &view.get_summary(),
+    })
+}
+
+/// Returns a renewal for the current tip, and its fee.
+fn sign_lease(guard: &Guard, view: &SettledView, step: LeaseStep) -> (RegistryTag, Amount) {
+    let lease = Lease {
+        height: guard.base.get_tip_height(),
+        settled: schedule::get_settled_committee(&view.records),
+        is_terminated: step == LeaseStep::Terminate,
+    };
+    let fee = schedule::get_registry(&view.records).compute_lease_fee(
+        &guard.genesis.parameters,
+        Rules::from_genesis(&guard.genesis).get_fees().standing_fee_per_block,
+        &guard.keys.get_address(),
+        lease.height,
+    );
+    (lease.sign(&guard.network_id, &guard.keys.identity), fee)
+}
+
+fn build_post(guard: &Guard, tag: RegistryTag, fee: Amount) -> Post {
+    let outputs = tag.into_outputs(&guard.network_id, fee);
+    Post::from_outputs(Class::Move, outputs.iter().map(ToBitcoin::to_bitcoin).collect())
+}

@@ -1,0 +1,128 @@
+//! What a watcher posts to the registry next. These functions read state and have no effect.
+
+use tovana_ledger::schedule::{self, CheckpointRecord};
+use tovana_ledger::{MemberRecord, MemberStatus};
+use tovana_protocol::registry::{Change, Entry, Registry, WatcherKind};
+use tovana_protocol::{Address, BaseHeight, Parameters};
+use tovana_state::ReadStore;
+
+use crate::side_chain::LedgerSummary;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LeaseStep {
+    Renew,
+    Terminate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum MembershipStep {
+    Announce(Vec<Address>),
+    Change(Change),
+}
+
+/// One watcher's view of the registry at the finalized `height`.
+pub(super) struct Planner<'a> {
+    pub address: Address,
+    pub parameters: &'a Parameters,
+    pub height: BaseHeight,
+    pub registry: &'a Registry,
+    pub settled: &'a LedgerSummary,
+}
+
+impl Planner<'_> {
+    /// A quorum can forge `head`, so it can prolong a lease and can never end one.
+    pub fn plan_lease(&self, head: &LedgerSummary) -> Option<LeaseStep> {
+        let is_seated = |ledger: &LedgerSummary| {
+            let record = ledger.get_member(&self.address);
+            record.is_some_and(|it| it.has_seat() || it.status == MemberStatus::Queued)
+        };
+        let get_notice = |ledger: &LedgerSummary| {
+            ledger.get_standing_watcher(&self.address).map(|watcher| watcher.left_height)
+        };
+        if is_seated(self.settled) || is_seated(head) || get_notice(self.settled) == Some(None) {
+            return Some(LeaseStep::Renew);
+        }
+        let entry = self.registry.get_entry(&self.address)?;
+        let has_duties = match entry.kind {
+            // Its live lease would stop deposits, because it can sign no vault without a seat.
+            WatcherKind::Cosigning => return None,
+            WatcherKind::Retired => self.may_have_vaults(&self.settled.get_member(&self.address)?),
+            WatcherKind::Standing => match get_notice(self.settled) {
+                Some(_) => false,
+                None => get_notice(head).map(|_| true)?,
+            },
+        };
+        match has_duties {
+            true => Some(LeaseStep::Renew),
+            false => entry.is_active(self.parameters, self.height).then_some(LeaseStep::Terminate),
+        }
+    }
+
+    /// A vault that a leaver signed can be registered until `certificate_lifetime` after it left.
+    fn may_have_vaults(&self, record: &MemberRecord) -> bool {
+        let is_recent = |height| {
+            self.settled.imported_height.count_blocks_since(height)
+                <= self.parameters.certificate_lifetime
+        };
+        record.live_signer_set_count > 0
+            || matches!(record.status, MemberStatus::Left { height } if is_recent(height))
+    }
+
+    pub fn plan_membership(&self) -> Option<MembershipStep> {
+        let &Self { address, parameters, height, registry, settled } = self;
+        let own_entry = registry.get_entry(&address).filter(|entry| entry.is_cosigning())?;
+        if own_entry.is_overdue(parameters, height) {
+            return None;
+        }
+        let list_others = || registry.list_cosigning().filter(|entry| entry.address != address);
+        let has_left = settled.get_member(&address).is_some_and(|record| {
+            !matches!(record.status, MemberStatus::Queued | MemberStatus::Seated)
+        });
+        if has_left {
+            let has_successor = list_others().any(|it| it.has_live_lease(parameters, height));
+            return has_successor.then_some(MembershipStep::Change(Change::Retire(address)));
+        }
+        if list_others().any(|entry| entry.is_overdue(parameters, height)) {
+            return Some(MembershipStep::Change(Change::PassOver { survivor: address }));
+        }
+        let silent = list_announceable(list_others(), parameters, height);
+        (!silent.is_empty()).then_some(MembershipStep::Announce(silent))
+    }
+}
+
+pub(super) fn list_announceable<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    parameters: &Parameters,
+    height: BaseHeight,
+) -> Vec<Address> {
+    entries.filter(|it| it.is_announceable(parameters, height)).map(|it| it.address).collect()
+}
+
+/// Lists the pending checkpoints for which early settlement awaits `watcher`, oldest first.
+pub(super) fn list_unattested(
+    records: &impl ReadStore,
+    parameters: &Parameters,
+    watcher: &Address,
+) -> Vec<CheckpointRecord> {
+    let (registry, height) =
+        (schedule::get_registry(records), schedule::get_progress(records).height);
+    if !registry.get_entry(watcher).is_some_and(|entry| entry.is_active(parameters, height))
+        || schedule::is_forced_progress_near(records, parameters)
+    {
+        return Vec::new();
+    }
+    let attested_end = schedule::get_attested_end(records, watcher);
+    schedule::list_pending_checkpoints(records).filter(|it| it.index >= attested_end).collect()
+}
+
+/// Returns a checkpoint that precedes `entry` and whose data is not stored. The other watchers
+/// may have attested to it, so it could settle before a demand confirms.
+pub(super) fn find_missing_predecessor(
+    records: &impl ReadStore,
+    entry: &Entry,
+    is_stored: impl Fn(&CheckpointRecord) -> bool,
+) -> Option<CheckpointRecord> {
+    schedule::list_pending_checkpoints(records)
+        .take_while(|checkpoint| checkpoint.height <= entry.entry_height)
+        .find(|checkpoint| !is_stored(checkpoint))
+}

@@ -1,0 +1,68 @@
+//! Transactions of the watcher registry and of early settlement.
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+use tovana_protocol::Amount;
+use tovana_protocol::base::{Attestation, Tag, Transaction};
+use tovana_protocol::registry::{Change, Lease, RegistryTag, SignedChange};
+
+use super::{Actor, TestNetwork};
+use crate::Queries;
+use crate::schedule::{self, CheckpointRecord};
+
+impl TestNetwork {
+    pub fn build_registry_post(&mut self, tag: RegistryTag, fee: Amount) -> Transaction {
+        self.build_spend(&[], tag.into_outputs(&self.config.network_id, fee).into())
+    }
+
+    /// Returns a renewal for the imported height, in the format of the network's era. In era 2 it
+    /// makes an unregistered actor a standing watcher.
+    pub fn build_renewal(&mut self, actor: Actor) -> Transaction {
+        if !self.config.rules.has_watcher_registry() {
+            return self.build_tagged(Vec::new(), &Tag::LeaseRenewal(self.sign_renewal(actor)));
+        }
+        let (height, settled) = (self.get_height(), schedule::get_settled_committee(&self.state));
+        let fee = schedule::get_registry(&self.state).compute_lease_fee(
+            &self.config.parameters,
+            self.config.rules.get_fees().standing_fee_per_block,
+            &actor.get_address(),
+            height,
+        );
+        let lease = Lease { height, settled, is_terminated: false };
+        self.build_registry_post(lease.sign(&self.config.network_id, &actor.derive_key()), fee)
+    }
+
+    pub fn build_registry_change(&mut self, change: Change, signers: &[Actor]) -> Transaction {
+        let keys: Vec<_> = signers.iter().map(|signer| signer.derive_key()).collect();
+        let revision = schedule::get_registry(&self.state).get_revision();
+        let signed = SignedChange {
+            committee: Some(self.state.get_committee()),
+            ..change.sign(&self.config.network_id, revision, &keys)
+        };
+        self.build_registry_post(RegistryTag::Change(signed), Amount::ZERO)
+    }
+
+    pub fn build_attestation(
+        &mut self,
+        actor: Actor,
+        checkpoint: &CheckpointRecord,
+    ) -> Transaction {
+        let (network_id, key) = (self.config.network_id, actor.derive_key());
+        let attestation =
+            Attestation::sign(&network_id, &key, checkpoint.index, checkpoint.log_root);
+        self.build_tagged(Vec::new(), &Tag::Attestation(attestation))
+    }
+
+    pub fn mine_renewal(&mut self, actor: Actor) {
+        let renewal = self.build_renewal(actor);
+        self.mine_block(vec![renewal]);
+    }
+
+    /// Mines the registry's admission of `entrant`, signed by every seated member.
+    pub fn mine_admission(&mut self, entrant: Actor) {
+        let signers = [self.list_seated_actors(), vec![entrant]].concat();
+        let admission = self.build_registry_change(Change::Admit(entrant.get_address()), &signers);
+        self.mine_block(vec![admission]);
+    }
+}
