@@ -176,8 +176,8 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
                 self.redeem_vaults(sender, vault_indexes, origin)?
             }
             Action::Join(application) => self.queue_member(sender, application, None)?,
-            Action::JoinWithProof { application, key_proof } => {
-                self.queue_member(sender, application, Some(key_proof))?;
+            Action::JoinWithProof { application, key_proof, root_proof } => {
+                self.queue_member(sender, application, Some((key_proof, root_proof)))?;
             }
             Action::Leave => self.give_notice(sender)?,
             Action::ReleaseStake => self.release_stake(sender)?,

@@ -50,7 +50,7 @@ pub use era::{ERA_1_PROGRAM_ROOT, Era, EraParameters, Fees};
 pub use genesis::{Allocation, Genesis, GenesisError, MAX_COSIGNING_WATCHERS};
 pub use height::{BaseHeight, SideHeight};
 pub use keys::{Address, AddressError, MusigKey, SecretKey, Signature};
-pub use member::{Application, Endpoint, MAX_ENDPOINT_BYTES, Member, Role};
+pub use member::{Application, Endpoint, MAX_ENDPOINT_BYTES, Member, Role, RootProof};
 pub use operation::{
     ACTION_NAMESPACE, Action, MAX_OPERATION_BYTES, MAX_REDEEM_VAULTS, Operation, OperationId,
     SignedAction,

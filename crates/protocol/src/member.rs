@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::base::{OutPoint, OutputKey};
+use crate::base::{OutPoint, OutputKey, Transaction, TxOut};
 use crate::graph::ClaimTree;
 use crate::{Address, Digest, Domain, MusigKey, NetworkId, Signature};
 
@@ -67,6 +67,20 @@ pub struct Application {
     pub approvals: Vec<(Address, Signature)>,
 }
 
+/// Shows that an applicant owns its `claim_root`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
+pub struct RootProof {
+    /// The transaction that creates the root, with no witness.
+    #[serde(with = "hex")]
+    #[cfg_attr(feature = "schema", schemars(with = "String"))]
+    pub transaction: Vec<u8>,
+    /// Of [`Member::compute_possession_digest`], by `claim_key`.
+    pub signature: Signature,
+}
+
 impl Member {
     pub fn compute_approval_digest(&self, network_id: &NetworkId) -> Digest {
         Digest::hash_value(Domain::WatcherApproval, &(network_id, self))
@@ -81,6 +95,17 @@ impl Member {
         let [_parity, x_coordinate @ ..] = self.musig_key.0;
         let digest = self.compute_possession_digest(network_id);
         OutputKey(x_coordinate).verify_signature(&digest.0, key_proof)
+    }
+
+    pub fn verify_root_proof(&self, network_id: &NetworkId, proof: &RootProof) -> bool {
+        let OutPoint { txid, vout } = self.claim_root;
+        let creates_root = |transaction: Transaction| {
+            let key = transaction.outputs.get(vout as usize).and_then(TxOut::get_key);
+            key == Some(self.claim_key) && transaction.compute_txid() == txid
+        };
+        let digest = self.compute_possession_digest(network_id);
+        Transaction::decode(&proof.transaction).is_ok_and(creates_root)
+            && self.claim_key.verify_signature(&digest.0, &proof.signature)
     }
 
     pub fn get_claim_tree(&self) -> ClaimTree {

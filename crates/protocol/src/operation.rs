@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::base::{LeaseRenewal, TransactionPosition};
 use crate::{
     Address, Amount, Application, DecodeError, DepositConflict, DepositPurpose, Digest, Domain,
-    Endpoint, Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, SecretKey,
-    Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
+    Endpoint, Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, RootProof,
+    SecretKey, Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
 };
 
 pub const MAX_OPERATION_BYTES: usize = 16 * 1024;
@@ -78,6 +78,7 @@ pub enum Action {
     JoinWithProof {
         application: Box<Application>,
         key_proof: Signature,
+        root_proof: Box<RootProof>,
     },
     /// Era 2: a transfer or withdrawal with a reference and an idempotency key.
     Pay(Box<Payment>),

@@ -220,6 +220,18 @@ impl Parameters {
         Ok(())
     }
 
+    /// Checks that a watcher can still demand withheld data after an absence of `challenge_window`.
+    /// Only devnets are exempt, because they shorten `availability_window` to settle quickly.
+    pub fn validate_demand_window(&self) -> Result<(), ParameterError> {
+        let absence = [self.challenge_window, self.select_timeout, self.confirmations];
+        require!(
+            self.availability_window
+                >= (8 * absence.map(u64::from).iter().sum::<u64>()).div_ceil(7),
+            "8/7 * (challenge_window + select_timeout + confirmations)"
+        );
+        Ok(())
+    }
+
     /// Raises each window to its minimum in era 2.
     #[must_use]
     pub fn extend_for_era_2(mut self) -> Self {

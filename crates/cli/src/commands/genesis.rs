@@ -110,6 +110,9 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
     let candidates = read_candidates(&arguments.members)?;
     let parameters: Parameters =
         arguments.parameters.as_deref().map(read_toml).transpose()?.unwrap_or_default();
+    if arguments.era_2 {
+        parameters.validate_demand_window()?;
+    }
     let (capital, stake) =
         (arguments.capital, parameters.operator_stake.max(parameters.watcher_stake));
     ensure!(capital > stake, "--capital is {capital}; expected more than the stake of {stake}");

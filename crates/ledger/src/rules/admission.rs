@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use tovana_protocol::registry::WatcherKind;
-use tovana_protocol::{Address, Application, MAX_COSIGNING_WATCHERS, Role, Signature};
+use tovana_protocol::{Address, Application, MAX_COSIGNING_WATCHERS, Role, RootProof, Signature};
 use tovana_state::Store;
 
 use super::membership::{check_endpoint, check_limit};
@@ -28,9 +28,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         &mut self,
         sender: Address,
         application: &Application,
-        key_proof: Option<&Signature>,
+        proofs: Option<(&Signature, &RootProof)>,
     ) -> Result<(), LedgerError> {
         let member = &application.member;
+        let (key_proof, root_proof) = proofs.unzip();
         self.check_application(&sender, application, key_proof)?;
         let mut seats = SEATS.get(self.store);
         match member.role {
@@ -49,6 +50,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 }
                 seats.queued_watchers.push(sender);
             }
+        }
+        // This follows the approvals, whose bytes pay for the verification.
+        if root_proof.is_some_and(|it| !member.verify_root_proof(&self.config.network_id, it)) {
+            return Err(LedgerError::InvalidApplication(
+                "root_proof does not show that the holder of claim_key owns claim_root",
+            ));
         }
         let stake = self.config.parameters.get_stake(member.role);
         self.debit_account(&sender, stake, Pool::Stakes, EntryKind::Stake)?;

@@ -45,8 +45,8 @@ impl Actor {
         let index = member.claim_root.vout;
         [Self::Operator(index), Self::Watcher(index), Self::User(index)]
             .into_iter()
-            .find(|actor| actor.derive_bytes("claim") == member.claim_key.0)
-            .expect("no actor has this member's claim key")
+            .find(|actor| actor.derive_bytes("payout") == member.payout_key.0)
+            .expect("no actor has this member's payout key")
     }
 
     pub fn build_endpoint(self) -> Endpoint {

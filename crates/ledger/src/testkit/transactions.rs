@@ -13,8 +13,8 @@ use tovana_protocol::graph::VERDICT_VOUT;
 use tovana_protocol::graph::repay::build_repay;
 use tovana_protocol::{
     Action, Address, Amount, Application, BaseHeight, BatchStatement, Connector, DepositPurpose,
-    Digest, Equivocation, FormatVersion, Member, Operation, Signature, Vault, VaultCertificate,
-    VaultIndex, Vote, Withdrawal, encode, merkle,
+    Digest, Equivocation, FormatVersion, Member, Operation, RootProof, Signature, Vault,
+    VaultCertificate, VaultIndex, Vote, Withdrawal, encode, merkle,
 };
 
 use super::{Actor, TestNetwork};
@@ -58,11 +58,7 @@ impl TestNetwork {
         signers: &[Actor],
         base_height: BaseHeight,
     ) -> Operation {
-        let get_member = |signer: &Actor| match self.state.get_member(&signer.get_address()) {
-            Some(record) => record.member,
-            None => signer.build_member(),
-        };
-        let mut members: Vec<_> = signers.iter().map(get_member).collect();
+        let mut members: Vec<_> = signers.iter().map(|signer| self.get_keys(*signer)).collect();
         members.sort_by_key(|member| member.address);
         let statement = BatchStatement {
             version: FormatVersion::V1,
@@ -120,13 +116,13 @@ impl TestNetwork {
     }
 
     pub fn build_claim(&self, claimant: Actor, index: VaultIndex) -> Transaction {
-        let tree = claimant.build_member().get_claim_tree();
+        let tree = self.get_keys(claimant).get_claim_tree();
         tree.build_claim(index, tree.compute_leaf(index).expect("the index is out of range"))
     }
 
     pub fn build_repay(&self, claimant: Actor, vault: &Vault) -> Transaction {
         let claim_txid = self.build_claim(claimant, vault.index).compute_txid();
-        let payout_key = claimant.build_member().payout_key;
+        let payout_key = self.get_keys(claimant).payout_key;
         build_repay(vault, claim_txid, payout_key, self.config.parameters.claim_timeout)
     }
 
@@ -139,7 +135,7 @@ impl TestNetwork {
     pub fn build_challenge(&mut self, challenger: Actor, claimant: Actor) -> Transaction {
         let mut challenge = self.build_spend(&[], Vec::new());
         let channel_root = challenge.inputs[0].previous_output;
-        let (key, claim_root) = (challenger.derive_key(), claimant.build_member().claim_root);
+        let (key, claim_root) = (challenger.derive_key(), self.get_keys(claimant).claim_root);
         let bond = ChannelBond::sign(&self.config.network_id, &key, channel_root, claim_root);
         challenge.outputs.push(Tag::Challenge { claim_root, bond }.to_output());
         challenge
@@ -160,13 +156,30 @@ impl TestNetwork {
     }
 
     pub fn build_join_with_proof(&self, actor: Actor, approvers: &[Actor]) -> Action {
-        let secret = SigningKey::from_slice(&actor.derive_bytes("musig")).expect("a scalar");
+        let [musig, claim] = ["musig", "claim"]
+            .map(|purpose| SigningKey::from_slice(&actor.derive_bytes(purpose)).expect("a scalar"));
         let mut member = actor.build_member();
-        member.musig_key.0[1..].copy_from_slice(&secret.verifying_key().to_bytes());
+        member.musig_key.0[1..].copy_from_slice(&musig.verifying_key().to_bytes());
+        member.claim_key = OutputKey(claim.verifying_key().to_bytes().into());
+        let root = TxOut::to_key(member.claim_key, Amount::ZERO);
+        let outputs = vec![root; member.claim_root.vout as usize + 1];
+        let transaction =
+            Transaction::new(vec![TxIn::new(member.claim_root, SEQUENCE_FINAL)], outputs);
+        member.claim_root.txid = transaction.compute_txid();
+
         let digest = member.compute_possession_digest(&self.config.network_id);
-        let signature = secret.sign_raw(&digest.0, &[0; 32]).expect("a nonzero nonce");
+        let [key_proof, signature] = [musig, claim].map(|key| {
+            Signature(key.sign_raw(&digest.0, &[0; 32]).expect("a nonzero nonce").to_bytes())
+        });
+        let root_proof = Box::new(RootProof { transaction: transaction.encode(), signature });
         let application = self.approve_member(member, approvers);
-        Action::JoinWithProof { application, key_proof: Signature(signature.to_bytes()) }
+        Action::JoinWithProof { application, key_proof, root_proof }
+    }
+
+    /// Returns the keys under which `actor` joined, or else those of [`Actor::build_member`].
+    pub fn get_keys(&self, actor: Actor) -> Member {
+        let record = self.state.get_member(&actor.get_address());
+        record.map_or_else(|| actor.build_member(), |record| record.member)
     }
 
     pub fn approve_member(&self, member: Member, approvers: &[Actor]) -> Box<Application> {

@@ -11,7 +11,7 @@ use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_guard::registry;
 use tovana_ledger::{MemberStatus, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role};
+use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role, RootProof};
 
 use super::directory::{complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
@@ -86,7 +86,7 @@ async fn apply_change(
             }
             let approvals =
                 approvals.iter().map(|approval| (approval.approver, approval.signature)).collect();
-            build_join(context, Box::new(Application { member, endpoint, approvals }))
+            build_join(context, Box::new(Application { member, endpoint, approvals }))?
         }
         MembershipChange::Bond { endpoint } => {
             ensure!(context.kind == NodeKind::Watcher, "only a watcher node can post a bond");
@@ -116,12 +116,20 @@ async fn wait_for_import(context: &Context, height: BaseHeight) {
     }
 }
 
-fn build_join(context: &Context, application: Box<Application>) -> Action {
+fn build_join(context: &Context, application: Box<Application>) -> anyhow::Result<Action> {
     if !Rules::from_genesis(&context.genesis).verifies_applicants() {
-        return Action::Join(application);
+        return Ok(Action::Join(application));
     }
     let digest = application.member.compute_possession_digest(&context.network_id);
-    Action::JoinWithProof { application, key_proof: context.keys.musig.sign_sighash(digest.0) }
+    let txid = application.member.claim_root.txid;
+    let transaction = context.base.get_transaction(&txid.to_bitcoin())?;
+    let transaction = transaction.with_context(|| format!("no base transaction {txid}"))?;
+    let root_proof = Box::new(RootProof {
+        transaction: transaction.to_protocol().encode(),
+        signature: context.keys.claim.sign_sighash(digest.0),
+    });
+    let key_proof = context.keys.musig.sign_sighash(digest.0);
+    Ok(Action::JoinWithProof { application, key_proof, root_proof })
 }
 
 fn is_in_effect(change: &MembershipChange, status: &MembershipStatus) -> bool {

@@ -84,3 +84,11 @@ fn rejects_of_scattered_claims_are_in_time_only_in_era_2() {
     let defaults = [Parameters::default(), Parameters::default().extend_for_era_2()];
     assert_eq!(defaults.map(is_in_time), [false, true]);
 }
+
+#[test]
+fn demand_window_covers_an_absence_of_the_challenge_window() {
+    let is_valid = |availability_window| {
+        Parameters { availability_window, ..Parameters::default() }.validate_demand_window().is_ok()
+    };
+    assert_eq!([589, 590].map(is_valid), [false, true]);
+}

@@ -121,13 +121,13 @@ fn checkpoint_takes_as_many_heights_as_its_declared_cost() {
 
 #[test]
 fn receipt_margin_includes_the_heights_of_execution() {
-    for is_checkpointed in [false, true] {
+    for checkpoint_count in 0..=2 {
         let check_receipts = |height_count: u64| {
             let mut fixture = Fixture::from_era(Era::Two);
             fixture.observe(Tag::Operations(Vec::new())).unwrap();
             fixture.advance_to(10 + TIMEOUT - (WINDOW / 4 + WINDOW + DELAY) - 100);
             fixture.quorum.header.byte_count = height_count * MAX_HEIGHT_COST;
-            if is_checkpointed {
+            for _ in 0..checkpoint_count {
                 fixture.post_checkpoint(1).unwrap();
             }
             fixture.check_receipts().is_ok()

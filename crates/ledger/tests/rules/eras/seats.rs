@@ -1,11 +1,15 @@
 //! Admission, eviction and slashing.
 
+use k256::schnorr::SigningKey;
 use tovana_ledger::schedule::{self, Quorum};
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
-use tovana_protocol::base::Tag;
-use tovana_protocol::{Action, Digest, Era, Member, Operation, Proposal, VaultIndex, Vote};
+use tovana_protocol::base::{OutputKey, Tag, TxOut};
+use tovana_protocol::{
+    Action, Amount, Digest, Era, Member, Operation, Proposal, RootProof, Signature, VaultIndex,
+    Vote,
+};
 
 use super::{get_code, join_network, start_network};
 use crate::claims::mine_claim;
@@ -139,9 +143,9 @@ fn applicant_cannot_take_the_musig_key_of_another() {
         let member = Member { musig_key: original.member.musig_key, ..User(1).build_member() };
         let application = network.approve_member(member, &approvers);
         let _ = network.execute_action(User(1), Action::Join(application.clone()));
-        if let Action::JoinWithProof { key_proof, .. } = honest {
-            let _ =
-                network.execute_action(User(1), Action::JoinWithProof { application, key_proof });
+        if let Action::JoinWithProof { key_proof, root_proof, .. } = honest.clone() {
+            let action = Action::JoinWithProof { application, key_proof, root_proof };
+            let _ = network.execute_action(User(1), action);
         }
         get_code(network.execute_action(User(0), honest))
     };
@@ -200,4 +204,35 @@ fn only_signed_conflicting_votes_cost_the_stake() {
         });
         assert_eq!(is_slashed, [false, is_conflict], "{votes:?}");
     }
+}
+
+#[test]
+fn applicant_cannot_take_the_claim_root_of_another() {
+    let mut network = start_network(Era::Two, 4);
+    let approvers = network.list_seated_actors();
+    let [victim, mut thief] = [0, 1].map(|index| network.build_join(User(index), &approvers));
+    let (
+        Action::JoinWithProof { application, root_proof, .. },
+        Action::JoinWithProof { root_proof: thief_proof, .. },
+    ) = (&victim, &mut thief)
+    else {
+        panic!("{victim:?} has no proof");
+    };
+    let (member, network_id) = (&application.member, network.config.network_id);
+    assert!(member.verify_root_proof(&network_id, root_proof));
+
+    // The thief signs with its own claim key. It shows the root's transaction, or one of its own.
+    let key = SigningKey::from_slice(&[1; 32]).unwrap();
+    let own_key = OutputKey(key.verifying_key().to_bytes().into());
+    let own = network.build_spend(&[], vec![TxOut::to_key(own_key, Amount::ZERO)]).encode();
+    let real = &root_proof.transaction;
+    for (claim_key, transaction) in [(member.claim_key, real), (own_key, real), (own_key, &own)] {
+        let forged = Member { address: User(1).get_address(), claim_key, ..*member };
+        let digest = forged.compute_possession_digest(&network_id);
+        let signature = Signature(key.sign_raw(&digest.0, &[0; 32]).unwrap().to_bytes());
+        let proof = RootProof { transaction: transaction.clone(), signature };
+        assert!(!forged.verify_root_proof(&network_id, &proof));
+    }
+    thief_proof.clone_from(root_proof);
+    assert_eq!(get_code(network.execute_action(User(1), thief)), Err("invalid_application"));
 }

@@ -1,10 +1,10 @@
 //! Exits, connector proofs and refunds.
 
-use tovana_ledger::cost::MAX_DUE_TASKS;
+use tovana_ledger::cost::{MAX_DUE_TASKS, MAX_POSTED_COST, compute_posted_cost};
 use tovana_ledger::testkit::Actor::{self, Operator, User};
 use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
-use tovana_ledger::{LedgerError, Queries};
-use tovana_protocol::base::{TransactionPosition, TxOut};
+use tovana_ledger::{Event, LedgerError, Queries};
+use tovana_protocol::base::{Tag, TransactionPosition, TxOut};
 use tovana_protocol::{
     Action, Amount, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction, Withdrawal,
     encode,
@@ -234,4 +234,57 @@ fn withdrawals_of_one_connector_carry_over_and_do_not_expire_once_paid() {
         deferred_count
     };
     assert_eq!(Era::ALL.map(run_history), [0, 10]);
+}
+
+#[test]
+fn posted_operation_may_use_the_last_unit_of_the_quota() {
+    let pending_counts = [0, 1].map(|excess| {
+        let mut network = start_network(Era::Two, 4);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        let exit = encode(&sign_exit(&network, &withdrawal, 0));
+        let length = MAX_POSTED_COST - compute_posted_cost(&exit) - compute_posted_cost(&[]);
+        network.mine_tag(&Tag::Operations(vec![vec![0xff; length as usize + excess], exit]));
+        count_pending(&network)
+    });
+    assert_eq!(pending_counts, [1, 0]);
+}
+
+#[test]
+fn second_post_of_an_exit_is_reported_as_a_duplicate() {
+    let mut network = start_network(Era::Two, 4);
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    let error_codes = [(); 2].map(|()| {
+        post_exit(&mut network, &withdrawal, 0);
+        network.take_events().into_iter().find_map(|event| match event {
+            Event::PostedOperation { error_code, .. } => error_code,
+            _ => None,
+        })
+    });
+    assert_eq!(error_codes, [None, Some("duplicate_withdrawal".into())]);
+}
+
+#[test]
+fn only_proofs_of_transactions_over_16_kib_share_a_quarter_of_the_quota() {
+    let mut network = start_network(Era::Two, 4);
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    withdraw(&mut network, &withdrawal).unwrap();
+    // The input and the output take 50 bytes beside the script, and 32 bytes cost one unit.
+    let [small, large] = [0, 32].map(|excess| {
+        let output = TxOut { amount: Amount::ZERO, script: vec![0; 16 * 1024 - 50 + excess] };
+        let transaction = network.build_spend(&[], vec![output]);
+        build_proof(0, network.mine_block(vec![transaction]))
+    });
+    assert_refused(network.execute_operation(&large), "unrelated_transaction");
+    network.log_segment(Segment::Operations(vec![encode(&large); 200]));
+    assert_refused(network.execute_operation(&large), "limit_reached");
+    assert_refused(network.execute_operation(&small), "unrelated_transaction");
+}
+
+#[test]
+fn failed_operation_that_reads_no_transaction_writes_no_quota() {
+    let mut network = start_network(Era::Two, 4);
+    let proof = build_proof(0, network.mine_block(Vec::new()));
+    let root = network.state.compute_root();
+    assert_eq!(network.log_segment(Segment::Operations(vec![encode(&proof)])).len(), 1);
+    assert_eq!(network.state.compute_root(), root);
 }
