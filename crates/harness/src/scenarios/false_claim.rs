@@ -9,6 +9,7 @@ use std::fs::File;
 use anyhow::{Context as _, ensure};
 use tokio::process::Command;
 use tovana_chain::{Keys, ToBitcoin};
+use tovana_ledger::Rules;
 use tovana_node::genesis::NETWORK_FILE_NAME;
 use tovana_node::key_file::create_key_file;
 use tovana_protocol::base::TxOut;
@@ -73,7 +74,7 @@ pub async fn run_with_stranger(options: &Options) -> anyhow::Result<Report> {
         let claim = file_claim(run, &vault).await?;
         let keys = run_stranger(run, &claim).await?;
 
-        let refund = build_output(&keys, run.get_parameters().channel_bond);
+        let refund = build_output(&keys, get_loan_bond(run));
         run.wait_for_chain(
             "the bond is returned",
             run.get_parameters().challenge_window,
@@ -118,7 +119,7 @@ pub async fn run_stranger(run: &Run, claim: &Claim) -> anyhow::Result<Keys> {
     let (key_file, log_file) = (directory.join("stranger.key"), directory.join("stranger.log"));
     let keys =
         create_key_file(&key_file, run.devnet.config.get_accounts().derive_seed("stranger", 0))?;
-    let coin = build_output(&keys, run.get_parameters().channel_bond.saturating_add(VAULT_AMOUNT));
+    let coin = build_output(&keys, get_loan_bond(run).saturating_add(VAULT_AMOUNT));
     run.devnet.base_admin.request_coins(vec![coin; 2]).await?;
 
     let log = File::create(&log_file)?;
@@ -136,6 +137,10 @@ pub async fn run_stranger(run: &Run, claim: &Claim) -> anyhow::Result<Keys> {
     };
     ensure!(status.success(), "`tovana challenge` ended with {status}; see {}", log_file.display());
     Ok(keys)
+}
+
+fn get_loan_bond(run: &Run) -> Amount {
+    Rules::from_genesis(&run.devnet.network.genesis).get_loan_bond(run.get_parameters())
 }
 
 fn build_output(keys: &Keys, amount: Amount) -> bitcoin::TxOut {

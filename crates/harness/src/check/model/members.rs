@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tovana_protocol::base::{LeaseRenewal, OutPoint};
 use tovana_protocol::{
     Address, Application, BaseHeight, Endpoint, Era, Genesis, MAX_COSIGNING_WATCHERS,
-    MAX_ENDPOINT_BYTES, Member, Role, Signature,
+    MAX_ENDPOINT_BYTES, Member, Role, RootProof, Signature,
 };
 
 use super::{Model, RuleResult, require, verify_signatures};
@@ -29,9 +29,7 @@ pub(super) enum StakeLevel {
     Burned,
     /// Pays no rollover fee.
     RolloverFloor,
-    /// Pays no premium or channel bond.
-    ChargeFloor,
-    /// Is not released while a vault locks it.
+    /// Is not released while a vault locks it, and pays no premium or channel bond.
     Retained,
 }
 
@@ -117,8 +115,9 @@ impl Model<'_> {
         &mut self,
         sender: Address,
         application: Application,
-        key_proof: Option<Signature>,
+        proofs: Option<(Signature, RootProof)>,
     ) -> RuleResult {
+        let (key_proof, root_proof) = proofs.unzip();
         let Application { member, endpoint, approvals } = application;
         require(!self.members.contains_address(&sender), "already_member")?;
         check_endpoint(&endpoint)?;
@@ -139,6 +138,8 @@ impl Model<'_> {
             self.build_roster().count_signing_watchers(&approvals)?;
         }
         verify_signatures(&approvals, member.compute_approval_digest(&self.network_id))?;
+        let owns_root = root_proof.is_none_or(|it| member.verify_root_proof(&self.network_id, &it));
+        require(owns_root, "invalid_application")?;
         let stake = self.parameters.get_stake(member.role).0;
         self.debit_account(sender, stake)?;
         self.members.insert_claimant(member, Status::Queued).stake = stake;
@@ -247,7 +248,7 @@ impl Model<'_> {
         let eighths = match (self.era, level) {
             (Era::One, StakeLevel::Burned | StakeLevel::RolloverFloor) => 0,
             (Era::One, _) | (Era::Two, StakeLevel::Burned) => 4,
-            (Era::Two, StakeLevel::RolloverFloor | StakeLevel::ChargeFloor) => 5,
+            (Era::Two, StakeLevel::RolloverFloor) => 5,
             (Era::Two, StakeLevel::Retained) => 6,
         };
         let claimant = self.members.claimants.get(address);

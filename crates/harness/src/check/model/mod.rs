@@ -92,7 +92,6 @@ pub(super) struct Model<'a> {
     withdrawals: withdrawals::Withdrawals,
     payments: payments::Payments,
     proofs: proofs::Proofs,
-    bonds: bonds::Bonds,
     rewards: rewards::Rewards,
 }
 
@@ -129,7 +128,6 @@ impl<'a> Model<'a> {
             withdrawals: withdrawals::Withdrawals::default(),
             payments: payments::Payments::default(),
             proofs: proofs::Proofs::default(),
-            bonds: bonds::Bonds::default(),
             rewards: rewards::Rewards::default(),
         };
         model.record_roster();
@@ -154,7 +152,7 @@ impl<'a> Model<'a> {
             base_height: self.height,
             is_open: self.is_open,
             balances: Amount(unchanged + changed),
-            stakes: Amount(self.members.sum_stakes() + self.sum_locked_bonds()),
+            stakes: Amount(self.members.sum_stakes()),
             reserve: Amount(self.reserve),
             pending_withdrawals: Amount(self.withdrawals.sum_pending()),
             assigned_vaults: Amount(self.vaults.sum_live(|vault| vault.assignment.is_some())),
@@ -292,9 +290,6 @@ impl<'a> Model<'a> {
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(&heartbeat),
             Operation::ReportEquivocation(evidence) => self.slash_equivocator(&evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(&conflict),
-            Operation::ReleaseBond { channel_root, claim_root, position } => {
-                self.release_bond((channel_root, claim_root), position)
-            }
         }
     }
 
@@ -314,16 +309,13 @@ impl<'a> Model<'a> {
             Action::Withdraw(withdrawal) => self.create_withdrawal((sender, nonce), *withdrawal)?,
             Action::Redeem { vault_indexes } => self.redeem_vaults(sender, &vault_indexes)?,
             Action::Join(application) => self.queue_member(sender, *application, None)?,
-            Action::JoinWithProof { application, key_proof } => {
-                self.queue_member(sender, *application, Some(key_proof))?
+            Action::JoinWithProof { application, key_proof, root_proof } => {
+                self.queue_member(sender, *application, Some((key_proof, *root_proof)))?
             }
             Action::Leave => self.give_notice(sender)?,
             Action::ReleaseStake => self.release_stake(sender)?,
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, &endpoint)?,
             Action::Announce { endpoint } => self.check_announcement(&sender, &endpoint)?,
-            Action::LockBond { channel_root, claim_root } => {
-                self.lock_bond(sender, (channel_root, claim_root))?
-            }
             Action::Pay(payment) => self.execute_payment(sender, nonce, *payment)?,
         }
         self.get_account_mut(sender).nonce += u64::from(nonce == next_nonce);

@@ -84,7 +84,7 @@ impl Model<'_> {
         }
     }
 
-    /// Caps a premium or a rollover fee by the `value` that it is for.
+    /// Caps a rollover fee by the `value` that it is for.
     pub(super) fn limit_reward(&self, reward: u64, value: Amount) -> u64 {
         if self.era == Era::One { reward } else { reward.min(value.0 / 10_000) }
     }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use tovana_chain::ToBitcoin;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries as _, schedule};
-use tovana_protocol::base::{OutPoint, Tag, Transaction, TransactionPosition, WatcherDemand};
+use tovana_protocol::base::{Tag, Transaction, TransactionPosition, WatcherDemand};
 use tovana_protocol::{
     Action, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Era, Operation,
     Parameters, Payment, PaymentIdentity, PaymentKind, Proposal, Salt, Segment, SignedAction,
@@ -115,9 +115,6 @@ impl Generator {
                 let (claimant, vault) = self.claims.pop()?;
                 let challenges =
                     [actor, other].map(|it| self.network.build_challenge(it, claimant));
-                if self.rng.random() {
-                    self.lock_bond(actor, claimant, &challenges[0]);
-                }
                 self.network.mine_block(challenges.to_vec());
                 if self.rng.random() {
                     let timeout = self.network.genesis.parameters.game_timeout;
@@ -153,18 +150,7 @@ impl Generator {
             28 => self.generate_demand()?,
             29..31 => self.generate_payment(actor, amount),
             31 => self.generate_exits(actor, other, amount),
-            32 => {
-                let spender = self.network.build_spend(&[], Vec::new());
-                let (channel_root, claim_root) = self.lock_bond(actor, other, &spender);
-                let position = self.mine_transaction(spender);
-                self.network.mine_blocks(self.rng.random_range(0..2));
-                self.submit_operation(Operation::ReleaseBond {
-                    channel_root,
-                    claim_root,
-                    position,
-                });
-            }
-            33 => self.generate_unfunded_vault(actor, amount),
+            32..34 => self.generate_unfunded_vault(actor, amount),
             34 if self.rng.random_bool(0.3) => {
                 let proposal = Proposal { parent_view: 0, header_digest: Digest::ZERO };
                 let vote =
@@ -261,19 +247,6 @@ impl Generator {
             self.network.build_posted(&Vec::from_iter(exits.into_iter().map(Operation::from)));
         self.mine_transaction(posted);
         self.submit_action(owner, copy);
-    }
-
-    /// Bonds the channel whose root `spender` spends. Returns that root and the claim root.
-    fn lock_bond(
-        &mut self,
-        owner: Actor,
-        claimant: Actor,
-        spender: &Transaction,
-    ) -> (OutPoint, OutPoint) {
-        let (channel_root, claim_root) =
-            (spender.inputs[0].previous_output, claimant.build_member().claim_root);
-        self.submit_action(owner, Action::LockBond { channel_root, claim_root });
-        (channel_root, claim_root)
     }
 
     fn generate_unfunded_vault(&mut self, recipient: Actor, amount: Amount) {
@@ -416,10 +389,10 @@ fn model_agrees_with_the_ledger_of_era_2() {
 fn compare_histories(era: Era) {
     let events: BTreeSet<_> =
         (0..24).into_par_iter().flat_map(|seed| compare_history(era, seed)).collect();
+    assert_eq!(events.contains("ChannelBondForfeited"), era == Era::One);
     for name in [
         "AssignmentRestored",
         "ChallengerRewarded",
-        "ChannelBondForfeited",
         "CommitteeChanged",
         "MemberSlashed",
         "StakeReleased",

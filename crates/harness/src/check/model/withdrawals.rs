@@ -158,8 +158,7 @@ impl Model<'_> {
         let pending = &self.withdrawals.pending[&id];
         let Withdrawal { connector, connector_deadline, .. } = pending.withdrawal;
         if let Some(input_index) = find_input(entry, connector.outpoint) {
-            let premium =
-                if self.era == Era::One { self.compute_premium(id, entry.height) } else { 0 };
+            let premium = self.compute_premium(id, entry.height);
             self.resolve_withdrawal(id, &Spend::new(entry, input_index), premium);
             return Ok(());
         }
@@ -237,9 +236,9 @@ impl Model<'_> {
             return;
         };
         self.credit_account(payer, total);
-        if self.era == Era::One || self.list_seated(Role::CosigningWatcher).contains(&payer) {
+        if self.era == Era::One {
             let operators = self.list_seated(Role::Operator);
-            self.charge_stakes(&operators, payer, premium, StakeLevel::ChargeFloor);
+            self.charge_stakes(&operators, payer, premium, StakeLevel::Retained);
         }
     }
 
@@ -250,7 +249,7 @@ impl Model<'_> {
         let late_blocks =
             payout_height.count_blocks_since(start.add_blocks(parameters.fronting_timeout));
         let premium = parameters.exit_premium_per_block.0.saturating_mul(late_blocks.into());
-        self.limit_reward(premium.min(parameters.max_exit_premium.0), pending.withdrawal.amount)
+        premium.min(parameters.max_exit_premium.0)
     }
 
     fn refund_withdrawal(&mut self, id: WithdrawalId) {

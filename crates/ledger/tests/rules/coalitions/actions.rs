@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tovana_ledger::testkit::Actor::{self, Operator};
 use tovana_ledger::{Config, Queries, VaultRecord, VaultStatus};
-use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::base::Transaction;
 use tovana_protocol::{
     Action, Amount, DepositPurpose, MAX_REDEEM_VAULTS, Operation, Vault, VaultIndex,
 };
@@ -52,7 +52,10 @@ impl History {
                     Action::Transfer { recipient: recipient.get_address(), amount },
                 );
             }
-            22 => self.try_action(actor, Action::BondWatcher { endpoint: actor.build_endpoint() }),
+            22 => {
+                self.network.mine_renewal(actor);
+                self.try_action(actor, Action::BondWatcher { endpoint: actor.build_endpoint() });
+            }
             _ => {
                 let block_count = 1 << self.random.random_range(0..9);
                 self.wait_for_blocks(block_count);
@@ -259,7 +262,7 @@ impl History {
         self.deposit_funds(newcomer, self.network.config.parameters.operator_stake);
         let seated = self.network.list_seated_actors();
         for member in &seated {
-            self.network.mine_tag(&Tag::LeaseRenewal(self.network.sign_renewal(*member)));
+            self.network.mine_renewal(*member);
         }
         let approvers =
             if self.network.config.rules.verifies_applicants() { &seated[..] } else { &[] };
