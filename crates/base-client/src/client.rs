@@ -14,6 +14,8 @@ use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tovana_protocol::BaseHeight;
+use tovana_protocol::base::OutputKey;
+use tovana_tls::client::Identity;
 
 use crate::stream::Frame;
 use crate::{BLOCK_SLOT_COUNT, Coin, FeeMarket, FinalityRecord, Rejection};
@@ -64,17 +66,27 @@ pub struct BaseClient {
 }
 
 impl BaseClient {
+    /// An `https` URL needs a public certificate.
     pub fn new(url: &str) -> Self {
         Self::with_idle_timeout(url, DEFAULT_IDLE_TIMEOUT)
     }
 
+    /// An `https` URL is also authenticated by `finality_key`.
+    pub fn with_key(url: &str, finality_key: OutputKey) -> Self {
+        Self::build_client(url, Identity::BaseLedger(finality_key), DEFAULT_IDLE_TIMEOUT)
+    }
+
     /// A request fails once its connection makes no progress for `idle_timeout`.
     pub fn with_idle_timeout(url: &str, idle_timeout: Duration) -> Self {
-        let builder = reqwest::Client::builder().no_proxy().connect_timeout(idle_timeout);
+        Self::build_client(url, Identity::Host, idle_timeout)
+    }
+
+    fn build_client(url: &str, identity: Identity, idle_timeout: Duration) -> Self {
+        let builder = identity.build_client().connect_timeout(idle_timeout);
         let builder = builder.pool_idle_timeout(idle_timeout);
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(idle_timeout);
-        let http = builder.build().expect("a client without TLS always builds");
+        let http = builder.build().expect("the options are constant");
         Self { http, url: url.trim_end_matches('/').into(), idle_timeout }
     }
 

@@ -73,9 +73,10 @@ impl AdminClient {
         // The server closes an idle connection after 30 s.
         let http = reqwest::Client::builder()
             .no_proxy()
+            .tls_certs_only([])
             .pool_idle_timeout(Duration::from_secs(10))
             .build();
-        let http = http.expect("a client without TLS always builds");
+        let http = http.expect("the options are constant");
         Self { http, url: url.trim_end_matches('/').into() }
     }
 

@@ -42,6 +42,11 @@ impl FinalityKey {
         FinalityRecord { height, hash, transaction_count, signature }
     }
 
+    /// `digest` has a prefix of its own, so the signature finalizes no block.
+    pub(crate) fn endorse_tls_key(&self, digest: [u8; 32]) -> [u8; 64] {
+        CONTEXT.sign_schnorr_no_aux_rand(&Message::from_digest(digest), &self.0).serialize()
+    }
+
     pub(crate) fn derive_faucet_keypair(&self) -> Keypair {
         self.derive_keypair(FAUCET_TAG)
     }

@@ -39,9 +39,9 @@ pub(crate) struct PollTimer {
 }
 
 impl BaseLedger {
-    pub fn new(url: &str) -> Self {
+    pub fn new(network: &crate::Network) -> Self {
         Self {
-            client: BaseClient::new(url),
+            client: BaseClient::with_key(&network.base_url, network.genesis.base_finality_key),
             tip: Mutex::new(None),
             waits: TaskCounter::default(),
             poll_permits: Semaphore::new(MAX_CONCURRENT_POLLS),

@@ -14,7 +14,6 @@ use tovana_protocol::{
 use crate::api::{CommitteeQuery, MAX_COMMITTEE_CHANGES, route};
 use crate::base_ledger::BaseLedger;
 use crate::directory::Directory;
-use crate::node::Connections;
 use crate::task_counter::TaskCounter;
 use crate::watchers::Watchers;
 use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
@@ -44,15 +43,13 @@ impl Client {
         if network.nodes.is_empty() {
             return Err(ClientError::NoNodes("node"));
         }
-        let connections = Arc::new(Connections::new().map_err(ClientError::Http)?);
-        let entries = network.nodes.iter().cloned();
-        let nodes = entries.map(|entry| NodeClient::new(entry, connections.clone())).collect();
+        let nodes = network.nodes.iter().cloned().map(NodeClient::new).collect();
         let committee = network.genesis.get_committee();
         Ok(Self {
             verifier: Arc::new(Verifier::new(&network.genesis)),
             directory: Arc::new(Directory::new(nodes)),
             honest_threshold: committee.get_operators().len() - committee.get_quorum() + 1,
-            base: Arc::new(BaseLedger::new(&network.base_url)),
+            base: Arc::new(BaseLedger::new(&network)),
             certifications: TaskCounter::default(),
             watchers: Arc::new(Watchers::new(&network).into()),
             trusts_quorum: true,

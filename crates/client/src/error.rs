@@ -68,8 +68,6 @@ pub enum ClientError {
     Base(#[from] tovana_base_client::ClientError),
     #[error("the network lists no {0}")]
     NoNodes(&'static str),
-    #[error("cannot create an HTTP client")]
-    Http(#[source] reqwest::Error),
 }
 
 impl NodeError {

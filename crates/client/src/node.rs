@@ -1,8 +1,8 @@
 //! Typed requests to one node. Nothing here is verified.
 
 use std::fmt::Display;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -11,6 +11,7 @@ use futures::{Stream, StreamExt as _, TryStreamExt as _, stream};
 use reqwest::{RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tovana_tls::client::Identity;
 
 use crate::api::batch::BatchEvent;
 use crate::api::route::{self, Method, Route};
@@ -28,48 +29,38 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The values of a route's path parameters, in order.
 pub type PathParameters<'a> = &'a [&'a (dyn Display + Sync)];
 
-/// HTTP/2 connections, shared by all nodes' clients.
-pub(crate) struct Connections {
-    pools: Vec<reqwest::Client>,
+/// Each client holds one HTTP/2 connection. Most nodes of a network are never called.
+#[derive(Default)]
+struct Connections {
+    clients: [OnceLock<reqwest::Client>; CONNECTIONS_PER_NODE],
     request_count: AtomicUsize,
 }
 
+/// Clones share their connections.
 #[derive(Clone)]
 pub struct NodeClient {
     entry: Arc<NodeEntry>,
     connections: Arc<Connections>,
 }
 
-impl Connections {
-    pub(crate) fn new() -> reqwest::Result<Self> {
-        let build_pool = |_| {
-            reqwest::Client::builder()
-                .http2_prior_knowledge()
-                .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
-                .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-                .connect_timeout(CONNECT_TIMEOUT)
-                .redirect(reqwest::redirect::Policy::none())
-                .no_proxy()
-                .build()
-        };
-        let pools = (0..CONNECTIONS_PER_NODE).map(build_pool).collect::<Result<_, _>>()?;
-        Ok(Self { pools, request_count: AtomicUsize::new(0) })
+impl NodeClient {
+    /// Opens connections as requests need them.
+    pub fn new(entry: NodeEntry) -> Self {
+        Self { entry: Arc::new(entry), connections: Arc::default() }
     }
 
     fn select_pool(&self) -> &reqwest::Client {
-        let request_count = self.request_count.fetch_add(1, Ordering::Relaxed);
-        &self.pools[request_count.saturating_sub(SINGLE_CONNECTION_REQUESTS) % self.pools.len()]
-    }
-}
-
-impl NodeClient {
-    /// Opens its own connections. The nodes of a [`Client`](crate::Client) share theirs.
-    pub fn connect(entry: NodeEntry) -> Result<Self, NodeError> {
-        Ok(Self::new(entry, Arc::new(Connections::new()?)))
-    }
-
-    pub(crate) fn new(entry: NodeEntry, connections: Arc<Connections>) -> Self {
-        Self { entry: Arc::new(entry), connections }
+        let request_count = self.connections.request_count.fetch_add(1, Ordering::Relaxed);
+        let index = request_count.saturating_sub(SINGLE_CONNECTION_REQUESTS) % CONNECTIONS_PER_NODE;
+        self.connections.clients[index].get_or_init(|| {
+            Identity::Member(self.entry.address)
+                .build_http2_client()
+                .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+                .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+                .connect_timeout(CONNECT_TIMEOUT)
+                .build()
+                .expect("the options are constant")
+        })
     }
 
     pub fn get_entry(&self) -> &NodeEntry {
@@ -114,7 +105,7 @@ impl NodeClient {
         &self,
         body: Vec<u8>,
     ) -> impl Stream<Item = Result<BatchEvent, NodeError>> + use<> {
-        let request = self.connections.select_pool().post(self.build_url(route::SUBMIT_BATCH_PATH));
+        let request = self.select_pool().post(self.build_url(route::SUBMIT_BATCH_PATH));
         let read_frames = |response| stream::try_unfold((response, BytesMut::new()), read_frame);
         stream::once(send_request(request.body(body))).map_ok(read_frames).try_flatten()
     }
@@ -126,7 +117,7 @@ impl NodeClient {
         request: &Request,
     ) -> RequestBuilder {
         let url = self.build_url(&fill_path(route.path, parameters));
-        let pool = self.connections.select_pool();
+        let pool = self.select_pool();
         match route.method {
             Method::Get | Method::Subscribe => pool.get(url).query(request),
             Method::Post => pool.post(url).json(request),

@@ -97,11 +97,11 @@ impl Guard {
         let owner = (network_id, keys.get_address());
         let store = open_store(&config, owner)?;
 
-        let peers = Peers::new(network_id, keys.identity.clone())?;
+        let peers = Peers::new(network_id, keys.identity.clone());
         for node in &network.nodes {
             peers.insert(node.address, &node.api_url, node.p2p_address);
         }
-        let client = BaseClient::new(&network.base_url);
+        let client = BaseClient::with_key(&network.base_url, network.genesis.base_finality_key);
         let base = Follower::start(client, &network.genesis, data_directory).await?;
         let min_reserve = config.network.genesis.parameters.challenge_reward.to_bitcoin();
         let broadcaster = Broadcaster::start(

@@ -12,17 +12,21 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::serve::Listener;
+use axum::{BoxError, Router};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::task::{self, AbortHandle, JoinSet};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tower_http::cors::CorsLayer;
 
 use self::eviction::{Holder, select_victims};
 use self::meter::ByteBudget;
@@ -36,6 +40,9 @@ const MAX_READ_BUFFER_BYTES: usize = 32 * 1024;
 const MAX_CONNECTION_COUNT: u64 = 8_192;
 const MAX_BUFFERED_BYTES: usize = 512 << 20;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(86_400);
+/// No HTTP request starts with this byte.
+const TLS_HANDSHAKE_RECORD: u8 = 22;
 
 /// The public key of an authenticated client.
 pub type PeerId = [u8; 32];
@@ -70,9 +77,29 @@ impl Default for ServerLimits {
 
 /// Serves HTTP/1.1 and cleartext HTTP/2. Dropping the future closes every connection.
 pub async fn serve_router(
+    listener: TcpListener,
+    router: Router,
+    limits: ServerLimits,
+) -> Infallible {
+    accept_connections(listener, router, limits, None).await
+}
+
+/// As [`serve_router`], with TLS on the same port, so that a published `http` URL stays valid.
+pub async fn serve_public_router(
+    listener: TcpListener,
+    router: Router,
+    tls: Arc<ServerConfig>,
+) -> Infallible {
+    // No public route takes a credential, so a page of any origin may call it.
+    let router = router.layer(CorsLayer::permissive().max_age(PREFLIGHT_LIFETIME));
+    accept_connections(listener, router, ServerLimits::default(), Some(tls.into())).await
+}
+
+async fn accept_connections(
     mut listener: TcpListener,
     router: Router,
     limits: ServerLimits,
+    tls: Option<TlsAcceptor>,
 ) -> Infallible {
     let budget = Arc::new(ByteBudget::new(limits.buffered_bytes));
     let (mut tasks, mut connections) = (JoinSet::new(), Connections::default());
@@ -89,7 +116,8 @@ pub async fn serve_router(
                 if tasks.len() <= limits.connection_count =>
             {
                 let meter = Arc::new(ConnectionMeter::new(budget.clone()));
-                let task = tasks.spawn(serve_connection(stream, router.clone(), meter.clone(), limits.header_timeout));
+                let (router, timeout) = (router.clone(), limits.header_timeout);
+                let task = tasks.spawn(serve_connection(stream, tls.clone(), router, meter.clone(), timeout));
                 connections.0.insert(task.id(), Connection { source: address.ip(), meter, task });
                 if connections.0.len() > limits.connection_count {
                     connections.shed_load(limits.connection_count, |_| 1);
@@ -122,12 +150,38 @@ pub async fn serve_link(stream: UnixStream, router: Router) {
 
 async fn serve_connection(
     stream: TcpStream,
+    tls: Option<TlsAcceptor>,
     router: Router,
     meter: Arc<ConnectionMeter>,
     header_timeout: Duration,
 ) {
     // Nagle's algorithm would hold back small frames of a receipt stream.
     let _ = stream.set_nodelay(true);
+    let mut connection = std::pin::pin!(async {
+        let mut first_byte = [0];
+        stream.peek(&mut first_byte).await?;
+        match tls.filter(|_| first_byte == [TLS_HANDSHAKE_RECORD]) {
+            Some(tls) => {
+                serve_http(tls.accept(stream).await?, router, &meter, header_timeout).await
+            }
+            None => serve_http(stream, router, &meter, header_timeout).await,
+        }
+    });
+    // Hyper's own timeout starts only once the first bytes have revealed the HTTP version.
+    let initial_use = meter.get_last_use();
+    if tokio::time::timeout(header_timeout, &mut connection).await.is_err()
+        && meter.get_last_use() != initial_use
+    {
+        let _ = connection.await;
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    router: Router,
+    meter: &Arc<ConnectionMeter>,
+    header_timeout: Duration,
+) -> Result<(), BoxError> {
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_READ_BUFFER_BYTES);
     builder.http1().header_read_timeout(header_timeout);
@@ -142,14 +196,7 @@ async fn serve_connection(
     let service = service_fn(|request: Request<Incoming>| {
         meter.clone().serve_request(router.clone(), request.map(Body::new))
     });
-    // Hyper's own timeout starts only once the first bytes have revealed the HTTP version.
-    let initial_use = meter.get_last_use();
-    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if tokio::time::timeout(header_timeout, &mut connection).await.is_err()
-        && meter.get_last_use() != initial_use
-    {
-        let _ = connection.await;
-    }
+    builder.serve_connection(TokioIo::new(stream), service).await
 }
 
 struct Connection {

@@ -7,6 +7,7 @@ use tovana_api::Network;
 use tovana_chain::Keys;
 use tovana_guard::NodeKind;
 use tovana_replica::Tuning;
+use tovana_transport::PublicCertificate;
 
 use crate::ReplicaConfig;
 use crate::genesis::read_balances_file;
@@ -23,6 +24,8 @@ pub struct Config {
     pub balances_file: PathBuf,
     /// Serves clients and peers.
     pub api_listen: SocketAddr,
+    /// A public certificate and its key, for clients that do not know this node's identity.
+    pub tls_file: Option<PathBuf>,
     /// Serves consensus traffic. A watcher has none.
     pub p2p_listen: Option<SocketAddr>,
     /// Serves metrics and the node's own status. Keep it off the public network.
@@ -36,6 +39,7 @@ impl Config {
     /// Writes nothing, and opens no store or port.
     pub fn validate(&self) -> anyhow::Result<()> {
         read_balances_file(&self.balances_file, &self.network.genesis.allocation)?;
+        self.tls_file.as_deref().map(PublicCertificate::load).transpose()?;
         self.build_guard_config().validate()
     }
 
@@ -57,6 +61,7 @@ impl Config {
             data_directory: self.data_directory.clone().into(),
             balances_file: self.balances_file.clone().into(),
             api_listen: self.api_listen,
+            tls_file: self.tls_file.clone().map(Into::into),
             p2p_listen: self.p2p_listen,
             tuning: self.tuning.clone(),
             service_names: list_service_names(self.kind),

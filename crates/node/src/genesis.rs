@@ -227,3 +227,11 @@ fn build_state(genesis: &Genesis, balances_file: &Path) -> anyhow::Result<Tree> 
     write_checked_genesis_state(&mut state, genesis, balances)?;
     Ok(state.into_tree())
 }
+
+/// Adds the scheme to `HOST:PORT`. Only loopback goes without TLS.
+pub fn build_default_url(authority: impl ToString) -> String {
+    let authority = authority.to_string();
+    let is_loopback = authority.starts_with("localhost:")
+        || authority.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+    format!("{}://{authority}", if is_loopback { "http" } else { "https" })
+}

@@ -68,6 +68,8 @@ pub enum Domain {
     LoanBond = 83,
     ConnectorRequest = 96,
     UpgradeTerms = 160,
+    /// Reserves the first byte of the prefix that the `tls` crate hashes.
+    TlsKey = b't',
 }
 
 impl Digest {

@@ -36,8 +36,7 @@ impl Replica {
     /// Recovers from `config.data_directory`, and starts to follow or vote.
     pub async fn start(config: Config, base: Follower) -> Result<Self, Failure> {
         let chain = Chain::open(&config, base).await?;
-        let peers = Peers::new(config.peers, config.own_address, config.consensus.is_some())
-            .map_err(|error| Failure::Task { task: "HTTP client", reason: error.to_string() })?;
+        let peers = Peers::new(config.peers, config.own_address, config.consensus.is_some());
         let cancellation = CancellationToken::new();
         let replica = Self {
             chain: Arc::clone(&chain),

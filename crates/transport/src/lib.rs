@@ -11,10 +11,6 @@ pub use blocking::run_blocking;
 pub use metrics::{METRIC_PREFIX, Metrics};
 pub use page::{PageError, PageReader, decode_prefix};
 pub use service::Service;
-pub use tovana_http_server::{ServerLimits, serve_link, serve_router};
-
-/// Starts a client for requests to nodes. Neither a peer's redirect nor a proxy variable may point
-/// them at another host.
-pub fn build_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
-}
+pub use tovana_http_server::{ServerLimits, serve_link, serve_public_router, serve_router};
+pub use tovana_tls::client::{Identity, MemberClients};
+pub use tovana_tls::server::{PublicCertificate, build_server_config};

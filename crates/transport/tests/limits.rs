@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tovana_protocol::encode;
 use tovana_transport::{
-    PageError, PageReader, ServerLimits, build_http_client, decode_prefix, serve_router,
+    Identity, PageError, PageReader, ServerLimits, decode_prefix, serve_router,
 };
 
 const MEBIBYTE: usize = 1 << 20;
@@ -32,7 +32,7 @@ async fn start_server(router: Router, buffered_bytes: usize) -> SocketAddr {
 }
 
 fn build_request(address: SocketAddr, path: &str) -> reqwest::RequestBuilder {
-    build_http_client().build().unwrap().get(format!("http://{address}{path}"))
+    Identity::Host.build_client().build().unwrap().get(format!("http://{address}{path}"))
 }
 
 async fn assert_serving(address: SocketAddr) {
@@ -101,7 +101,7 @@ async fn unread_responses_are_bounded() {
         let address = start_server(router, 128 * MEBIBYTE).await;
         let mut responses = Vec::new();
         for index in 0..20 {
-            let builder = build_http_client();
+            let builder = Identity::Host.build_client();
             let client = if use_http2 { builder.http2_prior_knowledge() } else { builder };
             responses.push(client.build().unwrap().get(format!("http://{address}")).send().await);
             assert!(index >= 3 || freed.available_permits() == 0, "a page was freed early");

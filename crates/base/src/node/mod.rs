@@ -11,16 +11,17 @@ mod miner;
 mod public_routes;
 mod store;
 
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use axum::Router;
 use bitcoin::{Amount, Block, BlockHash, TxOut};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
-use tovana_http_server::{ServerLimits, serve_router};
+use tovana_http_server::{ServerLimits, serve_public_router, serve_router};
+use tovana_tls::server::{PublicCertificate, build_server_config};
 
 use self::feed::Feed;
 use self::http::PublicState;
@@ -38,6 +39,7 @@ pub struct BaseConfig {
     pub data_directory: Option<PathBuf>,
     pub listen: SocketAddr,
     pub admin_listen: SocketAddr,
+    pub public_certificate: Option<PublicCertificate>,
     /// With `None`, blocks are mined on request only.
     pub block_interval: Option<Duration>,
 }
@@ -55,6 +57,7 @@ impl BaseConfig {
             data_directory: None,
             listen,
             admin_listen: listen,
+            public_certificate: None,
             block_interval: None,
         }
     }
@@ -108,20 +111,21 @@ impl BaseNode {
         let (listener, address) = bind_listener(config.listen).await?;
         let (admin_listener, admin_address) = bind_listener(config.admin_listen).await?;
         let finality_key = config.finality_key.clone();
+        let sign_digest = |digest| finality_key.endorse_tls_key(digest);
+        let tls = build_server_config(sign_digest, config.public_certificate.clone());
         let miner = tokio::task::spawn_blocking(|| Miner::open(config)).await??;
         let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
 
         let (state_users, user) = watch::channel(());
         let state =
             PublicState::new(Arc::clone(&miner.ledger), miner.feed.subscribe(), finality_key, user);
-        let routers = [
-            (listener, public_routes::build_router(state)),
-            (admin_listener, admin_routes::build_router(commands.clone())),
+        let public = serve_public_router(listener, public_routes::build_router(state), tls);
+        let admin_router = admin_routes::build_router(commands.clone());
+        let admin = serve_router(admin_listener, admin_router, ServerLimits::default());
+        let servers = vec![
+            tokio::spawn(serve_until_stopped(public, miner.feed.subscribe())),
+            tokio::spawn(serve_until_stopped(admin, miner.feed.subscribe())),
         ];
-        let spawn = |(listener, router)| {
-            tokio::spawn(serve_until_stopped(listener, router, miner.feed.subscribe()))
-        };
-        let servers = routers.map(spawn).into();
         let miner = Some(tokio::task::spawn_blocking(move || miner.run(&receiver)));
         Ok(Self { address, admin_address, commands, miner, servers, state_users })
     }
@@ -185,12 +189,11 @@ async fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr),
 
 /// Serves until the miner stops, which closes `feed`.
 async fn serve_until_stopped(
-    listener: TcpListener,
-    router: Router,
+    server: impl Future<Output = Infallible>,
     mut feed: watch::Receiver<Feed>,
 ) {
     tokio::select! {
-        never = serve_router(listener, router, ServerLimits::default()) => match never {},
+        never = server => match never {},
         () = async { while feed.changed().await.is_ok() {} } => {}
     }
 }

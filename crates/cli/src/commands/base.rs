@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use bitcoin::hex::FromHex;
 use tovana_base::{BaseConfig, BaseNode, FinalityKey};
+use tovana_transport::PublicCertificate;
 
 use crate::process::wait_for_shutdown;
 
@@ -24,6 +25,9 @@ pub struct Arguments {
     /// Where to serve the Esplora routes and the block stream.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
+    /// A PEM certificate chain and its private key, for browsers. Nodes and wallets need none.
+    #[arg(long, value_name = "FILE")]
+    tls_file: Option<PathBuf>,
     /// Where to serve mining, reorgs, congestion and the faucet. It has no authentication.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     admin_listen: SocketAddr,
@@ -51,6 +55,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         finality_key,
         data_directory: Some(arguments.data_dir),
         listen: arguments.listen,
+        public_certificate: arguments
+            .tls_file
+            .as_deref()
+            .map(PublicCertificate::load)
+            .transpose()?,
         admin_listen: arguments.admin_listen,
         block_interval: arguments.block_interval,
     })

@@ -42,6 +42,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         mirror_directory: None,
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),
         api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
+        tls_file: None,
         p2p_listen: None,
         admin_listen: None,
         tuning: Default::default(),

@@ -37,7 +37,7 @@ pub struct NewMember {
     /// Receives the secret seed. Back it up: it is all that the node needs to recover.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
-    /// Where others reach the node's API, such as http://operator.example:8080.
+    /// Where others reach the node's API, such as operator.example:8080.
     #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     api_url: String,
     /// Where other operators reach the node's consensus port.
@@ -56,7 +56,7 @@ pub struct Assemble {
     /// The public files of all operators and cosigning watchers, in any order.
     #[arg(required = true, value_name = "MEMBER_FILE")]
     members: Vec<PathBuf>,
-    /// Where nodes and wallets reach the base ledger, such as http://base.example:3000.
+    /// Where nodes and wallets reach the base ledger, such as base.example:3000.
     #[arg(long, value_name = "URL", value_parser = parse_http_url)]
     base_url: String,
     /// What `new-base-key` printed.

@@ -63,7 +63,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct EndpointArguments {
-    /// Where others reach the node's `listen` port, such as http://node.example:8080.
+    /// Where others reach the node's `listen` port, such as node.example:8080.
     #[arg(long, value_parser = parse_http_url)]
     url: String,
     /// Where other operators reach the node's `p2p_listen` port. Operators only.

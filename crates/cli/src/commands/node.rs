@@ -57,6 +57,9 @@ struct Options {
     /// Where to serve clients and peers.
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// A PEM certificate chain and its private key, for browsers. Nodes and wallets need none.
+    #[arg(long, value_name = "FILE")]
+    tls_file: Option<PathBuf>,
     /// Where to serve consensus traffic. Operators only.
     #[arg(long, value_name = "IP:PORT")]
     p2p_listen: Option<SocketAddr>,
@@ -115,6 +118,7 @@ impl Options {
             data_dir: self.data_dir.or(resolve(file.data_dir)),
             mirror_dir: self.mirror_dir.or(resolve(file.mirror_dir)),
             listen: self.listen.or(file.listen),
+            tls_file: self.tls_file.or(resolve(file.tls_file)),
             p2p_listen: self.p2p_listen.or(file.p2p_listen),
             admin_listen: self.admin_listen.or(file.admin_listen),
             tuning: file.tuning,
@@ -135,6 +139,7 @@ impl Options {
             mirror_directory: self.mirror_dir,
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),
             api_listen: require_option(self.listen, "listen")?,
+            tls_file: self.tls_file,
             p2p_listen: match kind {
                 NodeKind::Operator => Some(require_option(self.p2p_listen, "p2p_listen")?),
                 NodeKind::Watcher => None,

@@ -55,8 +55,7 @@ async fn peers_admin_routes_and_keys_are_protected() {
 async fn check_peer_authentication(devnet: &Devnet) {
     let url = devnet.get_api_url(WATCHER);
     let call = async |network_id, key, recipient| {
-        let (peers, recipient) =
-            (Peers::new(network_id, key).unwrap(), devnet.get_address(recipient));
+        let (peers, recipient) = (Peers::new(network_id, key), devnet.get_address(recipient));
         peers.insert(recipient, &url, None);
         match peers.call(&recipient, &GetHighestReservation, CALL_TIMEOUT).await {
             Ok(_) => StatusCode::OK.as_u16(),

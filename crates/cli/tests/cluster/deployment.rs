@@ -70,7 +70,7 @@ async fn create_genesis(shell: &Shell<'_>, addresses: &BTreeMap<NodeId, NodeAddr
             format!("--p2p-address {p2p}")
         };
         let line =
-            format!("genesis new-member --key-file {node}.key --api-url http://{api} {role}");
+            format!("genesis new-member --key-file {node}.key --api-url https://{api} {role}");
         shell.expect_error(&format!("{line} --output base.key"), "--output base.key").await;
         let line = format!("{line} --output {node}.toml");
         shell.read_output(&line).await;
@@ -78,7 +78,7 @@ async fn create_genesis(shell: &Shell<'_>, addresses: &BTreeMap<NodeId, NodeAddr
     }
     let base = addresses[&NodeId::Base].api;
     let assemble = format!(
-        "genesis assemble --base-url http://{base} --base-public-key {base_key} --output-dir genesis"
+        "genesis assemble --base-url https://{base} --base-public-key {base_key} --output-dir genesis"
     );
     for (arguments, expected) in [
         ("operator-0.toml", "0 cosigning watchers"),

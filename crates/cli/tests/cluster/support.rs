@@ -53,7 +53,7 @@ impl Drop for Fixture {
 
 fn print_log_tails(directory: &Path) {
     for path in std::fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path()) {
-        if path.extension().is_some_and(|extension| extension == "log") {
+        if path.ends_with("log") && path.is_file() {
             let log = std::fs::read_to_string(&path).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");

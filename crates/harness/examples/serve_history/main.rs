@@ -71,6 +71,7 @@ fn build_config(directory: &Path) -> anyhow::Result<Config> {
         mirror_directory: None,
         balances_file: directory.join("genesis").join(BALANCES_FILE_NAME),
         api_listen: ([127, 0, 0, 1], 0).into(),
+        tls_file: None,
         p2p_listen: None,
         admin_listen: None,
         tuning: Tuning::default(),

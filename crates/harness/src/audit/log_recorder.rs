@@ -10,10 +10,10 @@ use borsh::BorshDeserialize;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
-use tovana_client::NodeClient;
+use tovana_client::{NodeClient, NodeEntry};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Digest, Segment, SideHeight, encode, merkle};
-use tovana_transport::{PageReader, build_http_client};
+use tovana_transport::{Identity, MemberClients, PageReader};
 
 use super::requests::retry_request;
 use crate::check::{Chain, Commit, Prefixes, SIDE_LOG_FILE_NAME, save_settled_fork};
@@ -22,9 +22,9 @@ use crate::check::{Chain, Commit, Prefixes, SIDE_LOG_FILE_NAME, save_settled_for
 const MAX_PAGE_BYTES: usize = 256 << 20;
 
 pub(super) struct LogRecorder {
-    http: reqwest::Client,
+    clients: MemberClients,
     pages: PageReader,
-    api_urls: Vec<String>,
+    nodes: Vec<NodeEntry>,
     /// Counts the failed requests. Each one moves on to the next node.
     failure_count: usize,
     output_directory: PathBuf,
@@ -32,15 +32,15 @@ pub(super) struct LogRecorder {
 }
 
 impl LogRecorder {
-    pub fn new(nodes: &[&NodeClient], output_directory: &Path) -> anyhow::Result<Self> {
-        Ok(Self {
-            http: build_http_client().build()?,
+    pub fn new(nodes: &[&NodeClient], output_directory: &Path) -> Self {
+        Self {
+            clients: MemberClients::new(Identity::build_client),
             pages: PageReader::default(),
-            api_urls: nodes.iter().map(|node| node.get_entry().api_url.clone()).collect(),
+            nodes: nodes.iter().map(|node| node.get_entry().clone()).collect(),
             failure_count: 0,
             output_directory: output_directory.into(),
             prefixes: Prefixes::default(),
-        })
+        }
     }
 
     pub async fn record_commits(&mut self, min_height: SideHeight) -> anyhow::Result<()> {
@@ -103,10 +103,12 @@ impl LogRecorder {
         routes: &[&str],
         query: &str,
     ) -> anyhow::Result<Vec<T>> {
-        let (http, pages, mut attempts) = (&self.http, &self.pages, self.failure_count..);
+        let (clients, pages, mut attempts) = (&self.clients, &self.pages, self.failure_count..);
         retry_request(|| {
             self.failure_count = attempts.next().unwrap_or_default();
-            let api_url = &self.api_urls[self.failure_count % self.api_urls.len()];
+            let NodeEntry { address, api_url, .. } =
+                &self.nodes[self.failure_count % self.nodes.len()];
+            let http = clients.get_client(*address);
             async move {
                 for route in routes {
                     let url = format!("{}/v1/sync/{route}?{query}", api_url.trim_end_matches('/'));

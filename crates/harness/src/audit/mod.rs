@@ -75,14 +75,14 @@ impl<'a> Auditor<'a> {
             let addresses = Vec::from_iter(evidence.collect_addresses(&ledger.members));
             history.append_records(&self.read_accounts(&addresses).await?)?;
         }
-        let mut log = LogRecorder::new(&self.nodes, output_directory)?;
+        let mut log = LogRecorder::new(&self.nodes, output_directory);
         log.record_commits(self.get_newest_height().await?).await?;
         let committees = try_join_all(self.nodes.iter().map(|node| list_committees(node))).await?;
         ledger.committees = committees.into_iter().max_by_key(Vec::len).unwrap_or_default();
         history.append_records(&[Record::Audit(AuditRecord::Ledger(Box::new(ledger)))])?;
 
         let network = self.client.get_network();
-        let base = BaseClient::new(&network.base_url);
+        let base = BaseClient::with_key(&network.base_url, network.genesis.base_finality_key);
         chain.record_blocks(&base, retry_request(|| base.get_tip_height()).await?).await?;
         log.record_fork(&chain.chain).await
     }

@@ -15,7 +15,9 @@ use rayon::prelude::*;
 use tovana_base::FinalityKey;
 use tovana_chain::BaseKey;
 use tovana_client::Network;
-use tovana_node::genesis::{Candidate, GenesisPlan, NETWORK_FILE_NAME, Participant};
+use tovana_node::genesis::{
+    Candidate, GenesisPlan, NETWORK_FILE_NAME, Participant, build_default_url,
+};
 use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::{Amount, Role};
 use tovana_storage::{FileAccess, write_file_atomically};
@@ -123,7 +125,7 @@ impl DevnetConfig {
         let faucet = FinalityKey::from_secret(base_secret)?
             .build_faucet_output(bitcoin::Amount::from_sat(FAUCET_AMOUNT.0));
         Ok(GenesisPlan {
-            base_url: format!("http://{}", addresses[&NodeId::Base].api),
+            base_url: build_default_url(addresses[&NodeId::Base].api),
             base_finality_key: BaseKey::from_secret(&base_secret).get_output_key(),
             participants: self.list_nodes().into_iter().map(build_participant).collect(),
             balances: (0..funded_count)
@@ -143,12 +145,7 @@ impl DevnetConfig {
             NodeId::Operator(_) => (Role::Operator, Some(addresses.p2p)),
             _ => (Role::CosigningWatcher, None),
         };
-        Candidate::new(
-            &self.derive_keys(node),
-            role,
-            format!("http://{}", addresses.api),
-            p2p_address,
-        )
+        Candidate::new(&self.derive_keys(node), role, build_default_url(addresses.api), p2p_address)
     }
 
     fn create_node_files(&self, node: NodeId, addresses: &NodeAddresses) -> anyhow::Result<()> {

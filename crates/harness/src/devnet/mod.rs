@@ -77,7 +77,7 @@ impl Devnet {
         let base_admin = AdminClient::new(&format!("http://{}", addresses[&NodeId::Base].admin));
         Ok(Self {
             config,
-            base: BaseClient::new(&network.base_url),
+            base: BaseClient::with_key(&network.base_url, network.genesis.base_finality_key),
             network,
             base_admin,
             addresses,
@@ -100,14 +100,12 @@ impl Devnet {
 
     /// Returns a client of one node, which may be a spare that `network.toml` does not list.
     pub fn connect_node(&self, node: NodeId) -> anyhow::Result<NodeClient> {
-        Ok(NodeClient::connect(
-            self.config.build_candidate(node, &self.addresses[&node]).build_entry(),
-        )?)
+        Ok(NodeClient::new(self.config.build_candidate(node, &self.addresses[&node]).build_entry()))
     }
 
     /// Returns a caller that signs with `key`, and knows every node, spare ones included.
     pub fn connect_peers(&self, key: SecretKey) -> anyhow::Result<Peers> {
-        let peers = Peers::new(self.network.genesis.compute_network_id(), key)?;
+        let peers = Peers::new(self.network.genesis.compute_network_id(), key);
         for node in self.config.list_nodes() {
             peers.insert(self.get_address(node), &self.get_api_url(node), None);
         }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tovana_api::Network;
 use tovana_protocol::Member;
-use tovana_transport::build_http_client;
+use tovana_transport::Identity;
 
 use super::STATUS_PATH;
 use super::token::{TOKEN_DIRECTORY_PATH, TOKEN_FILE_NAME, read_token};
@@ -26,7 +26,7 @@ pub struct NodeAdminClient {
 impl NodeAdminClient {
     /// Without a `token_file`, a node on loopback is asked where its own is.
     pub fn new(admin_address: SocketAddr, token_file: Option<PathBuf>) -> Self {
-        let http = build_http_client().build().expect("the options are constant");
+        let http = Identity::Host.build_client().build().expect("the options are constant");
         Self { admin_address, token_file, http }
     }
 

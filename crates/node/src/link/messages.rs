@@ -87,6 +87,7 @@ pub struct ReplicaConfig {
     pub data_directory: OsString,
     pub balances_file: OsString,
     pub api_listen: SocketAddr,
+    pub tls_file: Option<OsString>,
     pub p2p_listen: Option<SocketAddr>,
     pub tuning: Tuning,
     pub service_names: Vec<String>,

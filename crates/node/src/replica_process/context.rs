@@ -50,7 +50,7 @@ impl ReplicaContext {
         guard: LinkClient,
     ) -> anyhow::Result<Self> {
         let (genesis, key) = (&config.network.genesis, SecretKey::from_seed(config.identity_seed));
-        let (address, peers) = (key.get_address(), Peers::new(genesis.compute_network_id(), key)?);
+        let (address, peers) = (key.get_address(), Peers::new(genesis.compute_network_id(), key));
         let status = guard.call(&GetGuardStatus { known: None }).await?;
         insert_peers(&peers, &status);
         let (base, replica) = open_replica(config, peers.watch_directory(), interceptor).await?;
@@ -118,7 +118,8 @@ pub async fn open_replica(
     spawn_blocking(move || lock.lock().map(|()| std::mem::forget(lock))).await??;
 
     let genesis = Arc::new(config.network.genesis.clone());
-    let client = BaseClient::new(&config.network.base_url);
+    let client =
+        BaseClient::with_key(&config.network.base_url, config.network.genesis.base_finality_key);
     let base = Follower::start(client, &genesis, &follower_directory).await?;
     let key = SecretKey::from_seed(config.identity_seed);
     let replica_config = tovana_replica::Config {

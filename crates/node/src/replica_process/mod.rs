@@ -13,8 +13,9 @@ use axum::Router;
 use axum::extract::Request;
 use tokio::task::JoinSet;
 use tovana_api::server::finish_router;
+use tovana_protocol::{Digest, SecretKey};
 use tovana_replica::Failure;
-use tovana_transport::{ServerLimits, serve_link, serve_router};
+use tovana_transport::{PublicCertificate, build_server_config, serve_link, serve_public_router};
 
 pub use self::context::open_replica;
 pub(crate) use self::context::{ReplicaContext, get_follower_directory};
@@ -46,6 +47,9 @@ impl ReplicaProcess {
             context = ReplicaContext::open(&config, interceptor, guard.clone()) => context?,
             _ = &mut stop => return Ok(()),
         };
+        let public = config.tls_file.as_ref().map(|path| PublicCertificate::load(path.as_ref()));
+        let key = SecretKey::from_seed(config.identity_seed);
+        let tls = build_server_config(|it| key.sign_digest(&Digest(it)).0, public.transpose()?);
         let listener = bind_listener(config.api_listen).await?;
         let (mut tasks, mut router) = (JoinSet::new(), Router::new());
         for service in services::build_services(&context, &config.service_names) {
@@ -57,7 +61,7 @@ impl ReplicaProcess {
         tokio::spawn(serve_link(inbound, routes::build_routes(&context)));
         tracing::info!(pid = std::process::id(), "replica started");
         let result = tokio::select! {
-            never = serve_router(listener, router, ServerLimits::default()) => match never {},
+            never = serve_public_router(listener, router, tls) => match never {},
             failure = context.replica.wait_for_failure() => Err(failure.into()),
             error = context.base.wait_for_failure() => Err(anyhow!("{error}")),
             _ = stop => Ok(()),

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use rand::seq::SliceRandom;
+use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, decode};
-use tovana_transport::{PageError, PageReader, build_http_client};
+use tovana_transport::{MemberClients, PageError, PageReader};
 
 use super::messages::{MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
 use crate::consensus::guard::VoteReport;
@@ -43,7 +44,7 @@ pub enum RequestError {
 
 #[derive(Clone)]
 pub struct Peers {
-    client: reqwest::Client,
+    clients: MemberClients,
     pages: PageReader,
     directory: watch::Receiver<Vec<Peer>>,
     own_address: Address,
@@ -55,12 +56,16 @@ impl Peers {
         directory: watch::Receiver<Vec<Peer>>,
         own_address: Address,
         is_operator: bool,
-    ) -> reqwest::Result<Self> {
-        let client = build_http_client()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(READ_TIMEOUT)
-            .build()?;
-        Ok(Self { client, pages: PageReader::default(), directory, own_address, is_operator })
+    ) -> Self {
+        let clients = MemberClients::new(|identity| {
+            identity.build_client().connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT)
+        });
+        Self { clients, pages: PageReader::default(), directory, own_address, is_operator }
+    }
+
+    fn build_request(&self, method: Method, peer: &Peer, path: &str) -> RequestBuilder {
+        let url = format!("{}{path}", peer.url.trim_end_matches('/'));
+        self.clients.get_client(peer.address).request(method, url)
     }
 
     /// Whether this node has a consensus key.
@@ -87,7 +92,7 @@ impl Peers {
         path: &str,
         query: &impl Serialize,
     ) -> Result<Vec<T>, RequestError> {
-        let request = self.client.get(build_url(peer, path)).query(query);
+        let request = self.build_request(Method::GET, peer, path).query(query);
         Ok(self.pages.fetch_page(request, MAX_RESPONSE_BYTES).await?)
     }
 
@@ -100,7 +105,7 @@ impl Peers {
         query: &impl Serialize,
         read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
     ) -> Result<T, RequestError> {
-        let request = self.client.get(build_url(peer, path)).query(query);
+        let request = self.build_request(Method::GET, peer, path).query(query);
         let response = request.send().await?.error_for_status()?;
         let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let consume =
@@ -119,7 +124,7 @@ impl Peers {
         let fetch = async |address: &Address| {
             let peer = peers.iter().find(|peer| peer.address == *address)?;
             let query = VoteQuery { committee_index };
-            let request = self.client.get(build_url(peer, VOTES_PATH)).query(&query);
+            let request = self.build_request(Method::GET, peer, VOTES_PATH).query(&query);
             let response = request.timeout(REPORT_TIMEOUT).send().await.ok()?;
             decode(&read_body(response.error_for_status().ok()?, MAX_REPORT_BYTES).await.ok()?).ok()
         };
@@ -129,12 +134,12 @@ impl Peers {
 
     /// Opens a response that does not end.
     pub async fn subscribe(&self, peer: &Peer, path: &str) -> reqwest::Result<reqwest::Response> {
-        self.client.get(build_url(peer, path)).send().await?.error_for_status()
+        self.build_request(Method::GET, peer, path).send().await?.error_for_status()
     }
 
     /// Hands operations to `peer`, without waiting for their receipts.
     pub async fn submit_batch(&self, peer: &Peer, batch: Vec<u8>) -> Result<(), RequestError> {
-        let request = self.client.post(build_url(peer, SUBMIT_BATCH_PATH)).body(batch);
+        let request = self.build_request(Method::POST, peer, SUBMIT_BATCH_PATH).body(batch);
         request.send().await?.error_for_status()?;
         Ok(())
     }
@@ -177,8 +182,4 @@ impl Read for ChunkReader {
         }
         (&mut self.current).reader().read(buffer)
     }
-}
-
-fn build_url(peer: &Peer, path: &str) -> String {
-    format!("{}{path}", peer.url.trim_end_matches('/'))
 }

@@ -10,6 +10,7 @@ use tovana_protocol::{Address, DecodeError, NetworkId, SecretKey, decode, encode
 
 use super::envelope::{Envelope, HEADER_BYTES, Subject};
 use super::{PeerRequest, build_path};
+use crate::{Identity, MemberClients};
 
 const MAX_REASON_BYTES: usize = 1_000;
 
@@ -41,13 +42,13 @@ pub struct Peers {
     pub(super) network_id: NetworkId,
     pub(super) key: SecretKey,
     directory: watch::Sender<Vec<Peer>>,
-    http: reqwest::Client,
+    clients: MemberClients,
 }
 
 impl Peers {
-    pub fn new(network_id: NetworkId, key: SecretKey) -> reqwest::Result<Self> {
-        let http = crate::build_http_client().build()?;
-        Ok(Self { network_id, key, directory: watch::Sender::default(), http })
+    pub fn new(network_id: NetworkId, key: SecretKey) -> Self {
+        let clients = MemberClients::new(Identity::build_client);
+        Self { network_id, key, directory: watch::Sender::default(), clients }
     }
 
     /// Adds a peer, or replaces its endpoints. The replica sees the change too.
@@ -98,7 +99,8 @@ impl Peers {
         let subject =
             Subject::Request { network_id: self.network_id, name: R::NAME, recipient: *recipient };
         let (frame, request_digest) = subject.seal_payload(&self.key, &encode(request));
-        let response = self.http.post(url).body(frame).timeout(timeout).send().await?;
+        let client = self.clients.get_client(*recipient);
+        let response = client.post(url).body(frame).timeout(timeout).send().await?;
         let status = response.status();
         let body = read_body(response, R::MAX_BYTES.max(MAX_REASON_BYTES) + HEADER_BYTES).await?;
         if !status.is_success() {

@@ -15,7 +15,7 @@ use tovana_protocol::{Address, Digest};
 use tovana_settlement::LogId;
 use tovana_storage::StoreError;
 use tovana_transport::peer::Peer;
-use tovana_transport::{PageReader, build_http_client};
+use tovana_transport::{MemberClients, PageReader};
 
 use super::server::{GUARD_SEGMENTS_PATH, REPLICA_SEGMENTS_PATH, SegmentQuery};
 use super::{CheckpointData, ProvedSegment, VerifiedSegments};
@@ -46,7 +46,7 @@ pub(super) struct Downloader {
     replica: Arc<dyn SegmentSource>,
     peers: watch::Receiver<Vec<Peer>>,
     own_address: Address,
-    client: reqwest::Client,
+    clients: MemberClients,
     reader: PageReader,
     active_roots: Mutex<HashSet<Digest>>,
 }
@@ -57,10 +57,10 @@ impl Downloader {
         replica: Arc<dyn SegmentSource>,
         peers: watch::Receiver<Vec<Peer>>,
         own_address: Address,
-    ) -> reqwest::Result<Self> {
-        let client = build_http_client().read_timeout(SILENCE_TIMEOUT).build()?;
+    ) -> Self {
+        let clients = MemberClients::new(|it| it.build_client().read_timeout(SILENCE_TIMEOUT));
         let (reader, active_roots) = Default::default();
-        Ok(Self { data, replica, peers, own_address, client, reader, active_roots })
+        Self { data, replica, peers, own_address, clients, reader, active_roots }
     }
 
     /// Stores the segments in `range`, unless another call is doing so. What arrived before an error
@@ -134,8 +134,9 @@ impl Downloader {
         start: u64,
     ) -> Option<VerifiedSegments> {
         let query = SegmentQuery { log_root: log.root, segment_count: log.segment_count, start };
+        let client = self.clients.get_client(peer.address);
         for path in [REPLICA_SEGMENTS_PATH, GUARD_SEGMENTS_PATH] {
-            let request = self.client.get(format!("{}{path}", peer.url.trim_end_matches('/')));
+            let request = client.get(format!("{}{path}", peer.url.trim_end_matches('/')));
             if let Ok(proved) =
                 self.reader.fetch_page(request.query(&query), MAX_RESPONSE_BYTES).await
                 && let Some(segments) = verify_segments(log, start, proved).await

@@ -26,7 +26,7 @@ async fn run(guard: Guard) -> anyhow::Result<()> {
         guard.segments.clone(),
         guard.peers.watch_directory(),
         guard.keys.get_address(),
-    )?;
+    );
     tokio::select! {
         result = store_pending_checkpoints(&guard, &downloader) => result,
         result = store_missing_segments(&guard, &downloader) => result,

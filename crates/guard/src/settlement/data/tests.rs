@@ -88,7 +88,7 @@ fn build_downloader(
     replica: Arc<dyn SegmentSource>,
     peers: Vec<Peer>,
 ) -> Downloader {
-    Downloader::new(data.clone(), replica, watch::channel(peers).1, Address([0; 32])).unwrap()
+    Downloader::new(data.clone(), replica, watch::channel(peers).1, Address([0; 32]))
 }
 
 #[test]
