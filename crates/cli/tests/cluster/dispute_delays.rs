@@ -80,11 +80,12 @@ async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signatur
         wait_for("the watcher challenges", TIMEOUT, async || find_challenge(&devnet).await).await?;
     devnet.base_admin.mine_blocks(parameters.game_timeout).await?;
     finalize_spend(&devnet, &[OutPoint::new(challenge_txid, challenge::VERDICT_VOUT)]).await?;
+    // Only its replica tells this watcher of the vault, which it notices at its next review.
+    devnet.base_admin.set_block_interval(Some(Duration::from_millis(200))).await?;
     wait_for_log(&devnet, WATCHER, "no node has their Reject signatures").await?;
 
     devnet.config.misbehaviours.remove(&peers[0]);
     devnet.restart_nodes(&peers[..1])?;
-    devnet.base_admin.set_block_interval(Some(Duration::from_millis(200))).await?;
     finalize_spend(&devnet, &[connector]).await?;
     assert!(devnet.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_none());
     Ok(())

@@ -99,15 +99,21 @@ pub async fn defeat_false_claim_alone(devnet: &Devnet, vault: Vault) -> anyhow::
 
     devnet.start_node(WATCHER)?;
     let watcher = devnet.connect_node(WATCHER)?;
-    let channel = wait_for("the watcher has its channel", TIMEOUT, async || {
-        let mut channels = watcher.call(&route::LIST_CHANNELS, &[], &()).await?.into_iter();
-        Ok(channels.find(|channel| channel.claimant == cheater && !channel.is_spare))
+    // After a replacement it has two, and either may be the one with the Reject signature.
+    let channels = wait_for("the watcher has its channels", TIMEOUT, async || {
+        let mut channels = watcher.call(&route::LIST_CHANNELS, &[], &()).await?;
+        channels.retain(|channel| channel.claimant == cheater && !channel.is_spare);
+        Ok((!channels.is_empty()).then_some(channels))
     })
     .await?;
-    let challenge_txid = channel.challenge_txid.to_bitcoin();
-    wait_for_broadcast(devnet, challenge_txid).await?;
+    let challenge_txids = channels.iter().map(|channel| channel.challenge_txid.to_bitcoin());
+    for txid in challenge_txids.clone() {
+        wait_for_broadcast(devnet, txid).await?;
+    }
     devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.game_timeout + 1).await?;
-    finalize_spend(devnet, &[OutPoint::new(challenge_txid, VERDICT_VOUT)]).await?;
+    for txid in challenge_txids {
+        finalize_spend(devnet, &[OutPoint::new(txid, VERDICT_VOUT)]).await?;
+    }
     finalize_spend(devnet, &[OutPoint::new(claim_txid, CLAIM_CONNECTOR_VOUT)]).await.map(drop)
 }
 
