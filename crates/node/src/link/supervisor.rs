@@ -20,6 +20,9 @@ use crate::Context;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
+/// A restart waits for this fraction of the outage so far. A quorum may need this replica, so
+/// the delay must add little to a short fault.
+const OUTAGE_TO_DELAY_RATIO: u32 = 10;
 /// The time that a replica process gets to sync its log, once its link has closed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -52,7 +55,7 @@ impl Supervisor {
     ///
     /// Poll it on the main thread: Linux kills the child when the thread that started it ends.
     pub async fn supervise_replica(&mut self) -> anyhow::Error {
-        let mut delay = MIN_RESTART_DELAY;
+        let mut outage_start = Instant::now();
         loop {
             let (start, report) = (Instant::now(), Arc::new(OnceLock::new()));
             let error = self.run_process(&report).await.unwrap_or_else(|error| error);
@@ -68,10 +71,9 @@ impl Supervisor {
             self.context.health.report(Duty::Replica, Err(error));
             self.restart_count.inc();
             if start.elapsed() > MAX_RESTART_DELAY {
-                delay = MIN_RESTART_DELAY;
+                outage_start = Instant::now();
             }
-            sleep(delay).await;
-            delay = (delay * 2).min(MAX_RESTART_DELAY);
+            sleep(compute_restart_delay(outage_start.elapsed())).await;
         }
     }
 
@@ -121,5 +123,36 @@ impl Supervisor {
         command.stdin(OwnedFd::from(input.into_std()?)).stdout(OwnedFd::from(output.into_std()?));
         self.process = Some(command.kill_on_drop(true).spawn()?);
         Ok((inbound, outbound))
+    }
+}
+
+fn compute_restart_delay(outage_duration: Duration) -> Duration {
+    (outage_duration / OUTAGE_TO_DELAY_RATIO).clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The start times of a replica that exits immediately.
+    fn iterate_start_times() -> impl Iterator<Item = Duration> {
+        std::iter::successors(Some(Duration::ZERO), |&time| {
+            Some(time + compute_restart_delay(time))
+        })
+    }
+
+    #[test]
+    fn restart_delay_extends_a_fault_by_at_most_a_tenth() {
+        for fault_duration in (1..600).map(Duration::from_secs) {
+            let start = iterate_start_times().find(|time| *time >= fault_duration).unwrap();
+            let limit = (fault_duration / 10).min(MAX_RESTART_DELAY);
+            assert!(start - fault_duration <= limit, "start={start:?}, fault={fault_duration:?}");
+        }
+    }
+
+    #[test]
+    fn persistent_failure_restarts_six_times_a_minute() {
+        let seconds = iterate_start_times().map(|time| time.as_secs());
+        assert_eq!(seconds.skip_while(|it| *it < 120).take_while(|it| *it < 180).count(), 6);
     }
 }
