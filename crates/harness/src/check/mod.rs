@@ -16,6 +16,7 @@ mod latency;
 mod log;
 mod model;
 mod readings;
+mod registry;
 mod replay;
 mod report;
 mod schedule;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tovana_protocol::base::{LeaseRenewal, OutPoint};
+use tovana_protocol::registry::WatcherKind;
 use tovana_protocol::{
     Address, Application, BaseHeight, Endpoint, Era, Genesis, MAX_COSIGNING_WATCHERS,
     MAX_ENDPOINT_BYTES, Member, Role, RootProof, Signature,
@@ -47,7 +48,7 @@ pub(in crate::check) struct Claimant {
 
 pub(super) struct StandingWatcher {
     pub bond: u64,
-    notice_height: Option<BaseHeight>,
+    pub notice_height: Option<BaseHeight>,
 }
 
 pub(super) struct Members {
@@ -118,7 +119,7 @@ impl Model<'_> {
         proofs: Option<(Signature, RootProof)>,
     ) -> RuleResult {
         let (key_proof, root_proof) = proofs.unzip();
-        let Application { member, endpoint, approvals } = application;
+        let Application { member, endpoint, mut approvals } = application;
         require(!self.members.contains_address(&sender), "already_member")?;
         check_endpoint(&endpoint)?;
         let is_valid = member.address == sender
@@ -132,6 +133,9 @@ impl Model<'_> {
         if member.role == Role::Operator {
             self.check_operator_approvers(&approvals)?;
             require(queued_count < MAX_QUEUED_OPERATORS, "limit_reached")?;
+        } else if self.era > Era::One {
+            self.require_registration(&sender, WatcherKind::Cosigning)?;
+            approvals.clear();
         } else {
             let watcher_count = queued_count + self.list_seated(member.role).len();
             require(watcher_count < MAX_COSIGNING_WATCHERS, "limit_reached")?;
@@ -159,6 +163,7 @@ impl Model<'_> {
     pub(super) fn bond_watcher(&mut self, sender: Address, endpoint: &Endpoint) -> RuleResult {
         require(!self.members.contains_address(&sender), "already_member")?;
         check_endpoint(endpoint)?;
+        self.require_registration(&sender, WatcherKind::Standing)?;
         require(self.members.standing_watchers.len() < MAX_STANDING_WATCHERS, "limit_reached")?;
         let bond = self.parameters.channel_bond.0.checked_mul(self.seats.seat_count as u64);
         let bond = bond.ok_or("amount_overflow")?;

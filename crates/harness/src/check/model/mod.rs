@@ -30,6 +30,7 @@ use tovana_protocol::{
 };
 
 use super::cost::{ITEM_COST, MAX_DUE_TASKS, MAX_POSTED_COST};
+use super::registry::Registry;
 use super::schedule::Schedule;
 use super::{Chain, ChainTransaction, get_first_era};
 
@@ -87,6 +88,7 @@ pub(super) struct Model<'a> {
     is_open: bool,
     members: members::Members,
     seats: seats::Seats,
+    registry: Registry,
     vaults: vaults::Vaults,
     claims: claims::Claims,
     withdrawals: withdrawals::Withdrawals,
@@ -123,6 +125,7 @@ impl<'a> Model<'a> {
             is_open: false,
             members: members::Members::new(genesis),
             seats: seats::Seats::new(genesis),
+            registry: Registry::new(genesis),
             vaults: vaults::Vaults::default(),
             claims: claims::Claims::default(),
             withdrawals: withdrawals::Withdrawals::default(),
@@ -255,6 +258,7 @@ impl<'a> Model<'a> {
                 self.import_challenge(entry, *claim_root, bond)
             }
             Some(Tag::LeaseRenewal(renewal)) => self.renew_lease(renewal),
+            Some(Tag::Registry(tag)) => self.registry.read_tag(entry, tag).unwrap_or_default(),
             Some(Tag::Operations(operations)) => self.execute_posted(operations),
             _ => {}
         }

@@ -1,8 +1,7 @@
 //! Who holds a seat, orders blocks and must sign vaults.
 
-use tovana_protocol::{
-    Address, BaseHeight, Committee, Era, Genesis, MAX_COSIGNING_WATCHERS, Role, Signature,
-};
+use tovana_protocol::registry::WatcherKind;
+use tovana_protocol::{Address, BaseHeight, Committee, Era, Genesis, Role, Signature};
 
 use super::members::{Claimant, Status};
 use super::{Model, RuleResult, require};
@@ -100,33 +99,50 @@ impl Model<'_> {
     /// Ends an import.
     pub(super) fn update_seats(&mut self) {
         self.seat_members(&self.list_queued(Role::CosigningWatcher), usize::MAX);
+        if self.era > Era::One {
+            self.follow_registry();
+        }
         if self.height.0.is_multiple_of(self.parameters.epoch_length) {
             self.distribute_fees();
-            let leavers =
-                self.list_members(Role::CosigningWatcher, |it| it.status == Status::Leaving);
-            let spare_count = self.list_seated(Role::CosigningWatcher).len().saturating_sub(1);
-            self.unseat_members(&leavers, spare_count);
-            if self.era > Era::One {
-                self.free_watcher_slots();
-            }
+            self.free_watcher_slots();
             self.rotate_operators();
         }
         self.record_roster();
     }
 
+    fn follow_registry(&mut self) {
+        for address in self.list_seated(Role::CosigningWatcher) {
+            let claimant = self.members.get_claimant_mut(&address);
+            match self.registry.watchers.get(&address) {
+                Some(it) if it.kind == WatcherKind::Cosigning => {
+                    claimant.last_seen = it.renewal_height
+                }
+                _ => claimant.status = Status::Left(self.height),
+            }
+        }
+        let grace_end = self.registry.start_height.add_blocks(self.parameters.cosigner_lease);
+        for (address, watcher) in &mut self.members.standing_watchers {
+            if self.height > grace_end && !self.registry.is_active(address, self.height) {
+                watcher.notice_height.get_or_insert(self.height);
+            }
+        }
+    }
+
+    pub(super) fn require_registration(&self, address: &Address, kind: WatcherKind) -> RuleResult {
+        let is_registered = self.registry.has_live_lease(address, kind, self.height);
+        require(self.era == Era::One || is_registered, "not_registered")
+    }
+
     fn free_watcher_slots(&mut self) {
+        if self.era == Era::One {
+            let leavers =
+                self.list_members(Role::CosigningWatcher, |it| it.status == Status::Leaving);
+            let spare_count = self.list_seated(Role::CosigningWatcher).len().saturating_sub(1);
+            return self.unseat_members(&leavers, spare_count);
+        }
         for watcher in Vec::from_iter(self.members.standing_watchers.keys().copied()) {
             // It fails unless the watcher's notice has run out.
             self.release_stake(watcher).ok();
-        }
-        let watchers = self.list_seated(Role::CosigningWatcher);
-        let timeout = self.parameters.certificate_lifetime.max(self.parameters.cosigner_lease);
-        let get_last_seen = |address: &Address| self.members.claimants[address].last_seen;
-        if watchers.len() >= MAX_COSIGNING_WATCHERS
-            && let Some(silent) = watchers.into_iter().min_by_key(get_last_seen)
-            && self.height > get_last_seen(&silent).add_blocks(timeout)
-        {
-            self.unseat_members(&[silent], 1);
         }
     }
 

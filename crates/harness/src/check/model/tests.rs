@@ -10,6 +10,7 @@ use tovana_chain::ToBitcoin;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries as _, schedule};
 use tovana_protocol::base::{Tag, Transaction, TransactionPosition, WatcherDemand};
+use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
     Action, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Era, Operation,
     Parameters, Payment, PaymentIdentity, PaymentKind, Proposal, Salt, Segment, SignedAction,
@@ -74,6 +75,9 @@ impl Generator {
         let (actor, other) =
             (*self.actors.choose(&mut self.rng)?, *self.actors.choose(&mut self.rng)?);
         let amount = Amount(self.rng.random_range(0..10) * 1_000_000);
+        if self.network.genesis.era_2.is_some() && self.rng.random_bool(0.3) {
+            self.generate_watcher_tags(actor, other);
+        }
         match self.rng.random_range(0..42) {
             0 => self
                 .submit_action(actor, Action::Transfer { recipient: other.get_address(), amount }),
@@ -141,6 +145,9 @@ impl Generator {
                 self.submit_action(actor, self.network.build_join(actor, &approvers));
             }
             25 => {
+                if self.network.genesis.era_2.is_some() && self.rng.random() {
+                    self.network.mine_renewal(actor);
+                }
                 self.submit_action(actor, Action::BondWatcher { endpoint: actor.build_endpoint() })
             }
             26 => self.submit_operation(Operation::Heartbeat(self.network.sign_renewal(actor))),
@@ -169,6 +176,36 @@ impl Generator {
             _ => self.network.mine_blocks(self.rng.random_range(1..60)),
         }
         Some(())
+    }
+
+    fn generate_watcher_tags(&mut self, actor: Actor, absent: Actor) {
+        let (network, address) = (&mut self.network, actor.get_address());
+        let registry = schedule::get_registry(&network.state);
+        let present = Vec::from_iter(self.actors.iter().copied().filter(|it| *it != absent));
+        let watchers = present.iter().filter(|it| registry.get_entry(&it.get_address()).is_some());
+        let last_checkpoint = schedule::list_pending_checkpoints(&network.state).last();
+        let block = match (self.rng.random_range(0..8), actor, last_checkpoint) {
+            (0..3, Actor::Watcher(_), _) => {
+                let changes = [
+                    Change::Admit(address),
+                    Change::Retire(address),
+                    Change::PassOver { survivor: address },
+                ];
+                vec![
+                    network
+                        .build_registry_change(*changes.choose(&mut self.rng).unwrap(), &present),
+                ]
+            }
+            (0, ..) => {
+                let tag = RegistryTag::Announcement(watchers.map(|it| it.get_address()).collect());
+                vec![network.build_registry_post(tag, Amount::ZERO)]
+            }
+            (1..6, _, Some(last)) => {
+                watchers.map(|it| network.build_attestation(*it, &last)).collect()
+            }
+            _ => vec![network.build_renewal(actor)],
+        };
+        network.mine_block(block);
     }
 
     fn generate_deposit(&mut self, recipient: Actor, absent_signer: Actor, amount: Amount) {

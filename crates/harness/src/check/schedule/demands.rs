@@ -2,6 +2,7 @@
 
 use tovana_chain::ToProtocol;
 use tovana_protocol::base::{DemandGrant, PostedSegments, WatcherDemand};
+use tovana_protocol::registry::WatcherKind;
 use tovana_protocol::{Address, BaseHeight, Digest, Era, Segment, Signature};
 
 use super::{ChainTransaction, Checkpoint, Schedule};
@@ -31,9 +32,11 @@ impl Schedule {
     pub(super) fn accept_watcher_demand(&mut self, demand: &WatcherDemand) -> Option<()> {
         let digest = demand.compute_signed_digest(&self.network_id);
         self.verify_demander(&demand.watcher, digest, &demand.signature)?;
+        let executing_index = self.get_executing_index();
         (self.pending.range_mut(demand.first_index..))
             .take_while(|(index, _)| **index <= demand.last_index)
             .take(if self.era == Era::One { usize::MAX } else { MAX_DEMANDED_CHECKPOINTS })
+            .filter(|(index, _)| Some(**index) != executing_index)
             .for_each(|(_, checkpoint)| checkpoint.demand_data(self.era, self.height));
         Some(())
     }
@@ -43,7 +46,8 @@ impl Schedule {
         entry: &ChainTransaction,
         index: u64,
     ) -> Option<()> {
-        let checkpoint = self.pending.get_mut(&index)?;
+        let is_executing = self.get_executing_index() == Some(index);
+        let checkpoint = self.pending.get_mut(&index).filter(|_| !is_executing)?;
         let [payment, .., burn] = entry.transaction.output.as_slice() else { return None };
         let post_count = checkpoint.get_weight_bytes().div_ceil(MAX_POST_BYTES);
         let [min_payment, min_burn] = match self.era {
@@ -63,8 +67,11 @@ impl Schedule {
         digest: Digest,
         signature: &Signature,
     ) -> Option<()> {
-        (self.free_demanders.contains(signer) && signer.verify_signature(&digest.0, signature))
-            .then_some(())
+        let is_free = match self.era {
+            Era::One => self.free_demanders.contains(signer),
+            Era::Two => self.registry.watchers.get(signer)?.kind != WatcherKind::Standing,
+        };
+        (is_free && signer.verify_signature(&digest.0, signature)).then_some(())
     }
 
     pub(super) fn accept_post(&mut self, post: &PostedSegments) -> Option<()> {

@@ -138,7 +138,9 @@ impl Schedule {
             self.pending.clear();
             (self.meter.charged_height, self.meter.granted_cost) = Default::default();
         }
-        self.pending.values().next().filter(|it| !it.is_withheld() && self.height >= it.window_end)
+        let (&index, oldest) = self.pending.first_key_value()?;
+        let is_due = self.height >= oldest.window_end || self.is_due_early(index);
+        (is_due && !oldest.is_withheld()).then_some(oldest)
     }
 
     fn settle_oldest_checkpoint(&mut self) {

@@ -4,6 +4,7 @@
 //! end forced progress.
 
 mod admission;
+mod attestations;
 mod demands;
 mod grants;
 
@@ -15,6 +16,7 @@ use tovana_protocol::{Address, BaseHeight, Committee, Era, Genesis, NetworkId, P
 use self::admission::{Checkpoint, LogEnd};
 pub(super) use self::demands::SEGMENT_WEIGHT_BYTES;
 pub(super) use self::grants::{Grant, Limits};
+use super::registry::Registry;
 use super::{ChainTransaction, get_first_era};
 
 const MAX_FORCED_IMPORTS_PER_HEIGHT: u32 = 64;
@@ -40,6 +42,8 @@ pub(super) struct Schedule {
     settled: LogEnd,
     free_demanders: HashSet<Address>,
     meter: grants::Meter,
+    registry: Registry,
+    attestations: attestations::Attestations,
 }
 
 /// What has settled when the Claims of one base block are judged.
@@ -78,6 +82,8 @@ impl Schedule {
             settled: LogEnd { next_committee, ..LogEnd::default() },
             free_demanders: watchers.map(|member| member.address).collect(),
             meter: grants::Meter::default(),
+            registry: Registry::new(genesis),
+            attestations: attestations::Attestations::new(genesis),
         }
     }
 
@@ -85,6 +91,7 @@ impl Schedule {
     pub fn begin_height(&mut self) -> (BaseHeight, Vec<Grant>) {
         self.height = self.height.next();
         self.update_covered_height();
+        self.count_attestations();
         let limit = self.step.forced_height.add_blocks(MAX_FORCED_IMPORTS_PER_HEIGHT);
         let workload = match self.era {
             Era::One => self.grant_unmetered(self.covered_height.min(limit)),
@@ -107,12 +114,15 @@ impl Schedule {
         }
     }
 
-    fn update_covered_height(&mut self) {
+    fn is_import_overdue(&self, height: BaseHeight) -> bool {
         let timeout = self.parameters.inclusion_timeout;
         let oldest_urgent = self.urgent_heights.range(self.covered_height.next()..).next();
-        let is_overdue = oldest_urgent.is_some_and(|it| self.height >= it.add_blocks(timeout))
-            || self.height >= self.covered_height.add_blocks(IDLE_TIMEOUT_FACTOR * timeout);
-        if is_overdue && matches!(self.mode, Mode::Normal) {
+        oldest_urgent.is_some_and(|it| height >= it.add_blocks(timeout))
+            || height >= self.covered_height.add_blocks(IDLE_TIMEOUT_FACTOR * timeout)
+    }
+
+    fn update_covered_height(&mut self) {
+        if self.is_import_overdue(self.height) && matches!(self.mode, Mode::Normal) {
             self.mode = Mode::Forced { since: self.height };
         }
         self.covered_height = self.covered_height.max(match self.mode {
@@ -132,6 +142,8 @@ impl Schedule {
             Tag::PaidDemand { checkpoint_index } => {
                 self.accept_paid_demand(entry, *checkpoint_index)
             }
+            Tag::Registry(tag) => self.registry.read_tag(entry, tag),
+            Tag::Attestation(attestation) => self.accept_attestation(attestation),
             Tag::PostedSegments(post) => self.accept_post(post),
             _ => None,
         }

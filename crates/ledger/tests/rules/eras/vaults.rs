@@ -166,8 +166,8 @@ fn vault_needs_a_rollover_after_its_only_watcher_leaves() {
         network.execute_action(Watcher(0), Action::Leave).unwrap();
         let change =
             network.build_registry_change(Change::Retire(Watcher(0).get_address()), &[Watcher(0)]);
-        network.mine_block(vec![change]);
         assert!(!network.state.needs_rollover(&signer_set));
+        network.mine_block(vec![change]);
         finish_epoch(&mut network);
         network.state.needs_rollover(&signer_set)
     };
