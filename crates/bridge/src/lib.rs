@@ -13,7 +13,7 @@ mod signer_set;
 
 pub use deposit::{
     DepositError, DepositRequest, DepositResponse, DepositTerms, MAX_DEPOSIT_INPUTS,
-    MAX_DEPOSIT_VAULTS,
+    MAX_DEPOSIT_VAULTS, SignedPermit, build_permit_output, check_last_vault, round_up_last_vault,
 };
 pub use graph::{
     REJECT_ANCHOR_VOUT, Reject, compute_claim_txid, sign_branch, sign_claim, sign_repay,

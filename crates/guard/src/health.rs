@@ -26,6 +26,8 @@ pub enum Duty {
     Registry,
     Attestation,
     Cosigning,
+    Permits,
+    Registration,
     Payout,
     Repayment,
     Replica,

@@ -1,7 +1,7 @@
 //! Every call that a guard answers.
 
 pub use crate::cosign::recovery::GetHighestReservation;
-pub use crate::cosign::{GetGraph, PresignCall};
+pub use crate::cosign::{AssignPermits, GetGraph, PresignCall, SignPermits};
 pub use crate::dispute::announcer::AnnounceChannels;
 pub use crate::dispute::backup::{Backup, DeleteBackup, FetchBackup, ListBackups};
 pub use crate::dispute::labels::{FetchLabels, StoreLabels};

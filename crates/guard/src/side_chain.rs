@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
 use tovana_ledger::{MemberRecord, Queries, Roster, StandingWatcher};
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Address, BaseHeight, Digest, Vault, VaultIndex};
+use tovana_protocol::{Address, BaseHeight, Digest, Operation, Vault, VaultIndex};
 pub use tovana_settlement::LogId;
 use tovana_state::Tree;
 
@@ -25,6 +25,9 @@ pub trait SideChain: Send + Sync {
     fn get_head(&self) -> Arc<LedgerSummary>;
 
     fn get_head_vaults(&self) -> Arc<HeadVaults>;
+
+    /// Sends `operations` to the operators in the background. They may never execute.
+    fn offer_operations(&self, operations: Vec<Operation>);
 
     /// Completes once a live quorum is extending the head.
     fn wait_until_synced(&self) -> BoxFuture<'_, ()>;

@@ -145,6 +145,12 @@ impl Rules {
         self.era_2.map_or(Amount(u64::MAX), |_| parameters.max_vault_amount)
     }
 
+    /// Whether a deposit spends a permit of each watcher, which judges the certificate in its
+    /// settled ledger. That ledger opens long after the head, so registration cannot require it.
+    pub fn requires_permits(&self) -> bool {
+        self.era_2.is_some()
+    }
+
     /// Whether a Redeem assigns its other vaults if some are not free.
     pub(crate) fn skips_unavailable_vaults(&self) -> bool {
         self.era_2.is_some()

@@ -38,7 +38,8 @@ impl Context {
             Guard::open(config.build_guard_config(), source.clone(), source, load_genesis).await?;
         // The guard is not halted, so whoever deleted its evidence has ended the replica's halt too.
         std::fs::remove_file(get_follower_directory(data_directory).join(HALT_EVIDENCE_FILE)).ok();
-        Ok(Self { guard, replica, deposits: Arc::default(), nonce_lock: Arc::default() })
+        let deposits = Arc::new(Deposits::new(&guard.genesis));
+        Ok(Self { guard, replica, deposits, nonce_lock: Arc::default() })
     }
 
     /// Signs `action` with the node's own account, and waits for its receipt. After an error it may

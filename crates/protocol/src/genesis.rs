@@ -84,6 +84,11 @@ impl Allocation {
 }
 
 impl Genesis {
+    /// Returns zero in era 1.
+    pub fn get_min_vault_amount(&self) -> Amount {
+        self.era_2.map_or(Amount::ZERO, |era| era.fees.min_vault_amount)
+    }
+
     pub fn compute_network_id(&self) -> NetworkId {
         NetworkId(Digest::hash_value(Domain::Genesis, &self.to_original()).0)
     }

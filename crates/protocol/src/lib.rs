@@ -55,7 +55,9 @@ pub use operation::{
     ACTION_NAMESPACE, Action, MAX_OPERATION_BYTES, MAX_REDEEM_VAULTS, Operation, OperationId,
     SignedAction,
 };
-pub use parameters::{MAX_HEIGHT_COST, MAX_STAGE_COUNT, ParameterError, Parameters};
+pub use parameters::{
+    MAX_HEIGHT_COST, MAX_STAGE_COUNT, PERMIT_LIFETIME_BLOCKS, ParameterError, Parameters,
+};
 pub use payment::{MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind, Salt};
 pub use receipt::{InclusionProof, Receipt, ReceiptError};
 pub use segment::{

@@ -14,6 +14,9 @@ pub const MAX_STAGE_COUNT: u32 = 36;
 /// A byte of the log costs one unit.
 pub const MAX_HEIGHT_COST: u64 = 64_000_000;
 
+/// In era 2, a watcher revokes its input of a deposit that has not confirmed in this many blocks.
+pub const PERMIT_LIFETIME_BLOCKS: u32 = 180;
+
 /// Consensus constants of one network. Windows and timeouts count base blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -139,6 +142,29 @@ impl Parameters {
         self.inclusion_timeout.max(self.cosigner_lease).saturating_add(self.availability_window)
     }
 
+    /// How many blocks before a certificate expires a watcher posts it, if its vault can be funded.
+    /// It covers an absence, and as long again for the posts to confirm.
+    pub fn get_registration_margin(&self) -> u32 {
+        self.challenge_window.saturating_mul(2)
+    }
+
+    /// The age in blocks of the oldest certificate for which a watcher signs a deposit's input.
+    pub fn get_max_permit_certificate_age(&self) -> u32 {
+        u64::from(self.certificate_lifetime).saturating_sub(self.count_permit_blocks()) as u32
+    }
+
+    /// A signed permit expires, and its revocation is final, before the registration margin starts.
+    fn count_permit_blocks(&self) -> u64 {
+        let margin = self.get_registration_margin();
+        let windows = [PERMIT_LIFETIME_BLOCKS, self.select_timeout, self.confirmations, margin];
+        windows.into_iter().map(u64::from).sum()
+    }
+
+    /// A certificate of era 2 names a settled height, which may be `inclusion_timeout` old.
+    fn count_certificate_blocks(&self) -> u64 {
+        u64::from(self.inclusion_timeout) + self.count_permit_blocks()
+    }
+
     pub fn get_stake(&self, role: Role) -> Amount {
         match role {
             Role::Operator => self.operator_stake,
@@ -210,6 +236,10 @@ impl Parameters {
             "1.25 * availability_window + max_availability_delay + executing all unsettled data"
         );
         require!(
+            self.certificate_lifetime >= self.count_certificate_blocks(),
+            "inclusion_timeout, a permit's lifetime and revocation, and 2 * challenge_window"
+        );
+        require!(
             self.reject_window >= self.count_reject_blocks(),
             "the Rejects of the most Claims that fit before a Forfeit"
         );
@@ -241,7 +271,14 @@ impl Parameters {
             self.inclusion_timeout.max(saturate(self.count_receipt_margin_blocks() + 1));
         let reject_window = self.reject_window.max(saturate(self.count_reject_blocks()));
         let minimum = saturate(self.count_dispute_blocks() + u64::from(reject_window));
-        Self { reject_window, claim_timeout: self.claim_timeout.max(minimum), ..self }
+        let certificate_lifetime =
+            self.certificate_lifetime.max(saturate(self.count_certificate_blocks()));
+        Self {
+            certificate_lifetime,
+            reject_window,
+            claim_timeout: self.claim_timeout.max(minimum),
+            ..self
+        }
     }
 
     /// The longest absence of a watcher, and the time for its next renewal to confirm and be final.

@@ -2,18 +2,22 @@
 //!
 //! | Inputs | Outputs |
 //! |---|---|
-//! | the wallet's coins | 1 to 64 vaults; change, which is also the anchor; tag |
+//! | the wallet's coins; in era 2, a permit of each watcher | 1 to 64 vaults; change, which is also the anchor; tag |
 //!
 //! The vault key changes whenever a signer drops out. So the wallet does not send a transaction,
 //! but the terms from which every party builds the same one, and a retry does not involve it.
 
+mod permit;
 mod request;
 mod response;
 mod terms;
 
+pub use permit::{SignedPermit, build_permit_output};
 pub use request::DepositRequest;
 pub use response::DepositResponse;
-pub use terms::{DepositTerms, MAX_DEPOSIT_INPUTS, MAX_DEPOSIT_VAULTS};
+pub use terms::{
+    DepositTerms, MAX_DEPOSIT_INPUTS, MAX_DEPOSIT_VAULTS, check_last_vault, round_up_last_vault,
+};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Address, Amount, VaultIndex};
 
@@ -29,6 +33,11 @@ pub enum DepositError {
     SweepRequested,
     #[error("amount is {amount}; expected 1 to {limit} ({MAX_DEPOSIT_VAULTS} * max_vault_amount)")]
     Amount { amount: Amount, limit: Amount },
+    #[error(
+        "amount {amount} leaves a vault below min_vault_amount {minimum}; the next valid amount is \
+         {valid_amount}"
+    )]
+    SmallVault { amount: Amount, minimum: Amount, valid_amount: Amount },
     #[error("ownership_proofs has {proof_count} entries; expected one per input: {input_count}")]
     ProofCount { proof_count: usize, input_count: usize },
     #[error("the ownership proof of input {0} is invalid, or is for another network")]
@@ -47,4 +56,8 @@ pub enum DepositError {
     CertificateMismatch(VaultIndex),
     #[error("the certificate has no valid signature by signer {0}")]
     InvalidSignature(Address),
+    #[error("permits has {permit_count} entries; expected one per watcher: {watcher_count}")]
+    PermitCount { permit_count: usize, watcher_count: usize },
+    #[error("the deposit has no valid permit signature by watcher {0}")]
+    InvalidPermit(Address),
 }

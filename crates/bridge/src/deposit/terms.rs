@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut};
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, DepositPurpose, Digest, Domain, NetworkId, Parameters, SWEEP_DELAY_BLOCKS,
-    Vault, VaultIndex,
+    Address, Amount, DepositPurpose, Digest, Domain, MAX_COSIGNING_WATCHERS, NetworkId, Parameters,
+    SWEEP_DELAY_BLOCKS, Vault, VaultIndex,
 };
 
 use super::DepositError;
@@ -33,10 +33,52 @@ pub struct DepositTerms {
     pub change_amount: Amount,
 }
 
+/// Returns the least amount from `amount` on whose last vault holds at least `minimum`.
+pub fn round_up_last_vault(amount: Amount, parameters: &Parameters, minimum: Amount) -> Amount {
+    match Amount(amount.0 % parameters.max_vault_amount.0) {
+        Amount::ZERO => amount,
+        last_amount => amount.saturating_add(minimum.saturating_sub(last_amount)),
+    }
+}
+
+/// Refuses a deposit with a vault that would cost more to claim than it holds.
+pub fn check_last_vault(
+    amount: Amount,
+    parameters: &Parameters,
+    minimum: Amount,
+) -> Result<(), DepositError> {
+    let valid_amount = round_up_last_vault(amount, parameters, minimum);
+    if valid_amount != amount {
+        return Err(DepositError::SmallVault { amount, minimum, valid_amount });
+    }
+    Ok(())
+}
+
 impl DepositTerms {
-    /// Checks the limits, and returns the number of vaults.
+    /// Checks the limits of a wallet's terms, and returns the number of vaults.
     pub fn count_vaults(&self, parameters: &Parameters) -> Result<u32, DepositError> {
-        if !(1..=MAX_DEPOSIT_INPUTS).contains(&self.inputs.len()) {
+        self.check_limits(parameters, MAX_DEPOSIT_INPUTS)
+    }
+
+    /// The same for a coordinator's terms, whose inputs may end with permits.
+    pub(crate) fn count_proposed_vaults(
+        &self,
+        parameters: &Parameters,
+    ) -> Result<u32, DepositError> {
+        self.check_limits(parameters, MAX_DEPOSIT_INPUTS + MAX_COSIGNING_WATCHERS)
+    }
+
+    /// Returns the number of vaults of terms that are known to be within the limits.
+    pub fn get_vault_count(&self, parameters: &Parameters) -> u32 {
+        self.amount.0.div_ceil(parameters.max_vault_amount.0) as u32
+    }
+
+    fn check_limits(
+        &self,
+        parameters: &Parameters,
+        max_input_count: usize,
+    ) -> Result<u32, DepositError> {
+        if !(1..=max_input_count).contains(&self.inputs.len()) {
             return Err(DepositError::InputCount(self.inputs.len()));
         }
         let mut seen = BTreeSet::new();
@@ -48,7 +90,7 @@ impl DepositTerms {
         if self.amount == Amount::ZERO || self.amount > limit {
             return Err(DepositError::Amount { amount: self.amount, limit });
         }
-        Ok(self.amount.0.div_ceil(vault_amount) as u32)
+        Ok(self.get_vault_count(parameters))
     }
 
     /// Returns the unsigned transaction and its vaults, whose indexes start at `first_index`.
@@ -62,7 +104,7 @@ impl DepositTerms {
         signers: &SignerSet,
         first_index: VaultIndex,
     ) -> Result<(Transaction, Vec<Vault>), DepositError> {
-        let vault_count = self.count_vaults(parameters)?;
+        let vault_count = self.count_proposed_vaults(parameters)?;
         if first_index.0 > VAULT_INDEX_COUNT - vault_count {
             return Err(DepositError::IndexOutOfRange(first_index));
         }

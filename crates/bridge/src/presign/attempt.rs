@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tovana_protocol::{
-    Address, BaseHeight, BatchStatement, Member, Role, Signature, VaultCertificate,
-};
+use tovana_protocol::{Address, BaseHeight, BatchStatement, Member, Role, Signature};
 
 use super::batch::Batch;
 use super::blame::{blame_signers, collect_responses};
@@ -214,29 +212,22 @@ impl Plan {
         if !faulty.is_empty() {
             return Err(blame_signers(signers, &faulty, &FaultKind::InvalidCertificateSignature));
         }
-        Ok(Step::Certified(self.build_responses(batch, statement, signatures)))
+        Ok(Step::Certified(self.build_responses(batch, statement, &signatures)))
     }
 
     fn build_responses(
         &self,
         batch: &Batch,
         statement: &BatchStatement,
-        signatures: Vec<Signature>,
+        signatures: &[Signature],
     ) -> Vec<DepositResponse> {
         let signers = batch.get_members();
-        let signatures: Vec<_> =
-            signers.iter().map(|signer| signer.address).zip(signatures).collect();
-        let tree = batch.build_vault_tree();
         let mut certificates =
-            batch.vaults.iter().zip(0..).map(|(vault, index)| VaultCertificate {
-                vault: vault.clone(),
-                proof: tree.prove(index, tree.get_leaf_count()).expect("the tree has every vault"),
-                statement: statement.clone(),
-                signatures: signatures.clone(),
-            });
+            batch.proposal.build_certificates(&batch.vaults, statement, signatures).into_iter();
         let build_response = |&vault_count: &u32| DepositResponse {
             signers: signers.to_vec(),
             certificates: certificates.by_ref().take(vault_count as usize).collect(),
+            permits: Vec::new(),
         };
         self.vault_counts.iter().map(build_response).collect()
     }

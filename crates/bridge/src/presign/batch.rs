@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_keys::key_path::verify_signature;
+use tovana_protocol::base::Transaction;
 use tovana_protocol::{
     BaseHeight, BatchStatement, DepositPurpose, Digest, Domain, FormatVersion, Member, Signature,
-    Vault, VaultIndex, merkle,
+    Vault, VaultCertificate, VaultIndex, merkle,
 };
 
 use super::{BatchGraph, Config, Refusal, Reservation};
@@ -41,8 +42,34 @@ impl Proposal {
 
     /// Returns the vaults in the order of their indexes.
     pub fn build_vaults(&self, config: &Config) -> Result<Vec<Vault>, Refusal> {
+        self.build_deposits(config).map(collect_vaults)
+    }
+
+    /// Returns each unsigned deposit transaction with its vaults.
+    pub fn build_deposits(
+        &self,
+        config: &Config,
+    ) -> Result<Vec<(Transaction, Vec<Vault>)>, Refusal> {
         let signers = SignerSet::new(self.signers.clone()).map_err(Refusal::from_reason)?;
-        build_vaults(config, self, &signers)
+        build_deposits(config, self, &signers)
+    }
+
+    pub(super) fn build_certificates(
+        &self,
+        vaults: &[Vault],
+        statement: &BatchStatement,
+        signatures: &[Signature],
+    ) -> Vec<VaultCertificate> {
+        let addresses = self.signers.iter().map(|signer| signer.address);
+        let signatures: Vec<_> = addresses.zip(signatures.iter().copied()).collect();
+        let tree = build_vault_tree(vaults);
+        let certificates = vaults.iter().zip(0..).map(|(vault, index)| VaultCertificate {
+            vault: vault.clone(),
+            proof: tree.prove(index, tree.get_leaf_count()).expect("the tree has every vault"),
+            statement: statement.clone(),
+            signatures: signatures.clone(),
+        });
+        certificates.collect()
     }
 }
 
@@ -63,7 +90,7 @@ impl Batch {
         proposal: Proposal,
         signers: Arc<SignerSet>,
     ) -> Result<Self, Refusal> {
-        let vaults = build_vaults(config, &proposal, &signers)?;
+        let vaults = collect_vaults(build_deposits(config, &proposal, &signers)?);
         let claim_timeout = match proposal.has_sweep() {
             true => config.parameters.clone().extend_for_era_2().claim_timeout,
             false => config.parameters.claim_timeout,
@@ -96,18 +123,8 @@ impl Batch {
                 .all(|(message, signature)| verify_signature(key, *message, signature))
     }
 
-    pub fn build_vault_tree(&self) -> merkle::Tree {
-        self.vaults.iter().map(Vault::compute_digest).collect()
-    }
-
     pub fn build_statement(&self, graph: &BatchGraph) -> BatchStatement {
-        BatchStatement {
-            version: FormatVersion::V1,
-            base_height: self.proposal.base_height,
-            signer_set: self.signers.get_digest(),
-            vault_root: self.build_vault_tree().compute_root(),
-            graph_digest: Digest::hash_value(Domain::BatchGraph, graph),
-        }
+        graph.build_statement(&self.vaults)
     }
 }
 
@@ -121,22 +138,53 @@ impl MessageBatch for Batch {
     }
 }
 
-fn build_vaults(
+impl BatchGraph {
+    /// Joins the proposal's `vaults` with each signer's signature of the statement. It verifies none.
+    pub fn build_certificates(
+        &self,
+        vaults: &[Vault],
+        signatures: &[Signature],
+    ) -> Vec<VaultCertificate> {
+        self.proposal.build_certificates(vaults, &self.build_statement(vaults), signatures)
+    }
+
+    fn build_statement(&self, vaults: &[Vault]) -> BatchStatement {
+        BatchStatement {
+            version: FormatVersion::V1,
+            base_height: self.proposal.base_height,
+            signer_set: Member::hash_signer_set(&self.proposal.signers),
+            vault_root: build_vault_tree(vaults).compute_root(),
+            graph_digest: Digest::hash_value(Domain::BatchGraph, self),
+        }
+    }
+}
+
+fn build_vault_tree(vaults: &[Vault]) -> merkle::Tree {
+    vaults.iter().map(Vault::compute_digest).collect()
+}
+
+fn collect_vaults(deposits: Vec<(Transaction, Vec<Vault>)>) -> Vec<Vault> {
+    deposits.into_iter().flat_map(|(_, vaults)| vaults).collect()
+}
+
+fn build_deposits(
     Config { network_id, parameters }: &Config,
     proposal: &Proposal,
     signers: &SignerSet,
-) -> Result<Vec<Vault>, Refusal> {
+) -> Result<Vec<(Transaction, Vec<Vault>)>, Refusal> {
     let Reservation { first_index, vault_count, .. } = proposal.reservation;
-    let mut vaults: Vec<Vault> = Vec::new();
+    let (mut deposits, mut built_count) = (Vec::new(), 0);
     // One deposit more than a batch can hold is enough to fail the check below.
     for terms in proposal.deposits.iter().take(MAX_BATCH_VAULTS as usize + 1) {
-        let index = vaults.last().map_or(first_index, |vault| VaultIndex(vault.index.0 + 1));
+        let index = VaultIndex(first_index.0 + built_count);
         let deposit = terms.build_deposit(network_id, parameters, signers, index);
-        vaults.extend(deposit.map_err(Refusal::from_reason)?.1);
+        let (transaction, vaults) = deposit.map_err(Refusal::from_reason)?;
+        built_count += vaults.len() as u32;
+        deposits.push((transaction, vaults));
     }
-    if vaults.len() != vault_count as usize || vault_count > MAX_BATCH_VAULTS {
+    if built_count != vault_count || vault_count > MAX_BATCH_VAULTS {
         let reason = format!("the deposits do not have the {vault_count} reserved vaults");
         return Err(Refusal::InvalidRequest(reason));
     }
-    Ok(vaults)
+    Ok(deposits)
 }

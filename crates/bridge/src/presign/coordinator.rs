@@ -75,7 +75,8 @@ impl Coordinator {
         deposits: Vec<DepositTerms>,
         now: Duration,
     ) -> Result<Box<Attempt>, StartError> {
-        let count_vaults = |terms: &DepositTerms| terms.count_vaults(&self.config.parameters);
+        let count_vaults =
+            |terms: &DepositTerms| terms.count_proposed_vaults(&self.config.parameters);
         let vault_counts: Vec<_> = deposits.iter().map(count_vaults).collect::<Result<_, _>>()?;
         let vault_count = vault_counts.iter().copied().map(u64::from).sum();
         if !(1..=u64::from(MAX_BATCH_VAULTS)).contains(&vault_count) {

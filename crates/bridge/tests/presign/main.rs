@@ -6,6 +6,7 @@ mod faulty_signer;
 mod invalid_deposit;
 mod joint;
 mod mutated_message;
+mod permits;
 mod signer_checks;
 mod simulation;
 mod spends;

@@ -38,6 +38,7 @@ macro_rules! peer_requests {
 
 peer_requests! {
     AnnounceChannels,
+    AssignPermits,
     Backup,
     BorrowChannel,
     ConfirmChannel,
@@ -55,6 +56,7 @@ peer_requests! {
     PresignCall,
     RelayCall,
     ShareRepays,
+    SignPermits,
     SignRejects,
     StoreLabels,
     WaitUntilReady,

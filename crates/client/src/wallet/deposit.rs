@@ -12,7 +12,7 @@ use bitcoin::{Transaction, TxOut};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tovana_base_client::Coin;
-use tovana_bridge::MAX_DEPOSIT_INPUTS;
+use tovana_bridge::{MAX_DEPOSIT_INPUTS, check_last_vault};
 use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, BaseHeight, DepositPurpose, Operation, Vault};
@@ -117,6 +117,7 @@ impl Wallet {
         purpose: DepositPurpose,
         coins: &[Coin],
     ) -> Result<PendingDeposit, ClientError> {
+        self.check_deposit_amount(amount)?;
         let required = amount.checked_add(fee).ok_or(ClientError::InvalidAmount(amount))?;
         let coins = self.select_deposit_inputs(coins, required)?;
         let terms = DepositTerms {
@@ -154,6 +155,12 @@ impl Wallet {
         let response = poll.run(&self.client, ask, |_, _| true).await?;
         let input_amounts = coins.iter().map(|owned| owned.coin.amount.to_protocol()).collect();
         Ok(PendingDeposit { terms, input_amounts, response, max_fee: None, is_new: true })
+    }
+
+    /// Refuses an `amount` whose last vault would hold less than `min_vault_amount`.
+    pub fn check_deposit_amount(&self, amount: Amount) -> Result<(), ClientError> {
+        let genesis = &self.client.get_network().genesis;
+        Ok(check_last_vault(amount, &genesis.parameters, genesis.get_min_vault_amount())?)
     }
 
     /// Whether one deposit can take `required` from `coins`, or they must be merged first.
@@ -198,10 +205,8 @@ impl Wallet {
             value: deposit.input_amounts.get(index).copied().unwrap_or(Amount::ZERO).to_bitcoin(),
             script_pubkey: key.build_script(),
         };
-        let spent: Vec<_> = (0..transaction.input.len()).map(build_spent).collect();
-        for input_index in 0..spent.len() {
-            key.sign_input(&mut transaction, input_index, &spent);
-        }
+        let spent: Vec<_> = (0..deposit.terms.inputs.len()).map(build_spent).collect();
+        deposit.response.sign_inputs(&mut transaction, &spent, key);
         Ok(transaction)
     }
 }

@@ -520,5 +520,5 @@ async fn certify_deposit(
     let signatures = keys.map(|key| (key.get_address(), key.sign_digest(&digest))).collect();
     let proof = merkle::Proof { leaf_index: 0, leaf_count: 1, siblings: Vec::new() };
     let certificates = vec![VaultCertificate { vault, proof, statement, signatures }];
-    Json(DepositResponse { signers, certificates })
+    Json(DepositResponse { signers, certificates, permits: Vec::new() })
 }

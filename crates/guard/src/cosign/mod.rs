@@ -3,6 +3,7 @@
 mod checks;
 mod environment;
 mod migration;
+mod permits;
 pub(crate) mod recovery;
 mod signer;
 mod store;
@@ -10,7 +11,8 @@ mod workers;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-pub use environment::get_roster;
+pub use environment::{get_roster, get_settled_roster, list_settled_coordinators};
+pub use permits::{AssignPermits, AssignedPermits, MAX_UNFUNDED_VAULTS, SignPermits};
 pub use recovery::GetGraph;
 pub(crate) use signer::CallLimiter;
 pub use signer::{PresignCall, SIGNER_SERVICE, answer_call};
@@ -28,6 +30,7 @@ pub(crate) struct Cosigner {
     /// Live vaults that this node signed, and whose graph neither it nor any peer has.
     missing_graph_count: AtomicUsize,
     calls: CallLimiter,
+    permits: permits::Permits,
     workers: rayon::ThreadPool,
 }
 
@@ -37,6 +40,7 @@ impl Cosigner {
             signer: SetOnce::new(),
             missing_graph_count: AtomicUsize::new(0),
             calls: CallLimiter::default(),
+            permits: permits::Permits::default(),
             workers: workers::build_pool()?,
         })
     }
@@ -64,12 +68,14 @@ impl Guard {
 }
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
-    vec![
+    let mut services = vec![
         Service::from_routes(SIGNER_SERVICE, crate::peer::route(guard, answer_call)),
         Service::from_task("presign-start", recovery::start_signer),
         Service::from_task("graph-recovery", recovery::scan_for_missing_graphs)
             .with_routes(recovery::build_routes(guard)),
-    ]
+    ];
+    services.extend(permits::build_services(guard));
+    services
 }
 
 pub fn build_config(guard: &Guard) -> Config {

@@ -7,13 +7,16 @@ use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tovana_bridge::presign::{MAX_MESSAGE_BYTES, Refusal, Request, Response};
+use tovana_bridge::check_last_vault;
+use tovana_bridge::presign::{MAX_MESSAGE_BYTES, Proposal, Record, Refusal, Request, Response};
 use tovana_protocol::Address;
 
 use super::environment::has_operator_quorum;
+use super::permits::charge_proposal;
 use super::workers::run_job;
 use crate::Guard;
 use crate::peer::PeerRequest;
+use crate::registry::check_cosigning_allowed;
 
 /// The service whose only route is [`answer_call`].
 pub const SIGNER_SERVICE: &str = "presign-signer";
@@ -46,24 +49,11 @@ pub async fn answer_call(
     coordinator: Address,
     PresignCall(request): PresignCall,
 ) -> anyhow::Result<Response> {
-    let permit = guard.cosigner.calls.try_acquire_permit(coordinator);
-    let permit = permit.context("the coordinator has too many open calls")?;
     let job = move |guard: &Guard| {
-        let _permit = permit;
-        let Some(signer) = guard.get_signer() else {
-            return Ok(Response::Refused(Refusal::NotReady));
+        let (response, record) = match sign_request(guard, coordinator, request) {
+            Ok(answer) => answer,
+            Err(refusal) => return Ok(Response::Refused(refusal)),
         };
-        if let Request::Propose(proposal) = &request
-            && !has_operator_quorum(guard, &proposal.signers)
-        {
-            return Ok(Response::Refused(Refusal::from_reason(
-                "signers has no quorum of operators",
-            )));
-        }
-        if matches!(&request, Request::Propose(proposal) if proposal.has_sweep()) {
-            return Ok(Response::Refused(Refusal::from_reason("only an upgrade has sweeps")));
-        }
-        let (response, record) = signer.handle_request(guard, coordinator, request);
         if let Some(record) = record {
             guard.graphs.write_record(&record).inspect_err(|error| {
                 tracing::error!("cannot store a presigning record: {error:#}");
@@ -71,5 +61,50 @@ pub async fn answer_call(
         }
         Ok(response)
     };
-    run_job(&guard, job).await?
+    run_call(&guard, coordinator, job).await
+}
+
+/// Runs `job` on a presigning worker, within the coordinator's limit of open calls.
+pub(super) async fn run_call<T: Send + 'static>(
+    guard: &Guard,
+    coordinator: Address,
+    job: impl FnOnce(&Guard) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let permit = guard.cosigner.calls.try_acquire_permit(coordinator);
+    let permit = permit.context("the coordinator has too many open calls")?;
+    run_job(guard, move |guard| {
+        let _permit = permit;
+        job(guard)
+    })
+    .await?
+}
+
+fn sign_request(
+    guard: &Guard,
+    coordinator: Address,
+    request: Request,
+) -> Result<(Response, Option<Record>), Refusal> {
+    let signer = guard.get_signer().ok_or(Refusal::NotReady)?;
+    if let Request::Propose(proposal) = &request {
+        check_proposal(guard, proposal)?;
+    }
+    let (response, record) = signer.handle_request(guard, coordinator, request);
+    if let Some(Record::Graph(graph)) = &record {
+        charge_proposal(guard, &graph.proposal)?;
+    }
+    Ok((response, record))
+}
+
+fn check_proposal(guard: &Guard, proposal: &Proposal) -> Result<(), Refusal> {
+    if !has_operator_quorum(guard, &proposal.signers) {
+        return Err(Refusal::from_reason("signers has no quorum of operators"));
+    }
+    check_cosigning_allowed(guard).map_err(Refusal::from_reason)?;
+    if proposal.has_sweep() {
+        return Err(Refusal::from_reason("only an upgrade has sweeps"));
+    }
+    let (parameters, minimum) = (&guard.genesis.parameters, guard.genesis.get_min_vault_amount());
+    (proposal.deposits.iter())
+        .try_for_each(|terms| check_last_vault(terms.amount, parameters, minimum))
+        .map_err(Refusal::from_reason)
 }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::Context as _;
+use tovana_bridge::round_up_last_vault;
 use tovana_chain::{Keys, ToBitcoin};
 use tovana_client::api::{Totals, route};
 use tovana_client::{Client, Wallet};
@@ -76,7 +77,9 @@ async fn wait_until_open(devnet: &Devnet, members: &[NodeId]) -> anyhow::Result<
 
 /// If an interrupted run has already deposited, the excess goes to the treasury's own balance.
 async fn deposit_allocation(devnet: &Devnet, client: &Client) -> anyhow::Result<()> {
-    let amount = devnet.network.genesis.allocation.total;
+    let genesis = &devnet.network.genesis;
+    let minimum = genesis.get_min_vault_amount();
+    let amount = round_up_last_vault(genesis.allocation.total, &genesis.parameters, minimum);
     if amount == Amount::ZERO {
         return Ok(());
     }

@@ -128,6 +128,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             return Err(LedgerError::VaultRegistered(vault.index));
         }
         match vault.purpose {
+            DepositPurpose::Balance if self.config.rules.requires_permits() => Ok(()),
             DepositPurpose::Balance => self.check_open(),
             DepositPurpose::Stake | DepositPurpose::Allocation => Ok(()),
             DepositPurpose::Sweep => Err(LedgerError::MalformedCertificate),

@@ -8,14 +8,17 @@ use axum::routing::{get, post};
 use futures::future::try_join_all;
 use tovana_api::server::{ApiResult, Json};
 use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES, SignerFault, route};
-use tovana_bridge::{DepositError, DepositRequest, DepositResponse, DepositTerms};
+use tovana_bridge::{
+    DepositError, DepositRequest, DepositResponse, DepositTerms, check_last_vault,
+};
 use tovana_chain::{Follower, ToBitcoin, ToProtocol};
+use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Amount, BaseHeight, DepositPurpose};
 
 use crate::Context;
 use crate::budget::USAGE_WINDOW_BLOCKS;
-use tovana_guard::cosign::get_roster;
+use tovana_guard::cosign::{get_roster, list_settled_coordinators};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -33,6 +36,9 @@ async fn request_deposit(
 ) -> ApiResult<DepositResponse> {
     let terms = &request.terms;
     let vault_count = terms.count_vaults(&context.genesis.parameters).map_err(convert_error)?;
+    let genesis = &context.genesis;
+    check_last_vault(terms.amount, &genesis.parameters, genesis.get_min_vault_amount())
+        .map_err(convert_error)?;
     check_availability(&context, terms)?;
     let coins = try_join_all(terms.inputs.iter().map(|input| fetch_coin(&context, input))).await?;
     request.verify(&context.network_id, &coins).map_err(convert_error)?;
@@ -73,6 +79,10 @@ fn check_availability(context: &Context, terms: &DepositTerms) -> Result<(), Api
         "this node is catching up"
     } else if head.get_member(&context.keys.get_address()).is_none() {
         "this node is not a member, so it cannot coordinate"
+    } else if Rules::from_genesis(&context.genesis).requires_permits()
+        && !list_settled_coordinators(context).contains(&context.keys.get_address())
+    {
+        "this node has no seat in the settled ledger, so it cannot coordinate"
     } else if terms.purpose == DepositPurpose::Balance && !head.is_open {
         "the ledger is not open: its stakes and initial balances are not funded yet"
     } else if get_roster(context).is_none_or(|roster| roster.watchers.is_empty()) {
@@ -113,7 +123,7 @@ async fn find_unspent_output(
 
 fn convert_error(error: DepositError) -> ApiError {
     let code = match error {
-        DepositError::Amount { .. } => ErrorCode::InvalidAmount,
+        DepositError::Amount { .. } | DepositError::SmallVault { .. } => ErrorCode::InvalidAmount,
         DepositError::InvalidProof(_) => ErrorCode::InvalidSignature,
         _ => ErrorCode::InvalidDeposit,
     };

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
-use tovana_bridge::presign::{Coordinator, Progress};
+use tovana_bridge::presign::{Coordinator, Progress, Roster};
 use tovana_bridge::{DepositResponse, DepositTerms};
+use tovana_ledger::Rules;
 use tovana_protocol::Operation;
 
 use super::bootstrap;
+use super::permits::{assign_permits, sign_permits};
 use super::round::run_round;
 use crate::Context;
 use tovana_guard::cosign::get_roster;
@@ -61,9 +63,25 @@ struct Driver {
 impl Driver {
     async fn run_attempt(
         &self,
+        mut deposits: Vec<DepositTerms>,
+    ) -> anyhow::Result<Option<Vec<DepositResponse>>> {
+        if !Rules::from_genesis(&self.context.genesis).requires_permits() {
+            let Some(roster) = get_roster(&self.context) else { return Ok(None) };
+            return self.run_rounds(roster, deposits).await;
+        }
+        let log_error = |error: anyhow::Error| tracing::warn!("cannot presign: {error:#}");
+        let roster = assign_permits(&self.context, &mut deposits).await;
+        let Ok(roster) = roster.map_err(log_error) else { return Ok(None) };
+        let Some(mut responses) = self.run_rounds(roster, deposits).await? else { return Ok(None) };
+        let result = sign_permits(&self.context, &mut responses).await;
+        Ok(result.map_err(log_error).ok().map(|()| responses))
+    }
+
+    async fn run_rounds(
+        &self,
+        roster: Roster,
         deposits: Vec<DepositTerms>,
     ) -> anyhow::Result<Option<Vec<DepositResponse>>> {
-        let Some(roster) = get_roster(&self.context) else { return Ok(None) };
         let deposit_count = deposits.len();
         let start =
             self.run_step(move |machine, now| machine.start_attempt(&roster, deposits, now));

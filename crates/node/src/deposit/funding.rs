@@ -2,7 +2,7 @@
 
 use anyhow::Context as _;
 use futures::future::try_join_all;
-use tovana_bridge::DepositTerms;
+use tovana_bridge::{DepositTerms, round_up_last_vault};
 use tovana_broadcaster::{Broadcast, Class, Post};
 use tovana_chain::{FundedTransaction, ToBitcoin, ToProtocol};
 use tovana_ledger::Rules;
@@ -18,11 +18,13 @@ pub async fn deposit_funds(
     amount: Amount,
     purpose: DepositPurpose,
 ) -> anyhow::Result<bitcoin::Txid> {
+    let (key, parameters) = (context.keys.payout, &context.genesis.parameters);
+    // Any excess goes to the node's own balance.
+    let amount = round_up_last_vault(amount, parameters, context.genesis.get_min_vault_amount());
     // The vault key is not known yet, so this transaction only selects and reserves the coins.
     let placeholder = TxOut::to_key(context.keys.payout.get_output_key(), amount);
     let funded = context.broadcaster.fund(vec![placeholder.to_bitcoin()]).await?;
     let mut coins = ReservedCoins { context, funded: &funded, is_spent: false };
-    let (key, parameters) = (context.keys.payout, &context.genesis.parameters);
     let inputs = funded.transaction.input.iter().map(|input| input.previous_output.to_protocol());
     let terms = DepositTerms {
         inputs: inputs.collect(),
@@ -36,12 +38,10 @@ pub async fn deposit_funds(
     let response = context.deposits.queue.push_own_deposit(terms.clone(), vault_count);
     let response = response.await.context("the coordinator restarted")?;
     let mut deposit = response.verify(&context.network_id, parameters, &terms)?;
-    let certificates = response.certificates.into_iter().map(Box::new);
+    let certificates = response.certificates.iter().cloned().map(Box::new);
     register_vaults(context, certificates.map(Operation::RegisterVault).collect(), purpose).await?;
 
-    for input_index in 0..deposit.input.len() {
-        key.sign_input(&mut deposit, input_index, &funded.spent);
-    }
+    response.sign_inputs(&mut deposit, &funded.spent, &key);
     let txid = deposit.compute_txid();
     context
         .broadcaster
@@ -59,9 +59,14 @@ async fn register_vaults(
     let executions =
         registrations.iter().cloned().map(|operation| context.replica.execute(operation));
     try_join_all(executions).await.context("the ledger did not register the vault")?;
-    // The receipts may be from a fork that never settles, and a watcher trusts no quorum.
-    if context.kind == NodeKind::Watcher && purpose == DepositPurpose::Balance {
-        for run in Rules::from_genesis(&context.genesis).split_into_posts(&registrations) {
+    // The receipts may be from a fork that never settles, and a watcher trusts no quorum. With
+    // permits, its guard registers every funded vault.
+    let rules = Rules::from_genesis(&context.genesis);
+    if context.kind == NodeKind::Watcher
+        && purpose == DepositPurpose::Balance
+        && !rules.requires_permits()
+    {
+        for run in rules.split_into_posts(&registrations) {
             let tag = Tag::Operations(run.iter().map(encode).collect());
             context
                 .broadcaster

@@ -10,19 +10,28 @@ pub(crate) mod bootstrap;
 mod coordinator;
 mod faults;
 mod funding;
+mod permits;
 mod queue;
 mod round;
 
 pub use funding::deposit_funds;
+use tovana_ledger::Rules;
+use tovana_protocol::Genesis;
 use tovana_transport::peer;
 
 use crate::{Context, Service};
 
 /// The state that the services of this module share.
-#[derive(Default)]
 pub(crate) struct Deposits {
     queue: queue::DepositQueue,
     faults: faults::FaultLog,
+}
+
+impl Deposits {
+    pub fn new(genesis: &Genesis) -> Self {
+        let queue = queue::DepositQueue::new(Rules::from_genesis(genesis));
+        Self { queue, faults: faults::FaultLog::default() }
+    }
 }
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {

@@ -5,10 +5,19 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tovana_bridge::presign::{COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK};
 use tovana_bridge::{DepositResponse, DepositTerms};
+use tovana_guard::cosign::MAX_UNFUNDED_VAULTS;
+use tovana_ledger::Rules;
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Amount, BaseHeight};
+use tovana_protocol::{Amount, BaseHeight, PERMIT_LIFETIME_BLOCKS};
 
 use crate::budget::{BudgetedQueue, OverBudget};
+
+const PERMIT_BURST: u32 = 512;
+const PERMITS_PER_BLOCK: u32 = 2;
+// Requests alone never reach a watcher's cap, even if none is funded and a revocation takes long.
+const _: () = assert!(
+    PERMIT_BURST + PERMITS_PER_BLOCK * PERMIT_LIFETIME_BLOCKS < MAX_UNFUNDED_VAULTS / 8 * 7
+);
 
 pub(super) struct QueuedDeposit {
     pub terms: DepositTerms,
@@ -22,19 +31,19 @@ pub(super) struct DepositQueue {
     arrival: Notify,
 }
 
-impl Default for DepositQueue {
-    /// An eighth of what the allocator allows is left for failed attempts and the node's deposits.
-    fn default() -> Self {
-        let [capacity, refill_per_block] = [COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK]
-            .map(|count| u64::from(count) / 8 * 7);
+impl DepositQueue {
+    /// A part of what the watchers allow is left for failed attempts and the node's own deposits.
+    pub fn new(rules: Rules) -> Self {
+        let [capacity, refill_per_block] = match rules.requires_permits() {
+            true => [PERMIT_BURST, PERMITS_PER_BLOCK],
+            false => [COORDINATOR_BURST, COORDINATOR_INDEXES_PER_BLOCK].map(|count| count / 8 * 7),
+        };
         Self {
-            deposits: Mutex::new(BudgetedQueue::new(capacity, refill_per_block)),
+            deposits: Mutex::new(BudgetedQueue::new(capacity.into(), refill_per_block.into())),
             arrival: Notify::new(),
         }
     }
-}
 
-impl DepositQueue {
     /// `coins` are the inputs with their weights. The caller has verified their ownership.
     pub fn push_request(
         &self,

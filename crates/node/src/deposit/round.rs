@@ -11,7 +11,7 @@ use crate::Context;
 use tovana_guard::cosign::PresignCall;
 
 /// Reached only if a cosigning watcher or most signers stall.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
 /// The stragglers also get this multiple of the time that the majority took, so the timeout
 /// follows the batch size, the load and the network delay.
 const STRAGGLER_FACTOR: u32 = 2;

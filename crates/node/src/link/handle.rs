@@ -145,6 +145,17 @@ impl SideChain for ReplicaHandle {
         self.0.borrow().vaults.clone()
     }
 
+    fn offer_operations(&self, operations: Vec<Operation>) {
+        let replica = self.clone();
+        tokio::spawn(async move {
+            for operation in operations {
+                if let Err(error) = replica.submit(operation).await {
+                    tracing::debug!("cannot submit an operation of the guard: {error}");
+                }
+            }
+        });
+    }
+
     fn wait_until_synced(&self) -> BoxFuture<'_, ()> {
         self.wait_until_synced().boxed()
     }

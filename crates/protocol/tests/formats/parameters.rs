@@ -61,6 +61,10 @@ fn each_inequality_of_era_2_is_checked() {
             "inclusion_timeout",
             Parameters { availability_window: 13, max_availability_delay: 1_321, ..defaults },
         ),
+        (
+            "certificate_lifetime",
+            Parameters { certificate_lifetime: defaults.certificate_lifetime - 1, ..defaults },
+        ),
         ("reject_window", Parameters { reject_window: defaults.reject_window - 1, ..defaults }),
         ("claim_timeout", Parameters { claim_timeout: defaults.claim_timeout - 1, ..defaults }),
         ("min_vault_amount", Parameters { max_vault_amount: Amount(9_999), ..defaults }),

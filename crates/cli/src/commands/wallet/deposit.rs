@@ -69,6 +69,7 @@ pub async fn request_coins(session: &Session, arguments: FaucetArguments) -> any
 pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> anyhow::Result<()> {
     let (wallet, store) = session.open_wallet()?;
     let (client, amount) = (wallet.get_client(), arguments.amount);
+    wallet.check_deposit_amount(amount)?;
     let fee = select_fee(client, arguments.fee, client.quote_base_fee(), amount).await?;
     let max_fee = arguments.limits.max_fee.unwrap_or(PendingDeposit::compute_max_fee(amount, fee));
     ensure!(fee <= max_fee, "the base ledger fee is {fee}, which exceeds --max-fee {max_fee}");

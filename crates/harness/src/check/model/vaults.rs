@@ -73,7 +73,8 @@ impl Model<'_> {
         require(amounts.contains(&vault.amount), "vault_amount_out_of_range")?;
         require(vault.index.0 < VAULT_INDEX_COUNT, "vault_index_out_of_range")?;
         require(!self.vaults.used_indexes.contains(&vault.index), "vault_registered")?;
-        require(self.is_open || vault.purpose != DepositPurpose::Balance, "not_open")?;
+        let needs_open_ledger = self.era == Era::One && vault.purpose == DepositPurpose::Balance;
+        require(self.is_open || !needs_open_ledger, "not_open")?;
         let (vaults, outpoint) = (&self.vaults, vault.outpoint);
         let is_available = !vaults.live_indexes.contains_key(&outpoint)
             && !vaults.unfunded.contains_key(&outpoint)

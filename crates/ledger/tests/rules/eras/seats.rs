@@ -7,8 +7,8 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
 use tovana_protocol::base::{OutputKey, Tag, TxOut};
 use tovana_protocol::{
-    Action, Amount, Digest, Era, Member, Operation, Proposal, RootProof, Signature, VaultIndex,
-    Vote,
+    Action, Amount, Digest, Era, Member, Operation, Parameters, Proposal, RootProof, Signature,
+    VaultIndex, Vote,
 };
 
 use super::{get_code, join_network, start_network};
@@ -166,7 +166,8 @@ fn standing_watchers_past_their_notice_are_released() {
                 .unwrap();
         }
         holders.skip(1).for_each(|holder| network.execute_action(holder, Action::Leave).unwrap());
-        post_heartbeats(&mut network, 4, 9);
+        let Parameters { certificate_lifetime, epoch_length, .. } = network.config.parameters;
+        post_heartbeats(&mut network, 4, certificate_lifetime / epoch_length + 1);
         (network.state.list_standing_watchers().len(), network.get_balance(User(101)) == bond)
     };
     assert_eq!(Era::ALL.map(run_history), [(MAX_STANDING_WATCHERS, false), (1, true)]);
