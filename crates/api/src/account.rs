@@ -2,6 +2,7 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+pub use tovana_ledger::PaymentRecord;
 use tovana_protocol::{Address, Amount, Operation, OperationId, SideHeight, Withdrawal};
 
 pub const DEFAULT_PAGE_ENTRIES: usize = 50;
@@ -25,6 +26,14 @@ pub struct Account {
 pub struct UnpaidWithdrawal {
     pub nonce: u64,
     pub withdrawal: Withdrawal,
+}
+
+/// The withdrawal that named a connector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ConnectorUse {
+    pub nonce: u64,
+    /// If false, it was paid if the connector was spent into its payment, and otherwise refunded.
+    pub is_pending: bool,
 }
 
 /// An operation that an account sent or that names it as the recipient.

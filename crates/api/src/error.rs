@@ -47,6 +47,10 @@ pub enum ErrorCode {
     /// The node is catching up, has no quorum, or does not have this duty.
     Unavailable,
     Internal,
+    /// A payment with the same idempotency key and terms has executed.
+    DuplicatePayment,
+    /// The idempotency key has been used for other payments.
+    IdempotencyKeyReused,
 }
 
 impl ApiError {
@@ -60,7 +64,7 @@ impl ErrorCode {
         match self {
             Self::MalformedRequest => 400,
             Self::NotFound => 404,
-            Self::NonceUsed => 409,
+            Self::NonceUsed | Self::DuplicatePayment | Self::IdempotencyKeyReused => 409,
             Self::RequestTooLarge => 413,
             Self::WrongNetwork
             | Self::InvalidSignature

@@ -17,6 +17,7 @@ pub mod route;
 #[cfg(feature = "server")]
 pub mod server;
 mod settlement;
+mod statement;
 mod status;
 
 pub use account::*;
@@ -30,6 +31,7 @@ pub use network::{Devnet, Network, NetworkError, NodeEntry};
 pub use openapi::build_openapi_document;
 pub use proof::*;
 pub use settlement::*;
+pub use statement::*;
 pub use status::*;
 
 /// The largest JSON request body.

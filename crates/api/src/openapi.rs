@@ -4,7 +4,7 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Address, OperationId};
+use tovana_protocol::{Address, Digest, OperationId};
 
 use super::ApiError;
 use super::route::{self, Method, Route, Visitor};
@@ -90,6 +90,7 @@ impl DocumentBuilder {
         let describe_parameter = |name: &str| {
             let schema = match name {
                 "address" => self.generator.subschema_for::<Address>(),
+                "key" => self.generator.subschema_for::<Digest>(),
                 "id" => self.generator.subschema_for::<OperationId>(),
                 _ if name.ends_with("txid") => self.generator.subschema_for::<Txid>(),
                 _ => self.generator.subschema_for::<u64>(),

@@ -3,8 +3,8 @@
 use std::marker::PhantomData;
 
 use tovana_protocol::{
-    Address, CertifiedHeader, Connector, Equivocation, Genesis, Operation, Receipt, SideHeight,
-    SignedAction,
+    Address, Amount, CertifiedHeader, Connector, Equivocation, Genesis, Operation, Receipt,
+    SideHeight, SignedAction,
 };
 
 use super::*;
@@ -95,6 +95,18 @@ routes! {
     /// Streams the receipts of transfers to an account, in log order. An event's id is the
     /// position of its transfer.
     STREAM_PAYMENTS: Subscribe "/v1/accounts/{address}/payments" (PaymentQuery) -> Receipt;
+    /// Lists up to 4,096 changes of balances, oldest first.
+    LIST_STATEMENT_ENTRIES: Get "/v1/statement" (StatementQuery) -> StatementPage;
+    /// Returns the digest of the statement page with the same query.
+    GET_STATEMENT_DIGEST: Get "/v1/statement/digest" (StatementQuery) -> StatementDigest;
+    /// Returns an account's balance at a cursor of the statement.
+    GET_PAST_BALANCE: Get "/v1/accounts/{address}/balance" (BalanceQuery) -> Amount;
+    /// Returns the newest stored header that adds a segment, or null.
+    FIND_HEADER: Get "/v1/header" (HeaderQuery) -> Option<CertifiedHeader>;
+    /// Returns the record of the account's payments under an idempotency key, or null.
+    GET_PAYMENT_RECORD: Get "/v1/accounts/{address}/keys/{key}" (()) -> Option<PaymentRecord>;
+    /// Proves that record, or that there is none, against the newest certified state root.
+    GET_PAYMENT_RECORD_PROOF: Get "/v1/accounts/{address}/keys/{key}/proof" (AccountProofQuery) -> AccountProof;
     /// Lists up to 64 committee changes, oldest first.
     LIST_COMMITTEE_CHANGES: Get "/v1/committees" (CommitteeQuery) -> Vec<CommitteeChange>;
 
@@ -125,6 +137,8 @@ routes! {
     LIST_WITHDRAWALS: Get "/v1/accounts/{address}/withdrawals" (()) -> Vec<UnpaidWithdrawal>;
     /// Returns the state of the withdrawal with this sender and nonce.
     GET_WITHDRAWAL: Get "/v1/accounts/{address}/withdrawals/{nonce}" (()) -> WithdrawalStatus;
+    /// Returns the withdrawal of era 2 in which the account named this connector, or null.
+    GET_CONNECTOR_USE: Get "/v1/accounts/{address}/connectors/{txid}/{vout}" (()) -> Option<ConnectorUse>;
     /// Returns the state of a registered vault.
     GET_VAULT: Get "/v1/vaults/{vault_index}" (()) -> VaultStatus;
     /// Lists operators and cosigning watchers.

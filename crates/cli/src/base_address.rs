@@ -3,14 +3,9 @@
 use anyhow::Context as _;
 use bitcoin::{Address, Network};
 use serde_json::{Value, json};
-use tovana_chain::{ToProtocol as _, build_script};
+use tovana_chain::ToProtocol as _;
+pub use tovana_keys::format_base_address;
 use tovana_protocol::base::OutputKey;
-
-pub fn format_base_address(key: OutputKey) -> String {
-    Address::from_script(&build_script(key), Network::Regtest)
-        .expect("a taproot script has an address")
-        .to_string()
-}
 
 pub fn parse_base_address(text: &str) -> anyhow::Result<OutputKey> {
     let parse_key = || {

@@ -52,6 +52,8 @@ pub enum ClientError {
     Refunded { nonce: u64 },
     #[error("the withdrawal with nonce {nonce} cannot execute, because an earlier one has failed")]
     Blocked { nonce: u64 },
+    #[error("the statement entry at cursor {cursor} does not continue from balance {balance}")]
+    InconsistentStatement { cursor: u64, balance: Amount },
     #[error("the deposit cannot confirm: {0}")]
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]

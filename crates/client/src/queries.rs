@@ -15,7 +15,7 @@ use crate::poll::Poll;
 use crate::{Client, ClientError, Network, NodeClient, NodeEntry, NodeError};
 
 /// The most by which nodes that agree on a history entry may differ in its time.
-const MAX_TIME_DIFFERENCE_MS: u64 = 86_400_000;
+pub(crate) const MAX_TIME_DIFFERENCE_MS: u64 = 86_400_000;
 
 /// An action in the log.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,10 +1,12 @@
 //! A party's keys, and their use on `bitcoin` transactions. The crate does no I/O.
 
+mod base_address;
 mod convert;
 pub mod key_path;
 mod keys;
 mod recipient;
 
+pub use base_address::format_base_address;
 pub use convert::{ToBitcoin, ToProtocol};
 pub use keys::{BaseKey, Keys};
 pub use recipient::{RecipientError, check_recipient, parse_recipient};

@@ -13,12 +13,14 @@ use tovana_replica::{LedgerSource, build_ledger_router};
 use crate::{Context, Service};
 
 /// The routes that the guard answers from its settled ledger while no quorum extends the log.
-pub(crate) const LEDGER_PATHS: [&str; 9] = [
+pub(crate) const LEDGER_PATHS: [&str; 11] = [
     route::GET_ACCOUNT.path,
     route::GET_ACCOUNT_PROOF.path,
     route::LIST_ACCOUNTS.path,
     route::LIST_WITHDRAWALS.path,
     route::GET_WITHDRAWAL.path,
+    route::GET_CONNECTOR_USE.path,
+    route::GET_PAYMENT_RECORD.path,
     route::GET_VAULT.path,
     route::LIST_MEMBERS.path,
     route::GET_TOTALS.path,

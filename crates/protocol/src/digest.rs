@@ -67,6 +67,8 @@ pub enum Domain {
     ChannelBackup = 82,
     LoanBond = 83,
     ConnectorRequest = 96,
+    IdempotencyKey = 104,
+    StatementPage = 105,
     UpgradeTerms = 160,
     /// Reserves the first byte of the prefix that the `tls` crate hashes.
     TlsKey = b't',

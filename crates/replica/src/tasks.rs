@@ -13,7 +13,7 @@ use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{Participation, run_operator};
 use crate::proposals::collect_proposals;
 use crate::sync::{self, Peers};
-use crate::{ConsensusConfig, Failure, StoreError, maintenance, mempool};
+use crate::{ConsensusConfig, Failure, StoreError, maintenance, mempool, statements};
 
 pub struct Tasks {
     pub chain: Arc<Chain>,
@@ -93,6 +93,7 @@ impl Tasks {
         tasks.spawn("eviction", mempool::evict_stale_operations(chain()));
         tasks.spawn("release", maintenance::release_states(chain()));
         tasks.spawn("indexer", maintenance::update_index(chain()));
+        tasks.spawn("statements", statements::build_statements(chain()));
         tasks.spawn("log sync", maintenance::sync_log(chain()));
         tasks.spawn("snapshots", write_snapshots(chain()));
         if let Some(config) = self.consensus.clone() {

@@ -10,10 +10,10 @@ use tokio::sync::Semaphore;
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{
     Account, ApiError, DEFAULT_PAGE_ENTRIES, ErrorCode, HistoryEntry, HistoryPage, HistoryQuery,
-    MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery,
+    MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery, PaymentRecord,
 };
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, Operation, Receipt};
+use tovana_protocol::{Address, Digest, Operation, Receipt};
 
 use super::LedgerSource;
 use crate::chain::Chain;
@@ -44,6 +44,13 @@ pub async fn list_accounts(
         return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
     }
     Ok(Json(addresses.into_iter().map(build_account_reader(&source)?).collect()))
+}
+
+pub async fn get_payment_record(
+    State(source): State<LedgerSource>,
+    Path((sender, key)): Path<(Address, Digest)>,
+) -> ApiResult<Option<PaymentRecord>> {
+    Ok(Json(source.get_ledger()?.0.get_payment_record(sender, key)))
 }
 
 /// Returns a function that reads accounts from one version of the current ledger.

@@ -41,6 +41,8 @@ fn get_code(error: &LedgerError) -> ErrorCode {
         LedgerError::NonceGap { .. } => ErrorCode::NonceTooHigh,
         LedgerError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
         LedgerError::ZeroAmount | LedgerError::AmountOverflow => ErrorCode::InvalidAmount,
+        LedgerError::DuplicatePayment { .. } => ErrorCode::DuplicatePayment,
+        LedgerError::IdempotencyKeyReused { .. } => ErrorCode::IdempotencyKeyReused,
         LedgerError::FeeTooLow { .. } => ErrorCode::FeeTooLow,
         LedgerError::NotOpen | LedgerError::HeightNotImported { .. } => ErrorCode::Unavailable,
         _ => ErrorCode::InvalidOperation,

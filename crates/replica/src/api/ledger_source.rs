@@ -38,5 +38,7 @@ pub fn build_ledger_router(source: LedgerSource) -> Router {
         .route(route::GET_ACCOUNT.path, get(accounts::get_account))
         .route(route::LIST_ACCOUNTS.path, post(accounts::list_accounts))
         .route(route::LIST_WITHDRAWALS.path, get(pending_withdrawals::list_withdrawals))
+        .route(route::GET_CONNECTOR_USE.path, get(pending_withdrawals::get_connector_use))
+        .route(route::GET_PAYMENT_RECORD.path, get(accounts::get_payment_record))
         .with_state(source)
 }

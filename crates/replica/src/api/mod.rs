@@ -6,6 +6,7 @@ mod errors;
 mod ledger_source;
 mod operations;
 mod pending_withdrawals;
+mod statements;
 mod watchers;
 
 use axum::Router;
@@ -39,6 +40,8 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::GET_RECEIPT_BY_NONCE.path, get(accounts::get_receipt))
         .route(route::LIST_HISTORY.path, get(accounts::list_history))
         .route(route::STREAM_PAYMENTS.path, get(accounts::stream_payments))
+        .route(route::GET_PAYMENT_RECORD_PROOF.path, get(account_proof::prove_payment_record))
+        .merge(statements::build_router())
         .route(route::LIST_WATCHER_ACTIONS.path, watchers::build_route())
         .route(
             route::SUBMIT_CERTIFICATE.path,

@@ -2,9 +2,10 @@
 
 use axum::extract::State;
 use tovana_api::server::{ApiResult, Json, Path};
-use tovana_api::{MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal};
+use tovana_api::{ConnectorUse, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal};
 use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::Address;
+use tovana_protocol::base::{OutPoint, Txid};
 use tovana_state::Tree;
 
 use super::LedgerSource;
@@ -21,15 +22,34 @@ pub async fn list_withdrawals(
     Ok(Json(found.into_iter().map(describe).collect()))
 }
 
-/// The ledger has no index by sender. This looks up the sender's newest nonces and, if it has used
-/// more, also searches the oldest pending withdrawals of all accounts.
+pub async fn get_connector_use(
+    State(source): State<LedgerSource>,
+    Path((sender, txid, vout)): Path<(Address, Txid, u32)>,
+) -> ApiResult<Option<ConnectorUse>> {
+    let ((ledger, _), outpoint) = (source.get_ledger()?, OutPoint { txid, vout });
+    Ok(Json(ledger.find_connector_use(sender, outpoint).map(|nonce| {
+        let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce });
+        let is_pending = pending.is_some_and(|it| it.withdrawal.connector.outpoint == outpoint);
+        ConnectorUse { nonce, is_pending }
+    })))
+}
+
+/// The ledger has no index by sender. This searches the oldest pending withdrawals of all accounts
+/// and, if there are more, looks up the nonces around the sender's next, which an exit may exceed.
 fn find_withdrawals(ledger: &Tree, sender: Address) -> Vec<PendingWithdrawal> {
-    let next_nonce = ledger.get_account(&sender).nonce;
-    let first_nonce = next_nonce.saturating_sub(MAX_LISTED_WITHDRAWALS as u64);
-    let search_count = if first_nonce == 0 { 0 } else { MAX_LISTED_WITHDRAWALS };
-    let older = (ledger.list_pending_withdrawals().take(search_count))
-        .filter(|pending| pending.id.sender == sender && pending.id.nonce < first_nonce);
-    let newer = (first_nonce..next_nonce)
-        .filter_map(|nonce| ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce }));
-    older.chain(newer).take(MAX_LISTED_WITHDRAWALS).collect()
+    let mut withdrawals = ledger.list_pending_withdrawals();
+    let oldest = withdrawals.by_ref().take(MAX_LISTED_WITHDRAWALS);
+    let mut found: Vec<_> = oldest.filter(|pending| pending.id.sender == sender).collect();
+    if withdrawals.next().is_some() {
+        let (nonce, distance) = (ledger.get_account(&sender).nonce, MAX_LISTED_WITHDRAWALS as u64);
+        let nonces = nonce.saturating_sub(distance)..nonce.saturating_add(distance);
+        found
+            .extend(nonces.filter_map(|nonce| {
+                ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce })
+            }));
+    }
+    found.sort_by_key(|pending| pending.id);
+    found.dedup_by_key(|pending| pending.id);
+    found.truncate(MAX_LISTED_WITHDRAWALS);
+    found
 }

@@ -26,6 +26,7 @@ use crate::execution::{Executor, HeadState};
 use crate::mempool::Mempool;
 use crate::metrics::Metrics;
 use crate::proposals::{ProposalFeed, ProposalPool};
+use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
 use crate::{Config, GenesisLoader, StoreError, Tuning, View, run_blocking};
@@ -45,6 +46,7 @@ pub struct Chain {
     pub executor: Arc<Executor>,
     pub log: Arc<Log>,
     pub index: Index,
+    pub statements: Statements,
     pub mempool: Mempool,
     pub metrics: Metrics,
     pub snapshots: Snapshots,
@@ -59,7 +61,7 @@ pub struct Chain {
     pub durable_header: watch::Sender<Option<Header>>,
     /// The end of the settled log, once settlement has named it.
     pub settled_position: watch::Sender<Option<LogPosition>>,
-    load_genesis_state: GenesisLoader,
+    pub load_genesis_state: GenesisLoader,
     /// Each write shares it, because a write outlives the cancellation of its task.
     writes: Arc<tokio::sync::RwLock<()>>,
     view: watch::Sender<Arc<View>>,
@@ -84,7 +86,9 @@ impl Chain {
 
         let snapshots = Snapshots::new(snapshot_path, config.tuning.snapshot_interval_operations);
         let load_genesis_state = Arc::clone(&config.load_genesis_state);
-        let state = recover_state(&executor, &log, &snapshots, &load_genesis_state).await?;
+        let statements = Statements::new(index.count_statement_segments()?);
+        let state =
+            recover_state(&executor, &log, &snapshots, &statements, &load_genesis_state).await?;
         let head = log.get_head()?;
         executor.has_replayed_log.store(true, Ordering::Release);
 
@@ -113,6 +117,7 @@ impl Chain {
             executor,
             log,
             index,
+            statements,
             snapshots,
             proposal_feed: ProposalFeed::default(),
             proposals: ProposalPool::open(config.data_directory.join("proposals")),

@@ -10,6 +10,7 @@ use tovana_protocol::SideHeight;
 use super::Chain;
 use super::snapshots::Snapshots;
 use crate::execution::{ChainState, Executor, LogState};
+use crate::statements::Statements;
 use crate::store::Log;
 use crate::store::snapshot::Snapshot;
 use crate::{GenesisLoader, StoreError, View, run_blocking};
@@ -24,10 +25,11 @@ impl Chain {
         let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
         tracing::warn!(segment_count, "rolling back to the settled log");
         let state = load_state(&self.snapshots, &self.load_genesis_state, segment_count).await?;
-        let state = replay_log(&self.executor, state, segment_count).await?;
+        let state = replay_log(&self.executor, &self.statements, state, segment_count).await?;
         self.run_write(move |chain| {
             // What derives from the fork goes first, so that a crash leaves none of it behind.
             chain.index.clear()?;
+            chain.statements.reset_progress();
             chain.indexed_count.send_replace(0);
             chain.requested_count.send_replace(0);
             chain.log.truncate(head.as_ref())?;
@@ -66,6 +68,7 @@ pub(super) async fn recover_state(
     executor: &Arc<Executor>,
     log: &Log,
     snapshots: &Snapshots,
+    statements: &Statements,
     load_genesis: &GenesisLoader,
 ) -> Result<ChainState, StoreError> {
     loop {
@@ -75,7 +78,7 @@ pub(super) async fn recover_state(
         let segment_count = if extent.gap.as_ref().is_some_and(|gap| start < gap.end) {
             extent.count_contiguous()
         } else {
-            match replay_log(executor, state, extent.segment_count).await {
+            match replay_log(executor, statements, state, extent.segment_count).await {
                 Err(StoreError::MissingResumption { segment_count, .. }) => segment_count,
                 result => return result,
             }
@@ -120,10 +123,12 @@ fn load_snapshot(path: &Path, segment_count: u64) -> std::io::Result<Option<Chai
 /// Executes the stored segments up to `segment_count`, and reads each range during the one before.
 async fn replay_log(
     executor: &Arc<Executor>,
+    statements: &Statements,
     mut state: ChainState,
     segment_count: u64,
 ) -> Result<ChainState, StoreError> {
     let (mut start, mut segments) = (state.log.get_segment_count(), Vec::new());
+    statements.offer_state(&state);
     while state.log.get_segment_count() < segment_count {
         let end = segment_count.min(start + SEGMENTS_PER_REPLAY);
         let (execution, next_segments) = tokio::try_join!(
@@ -131,6 +136,7 @@ async fn replay_log(
             executor.load_segments(start..end)
         )?;
         (state, segments, start) = (execution.state, next_segments, end);
+        statements.offer_state(&state);
     }
     Ok(state)
 }

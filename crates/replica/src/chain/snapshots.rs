@@ -20,6 +20,7 @@ const SEGMENT_WEIGHT: u64 = 16;
 const DELAY_FACTOR: u32 = 30;
 /// Bounds the log that a restart replays after one slow write.
 const MAX_DELAY: Duration = Duration::from_secs(60);
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Snapshots {
     pub path: PathBuf,
@@ -97,10 +98,14 @@ pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
     loop {
         requests.wait_for(Option::is_some).await.ok();
         let Some(snapshot) = chain.snapshots.pending.send_replace(None) else { continue };
+        // With statements that end before the snapshot, a restart replays them from genesis.
+        let statements = chain.statements.wait_for_count(snapshot.state.log.get_segment_count());
+        tokio::time::timeout(STATEMENT_TIMEOUT, statements).await.ok();
         let start = Instant::now();
         let write = move |chain: &Chain| {
             // A snapshot that is ahead of the log would be useless after a power loss.
             chain.log.sync()?;
+            chain.index.sync()?;
             chain.snapshots.save_snapshot(&snapshot)?;
             chain.executor.remove_settled_ledgers(snapshot.state.tree.get_imported_height())
         };

@@ -17,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use rayon::prelude::*;
 use tokio::sync::SetOnce;
 use tovana_chain::Follower;
+use tovana_ledger::statement::{SegmentEntries, record_segment};
 use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, schedule};
 use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment};
 use tovana_state::{Overlay, Store, Tree};
@@ -183,6 +184,18 @@ impl Executor {
             ledger.execute_operation(Origin::Segment(segment_index), operation)
         });
         host.finish().map(|()| result)
+    }
+
+    /// Executes a finalized segment again, and returns its statement entries.
+    pub fn record_segment(
+        &self,
+        store: &mut impl Store,
+        segment_index: u64,
+        CheckedSegment { hashed, operations }: &CheckedSegment,
+    ) -> Result<SegmentEntries, StoreError> {
+        let mut host = Host::new(&self.base, &self.signatures);
+        let entries = record_segment(store, &mut host, segment_index, &hashed.segment, operations);
+        host.finish().map(|()| entries)
     }
 
     /// Reads and verifies stored segments again.

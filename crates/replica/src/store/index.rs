@@ -1,15 +1,20 @@
-//! Finds operations by identifier, sender or recipient.
+//! Finds operations by identifier, sender or recipient, and holds the statement entries.
 //!
 //! The index is derived from the log and written behind it, so no receipt waits for it. A key is
 //! `kind || 11-byte prefix || position`; a reader checks the operation at the position.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use fjall::compaction::Leveled;
-use fjall::{Database, Guard, Keyspace, PersistMode, Slice};
-use tovana_protocol::{Address, Operation, OperationId, decode};
+use fjall::config::CompressionPolicy;
+use fjall::{CompressionType, Database, Guard, Keyspace, PersistMode, Slice};
+use itertools::Itertools as _;
+use tovana_ledger::statement::{Entry, SegmentEntries};
+use tovana_protocol::base::Txid;
+use tovana_protocol::{Address, Operation, OperationId, decode, encode};
 
 use super::{Log, MIB, build_keyspace_options, open_database, read_value};
 use crate::StoreError;
@@ -21,7 +26,11 @@ const KEY_BYTES: usize = 1 + PREFIX_BYTES + size_of::<u64>();
 const CURSOR_KEY: &[u8] = &[u8::MAX];
 const MIN_TABLE_ENTRIES: usize = 65_536;
 const ID_KIND: u8 = 0;
+/// The keys of these two kinds have the first position of a segment with a statement entry.
+const ACCOUNT_KIND: u8 = 3;
+const TXID_KIND: u8 = 4;
 
+pub type SegmentIndexes = Box<dyn Iterator<Item = Result<u64, StoreError>>>;
 type Key = [u8; KEY_BYTES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +42,10 @@ pub enum Direction {
 pub struct Index {
     database: Database,
     entries: Keyspace,
+    /// A segment's first position to its [`SegmentEntries`].
+    statements: Keyspace,
+    /// The keys of the accounts and base transactions in `statements`.
+    subjects: Keyspace,
 }
 
 impl Index {
@@ -49,8 +62,13 @@ impl Index {
         let database = open_database(directory)?;
         let build_options = || build_keyspace_options().compaction_strategy(build_strategy());
         let entries = database.keyspace("entries", build_options)?;
-        let index = Self { database, entries };
-        index.get_segment_count().map(|_| index)
+        let statements = database.keyspace("statements-1", || {
+            build_keyspace_options()
+                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+        })?;
+        let subjects = database.keyspace("statement-subjects-1", build_keyspace_options)?;
+        let index = Self { database, entries, statements, subjects };
+        index.get_segment_count().and(index.count_statement_segments()).map(|_| index)
     }
 
     /// Fails if any earlier write or compaction has failed.
@@ -59,7 +77,13 @@ impl Index {
     }
 
     pub fn clear(&self) -> Result<(), StoreError> {
+        self.statements.clear()?;
+        self.subjects.clear()?;
         self.entries.clear()?;
+        self.sync()
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
 
@@ -150,6 +174,68 @@ impl Index {
             .map(|position| build_key(kind, subject, Position(position)));
         self.entries.range(start..end)
     }
+}
+
+/// Statements. The keys of operations already lead to the entries of logged transfers.
+impl Index {
+    pub fn count_statement_segments(&self) -> Result<u64, StoreError> {
+        let last = self.statements.last_key_value().map(decode_position).transpose()?;
+        Ok(last.map_or(0, |position| position.get_segment_index() + 1))
+    }
+
+    pub fn insert_statements(
+        &self,
+        first_index: u64,
+        segments: &[SegmentEntries],
+    ) -> Result<(), StoreError> {
+        let (mut batch, mut keys) = (self.database.batch(), BTreeSet::new());
+        for (segment_index, entries) in (first_index..).zip(segments) {
+            let position = Position::new(segment_index, 0);
+            batch.insert(&self.statements, position.0.to_be_bytes(), encode(entries));
+            for Entry { change, cause } in entries.list_other_entries() {
+                keys.insert(build_key(ACCOUNT_KIND, &change.account.0, position));
+                keys.extend(cause.txid.map(|txid| build_key(TXID_KIND, &txid.0, position)));
+            }
+        }
+        keys.into_iter().for_each(|key| batch.insert(&self.subjects, key, Slice::empty()));
+        Ok(batch.commit()?)
+    }
+
+    pub fn read_statements(&self, index: u64) -> Result<SegmentEntries, StoreError> {
+        read_value(&self.statements, Position::new(index, 0).0.to_be_bytes())?
+            .ok_or(StoreError::Missing { kind: "statement entries of segment", index })
+    }
+
+    /// Lists the segments in `range` that may have an entry of `account`.
+    pub fn list_account_segments(&self, account: &Address, range: Range<u64>) -> SegmentIndexes {
+        let sources = [
+            (&self.entries, Direction::Sent as u8),
+            (&self.entries, Direction::Received as u8),
+            (&self.subjects, ACCOUNT_KIND),
+        ];
+        let lists =
+            sources.map(|(keyspace, kind)| list_segments(keyspace, kind, &account.0, &range));
+        // An error sorts first, so it is never left behind the end of a page.
+        let merged =
+            lists.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
+        Box::new(merged.dedup_by(|left, right| left.as_ref().ok() == right.as_ref().ok()))
+    }
+
+    /// Lists the segments in `range` that may have an entry with `txid`.
+    pub fn list_txid_segments(&self, txid: &Txid, range: Range<u64>) -> SegmentIndexes {
+        list_segments(&self.subjects, TXID_KIND, &txid.0, &range)
+    }
+}
+
+fn list_segments(
+    keyspace: &Keyspace,
+    kind: u8,
+    subject: &[u8; 32],
+    range: &Range<u64>,
+) -> SegmentIndexes {
+    let [start, end] = [range.start, range.end.max(range.start)]
+        .map(|index| build_key(kind, subject, Position::new(index, 0)));
+    Box::new(keyspace.range(start..end).map(decode_position).map_ok(Position::get_segment_index))
 }
 
 /// Keys are random, so each merge rewrites the whole level below. A small first level and a small

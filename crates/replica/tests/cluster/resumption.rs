@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
-use tovana_ledger::schedule;
+use tovana_client::StatementFilter;
+use tovana_ledger::testkit::Actor;
+use tovana_ledger::{EntryKind, schedule};
 use tovana_protocol::base::{Tag, TxOut};
-use tovana_protocol::{Amount, BaseHeight, Parameters, Segment, merkle};
+use tovana_protocol::{Action, Amount, BaseHeight, Parameters, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
 use crate::cluster::{Cluster, wait_for};
 use crate::mock_peer::{MockPeer, certify_log};
+use crate::statements::read_statement;
 
 /// With no checkpoint, progress is forced at four inclusion timeouts, which is height 256.
 const CHECKPOINT_HEIGHT: BaseHeight = BaseHeight(280);
@@ -136,4 +139,21 @@ async fn a_snapshot_replaces_the_settled_state_and_its_loss_costs_only_a_downloa
     std::fs::remove_file(directory.join("snapshot")).unwrap();
     start_with_settlement(&mut cluster, 1).await;
     wait_for(cluster.get_replica(1).wait_for_view(is_resumed)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_shows_the_difference_that_the_settled_order_makes() {
+    let mut cluster = configure_resumption().await;
+    cluster.start_node(0).await;
+    let (mut settled, member) = (cluster.ledger.clone(), Actor::Watcher(0).get_address());
+    settled
+        .execute_action(Actor::User(0), Action::Transfer { recipient: member, amount: Amount(9) })
+        .unwrap();
+    let replica = cluster.get_replica(0);
+    replica.set_settled_ledger(Arc::new(move |_| Box::pin(ready(settled.state.clone()))));
+    wait_for(replica.wait_for_view(|view| view.header.base_height == RESUMPTION_HEIGHT)).await;
+    let filter = StatementFilter { account: Some(member), ..Default::default() };
+    let (entries, balance) = read_statement(&cluster.build_client([0]), filter).await;
+    let kinds: Vec<_> = entries.iter().map(|entry| entry.change.kind).collect();
+    assert_eq!((kinds, balance), (vec![EntryKind::Adjustment], Some(Amount(9))));
 }

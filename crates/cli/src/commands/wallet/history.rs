@@ -2,12 +2,12 @@
 //! seen through. Deposits and forced exits have no position in the log.
 
 use std::cmp::Reverse;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tovana_client::Client;
 use tovana_client::api::{HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES};
+use tovana_client::{Client, format_time};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Action, Address, Amount, Operation, SignedAction};
 
@@ -181,13 +181,6 @@ fn format_rows(mut rows: Vec<(u64, String, String)>, next_before: Option<u64>) -
     lines
         .extend(next_before.map(|position| format!("For older entries, pass --before {position}")));
     if lines.is_empty() { "No operations.".to_owned() } else { lines.join("\n") }
-}
-
-pub fn format_time(timestamp_ms: u64) -> String {
-    /// The end of the year 9999, beyond which RFC 3339 has no form.
-    const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
-    let time = UNIX_EPOCH + Duration::from_millis(timestamp_ms.min(MAX_TIMESTAMP_MS));
-    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 /// Describes an operation as `viewer` sees it, or as a third party does.

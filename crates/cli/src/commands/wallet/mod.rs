@@ -20,6 +20,7 @@ mod send;
 mod session;
 mod setup;
 mod spare;
+mod statement;
 mod store;
 mod withdraw;
 mod withdrawal_store;
@@ -102,6 +103,8 @@ enum Command {
     Resume(deposit::Limits),
     /// List sent and received operations, newest first.
     History(history::HistoryArguments),
+    /// List every change of the balance, oldest first, or export it as CSV.
+    Statement(statement::Arguments),
     /// Print incoming payments as they become final.
     Watch(account::WatchArguments),
     /// Download an operation's receipt to a file.
@@ -133,6 +136,7 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
         Command::Exit(arguments) => withdraw::start_exit(session, arguments).await,
         Command::Resume(limits) => resume_work(session, &limits).await,
         Command::History(arguments) => history::show_history(session, arguments).await,
+        Command::Statement(arguments) => statement::show_statement(session, arguments).await,
         Command::Watch(arguments) => account::watch_payments(session, arguments).await,
         Command::Receipt(arguments) => receipts::download_receipt(session, arguments).await,
         Command::Verify(arguments) => receipts::verify_receipt(session, &arguments),

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use serde::Deserialize as _;
 use serde_json::{Value, json};
-use tovana_client::{Client, OfflineReceipt};
+use tovana_client::{Client, OfflineReceipt, format_time};
 use tovana_protocol::{OperationId, Receipt};
 
-use super::history::{describe_operation, format_time};
+use super::history::describe_operation;
 use super::session::Session;
 use super::store::{RECEIPTS, Store, write_json};
 use crate::files::read_json;

@@ -11,10 +11,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
 use tovana_client::api::Account;
-use tovana_client::{Client, SentAction};
+use tovana_client::{Client, SentAction, format_time};
 use tovana_protocol::{Action, Amount};
 
-use super::history::{describe_action, format_time};
+use super::history::describe_action;
 use super::nonces::NonceSet;
 
 /// Covers two monthly payrolls.

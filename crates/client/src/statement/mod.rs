@@ -1,0 +1,181 @@
+//! Statements: every change of a balance, for one account or for all.
+//!
+//! Entries are not in the certified state. So `f + 1` nodes must agree on the digest of each page,
+//! which is then downloaded from one node.
+
+mod export;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::{Stream, TryStreamExt as _, stream};
+use tovana_protocol::base::Txid;
+use tovana_protocol::{Address, Amount};
+
+pub use self::export::{StatementCsv, format_time};
+use crate::api::{
+    BalanceQuery, CURSORS_PER_SEGMENT, HeaderQuery, StatementDigest, StatementEntry, StatementPage,
+    StatementQuery, route,
+};
+use crate::poll::Poll;
+use crate::queries::MAX_TIME_DIFFERENCE_MS;
+use crate::{Client, ClientError, NodeClient, NodeError};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+/// A full page takes a node much longer than a receipt does.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// The default selects all entries of all accounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StatementFilter {
+    pub account: Option<Address>,
+    /// The base transaction of a deposit, exit or payout.
+    pub txid: Option<Txid>,
+    /// The first cursor, such as [`Statement::get_next_cursor`] of an earlier statement.
+    pub cursor: u64,
+    /// Unix time, inclusive.
+    pub start_ms: Option<u64>,
+    /// Unix time, exclusive.
+    pub end_ms: Option<u64>,
+}
+
+/// Reads a statement page by page, oldest first, so its memory does not grow with the length.
+pub struct Statement {
+    client: Client,
+    /// Its cursor advances with each page.
+    filter: StatementFilter,
+    end_cursor: u64,
+    balance: Option<Amount>,
+}
+
+impl Client {
+    /// The statement ends at `filter.end_ms`, or at the newest block if that is earlier.
+    pub async fn open_statement(
+        &self,
+        mut filter: StatementFilter,
+    ) -> Result<Statement, ClientError> {
+        if filter.start_ms.is_some() {
+            filter.cursor = filter.cursor.max(self.find_cursor(filter.start_ms).await?);
+        }
+        let end_cursor = self.find_cursor(filter.end_ms).await?;
+        let mut balance = None;
+        if let (Some(account), None) = (filter.account, filter.txid) {
+            let query = BalanceQuery { cursor: filter.cursor };
+            let vote_count = self.get_honest_threshold();
+            balance = Some(
+                self.read_agreed(&route::GET_PAST_BALANCE, &[&account], &query, vote_count).await?,
+            );
+        }
+        Ok(Statement { client: self.clone(), filter, end_cursor, balance })
+    }
+
+    /// Returns the cursor after the last block before `before_ms`. A certificate keeps a liar from
+    /// raising it, and the honest node among those that answer keeps one from lowering it.
+    async fn find_cursor(&self, before_ms: Option<u64>) -> Result<u64, ClientError> {
+        let segment_count = &AtomicU64::new(0);
+        let ask = |node: NodeClient| async move {
+            if let Some(certified) =
+                node.call(&route::FIND_HEADER, &[], &HeaderQuery { before_ms }).await?
+            {
+                let header = &self.verify_header(&node, &certified).await?.header;
+                if before_ms.is_some_and(|before_ms| header.timestamp_ms >= before_ms) {
+                    return Err(NodeError::from_invalid("the header is not before before_ms"));
+                }
+                segment_count.fetch_max(header.segment_count, Ordering::Relaxed);
+            }
+            Ok(())
+        };
+        self.build_page_poll(self.get_honest_threshold()).run(self, ask, |_, _| true).await?;
+        // A receipt that this client has seen is covered, even if the nodes that answered lag.
+        if let Some(newest) = self.get_verifier().get_newest_header()
+            && before_ms.is_none_or(|before_ms| newest.header.timestamp_ms < before_ms)
+        {
+            segment_count.fetch_max(newest.header.segment_count, Ordering::Relaxed);
+        }
+        Ok(segment_count.load(Ordering::Relaxed).saturating_mul(CURSORS_PER_SEGMENT))
+    }
+
+    async fn read_statement_page(
+        &self,
+        query: &StatementQuery,
+    ) -> Result<StatementPage, ClientError> {
+        let ask = |node: NodeClient| async move {
+            node.call(&route::GET_STATEMENT_DIGEST, &[], query).await
+        };
+        let expected =
+            &self.build_page_poll(self.get_honest_threshold()).run(self, ask, is_same_page).await?;
+        let ask = |node: NodeClient| async move {
+            let page = node.call(&route::LIST_STATEMENT_ENTRIES, &[], query).await?;
+            let is_expected = is_same_page(&page.compute_digest(), expected);
+            is_expected
+                .then_some(page)
+                .ok_or(NodeError::from_invalid("other nodes have another page"))
+        };
+        self.build_page_poll(1).run(self, ask, |_, _| true).await
+    }
+
+    fn build_page_poll(&self, vote_count: usize) -> Poll {
+        Poll { get_hedge_delay: |_| PAGE_HEDGE_DELAY, ..Poll::for_read(self, vote_count) }
+    }
+}
+
+impl Statement {
+    /// Returns the account's balance after the entries that were read: the opening balance at
+    /// first, and the closing balance at the end. `None` unless the statement is of one account.
+    pub fn get_balance(&self) -> Option<Amount> {
+        self.balance
+    }
+
+    /// Returns the cursor from which a later statement continues this one.
+    pub fn get_next_cursor(&self) -> u64 {
+        self.filter.cursor
+    }
+
+    /// Returns `None` at the end. After an error, it can be called again.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<StatementEntry>>, ClientError> {
+        let StatementFilter { account, txid, cursor: start, .. } = self.filter;
+        if start >= self.end_cursor {
+            return Ok(None);
+        }
+        let query = StatementQuery { account, txid, start, end: Some(self.end_cursor) };
+        let StatementPage { entries, next_start } = self.client.read_statement_page(&query).await?;
+        self.balance = self
+            .balance
+            .map(|balance| entries.iter().try_fold(balance, apply_entry))
+            .transpose()?;
+        self.filter.cursor = next_start.unwrap_or(self.end_cursor);
+        Ok(Some(entries))
+    }
+
+    /// Waits until the log has grown, and moves the end of the statement there.
+    pub async fn wait_for_blocks(&mut self) -> Result<(), ClientError> {
+        while self.end_cursor <= self.filter.cursor {
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+            self.end_cursor = self.client.find_cursor(self.filter.end_ms).await?;
+        }
+        Ok(())
+    }
+
+    /// Streams the remaining entries, and then new ones as they become final. It ends only with an
+    /// error, after which a new statement can continue from the last entry's cursor plus one.
+    pub fn stream_entries(self) -> impl Stream<Item = Result<StatementEntry, ClientError>> {
+        let pages = stream::try_unfold(self, async |mut statement| {
+            statement.wait_for_blocks().await?;
+            let entries = statement.read_page().await?.unwrap_or_default();
+            Ok::<_, ClientError>(Some((stream::iter(entries.into_iter().map(Ok)), statement)))
+        });
+        pages.try_flatten()
+    }
+}
+
+fn apply_entry(balance: Amount, entry: &StatementEntry) -> Result<Amount, ClientError> {
+    let is_continuous = entry.change.get_previous_balance() == Some(balance);
+    let error = ClientError::InconsistentStatement { cursor: entry.cursor, balance };
+    is_continuous.then_some(entry.change.balance).ok_or(error)
+}
+
+fn is_same_page(left: &StatementDigest, right: &StatementDigest) -> bool {
+    let mut times = left.timestamps_ms.iter().zip(&right.timestamps_ms);
+    (left.digest, left.timestamps_ms.len()) == (right.digest, right.timestamps_ms.len())
+        && times.all(|(left_ms, right_ms)| left_ms.abs_diff(*right_ms) <= MAX_TIME_DIFFERENCE_MS)
+}

@@ -1,0 +1,97 @@
+//! The routes of statements.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::routing::get;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tovana_api::server::{ApiResult, Json, Path, Query};
+use tovana_api::{
+    ApiError, BalanceQuery, CURSORS_PER_SEGMENT, ErrorCode, HeaderQuery, StatementDigest,
+    StatementPage, StatementQuery, route,
+};
+use tovana_protocol::{Address, Amount, CertifiedHeader};
+
+use crate::chain::Chain;
+use crate::{Replica, StoreError, View, statements};
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The other cores stay free for consensus, however many statements clients request.
+const MAX_CONCURRENT_READS: usize = 4;
+
+static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_READS);
+
+pub fn build_router() -> Router<Replica> {
+    Router::new()
+        .route(route::LIST_STATEMENT_ENTRIES.path, get(list_entries))
+        .route(route::GET_STATEMENT_DIGEST.path, get(get_digest))
+        .route(route::GET_PAST_BALANCE.path, get(get_balance))
+        .route(route::FIND_HEADER.path, get(find_header))
+}
+
+async fn list_entries(
+    State(replica): State<Replica>,
+    Query(query): Query<StatementQuery>,
+) -> ApiResult<StatementPage> {
+    let end = match query.end {
+        Some(end) => end,
+        None => replica.get_synced_view()?.header.segment_count * CURSORS_PER_SEGMENT,
+    };
+    read_at_cursor(&replica.chain, end, move |chain, _| statements::read_page(chain, &query, end))
+        .await
+}
+
+async fn get_digest(
+    state: State<Replica>,
+    query: Query<StatementQuery>,
+) -> ApiResult<StatementDigest> {
+    Ok(Json(list_entries(state, query).await?.0.compute_digest()))
+}
+
+async fn get_balance(
+    State(replica): State<Replica>,
+    Path(address): Path<Address>,
+    Query(BalanceQuery { cursor }): Query<BalanceQuery>,
+) -> ApiResult<Amount> {
+    let read =
+        move |chain: &Chain, view: &View| statements::read_balance(chain, view, address, cursor);
+    read_at_cursor(&replica.chain, cursor, read).await
+}
+
+async fn find_header(
+    State(replica): State<Replica>,
+    Query(HeaderQuery { before_ms }): Query<HeaderQuery>,
+) -> ApiResult<Option<CertifiedHeader>> {
+    replica.get_synced_view()?;
+    let before_ms = before_ms.unwrap_or(u64::MAX);
+    let read = move |chain: &Chain, view: &View| statements::find_header(chain, view, before_ms);
+    read_at_cursor(&replica.chain, 0, read).await
+}
+
+/// Runs `read` with a view that reaches `cursor`, once the statements cover that view.
+async fn read_at_cursor<T: Send + 'static>(
+    chain: &Arc<Chain>,
+    cursor: u64,
+    read: impl FnOnce(&Chain, &View) -> Result<T, StoreError> + Send + 'static,
+) -> ApiResult<T> {
+    let wait_for_entries = async {
+        let segment_count = cursor.div_ceil(CURSORS_PER_SEGMENT);
+        let view = chain.wait_for_view(|view| view.header.segment_count >= segment_count).await;
+        chain.statements.wait_for_count(view.header.segment_count).await;
+        view
+    };
+    let view = timeout(WAIT_TIMEOUT, wait_for_entries).await.map_err(|_| {
+        let (count, total) = (chain.statements.get_count(), chain.get_view().header.segment_count);
+        let message =
+            format!("this node has built the statements of {count} of its {total} segments");
+        ApiError::new(ErrorCode::Unavailable, message)
+    })?;
+    let permit = timeout(WAIT_TIMEOUT, READ_PERMITS.acquire()).await.map_err(|_| {
+        ApiError::new(ErrorCode::Overloaded, "too many statement requests are queued")
+    })?;
+    // The read keeps its permit even if the client cancels the request.
+    Ok(Json(chain.read_index(move |chain, _| (read(chain, &view), permit).0).await?))
+}
