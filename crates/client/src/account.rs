@@ -6,11 +6,12 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tovana_protocol::{Address, Header};
+use tovana_ledger::get_payment_record_key;
+use tovana_protocol::{Address, Header, decode};
 
-use crate::api::{Account, AccountProofQuery, route};
+use crate::api::{Account, AccountProof, AccountProofQuery, PaymentRecord, route};
 use crate::poll::Poll;
-use crate::{Client, ClientError, NodeClient, NodeError};
+use crate::{Client, ClientError, IdempotencyKey, NodeClient, NodeError, PathParameters};
 
 /// How stale a lying node can make a proved read. It also allows for the error of the local clock.
 const MAX_ROOT_AGE: Duration = Duration::from_secs(5);
@@ -56,15 +57,51 @@ impl Client {
         Poll::for_read(self, self.get_honest_threshold()).run(self, ask, is_equal).await
     }
 
+    /// Reads the record of `sender`'s payments under `key`. A stale answer is safe, because the
+    /// ledger refuses a payment that does not continue the current record.
+    pub async fn read_payment_record(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+    ) -> Result<Option<PaymentRecord>, ClientError> {
+        let parameters: PathParameters = &[&sender, &key.0];
+        let poll = Poll { node_timeout: PROOF_TIMEOUT, ..Poll::for_single_pass(self, 1) };
+        let ask = |node| async move {
+            let proof =
+                self.request_proof(node, &route::GET_PAYMENT_RECORD_PROOF, parameters).await?;
+            let value =
+                self.get_verifier().verify_value(&get_payment_record_key(sender, key.0), &proof)?;
+            value.map(decode).transpose().map_err(NodeError::from_invalid)
+        };
+        if self.trusts_quorum
+            && let Ok(record) = poll.run(self, ask, |_, _| true).await
+        {
+            return Ok(record);
+        }
+        self.read_agreed(&route::GET_PAYMENT_RECORD, parameters, &(), self.get_honest_threshold())
+            .await
+    }
+
     async fn request_proved_account(
         &self,
         node: NodeClient,
         address: Address,
     ) -> Result<Account, NodeError> {
+        let proof = self.request_proof(node, &route::GET_ACCOUNT_PROOF, &[&address]).await?;
+        Ok(self.get_verifier().verify_account_proof(address, &proof)?)
+    }
+
+    /// Returns a proof whose header is certified and recent.
+    async fn request_proof(
+        &self,
+        node: NodeClient,
+        route: &route::Route<AccountProofQuery, AccountProof>,
+        parameters: PathParameters<'_>,
+    ) -> Result<AccountProof, NodeError> {
         // Reads never go back, so a committee that is known to have retired cannot answer them.
         let min_height = self.get_verifier().get_newest_height();
         let query = AccountProofQuery { min_height };
-        let mut proof = node.call(&route::GET_ACCOUNT_PROOF, &[&address], &query).await?;
+        let mut proof = node.call(route, parameters, &query).await?;
         let header = &proof.certified_header.header;
         if header.height < min_height {
             let reason = format_args!("height {} is below {min_height}", header.height);
@@ -72,7 +109,7 @@ impl Client {
         }
         check_age(header)?;
         self.certify_header(&node, &mut proof.certified_header).await?;
-        Ok(self.get_verifier().verify_account_proof(address, &proof)?)
+        Ok(proof)
     }
 }
 

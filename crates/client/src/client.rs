@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom as _;
+use tovana_ledger::Rules;
 use tovana_protocol::{
     Address, CertifiedHeader, NetworkId, Operation, Parameters, Receipt, Role, encode,
 };
@@ -143,6 +144,10 @@ impl Client {
 
     pub fn get_parameters(&self) -> &Parameters {
         &self.network.genesis.parameters
+    }
+
+    pub fn get_rules(&self) -> Rules {
+        Rules::from_genesis(&self.network.genesis)
     }
 
     pub fn get_verifier(&self) -> &Verifier {

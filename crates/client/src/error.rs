@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tovana_protocol::{Amount, OperationId};
+use tovana_protocol::{Amount, BaseHeight, OperationId};
 
+use crate::api::batch::MAX_BATCH_OPERATIONS;
 use crate::api::{ApiError, ErrorCode};
 use crate::{Conflict, VerificationError};
 
@@ -54,6 +55,24 @@ pub enum ClientError {
     Blocked { nonce: u64 },
     #[error("the statement entry at cursor {cursor} does not continue from balance {balance}")]
     InconsistentStatement { cursor: u64, balance: Amount },
+    #[error("{0} needs era 2, and this network follows the rules of era 1")]
+    RequiresEra2(&'static str),
+    #[error("{field} has {byte_count} bytes; expected 1 to {max_count}")]
+    InvalidLength { field: &'static str, byte_count: usize, max_count: usize },
+    #[error(
+        "the payment with nonce {nonce} has the same idempotency key or name, and another payee, \
+         amount or reference"
+    )]
+    KeyReused { nonce: u64 },
+    #[error(
+        "the amounts take {count} withdrawals of at most {limit}; the limit is {MAX_BATCH_OPERATIONS}"
+    )]
+    TooManyWithdrawals { count: u64, limit: Amount },
+    #[error(
+        "the balance does not cover the withdrawal, which can still execute until base height \
+         {deadline}"
+    )]
+    Unfunded { deadline: BaseHeight },
     #[error("the deposit cannot confirm: {0}")]
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]
@@ -95,10 +114,13 @@ impl ClientError {
             Self::Unavailable { .. } => Some(ErrorCode::Unavailable),
             Self::Unacknowledged { .. } => Some(ErrorCode::Timeout),
             Self::Superseded { .. } => Some(ErrorCode::NonceUsed),
-            Self::InsufficientBalance { .. } | Self::InsufficientCoins { .. } => {
-                Some(ErrorCode::InsufficientBalance)
+            Self::InsufficientBalance { .. }
+            | Self::Unfunded { .. }
+            | Self::InsufficientCoins { .. } => Some(ErrorCode::InsufficientBalance),
+            Self::KeyReused { .. } => Some(ErrorCode::IdempotencyKeyReused),
+            Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
+                Some(ErrorCode::InvalidAmount)
             }
-            Self::InvalidAmount(_) => Some(ErrorCode::InvalidAmount),
             Self::FeeTooLow { .. } => Some(ErrorCode::FeeTooLow),
             Self::Deposit(_) | Self::DepositConflict(_) | Self::UnsafeVault(_) => {
                 Some(ErrorCode::InvalidDeposit)

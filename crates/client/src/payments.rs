@@ -8,9 +8,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt as _};
 use tokio::time::{sleep, timeout};
-use tovana_protocol::{
-    Action, Address, Amount, MAX_SEGMENT_OPERATIONS, Operation, Receipt, SignedAction,
-};
+use tovana_protocol::{Address, Amount, MAX_SEGMENT_OPERATIONS, Operation, Receipt, SignedAction};
 
 use crate::api::{PaymentQuery, route};
 use crate::directory::compute_retry_delay;
@@ -25,6 +23,8 @@ pub struct Payment {
     pub position: u64,
     pub sender: Address,
     pub amount: Amount,
+    /// Any text that the sender signed. Empty if there is none.
+    pub reference: String,
     pub receipt: Receipt,
 }
 
@@ -77,17 +77,16 @@ impl Subscription {
             receipts.next().await.ok_or(NodeError::from_invalid("the stream ended"))??;
         let receipt = self.client.verify_receipt(node, receipt).await?;
         let position = get_position(&receipt);
-        match receipt.operation {
-            Operation::Signed(SignedAction {
-                sender,
-                action: Action::Transfer { recipient, amount },
-                ..
-            }) if recipient == self.recipient && position > self.after => {
-                self.after = position;
-                Ok(Payment { position, sender, amount, receipt })
-            }
-            _ => Err(NodeError::from_invalid("the receipt is not the recipient's next payment")),
+        if let Operation::Signed(SignedAction { sender, action, .. }) = &receipt.operation
+            && let Some((recipient, amount)) = action.get_transfer()
+            && recipient == self.recipient
+            && position > self.after
+        {
+            self.after = position;
+            let (sender, reference) = (*sender, action.get_reference().to_owned());
+            return Ok(Payment { position, sender, amount, reference, receipt });
         }
+        Err(NodeError::from_invalid("the receipt is not the recipient's next payment"))
     }
 }
 

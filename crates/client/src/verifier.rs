@@ -141,12 +141,20 @@ impl Verifier {
         address: Address,
         proof: &AccountProof,
     ) -> Result<Account, VerificationError> {
-        self.verify_state(&proof.certified_header, &proof.state)?;
-        let value = proof.path.verify(&proof.state.tree_root, &get_account_key(&address))?;
+        let value = self.verify_value(&get_account_key(&address), proof)?;
         let tovana_ledger::Account { balance, nonce } =
             value.and_then(tovana_ledger::Account::from_bytes).unwrap_or_default();
         let height = SideHeight(proof.certified_header.header.height.0.saturating_sub(1));
         Ok(Account { address, balance, nonce, height })
+    }
+
+    pub(crate) fn verify_value<'a>(
+        &self,
+        key: &Digest,
+        proof: &'a AccountProof,
+    ) -> Result<Option<&'a [u8]>, VerificationError> {
+        self.verify_state(&proof.certified_header, &proof.state)?;
+        Ok(proof.path.verify(&proof.state.tree_root, key)?)
     }
 
     fn verify_state(

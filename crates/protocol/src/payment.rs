@@ -6,6 +6,7 @@ use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::base::OutputKey;
 use crate::{Address, Amount, Digest, Domain, Withdrawal};
 
 pub const MAX_REFERENCE_BYTES: usize = 256;
@@ -44,6 +45,20 @@ impl PaymentIdentity {
     pub fn from_key(key: Digest) -> Self {
         Self::Key { key, previous: Digest::ZERO }
     }
+
+    /// Returns [`Payment::compute_chain_digest`] for a withdrawal that has no connector yet.
+    pub fn hash_withdrawal(
+        self,
+        destination: OutputKey,
+        amount: Amount,
+        reference: &str,
+    ) -> Digest {
+        self.hash_terms(1, destination.0, amount, reference)
+    }
+
+    fn hash_terms(self, kind: u8, payee: [u8; 32], amount: Amount, reference: &str) -> Digest {
+        Digest::hash_value(Domain::PaymentTerms, &(self, kind, payee, amount, reference))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,10 +74,14 @@ impl Payment {
     /// Returns the end of the key's hash chain after this payment. A retry from another device has
     /// its own connector and fee, so those are left out.
     pub fn compute_chain_digest(&self) -> Digest {
-        let terms = match &self.kind {
-            PaymentKind::Transfer { recipient, amount } => (0u8, recipient.0, *amount),
-            PaymentKind::Withdraw(withdrawal) => (1, withdrawal.destination.0, withdrawal.amount),
-        };
-        Digest::hash_value(Domain::PaymentTerms, &(self.identity, terms, &self.reference))
+        let Self { identity, reference, kind } = self;
+        match kind {
+            PaymentKind::Transfer { recipient, amount } => {
+                identity.hash_terms(0, recipient.0, *amount, reference)
+            }
+            PaymentKind::Withdraw(it) => {
+                identity.hash_withdrawal(it.destination, it.amount, reference)
+            }
+        }
     }
 }

@@ -97,8 +97,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         None => {
             let transfers = arguments.build_workload(&devnet);
-            let fees = tovana_ledger::Rules::from_genesis(&client.get_network().genesis).get_fees();
-            transfers.check_fees(fees.transfer_fee)?;
+
+            transfers.check_fees(client.get_rules().get_fees().transfer_fee)?;
             let requests = BridgeWorkload::new(
                 &transfers,
                 arguments.deposit_count,

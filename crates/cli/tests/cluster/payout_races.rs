@@ -216,6 +216,7 @@ async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() ->
     devnet.kill_nodes(&[NodeId::Watcher(0)]);
     let signed_height = devnet.base.get_tip_height().await?;
     let exit = PendingWithdrawal {
+        label: Default::default(),
         nonce: 0,
         withdrawal,
         signed_height,

@@ -66,6 +66,9 @@ async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> R
 
         upgrade_under_load(run).await?;
         ensure!(run_wallet(run, &["balance"]).await?["address"] == address, "the key has changed");
+        let txid = format!("--txid={}", vault.outpoint.txid);
+        let entry = run_wallet(run, &["statement", "--all", &txid, "--timeout=120s"]).await?;
+        ensure!(entry["change"]["credit"] == vault.amount.0, "the replayed deposit is {entry}");
         // The game runs on the released channel, and the repayment on the released graph.
         set_game_schedule(run, WAITING_INTERVAL_MS, 0).await?;
         file_false_claims(run, CHEATER, vec![vault.clone()]).await?;

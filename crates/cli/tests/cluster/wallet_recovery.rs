@@ -64,6 +64,7 @@ fn build_lying_node(
     let frame = BatchEvent::Refused(vec![(0, refusal)]).encode_frame();
     Router::new()
         .route(route::GET_ACCOUNT.path, get(async move || Json(account)))
+        .route(route::LIST_ACCOUNTS.path, post(async || Json(Vec::<Account>::new())))
         .route(route::LIST_WITHDRAWALS.path, get(async || Json(unpaid)))
         .route(route::SUBMIT_BATCH_PATH, post(async |_: axum::body::Bytes| frame))
         .fallback(async || axum::http::StatusCode::BAD_GATEWAY)
@@ -83,6 +84,9 @@ async fn refused_transfer_that_executes_later_is_not_paid_again() {
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_recipient(1));
     let (stale_network, recipient) = (start_stale_network(&devnet, &user).await, payee.to_string());
+    for option in ["--reference=1", "--idempotency-key=1"] {
+        user.expect_error(&["send", &recipient, "5", option], "needs era 2").await;
+    }
     for amount in ["5", "7"] {
         user.expect_error(&["send", &recipient, amount, &stale_network], "false refusal").await;
     }

@@ -11,20 +11,29 @@ mod connector;
 mod deposit;
 mod deposit_funding;
 mod deposit_tracker;
+mod identity;
+mod keyed_payroll;
 mod payroll;
 mod posting;
+mod quote;
 mod validity;
 mod withdrawal;
+mod withdrawal_rows;
 mod withdrawal_tracker;
 
-use tovana_keys::{BaseKey, Keys, check_recipient};
+use tovana_keys::{BaseKey, Keys};
 use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction};
 
 pub use self::conflict::Conflict;
 pub use self::connector::{FinalConnector, SpareConnector};
 pub use self::deposit::{DepositProgress, PendingDeposit};
+use self::identity::InstanceSalt;
+pub use self::identity::{IdempotencyKey, PaymentLabel};
+pub use self::keyed_payroll::PaymentOutcome;
 pub use self::payroll::PayrollEntry;
+pub use self::quote::TransferQuote;
 pub use self::withdrawal::{PendingWithdrawal, WithdrawalProgress};
+pub use self::withdrawal_rows::WithdrawalRow;
 use crate::api::{Account, ErrorCode};
 use crate::{Client, ClientError};
 
@@ -35,11 +44,18 @@ pub struct Wallet {
     base_key: BaseKey,
     /// Every lower nonce is known to be used. `None` until the account is first read.
     next_nonce: Option<u64>,
+    salt: InstanceSalt,
 }
 
 impl Wallet {
     pub fn new(client: Client, keys: Keys) -> Self {
-        Self { client, base_key: keys.payout, keys, next_nonce: None }
+        Self {
+            client,
+            base_key: keys.payout,
+            keys,
+            next_nonce: None,
+            salt: InstanceSalt::generate(),
+        }
     }
 
     pub fn get_client(&self) -> &Client {
@@ -87,7 +103,7 @@ impl Wallet {
             Err(error) if error.get_code() == Some(ErrorCode::NonceUsed) => {
                 let receipt = self.client.get_receipt_by_nonce(sender, nonce).await?;
                 // A forced exit uses a nonce, and has no receipt.
-                let is_transfer = matches!(action.action, Action::Transfer { .. });
+                let is_transfer = action.action.get_transfer().is_some();
                 if receipt.is_none()
                     && !(is_transfer
                         && self.client.get_withdrawal_state(sender, nonce).await.is_ok())
@@ -122,8 +138,7 @@ impl Wallet {
         recipient: Address,
         amount: Amount,
     ) -> Result<Receipt, ClientError> {
-        check_recipient(recipient)?;
-        self.execute_action(Action::Transfer { recipient, amount }).await
+        Ok(self.pay(recipient, amount, PaymentLabel::default()).await?.receipt)
     }
 
     /// One node's proof may be a few seconds old, so only the nodes' agreement refuses a payment.

@@ -10,7 +10,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_keys::check_recipient;
 use tovana_protocol::{
-    Action, Address, Amount, Operation, OperationId, Receipt, SignedAction, encode,
+    Action, Address, Amount, Operation, OperationId, Payment, PaymentIdentity, PaymentKind,
+    Receipt, Salt, SignedAction, encode,
 };
 
 use super::Wallet;
@@ -27,7 +28,12 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(3);
 pub struct PayrollEntry {
     pub recipient: Address,
     pub amount: Amount,
-    /// Set before the transfer is first sent.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub reference: String,
+    /// Set with the nonce under era 2, unless the payroll has an idempotency key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<Salt>,
+    /// Set before the transfer is first sent. Under an idempotency key, set once it is paid.
     pub nonce: Option<u64>,
     /// Set once the transfer has a verified receipt.
     pub id: Option<OperationId>,
@@ -35,7 +41,20 @@ pub struct PayrollEntry {
 
 impl PayrollEntry {
     pub fn new(recipient: Address, amount: Amount) -> Self {
-        Self { recipient, amount, nonce: None, id: None }
+        Self { recipient, amount, reference: String::new(), salt: None, nonce: None, id: None }
+    }
+
+    /// Returns the action of an entry that has no idempotency key.
+    pub fn build_action(&self) -> Action {
+        match self.salt {
+            Some(salt) => Action::Pay(self.build_payment(PaymentIdentity::Salt(salt)).into()),
+            None => Action::Transfer { recipient: self.recipient, amount: self.amount },
+        }
+    }
+
+    pub(super) fn build_payment(&self, identity: PaymentIdentity) -> Payment {
+        let kind = PaymentKind::Transfer { recipient: self.recipient, amount: self.amount };
+        Payment { identity, reference: self.reference.clone(), kind }
     }
 }
 
@@ -58,8 +77,7 @@ impl Wallet {
         entries: &mut [PayrollEntry],
         mut save: impl FnMut(&[PayrollEntry]) -> io::Result<()>,
     ) -> Result<Option<Receipt>, ClientError> {
-        let unsigned = entries.par_iter().filter(|entry| entry.nonce.is_none());
-        unsigned.try_for_each(|entry| check_recipient(entry.recipient))?;
+        self.check_unsigned_entries(entries)?;
         let mut last_receipt = None;
         while entries.iter().any(|entry| entry.id.is_none()) {
             let account = match account.take() {
@@ -88,6 +106,16 @@ impl Wallet {
         Ok(last_receipt)
     }
 
+    pub(super) fn check_unsigned_entries(
+        &self,
+        entries: &[PayrollEntry],
+    ) -> Result<(), ClientError> {
+        entries.par_iter().filter(|entry| entry.nonce.is_none()).try_for_each(|entry| {
+            check_recipient(entry.recipient)?;
+            self.client.check_reference(&entry.reference)
+        })
+    }
+
     async fn assign_nonces(
         &self,
         account: &Account,
@@ -97,15 +125,16 @@ impl Wallet {
         let is_due = |entry: &&PayrollEntry| {
             entry.id.is_none() && entry.nonce.is_none_or(|nonce| nonce >= account.nonce)
         };
-        let due_amounts = entries.iter().filter(is_due).map(|entry| entry.amount);
-        let required = due_amounts.fold(Amount::ZERO, Amount::saturating_add);
-        self.check_balance(account, required).await?;
+        self.check_transfers(account, entries.iter().filter(is_due).collect(), false).await?;
         let after_assigned = entries.iter().filter_map(|entry| entry.nonce?.checked_add(1));
         let first_nonce = after_assigned.fold(account.nonce, u64::max);
         for (entry, nonce) in
             entries.iter_mut().filter(|entry| entry.nonce.is_none()).zip(first_nonce..)
         {
             entry.nonce = Some(nonce);
+            if self.client.has_payment_identities() {
+                entry.salt.get_or_insert_with(|| Salt(rand::random()));
+            }
         }
         Ok(())
     }
@@ -146,7 +175,6 @@ impl Wallet {
     }
 
     fn sign_entry(&self, entry: &PayrollEntry) -> SignedAction {
-        let action = Action::Transfer { recipient: entry.recipient, amount: entry.amount };
-        self.sign_action(entry.nonce.expect("nonces are assigned first"), action)
+        self.sign_action(entry.nonce.expect("nonces are assigned first"), entry.build_action())
     }
 }

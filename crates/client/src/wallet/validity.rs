@@ -2,7 +2,8 @@
 
 use std::cmp;
 
-use tovana_protocol::BaseHeight;
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::{Address, BaseHeight};
 
 use super::{PendingWithdrawal, Wallet};
 use crate::api::{ErrorCode, WithdrawalState, route};
@@ -20,6 +21,12 @@ pub(super) enum Validity {
     Pending,
     Paid,
     Refunded,
+    /// Era 2: it was paid or refunded.
+    Closed,
+    /// Era 2: it is executable, but another withdrawal has its nonce.
+    NonceShared,
+    /// Era 2: another payment has its idempotency key.
+    KeyUsed,
 }
 
 pub(super) struct ValidityReport {
@@ -43,11 +50,19 @@ impl Wallet {
         pending: &PendingWithdrawal,
     ) -> Result<ValidityReport, ClientError> {
         let (address, nonce) = (self.get_address(), pending.nonce);
-        let required = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
+        let fee = self.client.compute_withdrawal_fee(pending.withdrawal.fee, &pending.label);
+        let required = pending.withdrawal.amount.saturating_add(fee);
         let ask = |node: NodeClient| async move {
             // In this order, a withdrawal that executes in between is not taken for a failed one.
             let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
             let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
+            if self.client.get_rules().identifies_withdrawals_by_connector() {
+                let is_funded = account.balance >= required;
+                return Ok((
+                    read_by_connector(&node, address, pending, is_funded).await?,
+                    imported,
+                ));
+            }
             let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
                 Ok(status) => match status.state {
                     WithdrawalState::Pending => Validity::Pending,
@@ -70,4 +85,31 @@ impl Wallet {
         let answers = watchers.ask_all(READ_TIMEOUT, ask).await;
         Ok(ValidityReport { is_complete: answers.len() == watchers.get_nodes().len(), answers })
     }
+}
+
+async fn read_by_connector(
+    node: &NodeClient,
+    sender: Address,
+    pending: &PendingWithdrawal,
+    is_funded: bool,
+) -> Result<Validity, NodeError> {
+    let record = match pending.label.key {
+        Some(key) => node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?,
+        None => None,
+    };
+    let is_nonce_used =
+        match node.call(&route::GET_WITHDRAWAL, &[&sender, &pending.nonce], &()).await {
+            Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => false,
+            result => result.map(|_| true)?,
+        };
+    // This read is last, so that the withdrawal's own key and nonce are not taken for another's.
+    let OutPoint { txid, vout } = pending.withdrawal.connector.outpoint;
+    Ok(match node.call(&route::GET_CONNECTOR_USE, &[&sender, &txid, &vout], &()).await? {
+        Some(usage) if usage.is_pending => Validity::Pending,
+        Some(_) => Validity::Closed,
+        None if record.is_some() => Validity::KeyUsed,
+        None if !is_funded => Validity::Unfunded,
+        None if is_nonce_used => Validity::NonceShared,
+        None => Validity::Executable,
+    })
 }

@@ -6,24 +6,28 @@
 
 use std::convert::Infallible;
 
-use futures::future::{join_all, pending};
+use futures::future::{join_all, pending, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tovana_protocol::base::{OutputKey, Txid};
+use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Operation, Receipt, Signature, SignedAction, Withdrawal, encode,
+    Action, Amount, BaseHeight, Operation, Payment, PaymentKind, Receipt, Signature, SignedAction,
+    Withdrawal, encode,
 };
 
 use super::validity::Validity;
 use super::withdrawal_tracker::{PostingOrder, PostingTurn, WithdrawalTracker};
-use super::{FinalConnector, SpareConnector, Wallet};
-use crate::api::{Account, ApiError, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
+use super::{FinalConnector, PaymentLabel, SpareConnector, Wallet, WithdrawalRow};
+use crate::api::{Account, ApiError, ErrorCode, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
+use crate::directory::compute_retry_delay;
 use crate::poll::READ_TIMEOUT;
 use crate::{ClientError, NodeClient};
 
 /// What the operators say to a submitted withdrawal.
 type Answer = Result<Receipt, ApiError>;
+/// A withdrawal, and the sender of its answer until it has one.
+type Submitted = (SignedAction, Option<oneshot::Sender<Answer>>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingWithdrawal {
@@ -36,6 +40,8 @@ pub struct PendingWithdrawal {
     /// Whether only a node's word says that these terms are the wallet's. They are never signed.
     #[serde(default)]
     pub is_watch_only: bool,
+    #[serde(default)]
+    pub label: PaymentLabel,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -59,19 +65,63 @@ pub enum WithdrawalProgress {
     },
 }
 
+impl PendingWithdrawal {
+    pub fn get_row(&self) -> WithdrawalRow {
+        let Withdrawal { destination, amount, .. } = self.withdrawal;
+        WithdrawalRow { destination, amount, label: self.label.clone() }
+    }
+
+    pub(super) fn build_action(&self) -> Action {
+        let (withdrawal, label) = (Box::new(self.withdrawal.clone()), &self.label);
+        if *label == PaymentLabel::default() {
+            return Action::Withdraw(withdrawal);
+        }
+        let (identity, reference) = (label.get_withdrawal_identity(), label.reference.clone());
+        Action::Pay(Payment { identity, reference, kind: PaymentKind::Withdraw(withdrawal) }.into())
+    }
+}
+
 impl Wallet {
-    /// Withdraws at the quoted fee, and returns the final Payout.
+    /// Withdraws at the quoted fee, and returns the final Payout. An amount above the ledger's limit
+    /// is paid in parts, and the result is the Payout of the last.
     pub async fn withdraw(
         &mut self,
         destination: OutputKey,
         amount: Amount,
-        on_progress: impl FnMut(WithdrawalProgress) + Send,
+        mut on_progress: impl FnMut(WithdrawalProgress) + Send,
     ) -> Result<Txid, ClientError> {
-        let fee = self.client.quote_withdrawal_fee(1).await?;
-        let pending = self.prepare_withdrawal(destination, amount, fee).await?;
-        let txid = self.complete_withdrawal(&pending, on_progress).await?;
-        self.advance_nonce(pending.nonce + 1);
-        Ok(txid)
+        let row = WithdrawalRow { destination, amount, label: PaymentLabel::default() };
+        let rows = self.client.split_withdrawals(&[row])?;
+        let fee = self.client.quote_withdrawal_fee(rows.len()).await?;
+        let account = self.refresh_account().await?;
+        self.check_withdrawals(&account, &rows, fee).await?;
+        let spares: Vec<_> = rows.iter().map(|_| SpareConnector::generate(account.nonce)).collect();
+        let connectors = try_join_all(spares.iter().map(|it| self.obtain_connector(it))).await?;
+        let withdrawals = self.sign_rows(&rows, connectors, fee, account.nonce).await?;
+        let results = self.complete_withdrawals(&withdrawals, |_, it| on_progress(it)).await;
+        let txids: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        // An exit of era 2 may have left its nonce unused.
+        if !self.client.get_rules().identifies_withdrawals_by_connector() {
+            self.advance_nonce(account.nonce + 1);
+        }
+        Ok(txids[txids.len() - 1])
+    }
+
+    /// Signs one of `connectors` into each of `rows`, with consecutive nonces.
+    pub async fn sign_rows(
+        &self,
+        rows: &[WithdrawalRow],
+        connectors: Vec<FinalConnector>,
+        fee: Amount,
+        first_nonce: u64,
+    ) -> Result<Vec<PendingWithdrawal>, ClientError> {
+        let tip = self.client.get_base_tip().await?;
+        let sign_row = |((row, connector), nonce): ((&WithdrawalRow, _), _)| {
+            let pending =
+                self.sign_connector(connector, row.destination, row.amount, fee, nonce, tip)?;
+            Ok(PendingWithdrawal { label: row.label.clone(), ..pending })
+        };
+        rows.iter().zip(connectors).zip(first_nonce..).map(sign_row).collect()
     }
 
     /// Checks the balance, waits 6 blocks for a new connector, and signs. Nothing is debited yet.
@@ -93,7 +143,8 @@ impl Wallet {
         spare: Option<SpareConnector>,
     ) -> Result<PendingWithdrawal, ClientError> {
         let account = self.refresh_account().await?;
-        self.check_withdrawals(&account, &[amount], fee).await?;
+        let row = WithdrawalRow { destination, amount, label: PaymentLabel::default() };
+        self.check_withdrawals(&account, &[row], fee).await?;
         let spare = spare.filter(|spare| spare.is_usable_at(account.nonce));
         let spare = spare.unwrap_or_else(|| SpareConnector::generate(account.nonce));
         let connector = self.obtain_connector(&spare).await?;
@@ -101,18 +152,24 @@ impl Wallet {
         self.sign_connector(connector, destination, amount, fee, account.nonce, tip)
     }
 
-    /// Checks that `account` can withdraw each of `amounts` for `fee`, and returns the total debit.
+    /// Checks that `account` can withdraw each of `rows` for `fee`, and returns the total debit.
     pub async fn check_withdrawals(
         &self,
         account: &Account,
-        amounts: &[Amount],
+        rows: &[WithdrawalRow],
         fee: Amount,
     ) -> Result<Amount, ClientError> {
-        let add_debit = |total: Amount, &amount: &Amount| {
-            let total = Amount::checked_sum([total, amount, fee]).filter(|_| amount > Amount::ZERO);
+        let limit = self.client.get_rules().get_max_withdrawal_amount(self.client.get_parameters());
+        let add_debit = |total: Amount, &WithdrawalRow { amount, ref label, .. }| {
+            let total = Amount::checked_sum([
+                total,
+                amount,
+                self.client.compute_withdrawal_fee(fee, label),
+            ]);
+            let total = total.filter(|_| (Amount(1)..=limit).contains(&amount));
             total.ok_or(ClientError::InvalidAmount(amount))
         };
-        let total = amounts.iter().try_fold(Amount::ZERO, add_debit)?;
+        let total = rows.iter().try_fold(Amount::ZERO, add_debit)?;
         let minimum = self.client.get_parameters().min_withdrawal_fee;
         if fee < minimum {
             return Err(ClientError::FeeTooLow { fee, minimum });
@@ -140,8 +197,15 @@ impl Wallet {
         };
         let sighash = withdrawal.compute_sighash().ok_or(ClientError::InvalidAmount(amount))?;
         withdrawal.connector_signature = key.sign_sighash(sighash);
-        let (is_forced, is_watch_only) = (false, false);
-        Ok(PendingWithdrawal { nonce, withdrawal, signed_height: tip, is_forced, is_watch_only })
+        let (is_forced, is_watch_only, label) = Default::default();
+        Ok(PendingWithdrawal {
+            nonce,
+            withdrawal,
+            signed_height: tip,
+            is_forced,
+            is_watch_only,
+            label,
+        })
     }
 
     /// Prepares to follow withdrawals from [`Client::list_unpaid_withdrawals`].
@@ -155,12 +219,18 @@ impl Wallet {
         let recover = async |UnpaidWithdrawal { nonce, withdrawal }| {
             // Nodes could otherwise have the wallet sign a withdrawal to their own key.
             let receipt = self.client.get_receipt_by_nonce(self.get_address(), nonce).await;
-            let is_own = matches!(receipt.ok().flatten().map(|receipt| receipt.operation),
+            let label = match receipt.ok().flatten().map(|receipt| receipt.operation) {
                 Some(Operation::Signed(signed))
-                    if signed.action == Action::Withdraw(Box::new(withdrawal.clone()))
-                        && signed.verify_signature(self.client.get_network_id()));
-            let (is_forced, is_watch_only) = (false, !is_own);
-            PendingWithdrawal { nonce, withdrawal, signed_height, is_forced, is_watch_only }
+                    if signed.action.get_withdrawal() == Some(&withdrawal)
+                        && signed.verify_signature(self.client.get_network_id()) =>
+                {
+                    Some(PaymentLabel::from_action(&signed.action))
+                }
+                _ => None,
+            };
+            let (is_forced, is_watch_only, label) =
+                (false, label.is_none(), label.unwrap_or_default());
+            PendingWithdrawal { nonce, withdrawal, signed_height, is_forced, is_watch_only, label }
         };
         Ok(join_all(unpaid.into_iter().map(recover)).await)
     }
@@ -193,7 +263,7 @@ impl Wallet {
     }
 
     pub fn sign_withdrawal(&self, pending: &PendingWithdrawal) -> SignedAction {
-        self.sign_action(pending.nonce, Action::Withdraw(Box::new(pending.withdrawal.clone())))
+        self.sign_action(pending.nonce, pending.build_action())
     }
 
     /// Submits the withdrawal, forces the exit if needed, and waits without limit until the
@@ -220,7 +290,7 @@ impl Wallet {
         for (index, pending) in withdrawals.iter().enumerate() {
             let (sender, answer) = oneshot::channel();
             if !pending.is_forced && !pending.is_watch_only {
-                submitted.push((self.sign_withdrawal(pending).into(), Some(sender)));
+                submitted.push((self.sign_withdrawal(pending), Some(sender)));
             }
             payouts.push(async move {
                 let on_progress = |progress| on_progress.lock()(pending.nonce, progress);
@@ -233,7 +303,10 @@ impl Wallet {
                     }
                 };
                 turn.record_result(&result);
-                result
+                match result {
+                    Err(error) => Err(self.classify_failure(pending, error).await),
+                    result => result,
+                }
             });
         }
         tokio::select! {
@@ -251,11 +324,16 @@ impl Wallet {
     /// connector and payment stay, so at most one of the two versions executes.
     async fn renew_deadline(&self, pending: &PendingWithdrawal) -> PendingWithdrawal {
         let (mut pending, lifetime) = (pending.clone(), self.get_lifetime_blocks());
+        // No nonce cancels an unfunded withdrawal of era 2, so it has to expire.
+        let unrenewed: &[_] = match self.client.get_rules().identifies_withdrawals_by_connector() {
+            true => &[Validity::Pending, Validity::Unfunded],
+            false => &[Validity::Pending],
+        };
         if !pending.is_watch_only
             && let Ok(tip) = self.client.get_base_tip().await
             && pending.withdrawal.connector_deadline < tip.add_blocks(lifetime / 4 * 3)
             && !(self.read_validity(&pending).await)
-                .is_ok_and(|report| report.is_unanimous(&[Validity::Pending]))
+                .is_ok_and(|report| report.is_unanimous(unrenewed))
         {
             pending.withdrawal.connector_deadline = tip.add_blocks(lifetime);
             pending.signed_height = tip;
@@ -263,22 +341,81 @@ impl Wallet {
         pending
     }
 
-    /// One submission keeps the nonces in order. It retries until the caller drops it.
-    async fn submit_withdrawals(
+    /// Under era 2, anyone can post a refused withdrawal once the balance covers it.
+    async fn classify_failure(
         &self,
-        mut submitted: Vec<(Operation, Option<oneshot::Sender<Answer>>)>,
-    ) -> Infallible {
-        let encoded = submitted.iter().map(|(operation, _)| encode(operation)).collect();
+        pending: &PendingWithdrawal,
+        error: ClientError,
+    ) -> ClientError {
+        let deadline = pending.withdrawal.connector_deadline;
+        let may_execute = self.client.get_rules().identifies_withdrawals_by_connector()
+            && error.get_code() == Some(ErrorCode::InsufficientBalance)
+            && !self.client.get_base_tip().await.is_ok_and(|tip| tip >= deadline);
+        if may_execute { ClientError::Unfunded { deadline } } else { error }
+    }
+
+    /// Retries until the caller drops it. Under era 2, a withdrawal that loses its nonce stays
+    /// valid on the base ledger, so it is signed again with the same connector.
+    async fn submit_withdrawals(&self, mut submitted: Vec<Submitted>) -> Infallible {
+        self.submit_batch(&mut submitted).await;
+        let mut retry_count = 0;
+        while submitted.iter().any(|(_, sender)| sender.is_some()) {
+            retry_count += 1;
+            tokio::time::sleep(compute_retry_delay(retry_count)).await;
+            if self.assign_new_nonces(&mut submitted).await.is_ok() {
+                self.submit_batch(&mut submitted).await;
+            }
+        }
+        pending().await
+    }
+
+    /// Takes the sender of each withdrawal that needs no new nonce. One submission keeps the nonces
+    /// in order.
+    async fn submit_batch(&self, submitted: &mut [Submitted]) {
+        let accepts_new_nonce = self.client.get_rules().identifies_withdrawals_by_connector();
+        let encoded =
+            submitted.iter().map(|(action, _)| encode(&Operation::from(action.clone()))).collect();
         let mut submission = self.client.start_submission(encoded, self.client.generate_affinity());
-        while let Some(resolutions) = submission.receive_resolutions().await {
+        let mut has_gap = false;
+        while !has_gap && let Some(resolutions) = submission.receive_resolutions().await {
             for (index, resolution) in resolutions {
-                let (operation, sender) = &mut submitted[index];
-                let answer = resolution.map(|inclusion| inclusion.into_receipt(operation.clone()));
+                match &resolution {
+                    Err(refusal) if accepts_new_nonce && refusal.code == ErrorCode::NonceUsed => {
+                        continue;
+                    }
+                    resolution => has_gap |= accepts_new_nonce && resolution.is_err(),
+                }
+                let (action, sender) = &mut submitted[index];
+                let answer =
+                    resolution.map(|inclusion| inclusion.into_receipt(action.clone().into()));
                 // The receiver is gone if the withdrawal has been paid.
                 let _ = sender.take().map(|sender| sender.send(answer).is_ok());
             }
         }
-        pending().await
+    }
+
+    /// Keeps only the withdrawals that have no answer and have not executed.
+    async fn assign_new_nonces(&self, submitted: &mut Vec<Submitted>) -> Result<(), ClientError> {
+        submitted.retain(|(_, sender)| sender.is_some());
+        let first_nonce = self.client.get_account(self.get_address()).await?.nonce;
+        let reads = submitted.iter().map(|(signed, _)| self.has_executed(&signed.action));
+        let mut results = try_join_all(reads).await?.into_iter();
+        submitted.retain(|_| results.next() == Some(false));
+        for ((signed, _), nonce) in submitted.iter_mut().zip(first_nonce..) {
+            *signed = self.sign_action(nonce, signed.action.clone());
+        }
+        Ok(())
+    }
+
+    async fn has_executed(&self, action: &Action) -> Result<bool, ClientError> {
+        let withdrawal = action.get_withdrawal().expect("only withdrawals are submitted");
+        let (OutPoint { txid, vout }, sender) = (withdrawal.connector.outpoint, self.get_address());
+        let (route, vote_count) = (&route::GET_CONNECTOR_USE, self.client.get_honest_threshold());
+        Ok(self
+            .client
+            .read_agreed(route, &[&sender, &txid, &vout], &(), vote_count)
+            .await?
+            .is_some())
     }
 
     /// Returns the operators' refusal if every watcher confirms its reason. Any other refusal may
@@ -298,7 +435,7 @@ impl Wallet {
             }
             Err(refusal) => {
                 let report = self.read_validity(pending).await.ok()?;
-                let reasons = [Validity::Unfunded, Validity::Superseded];
+                let reasons = [Validity::Unfunded, Validity::Superseded, Validity::KeyUsed];
                 (report.is_complete && report.is_unanimous(&reasons)).then_some(refusal)
             }
         }

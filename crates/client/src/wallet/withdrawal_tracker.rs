@@ -19,8 +19,11 @@ use crate::base_ledger::{PollTimer, count_confirmations};
 /// only after this many checks in a row.
 const MAX_INCOMPLETE_CHECKS: u32 = 4;
 
-/// A posted operation fails if its predecessor is not before it on the base ledger. So withdrawals
-/// that the operators have not ordered are posted one after another.
+/// Exits whose nonce another withdrawal has take one above this, which no account reaches.
+const MIN_FALLBACK_NONCE: u64 = 1 << 52;
+
+/// In era 1, a posted operation fails if its predecessor is not before it on the base ledger. So
+/// withdrawals that the operators have not ordered are posted one after another.
 pub(super) struct PostingOrder {
     postable_index: AtomicUsize,
     /// The first withdrawal that has failed and left its nonce unused.
@@ -68,6 +71,8 @@ pub(super) struct WithdrawalTracker<'a> {
     on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
     turn: PostingTurn<'a>,
     posting: Option<Posting>,
+    /// The nonce with which it is posted.
+    nonce: u64,
     /// It doubles with each repost, because a lying watcher can deny every post, and each has a fee.
     repost_delay_blocks: u32,
     last_payment: Option<(Txid, u32)>,
@@ -90,6 +95,7 @@ impl<'a> WithdrawalTracker<'a> {
             on_progress,
             turn,
             posting: None,
+            nonce: pending.nonce,
             repost_delay_blocks: 0,
             last_payment: None,
             next_check_height,
@@ -108,7 +114,7 @@ impl<'a> WithdrawalTracker<'a> {
     }
 
     async fn poll_payout(&mut self) -> Result<Option<Txid>, ClientError> {
-        if self.turn.is_blocked() {
+        if self.turn.is_blocked() && self.depends_on_nonce() {
             return Err(ClientError::Blocked { nonce: self.pending.nonce });
         }
         let client = &self.wallet.client;
@@ -156,6 +162,10 @@ impl<'a> WithdrawalTracker<'a> {
         Ok(Some(txid))
     }
 
+    fn depends_on_nonce(&self) -> bool {
+        !self.wallet.client.get_rules().identifies_withdrawals_by_connector()
+    }
+
     fn report_superseded(&self) -> ClientError {
         let nonce = self.pending.nonce;
         build_refusal(
@@ -167,10 +177,12 @@ impl<'a> WithdrawalTracker<'a> {
     async fn force_exit(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
         if self.pending.is_watch_only {
             self.turn.pass_on();
-        } else if self.turn.is_due() {
+        } else if self.turn.is_due() || !self.depends_on_nonce() {
             let posting = self.posting.get_or_insert_with(|| {
                 (self.on_progress)(WithdrawalProgress::Escalating { tip });
-                Posting::new(self.wallet.sign_withdrawal(self.pending).into())
+                Posting::new(
+                    self.wallet.sign_action(self.nonce, self.pending.build_action()).into(),
+                )
             });
             if let Some(txid) = posting.advance(self.wallet, tip).await? {
                 (self.on_progress)(WithdrawalProgress::Posted { txid: txid.to_protocol() });
@@ -226,6 +238,15 @@ impl<'a> WithdrawalTracker<'a> {
                 let spend = self.wallet.client.get_spend(connector).await?;
                 spend.map(drop).ok_or_else(|| self.report_superseded())
             }
+            Validity::Closed => {
+                let connector = withdrawal.connector.outpoint.to_bitcoin();
+                let spend = self.wallet.client.get_spend(connector).await?;
+                spend.map(drop).ok_or(ClientError::Refunded { nonce })
+            }
+            Validity::KeyUsed => Err(build_refusal(
+                ErrorCode::DuplicatePayment,
+                format_args!("another command has used the withdrawal's idempotency key"),
+            )),
             _ if imported.min(tip) >= deadline => Err(build_refusal(
                 ErrorCode::InvalidOperation,
                 format_args!("the withdrawal expired unexecuted at base height {deadline}"),
@@ -234,14 +255,22 @@ impl<'a> WithdrawalTracker<'a> {
                 ErrorCode::InsufficientBalance,
                 format_args!("the balance did not cover the exit with nonce {nonce}"),
             )),
-            Validity::Executable if has_post_failed && is_repost_due => {
+            Validity::NonceShared if self.nonce == nonce => {
+                self.nonce = rand::random_range(MIN_FALLBACK_NONCE..2 * MIN_FALLBACK_NONCE);
+                self.posting = None;
+                Ok(())
+            }
+            Validity::Executable | Validity::NonceShared if has_post_failed && is_repost_due => {
                 let fronting_timeout = self.wallet.client.get_parameters().fronting_timeout;
                 self.repost_delay_blocks =
                     self.repost_delay_blocks.saturating_mul(2).saturating_add(fronting_timeout);
                 self.posting = None;
                 Ok(())
             }
-            Validity::Queued | Validity::Executable | Validity::Unfunded => Ok(()),
+            Validity::Queued
+            | Validity::Executable
+            | Validity::NonceShared
+            | Validity::Unfunded => Ok(()),
         }
     }
 }

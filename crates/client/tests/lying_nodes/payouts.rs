@@ -42,6 +42,7 @@ impl Fixture {
             signed_height,
             is_forced: false,
             is_watch_only: false,
+            label: Default::default(),
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tovana_client::ClientError;
 use tovana_client::api::{Account, ErrorCode, route};
+use tovana_client::{ClientError, WithdrawalRow};
 use tovana_protocol::{Action, Amount, Operation, SideHeight, encode};
 
 use crate::mock::Behaviour::*;
@@ -43,7 +43,9 @@ async fn withdrawals_need_an_amount_the_minimum_fee_and_the_balance() {
     let total = Amount(3 + 2 * fee.0);
     let account = Account { balance: total, ..wallet.refresh_account().await.unwrap() };
     let check_amounts = async |amounts: [u64; 2], fee| {
-        wallet.check_withdrawals(&account, &amounts.map(Amount), fee).await
+        let destination = wallet.get_base_key().get_output_key();
+        let build_row = |amount| WithdrawalRow { destination, amount, label: Default::default() };
+        wallet.check_withdrawals(&account, &amounts.map(Amount).map(build_row), fee).await
     };
     assert_eq!(check_amounts([1, 2], fee).await.unwrap(), total);
     assert!(matches!(check_amounts([1, 0], fee).await, Err(ClientError::InvalidAmount(_))));

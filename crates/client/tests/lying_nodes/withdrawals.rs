@@ -42,6 +42,7 @@ impl Fixture {
             connector_signature: Signature([0; 64]),
         };
         let build_exit = |nonce| PendingWithdrawal {
+            label: Default::default(),
             nonce,
             withdrawal: withdrawal.clone(),
             signed_height: BaseHeight(0),

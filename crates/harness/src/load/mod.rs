@@ -6,6 +6,7 @@
 
 mod accounts;
 mod bridge_workload;
+pub mod devices;
 mod nonces;
 mod signer;
 mod trace;
@@ -24,7 +25,6 @@ use tokio_util::task::AbortOnDropHandle;
 use tovana_chain::Coin;
 use tovana_client::Client;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
-use tovana_ledger::Rules;
 use tovana_protocol::{Amount, Role};
 
 use self::accounts::Accounts;
@@ -104,7 +104,7 @@ impl Load {
         requests: impl Iterator<Item = Request> + Clone + Send + 'static,
         options: LoadOptions,
     ) -> anyhow::Result<Self> {
-        let rules = Rules::from_genesis(&client.get_network().genesis);
+        let rules = client.get_rules();
         let min_deposit = rules.get_fees().min_vault_amount;
         let max_withdrawal = rules.get_max_withdrawal_amount(client.get_parameters());
         let requests = requests.map(move |request| {

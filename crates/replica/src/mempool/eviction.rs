@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tovana_ledger::{LedgerError, Queries};
-use tovana_protocol::Address;
+use tovana_protocol::{Action, Address, Operation, PaymentIdentity};
 
 use super::admission::check_operation;
 use super::{Mempool, Pending};
@@ -43,14 +43,36 @@ pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
 fn evict_owned(chain: &Chain, now: Instant) {
     let view = chain.get_view();
     chain.mempool.stripes.lock_each().for_each(|mut queues| queues.mark_stale(now - STALE_AGE));
+    let mut last_failure: Option<Arc<Pending>> = None;
     for pending in chain.mempool.list_owned_where(|entry| now >= entry.refreshed + RECHECK_AGE) {
-        let timeout = (now >= pending.arrival + OWNED_LIFETIME).then_some(SubmitError::Timeout);
+        let is_orphan =
+            last_failure.take().is_some_and(|failed| continues_payment(&pending, &failed));
+        let timeout =
+            (is_orphan || now >= pending.arrival + OWNED_LIFETIME).then_some(SubmitError::Timeout);
         if let Some(error) = timeout.or_else(|| recheck_operation(chain, &view, &pending)) {
             chain.mempool.evict(&pending, error);
+            last_failure = Some(pending);
         }
     }
     let get_nonce = |sender: &Address| chain.get_view().state.get_account(sender).nonce;
     chain.mempool.limit_gapped(now - RECHECK_AGE, get_nonce);
+}
+
+/// The rest of a payroll cannot execute after a failed row, and would keep its nonces from the rows
+/// that replace it.
+fn continues_payment(pending: &Pending, earlier: &Pending) -> bool {
+    let (Operation::Signed(signed), Operation::Signed(earlier)) =
+        (&pending.operation, &earlier.operation)
+    else {
+        return false;
+    };
+    let (Action::Pay(payment), Action::Pay(earlier_payment)) = (&signed.action, &earlier.action)
+    else {
+        return false;
+    };
+    (signed.sender, signed.nonce) == (earlier.sender, earlier.nonce.saturating_add(1))
+        && matches!(payment.identity, PaymentIdentity::Key { previous, .. }
+            if previous == earlier_payment.compute_chain_digest())
 }
 
 fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<SubmitError> {

@@ -10,6 +10,7 @@ use tovana_keys::ToProtocol as _;
 use tovana_keys::key_path::build_script;
 use tovana_protocol::{Address, Amount};
 
+use super::history::describe_reference;
 use super::key_file::KeyFile;
 use super::nonces::load_min_nonce;
 use super::session::Session;
@@ -49,7 +50,7 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
     // As `--from-nonce`, a stale nonce would count the last batch's payments as the next one's rows.
     read.account.nonce = read.account.nonce.max(load_min_nonce(&store)?);
     let mut unfinished = store.list_unfinished()?;
-    let untracked = select_untracked(&store, unpaid, |it| it.nonce)?.into_iter();
+    let untracked = select_untracked(&store, unpaid, |it| (it.nonce, &it.withdrawal))?.into_iter();
     unfinished.extend(untracked.map(|it| format!("withdrawal of {}", it.withdrawal.amount)));
 
     let mut value = json!(read);
@@ -90,9 +91,17 @@ pub async fn watch_payments(session: &Session, arguments: WatchArguments) -> any
     while let Some(payment) = payments.next().await {
         let (id, sender, amount) =
             (payment.receipt.operation.compute_id(), payment.sender, payment.amount);
-        let value =
-            json!({ "position": payment.position, "id": id, "sender": sender, "amount": amount });
-        session.console.print_result(&value, format!("Received {amount} from {sender}  {id}"))?;
+        let value = json!({
+            "position": payment.position,
+            "id": id,
+            "sender": sender,
+            "amount": amount,
+            "reference": payment.reference,
+        });
+        let reference = describe_reference(&payment.reference);
+        session
+            .console
+            .print_result(&value, format!("Received {amount} from {sender}{reference}  {id}"))?;
     }
     Ok(())
 }

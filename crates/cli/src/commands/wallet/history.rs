@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tovana_client::api::{HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES};
 use tovana_client::{Client, format_time};
-use tovana_protocol::base::Txid;
-use tovana_protocol::{Action, Address, Amount, Operation, SignedAction};
+use tovana_protocol::base::{OutputKey, Txid};
+use tovana_protocol::{Address, Amount, Operation, SignedAction, Withdrawal};
 
 use super::account::resolve_address;
 use super::session::Session;
@@ -32,7 +32,12 @@ pub struct HistoryArguments {
 #[serde(rename_all = "snake_case")]
 pub enum TransactionKind {
     Deposit,
-    Payout { nonce: u64 },
+    Payout {
+        nonce: u64,
+        /// Identifies the withdrawal, which may have been signed again. Older records lack it.
+        #[serde(default)]
+        connector_key: Option<OutputKey>,
+    },
     BasePayment,
 }
 
@@ -50,7 +55,9 @@ impl TransactionKind {
     fn format_name(self, txid: Txid) -> String {
         match self {
             Self::Deposit => format!("deposit-{txid}"),
-            Self::Payout { nonce } => format_payout_name(nonce),
+            // One Payout may pay several of the wallet's withdrawals.
+            Self::Payout { connector_key: Some(key), .. } => format!("payout-{key}"),
+            Self::Payout { nonce, .. } => format!("payout-{nonce}"),
             Self::BasePayment => format!("base-payment-{txid}"),
         }
     }
@@ -86,13 +93,15 @@ pub fn has_record(store: &Store, kind: TransactionKind, txid: Txid) -> bool {
     store.get_path(TRANSACTIONS, &kind.format_name(txid)).exists()
 }
 
-pub fn has_payout_record(store: &Store, nonce: u64) -> bool {
-    store.get_path(TRANSACTIONS, &format_payout_name(nonce)).exists()
-}
-
-/// One Payout may pay several of the wallet's withdrawals.
-fn format_payout_name(nonce: u64) -> String {
-    format!("payout-{nonce}")
+pub fn has_payout_record(store: &Store, nonce: u64, withdrawal: &Withdrawal) -> bool {
+    let has_name = |connector_key| {
+        has_record(
+            store,
+            TransactionKind::Payout { nonce, connector_key },
+            withdrawal.connector.outpoint.txid,
+        )
+    };
+    has_name(Some(withdrawal.connector.key)) || has_name(None)
 }
 
 pub async fn show_history(session: &Session, arguments: HistoryArguments) -> anyhow::Result<()> {
@@ -197,19 +206,22 @@ pub fn describe_operation(operation: &Operation, viewer: Option<Address>) -> Str
 
 pub fn describe_action(signed: &SignedAction, viewer: Option<Address>) -> String {
     let sender = signed.sender;
-    match &signed.action {
-        Action::Transfer { recipient, amount } => match viewer {
+    let text = match (signed.action.get_transfer(), signed.action.get_withdrawal()) {
+        (Some((recipient, amount)), _) => match viewer {
+            Some(_) if recipient == sender => format!("sent {amount} to the same account"),
             Some(viewer) if viewer == sender => format!("sent {amount} to {recipient}"),
             Some(_) => format!("received {amount} from {sender}"),
             None => format!("transfer of {amount} from {sender} to {recipient}"),
         },
-        Action::Withdraw(withdrawal) => {
-            let (amount, fee) = (withdrawal.amount, withdrawal.fee);
-            format!(
-                "withdrawal of {amount} to {} (fee {fee})",
-                format_base_address(withdrawal.destination)
-            )
+        (_, Some(Withdrawal { amount, fee, destination, .. })) => {
+            format!("withdrawal of {amount} to {} (fee {fee})", format_base_address(*destination))
         }
         _ => format!("member action by {sender}"),
-    }
+    };
+    text + &describe_reference(signed.action.get_reference())
+}
+
+/// The debug format escapes a stranger's terminal control characters.
+pub fn describe_reference(reference: &str) -> String {
+    if reference.is_empty() { String::new() } else { format!(", reference {reference:?}") }
 }

@@ -8,6 +8,8 @@ mod fee;
 mod hints;
 mod history;
 mod key_file;
+mod keyed_send;
+mod label;
 mod nonces;
 mod payout;
 mod payroll;
@@ -66,11 +68,14 @@ struct Options {
 #[derive(clap::Args)]
 struct FileOptions {
     /// Count the account's payments from this nonce on, and no earlier ones, as rows of the file.
-    #[arg(long, value_name = "NONCE", requires = "file")]
+    #[arg(long, value_name = "NONCE", requires = "file", conflicts_with = "idempotency_key")]
     from_nonce: Option<u64>,
     /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
     #[arg(long, value_name = "CHARACTER", requires = "file")]
     thousands_separator: Option<char>,
+    /// Take each row's public reference from this column. Needs era 2.
+    #[arg(long, value_name = "NAME", requires = "file", conflicts_with = "reference", value_parser = label::parse_column_name)]
+    reference_column: Option<String>,
 }
 
 #[derive(clap::Subcommand)]
@@ -153,7 +158,8 @@ async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Res
         result if has_stored_work => session.console.warn_on_error(result).unwrap_or_default(),
         result => result?,
     };
-    let untracked = withdrawal_store::select_untracked(&store, unpaid, |it| it.nonce)?;
+    let untracked =
+        withdrawal_store::select_untracked(&store, unpaid, |it| (it.nonce, &it.withdrawal))?;
     if !has_stored_work && untracked.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }

@@ -91,8 +91,8 @@ pub fn load_min_nonce(store: &Store) -> anyhow::Result<u64> {
 }
 
 /// Like [`read_own_account`], but waits while a signed withdrawal holds the next nonce, because a
-/// new operation would cancel it. One that the balance does not cover holds nothing. The caller holds
-/// the store's lock.
+/// new operation would cancel it in era 1. One that the balance does not cover holds nothing. The
+/// caller holds the store's lock.
 pub async fn wait_for_free_nonce(
     session: &Session,
     client: &Client,
@@ -106,7 +106,9 @@ pub async fn wait_for_free_nonce(
             let debit = pending.withdrawal.amount.saturating_add(pending.withdrawal.fee);
             pending.nonce == nonce && debit <= account.balance
         };
-        if !list_withdrawals(store)?.iter().any(is_executable) {
+        if client.get_rules().identifies_withdrawals_by_connector()
+            || !list_withdrawals(store)?.iter().any(is_executable)
+        {
             return Ok(account);
         }
         ensure!(

@@ -1,12 +1,14 @@
 //! Follows signed withdrawals until they are paid, and reports them.
 
+use std::collections::HashMap;
+
 use anyhow::Context as _;
 use futures::future::join_all;
 use serde_json::json;
 use tovana_client::api::UnpaidWithdrawal;
 use tovana_client::{ClientError, PendingWithdrawal, Wallet, WithdrawalProgress};
-use tovana_protocol::Parameters;
 use tovana_protocol::base::Txid;
+use tovana_protocol::{Operation, Parameters};
 
 use super::history::{TransactionKind, report_transaction};
 use super::session::Session;
@@ -55,7 +57,13 @@ async fn finish_run(
     run: Run,
 ) -> anyhow::Result<()> {
     let parameters = wallet.get_client().get_parameters();
+    let mut new_nonces = HashMap::new();
     let print_progress = |nonce, progress| {
+        if let WithdrawalProgress::Acknowledged { receipt } = &progress
+            && let Operation::Signed(signed) = &receipt.operation
+        {
+            new_nonces.insert(nonce, signed.nonce);
+        }
         let (mut value, mut text) = (json!(progress), describe_progress(&progress, parameters));
         value["nonce"] = json!(nonce);
         if run.withdrawals.len() > 1 {
@@ -67,7 +75,15 @@ async fn finish_run(
     let mut errors = Vec::new();
     for (pending, result) in run.withdrawals.iter().zip(results) {
         match result {
-            Ok(txid) => report_payout(session, store, pending, txid)?,
+            Ok(txid) => {
+                let nonce = *new_nonces.get(&pending.nonce).unwrap_or(&pending.nonce);
+                report_payout(
+                    session,
+                    store,
+                    &PendingWithdrawal { nonce, ..pending.clone() },
+                    txid,
+                )?;
+            }
             Err(error) => errors.push(error),
         }
     }
@@ -89,7 +105,7 @@ async fn finish_run(
 fn report_payout(
     session: &Session,
     store: &Store,
-    PendingWithdrawal { nonce, withdrawal, .. }: &PendingWithdrawal,
+    PendingWithdrawal { nonce, withdrawal, label, .. }: &PendingWithdrawal,
     txid: Txid,
 ) -> anyhow::Result<()> {
     let (amount, address) = (withdrawal.amount, format_base_address(withdrawal.destination));
@@ -99,9 +115,12 @@ fn report_payout(
         "fee": withdrawal.fee,
         "destination": address,
         "nonce": nonce,
+        "reference": label.reference,
     });
     let text = format!("Paid {amount} to {address} in transaction {txid}");
-    let kind = TransactionKind::Payout { nonce: *nonce };
+    let uses_connector = session.get_client()?.get_rules().identifies_withdrawals_by_connector();
+    let connector_key = uses_connector.then_some(withdrawal.connector.key);
+    let kind = TransactionKind::Payout { nonce: *nonce, connector_key };
     report_transaction(session, store, kind, txid, amount, value, text)
 }
 

@@ -10,10 +10,11 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 use bitcoin::hashes::{Hash as _, sha256};
 use serde::{Deserialize, Serialize};
-use tovana_client::PayrollEntry;
+use tovana_client::{Client, PayrollEntry};
 use tovana_keys::parse_recipient;
 use tovana_protocol::{Address, Amount, encode};
-use tovana_spreadsheet::read_rows;
+
+use super::FileOptions;
 
 const MAX_PAYROLL_ROWS: usize = 200_000;
 
@@ -23,16 +24,24 @@ pub struct Payroll {
     /// `None` for the single transfer of `wallet send RECIPIENT AMOUNT`.
     pub name: Option<String>,
     pub entries: Vec<PayrollEntry>,
+    /// Whether the name is an idempotency key, so that the network's record says what is paid.
+    #[serde(default)]
+    pub is_keyed: bool,
 }
 
 pub fn read_payroll_file(
+    client: &Client,
     path: &Path,
-    thousands_separator: Option<char>,
+    options: &FileOptions,
+    reference: &str,
 ) -> anyhow::Result<Vec<PayrollEntry>> {
-    let entries = read_rows(path, &["recipient", "amount"], |row| {
-        let recipient = row.parse_cell_with("recipient", parse_recipient)?;
-        Ok(PayrollEntry::new(recipient, row.parse_grouped_amount("amount", thousands_separator)?))
-    })?;
+    let rows = options
+        .read_payments(client, path, reference, "recipient", |text| Ok(parse_recipient(text)?))?;
+    let build_entry = |(recipient, amount, reference)| PayrollEntry {
+        reference,
+        ..PayrollEntry::new(recipient, amount)
+    };
+    let entries: Vec<_> = rows.into_iter().map(build_entry).collect();
     let (path, row_count) = (path.display(), entries.len());
     ensure!(
         (1..=MAX_PAYROLL_ROWS).contains(&row_count),
@@ -42,6 +51,10 @@ pub fn read_payroll_file(
 }
 
 impl Payroll {
+    pub fn new(name: Option<String>, entries: Vec<PayrollEntry>) -> Self {
+        Self { name, entries, is_keyed: false }
+    }
+
     /// The name may be any text, so the file is named after its digest.
     pub fn get_file_name(&self) -> String {
         self.name
@@ -94,10 +107,10 @@ impl Payroll {
     pub fn merge_progress(&mut self, earlier: &Self) -> anyhow::Result<()> {
         let mut row_indexes = HashMap::<_, Vec<_>>::new();
         for (index, entry) in self.entries.iter().enumerate().rev() {
-            row_indexes.entry(get_row(entry)).or_default().push(index);
+            row_indexes.entry((get_row(entry), entry.reference.clone())).or_default().push(index);
         }
         for sent in earlier.entries.iter().filter(|entry| entry.nonce.is_some()) {
-            match row_indexes.get_mut(&get_row(sent)).and_then(Vec::pop) {
+            match row_indexes.get_mut(&(get_row(sent), sent.reference.clone())).and_then(Vec::pop) {
                 Some(index) => self.entries[index] = sent.clone(),
                 None => match &self.name {
                     None => bail!("the {earlier} is unfinished; run `tovana wallet resume` first"),
@@ -139,7 +152,7 @@ mod tests {
             nonce,
             ..PayrollEntry::new(Address([byte; 32]), Amount(amount))
         };
-        Payroll { name: Some("may".to_owned()), entries: rows.iter().map(build_entry).collect() }
+        Payroll::new(Some("may".to_owned()), rows.iter().map(build_entry).collect())
     }
 
     #[test]

@@ -73,7 +73,7 @@ pub async fn check_superseded_rows(
     Ok(())
 }
 
-async fn match_network_record(
+pub async fn match_network_record(
     session: &Session,
     store: &Store,
     payroll: &mut Payroll,
@@ -85,9 +85,14 @@ async fn match_network_record(
     // A name tells this payroll from the directory's other payments, but not from unknown ones.
     let mut excluded = if is_named { NonceSet::load(store)? } else { NonceSet::default() };
     excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
+    let kind = if is_named && payroll.is_keyed {
+        RowKind::UnidentifiedTransfer
+    } else {
+        RowKind::Transfer
+    };
     let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
     let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
-    let search = Search { client, account, from_nonce, excluded, kind: RowKind::Transfer };
+    let search = Search { client, account, from_nonce, excluded, kind };
     for (entry, sent) in unsigned.into_iter().zip(search.match_rows(&rows).await?) {
         (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
     }

@@ -61,8 +61,9 @@ mod tests {
         let directory = tempfile::tempdir()?;
         let store = Store::new(directory.path().into());
         let unpaid = PayrollEntry::new(Address([1; 32]), Amount(5));
-        let paid = PayrollEntry { nonce: Some(0), id: Some(OperationId([2; 32])), ..unpaid };
-        let mut payroll = Payroll { name: Some("may".to_owned()), entries: vec![paid] };
+        let paid =
+            PayrollEntry { nonce: Some(0), id: Some(OperationId([2; 32])), ..unpaid.clone() };
+        let mut payroll = Payroll::new(Some("may".to_owned()), vec![paid]);
         // A crash has lost the mark.
         store.save(PAYROLLS, &payroll.get_file_name(), &payroll)?;
         for _ in 0..2 {

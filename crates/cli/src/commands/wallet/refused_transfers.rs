@@ -6,7 +6,7 @@
 use anyhow::bail;
 use tovana_client::api::Account;
 use tovana_client::{Client, PayrollEntry};
-use tovana_protocol::{Action, Operation};
+use tovana_protocol::Operation;
 
 use super::nonces::NonceSet;
 use super::payroll::Payroll;
@@ -30,7 +30,7 @@ pub async fn check_refused_transfers(
     client: &Client,
     store: &Store,
     account: &Account,
-    payroll: &Payroll,
+    payroll: &mut Payroll,
 ) -> anyhow::Result<()> {
     let (None, &[PayrollEntry { recipient, amount, nonce: None, .. }]) =
         (&payroll.name, &payroll.entries[..])
@@ -38,14 +38,20 @@ pub async fn check_refused_transfers(
         return Ok(());
     };
     for entry in load_refused_transfers(store)? {
+        // With a new salt, both the refused transfer and this one could execute.
+        if entry.nonce == Some(account.nonce)
+            && payroll.entries[0] == (PayrollEntry { nonce: None, salt: None, ..entry.clone() })
+        {
+            payroll.entries[0].salt = entry.salt;
+        }
         if (entry.recipient, entry.amount) == (recipient, amount)
             && let Some(nonce) = entry.nonce.filter(|nonce| *nonce < account.nonce)
             && let Some(receipt) = client.get_receipt_by_nonce(account.address, nonce).await?
             && let Operation::Signed(signed) = &receipt.operation
-            && signed.action == (Action::Transfer { recipient, amount })
+            && signed.action == entry.build_action()
         {
             let id = Some(receipt.operation.compute_id());
-            let paid = Payroll { name: None, entries: vec![PayrollEntry { id, ..entry }] };
+            let paid = Payroll::new(None, vec![PayrollEntry { id, ..entry }]);
             save_payroll(store, &paid)?;
             bail!(
                 "nothing was sent: an earlier {paid} was refused, but has executed since, with \

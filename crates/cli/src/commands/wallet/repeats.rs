@@ -1,6 +1,6 @@
 //! Compares a file's rows with what the network says that the account has paid.
 //!
-//! An operation carries no reference, so a row that equals a recent payment may be that payment
+//! Without an idempotency key, a row that equals a recent payment may be that payment
 //! again or a new one. The wallet then stops. `--from-nonce N` settles it: the payments from nonce
 //! `N` on belong to this file, and the earlier ones do not. That holds on any device, so the same
 //! command can be repeated until it succeeds.
@@ -37,17 +37,19 @@ pub struct Search<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RowKind {
     Transfer,
+    /// A transfer in the format of era 1.
+    UnidentifiedTransfer,
     Withdrawal,
 }
 
 impl RowKind {
     fn get_row(self, action: &Action) -> Option<Row> {
-        match (self, action) {
-            (Self::Transfer, Action::Transfer { recipient, amount }) => {
-                Some((recipient.0, *amount))
+        match self {
+            Self::UnidentifiedTransfer if matches!(action, Action::Pay(_)) => None,
+            Self::Transfer | Self::UnidentifiedTransfer => {
+                action.get_transfer().map(|(recipient, amount)| (recipient.0, amount))
             }
-            (Self::Withdrawal, Action::Withdraw(it)) => Some((it.destination.0, it.amount)),
-            _ => None,
+            Self::Withdrawal => action.get_withdrawal().map(|it| (it.destination.0, it.amount)),
         }
     }
 }

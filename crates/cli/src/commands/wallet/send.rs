@@ -6,13 +6,15 @@ use std::path::PathBuf;
 use anyhow::{Context as _, bail, ensure};
 use serde_json::json;
 use tovana_client::api::Account;
-use tovana_client::{ClientError, PayrollEntry, Wallet};
+use tovana_client::{Client, ClientError, PayrollEntry, TransferQuote, Wallet};
 use tovana_keys::parse_recipient;
 use tovana_protocol::{Address, Amount, Receipt};
 use tovana_spreadsheet::parse_amount;
 
 use super::FileOptions;
 use super::history::mark_repeated_report;
+use super::keyed_send::{identify_keyed_payroll, pay_keyed_payroll};
+use super::label::LabelOptions;
 use super::nonces::{NonceSet, read_own_account, wait_for_free_nonce};
 use super::payroll::{Payroll, read_payroll_file};
 use super::payroll_identity::{check_superseded_rows, identify_payroll};
@@ -35,8 +37,10 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with = "recipient")]
     file: Option<PathBuf>,
     /// A name for the payroll, such as its month. Rows are paid once under each name.
-    #[arg(long, requires = "file")]
+    #[arg(long, requires = "file", conflicts_with = "idempotency_key")]
     name: Option<String>,
+    #[command(flatten)]
+    label: LabelOptions,
     #[command(flatten)]
     file_options: FileOptions,
     /// Show what would be paid, and send nothing.
@@ -45,40 +49,57 @@ pub struct Arguments {
 }
 
 pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::Result<()> {
-    let mut payroll = arguments.build_payroll()?;
     session.load_key_file()?;
-    let store = session.open_store(&session.get_client()?);
+    let (client, is_file) = (session.get_client()?, arguments.file.is_some());
+    let (mut payroll, store) = (arguments.build_payroll(&client)?, session.open_store(&client));
     let _lock = session.lock_store(&store).await?;
-    let (is_named, from_nonce) = (arguments.name.is_some(), arguments.file_options.from_nonce);
-    let checked_nonce =
-        identify_payroll(session, &store, &mut payroll, is_named, from_nonce).await?;
-    let (mut quote, text) = build_quote(&payroll)?;
+    let (is_named, from_nonce) =
+        (arguments.get_name().is_some(), arguments.file_options.from_nonce);
+    let mut checked_nonce = None;
+    if !identify_keyed_payroll(session, &store, &mut payroll, is_file, is_named, from_nonce).await?
+    {
+        checked_nonce =
+            identify_payroll(session, &store, &mut payroll, is_named, from_nonce).await?;
+    }
     if arguments.dry_run {
+        let (mut quote, text, _) = build_quote(session, &payroll, is_file).await?;
         let describe_row =
             |entry: &PayrollEntry| format!("{}  {}\n", entry.recipient, entry.amount);
         let rows: String = payroll.list_unpaid().map(describe_row).collect();
         quote["rows"] = json!(payroll.entries);
         return session.console.print_result(&quote, rows + &text);
     }
+    if !payroll.is_unfinished() && !is_file {
+        return report_transfer(session, &store, &payroll, None, true, None).await;
+    }
     if !payroll.is_unfinished() {
-        if checked_nonce.is_some() {
+        if checked_nonce.is_some() || payroll.is_keyed {
             NonceSet::record_paid(&store, &payroll)?;
             save_payroll(&store, &payroll)?;
         }
         return report_payroll(session, &payroll, 0);
     }
-    if payroll.count_unpaid() > 0 {
-        session.console.confirm_payment(&quote, text)?;
+    let mut fee = None;
+    let confirm_and_read = async {
+        if payroll.count_unpaid() > 0 {
+            let (quote, text, quoted_fee) = build_quote(session, &payroll, is_file).await?;
+            session.console.confirm_payment(&quote, text)?;
+            fee = payroll.has_unsigned_rows().then_some(quoted_fee);
+        }
+        read_payer_account(session, &store, &payroll).await
+    };
+    let (wallet, account) = session.open_wallet_during(confirm_and_read).await?;
+    if payroll.is_keyed {
+        return pay_keyed_payroll(session, wallet, &store, account.nonce, payroll, is_file, fee)
+            .await;
     }
-    let (wallet, account) =
-        session.open_wallet_during(read_payer_account(session, &store, &payroll)).await?;
     // Rows that are in flight move the nonce too.
     ensure!(
         payroll.count_in_flight() > 0 || checked_nonce.is_none_or(|nonce| nonce == account.nonce),
         "nothing was sent: another device is using the account, perhaps to pay the same file"
     );
-    check_refused_transfers(wallet.get_client(), &store, &account, &payroll).await?;
-    pay_payroll(session, wallet, &store, account, payroll).await
+    check_refused_transfers(wallet.get_client(), &store, &account, &mut payroll).await?;
+    pay_payroll(session, wallet, &store, account, payroll, fee).await
 }
 
 pub async fn resume_transfers(
@@ -88,23 +109,34 @@ pub async fn resume_transfers(
 ) -> anyhow::Result<()> {
     let _lock = session.lock_store(store).await?;
     for mut payroll in list_unfinished_payrolls(store)? {
+        if payroll.is_keyed {
+            let nonce = read_payer_account(session, store, &payroll).await?.nonce;
+            pay_keyed_payroll(session, wallet.clone(), store, nonce, payroll, true, None).await?;
+            continue;
+        }
         check_superseded_rows(session, store, &mut payroll).await?;
         let account = read_payer_account(session, store, &payroll).await?;
-        pay_payroll(session, wallet.clone(), store, account, payroll).await?;
+        pay_payroll(session, wallet.clone(), store, account, payroll, None).await?;
     }
     Ok(())
 }
 
 impl Arguments {
-    fn build_payroll(&self) -> anyhow::Result<Payroll> {
+    fn get_name(&self) -> Option<String> {
+        self.name.clone().or_else(|| self.label.idempotency_key.clone())
+    }
+
+    fn build_payroll(&self, client: &Client) -> anyhow::Result<Payroll> {
+        let reference = self.label.build_label(client)?.reference;
         let Some(path) = &self.file else {
             let (recipient, amount) =
                 self.recipient.zip(self.amount).context("expected RECIPIENT and AMOUNT")?;
-            return Ok(Payroll { name: None, entries: vec![PayrollEntry::new(recipient, amount)] });
+            let entry = PayrollEntry { reference, ..PayrollEntry::new(recipient, amount) };
+            return Ok(Payroll::new(self.get_name(), vec![entry]));
         };
-        let entries = read_payroll_file(path, self.file_options.thousands_separator)?;
-        let payroll = Payroll { name: None, entries };
-        let name = self.name.clone().unwrap_or_else(|| format!("{:.16}", payroll.hash_rows()));
+        let payroll =
+            Payroll::new(None, read_payroll_file(client, path, &self.file_options, &reference)?);
+        let name = self.get_name().unwrap_or_else(|| format!("{:.16}", payroll.hash_rows()));
         Ok(Payroll { name: Some(name), ..payroll })
     }
 }
@@ -121,16 +153,34 @@ async fn read_payer_account(
     }
 }
 
-fn build_quote(payroll: &Payroll) -> anyhow::Result<(serde_json::Value, String)> {
+async fn build_quote(
+    session: &Session,
+    payroll: &Payroll,
+    is_file: bool,
+) -> anyhow::Result<(serde_json::Value, String, Amount)> {
     let total = Amount::checked_sum(payroll.list_unpaid().map(|entry| entry.amount));
     let total = total.with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
     let (unpaid_count, row_count) = (payroll.count_unpaid(), payroll.entries.len());
-    let mut text = match payroll.name {
-        None => format!("Sending a {payroll}. Fee: 0."),
-        Some(_) => format!(
-            "Paying {total} to {unpaid_count} of the {row_count} rows of {payroll}. Fee: 0."
+    let recipients: Vec<_> = payroll.list_unpaid().map(|entry| entry.recipient).collect();
+    let has_new_key = payroll.is_keyed && unpaid_count == row_count;
+    let TransferQuote { fee, new_account_count } =
+        session.connect().await?.quote_transfers(&recipients, has_new_key).await?;
+    let mut text = match is_file {
+        false => format!(
+            "Sending a transfer of {total} to {}. Fee: {fee}.",
+            payroll.entries[0].recipient
+        ),
+        true => format!(
+            "Paying {total} to {unpaid_count} of the {row_count} rows of {payroll}. Fee: {fee}."
         ),
     };
+    match new_account_count {
+        0 => {}
+        _ if !is_file => {
+            text += "\nThis address has never been paid. Check that it is the right one."
+        }
+        _ => text += &format!("\n{new_account_count} of the addresses have never been paid."),
+    }
     let in_flight_count = payroll.count_in_flight();
     if in_flight_count > 0 {
         text += &format!(
@@ -140,12 +190,13 @@ fn build_quote(payroll: &Payroll) -> anyhow::Result<(serde_json::Value, String)>
     }
     let value = json!({
         "total": total,
-        "fee": 0,
+        "fee": fee,
+        "new_account_count": new_account_count,
         "unpaid_count": unpaid_count,
         "in_flight_count": in_flight_count,
         "row_count": row_count,
     });
-    Ok((value, text))
+    Ok((value, text, fee))
 }
 
 async fn pay_payroll(
@@ -154,6 +205,7 @@ async fn pay_payroll(
     store: &Store,
     account: Account,
     mut payroll: Payroll,
+    fee: Option<Amount>,
 ) -> anyhow::Result<()> {
     let (name, unpaid_count) = (payroll.name.clone(), payroll.count_unpaid());
     let (console, first_nonce) = (&session.console, account.nonce);
@@ -173,17 +225,22 @@ async fn pay_payroll(
                 .context(format!("the {payroll} is unfinished; run `tovana wallet resume`"));
         }
     };
-    console.warn_on_error(NonceSet::record_paid(store, &payroll));
-    let new_nonces = || payroll.list_paid_nonces().filter(|nonce| *nonce >= first_nonce);
-    let end_nonce = first_nonce + new_nonces().count() as u64;
-    if new_nonces().all(|nonce| nonce < end_nonce) {
-        console.warn_on_error(skip_nonces(store, first_nonce..end_nonce));
-    }
+    record_nonces(session, store, &payroll, first_nonce);
     if name.is_none() {
-        return report_transfer(session, store, &payroll, receipt, unpaid_count == 0).await;
+        return report_transfer(session, store, &payroll, receipt, unpaid_count == 0, fee).await;
     }
     console.warn_on_error(save_payroll(store, &payroll));
     report_payroll(session, &payroll, unpaid_count)
+}
+
+/// `first_nonce` was the account's next nonce before this command paid.
+pub fn record_nonces(session: &Session, store: &Store, payroll: &Payroll, first_nonce: u64) {
+    session.console.warn_on_error(NonceSet::record_paid(store, payroll));
+    let new_nonces = || payroll.list_paid_nonces().filter(|nonce| *nonce >= first_nonce);
+    let end_nonce = first_nonce + new_nonces().count() as u64;
+    if new_nonces().all(|nonce| nonce < end_nonce) {
+        session.console.warn_on_error(skip_nonces(store, first_nonce..end_nonce));
+    }
 }
 
 /// The inner result is the network's answer.
@@ -197,8 +254,8 @@ async fn submit_rows(
     loop {
         let mut is_superseded = false;
         let save = |entries: &[PayrollEntry]| {
-            let saved = Payroll { name: payroll.name.clone(), entries: entries.to_vec() };
-            print_payroll_progress(session, &saved);
+            let saved = Payroll::new(payroll.name.clone(), entries.to_vec());
+            print_payroll_progress(session, entries.len() - saved.count_unpaid(), entries.len());
             // Once all is paid, a failed write must not hide that, so the caller does the last one.
             if saved.count_unpaid() > 0 {
                 save_payroll(store, &saved).map_err(io::Error::other)?;
@@ -216,25 +273,28 @@ async fn submit_rows(
     }
 }
 
-fn print_payroll_progress(session: &Session, payroll: &Payroll) {
-    let row_count = payroll.entries.len();
-    let paid_count = row_count - payroll.count_unpaid();
+pub fn print_payroll_progress(session: &Session, paid_count: usize, row_count: usize) {
     if (1..row_count).contains(&paid_count) {
         let value = json!({ "event": "paying", "paid_count": paid_count, "row_count": row_count });
         session.console.print_progress(&value, format!("Paid {paid_count} of {row_count} rows"));
     }
 }
 
-async fn report_transfer(
+pub async fn report_transfer(
     session: &Session,
     store: &Store,
     payroll: &Payroll,
     receipt: Option<Receipt>,
     is_repeat: bool,
+    fee: Option<Amount>,
 ) -> anyhow::Result<()> {
-    let [PayrollEntry { recipient, amount, nonce, id: Some(id) }] = payroll.entries[..] else {
+    let [PayrollEntry { recipient, amount, nonce, id: Some(id), ref reference, .. }] =
+        payroll.entries[..]
+    else {
         bail!("the saved {payroll} is not one paid transfer");
     };
+    // Only a command that has just quoted the fee knows it.
+    let fee = fee.or((!session.get_client()?.has_payment_identities()).then_some(Amount::ZERO));
     let path = store.get_path(RECEIPTS, &id.to_string());
     // The payment is final, so it is reported even if its receipt cannot be saved now.
     let saved = save_receipt(&session.get_client()?, id, receipt, &path).await;
@@ -243,7 +303,8 @@ async fn report_transfer(
         "id": id,
         "recipient": recipient,
         "amount": amount,
-        "fee": 0,
+        "fee": fee,
+        "reference": reference,
         "nonce": nonce,
         "receipt_file": path,
     });
@@ -254,13 +315,20 @@ async fn report_transfer(
     if is_repeat {
         mark_repeated_report(&mut value, &mut text);
     }
+    if payroll.is_keyed {
+        return session.console.print_result(&value, text);
+    }
     // A stored transfer with an `id` may have been reported, so no later `send` claims it.
     session.console.warn_on_error(save_payroll(store, payroll));
     session.console.print_result(&value, text)?;
     store.remove(PAYROLLS, &payroll.get_file_name())
 }
 
-fn report_payroll(session: &Session, payroll: &Payroll, paid_count: usize) -> anyhow::Result<()> {
+pub fn report_payroll(
+    session: &Session,
+    payroll: &Payroll,
+    paid_count: usize,
+) -> anyhow::Result<()> {
     let row_count = payroll.entries.len();
     let skipped_count = row_count - paid_count;
     let value = json!({

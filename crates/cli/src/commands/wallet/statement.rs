@@ -15,6 +15,7 @@ use tovana_protocol::base::Txid;
 
 use super::account::resolve_address;
 use super::console::Console;
+use super::history::describe_reference;
 use super::session::Session;
 
 const DAY_MS: u64 = 86_400_000;
@@ -98,12 +99,10 @@ fn describe_entry(StatementEntry { timestamp_ms, change, cause, .. }: &Statement
     let details = [
         cause.counterparty.map(|it| format!("{} {it}", if amount < 0 { "to" } else { "from" })),
         cause.destination.map(|key| format!("to {}", format_base_address(key))),
-        // The debug format escapes a stranger's terminal control characters.
-        (!cause.reference.is_empty()).then(|| format!("{:?}", cause.reference)),
         cause.txid.map(|txid| format!("txid {txid}")),
     ];
     let details: String = details.iter().flatten().flat_map(|detail| ["  ", detail]).collect();
-    let account = account.to_string();
+    let (account, details) = (account.to_string(), details + &describe_reference(&cause.reference));
     format!(
         "{time}  {account:.12}  {kind:<13} {amount:>+12}  fee {fee:<5} balance {balance}{details}"
     )

@@ -5,17 +5,22 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt as _, TryStreamExt as _, stream};
 use serde_json::json;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::api::{Account, UnpaidWithdrawal, WithdrawalState};
-use tovana_client::{FinalConnector, PendingWithdrawal, SpareConnector, Wallet, WatcherAccount};
+use tovana_client::{
+    Client, FinalConnector, PaymentLabel, PendingWithdrawal, SpareConnector, Wallet,
+    WatcherAccount, WithdrawalRow,
+};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, Withdrawal};
-use tovana_spreadsheet::{parse_amount, read_rows};
+use tovana_spreadsheet::parse_amount;
 
 use super::FileOptions;
 use super::fee::select_fee;
 use super::history::has_payout_record;
+use super::label::LabelOptions;
 use super::nonces::{NonceSet, wait_for_free_nonce};
 use super::payout::{finish_runs, load_runs};
 use super::receipts::load_newest_receipt;
@@ -23,8 +28,10 @@ use super::repeats::{Row, RowKind, Search};
 use super::session::{Session, build_wallet};
 use super::spare::{ensure_spare, skip_nonces, take_spare};
 use super::store::Store;
-use super::withdrawal_store::{Run, select_untracked};
+use super::withdrawal_store::{Run, list_withdrawals, select_untracked};
 use crate::base_address::{format_base_address, parse_base_address};
+
+const CONCURRENT_READ_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct WithdrawArguments {
@@ -57,12 +64,20 @@ struct Terms {
     /// What the payer of each withdrawal earns [default: the least that gets it paid]
     #[arg(long, value_parser = parse_amount)]
     fee: Option<Amount>,
+    #[command(flatten)]
+    label: LabelOptions,
 }
 
+/// How the wallet tells a repeat from a new withdrawal.
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Request {
-    Single(Row),
-    WholeBalance(OutputKey),
-    File { rows: Vec<Row>, from_nonce: Option<u64> },
+    Single,
+    WholeBalance,
+    File {
+        from_nonce: Option<u64>,
+    },
+    /// The user gave an idempotency key.
+    Keyed,
 }
 
 struct Order<'a> {
@@ -70,6 +85,8 @@ struct Order<'a> {
     wallet: Wallet,
     store: Store,
     request: Request,
+    /// Within the ledger's limit. For the whole balance, one row whose amount is not yet known.
+    rows: Vec<WithdrawalRow>,
     fee: Amount,
     is_forced: bool,
 }
@@ -78,24 +95,26 @@ pub async fn start_withdrawal(
     session: &Session,
     WithdrawArguments { amount, file, file_options, terms }: WithdrawArguments,
 ) -> anyhow::Result<()> {
-    let rows = file.map(|path| read_file(&path, file_options.thousands_separator)).transpose()?;
+    let client = session.get_client()?;
+    let label = terms.label.build_label(&client)?;
+    let file_rows =
+        file.map(|path| read_file(&client, &path, &file_options, &label)).transpose()?;
     let (wallet, store) = session.open_wallet()?;
-    let destination = terms.get_destination(&wallet);
-    let (amounts, request) = match rows {
-        Some(rows) => {
-            (list_amounts(&rows), Request::File { rows, from_nonce: file_options.from_nonce })
-        }
-        None => {
-            let amount = amount.context("expected AMOUNT or --file")?;
-            (vec![amount], Request::Single((destination.0, amount)))
-        }
+    let request = match (label.key, &file_rows) {
+        (Some(_), _) => Request::Keyed,
+        (None, Some(_)) => Request::File { from_nonce: file_options.from_nonce },
+        (None, None) => Request::Single,
     };
-    let (client, row_count) = (wallet.get_client(), amounts.len());
-    let total = amounts.into_iter().fold(Amount::ZERO, Amount::saturating_add);
-    let mean_amount = Amount(total.0 / row_count as u64);
-    let fee =
-        select_fee(client, terms.fee, client.quote_withdrawal_fee(row_count), mean_amount).await?;
-    Order { session, wallet, store, request, fee, is_forced: false }.execute().await
+    let build_row =
+        |amount| vec![WithdrawalRow { destination: terms.get_destination(&wallet), amount, label }];
+    let rows = client.split_withdrawals(
+        &file_rows.or(amount.map(build_row)).context("expected AMOUNT or --file")?,
+    )?;
+    let total = rows.iter().map(|row| row.amount).fold(Amount::ZERO, Amount::saturating_add);
+    let mean_amount = Amount(total.0 / rows.len() as u64);
+    let fee = select_fee(&client, terms.fee, client.quote_withdrawal_fee(rows.len()), mean_amount)
+        .await?;
+    Order { session, wallet, store, request, rows, fee, is_forced: false }.execute().await
 }
 
 pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::Result<()> {
@@ -107,24 +126,31 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     }
     let destination = arguments.terms.get_destination(&wallet);
     let fee = arguments.terms.fee.unwrap_or(client.get_parameters().min_withdrawal_fee);
+    let label = arguments.terms.label.build_label(&client)?;
     let request = match arguments.amount {
-        Some(amount) => Request::Single((destination.0, amount)),
+        Some(_) if label.key.is_some() => Request::Keyed,
+        Some(_) => Request::Single,
         None => {
+            ensure!(label.key.is_none(), "--idempotency-key needs an AMOUNT");
             let mut runs = load_runs(session, &store).await?;
             let unpaid = wallet.recover_from_watchers().await;
             let unpaid = match unpaid.context("cannot ask the watchers for unpaid withdrawals") {
                 result if runs.is_empty() => result?,
                 result => session.console.warn_on_error(result).unwrap_or_default(),
             };
-            runs.extend(Run::from_network(select_untracked(&store, unpaid, |it| it.nonce)?));
+            runs.extend(Run::from_network(select_untracked(&store, unpaid, |it| {
+                (it.nonce, &it.withdrawal)
+            })?));
             if !runs.is_empty() {
                 runs.iter_mut().try_for_each(|run| run.force_exit(&store))?;
                 return finish_runs(session, &wallet, &store, runs).await;
             }
-            Request::WholeBalance(destination)
+            Request::WholeBalance
         }
     };
-    Order { session, wallet, store, request, fee, is_forced: true }.execute().await
+    let amount = arguments.amount.unwrap_or_default();
+    let rows = client.split_withdrawals(&[WithdrawalRow { destination, amount, label }])?;
+    Order { session, wallet, store, request, rows, fee, is_forced: true }.execute().await
 }
 
 impl Terms {
@@ -137,7 +163,9 @@ impl Order<'_> {
     async fn execute(&self) -> anyhow::Result<()> {
         let Self { session, wallet, store, .. } = self;
         let Some(run) = self.prepare_run().await? else {
-            return session.console.print_result(&json!({}), "Every row was withdrawn earlier.");
+            return session
+                .console
+                .print_result(&json!({ "is_repeat": true }), "Every row was withdrawn earlier.");
         };
         tokio::join!(finish_runs(session, wallet, store, vec![run]), ensure_spare(wallet, store)).0
     }
@@ -157,8 +185,7 @@ impl Order<'_> {
             if rows.is_empty() {
                 return Ok(None);
             }
-            let total =
-                self.wallet.check_withdrawals(&account, &list_amounts(&rows), self.fee).await?;
+            let total = self.wallet.check_withdrawals(&account, &rows, self.fee).await?;
             if connectors.is_empty() {
                 self.confirm_rows(&rows, total)?;
                 spare = take_spare(store, account.nonce)?;
@@ -173,19 +200,21 @@ impl Order<'_> {
 
     /// Repeating an interrupted command finishes it.
     fn find_interrupted_run(&self) -> anyhow::Result<Option<Run>> {
-        let (mut rows, is_file) = match &self.request {
-            Request::Single(row) => (vec![*row], false),
-            Request::File { rows, .. } => (rows.clone(), true),
-            Request::WholeBalance(_) => return Ok(None),
-        };
+        if self.request == Request::WholeBalance {
+            return Ok(None);
+        }
+        let mut rows = self.rows.clone();
         rows.sort_unstable();
-        let row_set: HashSet<_> = rows.iter().collect();
+        let row_set: HashSet<_> = rows.iter().map(get_terms).collect();
         for mut run in Run::load_all(&self.store)? {
             let mut signed: Vec<_> =
-                run.withdrawals.iter().map(|pending| get_row(&pending.withdrawal)).collect();
+                run.withdrawals.iter().map(PendingWithdrawal::get_row).collect();
             signed.sort_unstable();
-            let nonce = run.withdrawals[0].nonce;
-            if run.is_interrupted() && signed == rows && !has_payout_record(&self.store, nonce) {
+            let PendingWithdrawal { nonce, ref withdrawal, .. } = run.withdrawals[0];
+            if run.is_interrupted()
+                && signed == rows
+                && !has_payout_record(&self.store, nonce, withdrawal)
+            {
                 self.session.console.print_progress(
                     &json!({ "event": "resuming", "nonce": nonce }),
                     "An interrupted command signed the same. Finishing it, and paying nothing more.",
@@ -195,10 +224,14 @@ impl Order<'_> {
                 }
                 return Ok(Some(run));
             }
-            // Two single withdrawals that run side by side are two payments.
+            let may_be_repeat = match self.request {
+                Request::Keyed => false,
+                Request::File { .. } => true,
+                // Two single withdrawals that run side by side are two payments.
+                Request::Single | Request::WholeBalance => run.is_interrupted(),
+            };
             ensure!(
-                !((is_file || run.is_interrupted())
-                    && signed.iter().any(|it| row_set.contains(it))),
+                !(may_be_repeat && signed.iter().any(|it| row_set.contains(&get_terms(it)))),
                 "nothing was sent: an unfinished command has signed an equal withdrawal, from nonce \
                  {nonce} on; run `tovana wallet resume` first"
             );
@@ -206,10 +239,11 @@ impl Order<'_> {
         Ok(None)
     }
 
-    async fn list_due_rows(&self, account: &Account) -> anyhow::Result<Vec<Row>> {
-        let client = self.wallet.get_client();
-        match &self.request {
-            Request::WholeBalance(destination) => {
+    async fn list_due_rows(&self, account: &Account) -> anyhow::Result<Vec<WithdrawalRow>> {
+        let (client, rows) = (self.wallet.get_client(), &self.rows);
+        match self.request {
+            Request::Keyed => self.list_rows_with_unused_keys().await,
+            Request::WholeBalance => {
                 let WatcherAccount { account, min_balance } =
                     client.read_watcher_account(account.address).await?;
                 ensure!(
@@ -218,34 +252,75 @@ impl Order<'_> {
                      the AMOUNT",
                     account.balance
                 );
-                Ok(vec![(destination.0, account.balance.saturating_sub(self.fee).max(Amount(1)))])
+                let amount =
+                    client.compute_withdrawable_amount(account.balance, self.fee).max(Amount(1));
+                Ok(client.split_withdrawals(&[WithdrawalRow { amount, ..rows[0].clone() }])?)
             }
-            Request::Single(row) => {
+            Request::Single => {
                 let unpaid = self.list_unpaid_withdrawals().await?;
-                let untracked = select_untracked(&self.store, unpaid, |it| it.nonce)?;
-                if let Some(equal) = untracked.iter().find(|it| get_row(&it.withdrawal) == *row) {
+                let untracked =
+                    select_untracked(&self.store, unpaid, |it| (it.nonce, &it.withdrawal))?;
+                let is_equal =
+                    |it: &Withdrawal| (it.destination.0, it.amount) == get_terms(&rows[0]);
+                if let Some(equal) = untracked.iter().find(|it| is_equal(&it.withdrawal)) {
                     bail!(
                         "nothing was sent: the network has an equal withdrawal with nonce {}, which \
                          is not paid yet; run `tovana wallet resume` first",
                         equal.nonce
                     );
                 }
-                Ok(vec![*row])
+                Ok(rows.clone())
             }
-            Request::File { rows, from_nonce } => {
-                let (from_nonce, excluded) = (*from_nonce, NonceSet::default());
+            Request::File { from_nonce } => {
+                let (terms, excluded) =
+                    (Vec::from_iter(rows.iter().map(get_terms)), NonceSet::default());
                 let search =
                     Search { client, account, from_nonce, excluded, kind: RowKind::Withdrawal };
                 let mut due_rows = Vec::new();
-                for (row, sent) in rows.iter().zip(search.match_rows(rows).await?) {
+                for (row, sent) in rows.iter().zip(search.match_rows(&terms).await?) {
                     match sent {
                         Some(sent) if !self.is_refunded(sent.action.nonce).await? => {}
-                        _ => due_rows.push(*row),
+                        _ => due_rows.push(row.clone()),
                     }
                 }
+                ensure!(
+                    self.list_rows_with_unused_keys().await?.len() == rows.len(),
+                    "nothing was sent: this account has withdrawn the same rows before; to pay them \
+                     again, pass a new --idempotency-key"
+                );
                 Ok(due_rows)
             }
         }
+    }
+
+    async fn list_rows_with_unused_keys(&self) -> anyhow::Result<Vec<WithdrawalRow>> {
+        let (client, sender) = (self.wallet.get_client(), self.wallet.get_address());
+        let reads =
+            Vec::from_iter(self.rows.iter().map(|row| client.find_keyed_withdrawal(sender, row)));
+        let nonces: Vec<_> = stream::iter(reads)
+            .buffered(CONCURRENT_READ_COUNT)
+            .try_collect()
+            .await
+            .context("nothing was sent")?;
+        let mut due_rows = Vec::new();
+        for (row, nonce) in self.rows.iter().zip(nonces) {
+            let Some(nonce) = nonce else {
+                due_rows.push(row.clone());
+                continue;
+            };
+            ensure!(
+                !self.is_refunded(nonce).await?,
+                "nothing was sent: the withdrawal with this key and nonce {nonce} was refunded; \
+                 withdraw it by itself, under a new key"
+            );
+            let value =
+                json!({ "event": "withdrawn_earlier", "nonce": nonce, "amount": row.amount });
+            self.session.console.print_progress(
+                &value,
+                format!("Nonce {nonce} has withdrawn {} under this key.", row.amount),
+            );
+        }
+        Ok(due_rows)
     }
 
     async fn list_unpaid_withdrawals(&self) -> anyhow::Result<Vec<UnpaidWithdrawal>> {
@@ -266,15 +341,16 @@ impl Order<'_> {
         Ok(state.await? == WithdrawalState::Refunded)
     }
 
-    fn confirm_rows(&self, rows: &[Row], total: Amount) -> anyhow::Result<()> {
-        let (console, fee, row_count) = (&self.session.console, self.fee, rows.len());
-        let &[(key, amount)] = rows else {
+    fn confirm_rows(&self, rows: &[WithdrawalRow], total: Amount) -> anyhow::Result<()> {
+        let (console, row_count) = (&self.session.console, rows.len());
+        let fee = self.wallet.get_client().compute_withdrawal_fee(self.fee, &rows[0].label);
+        let &[WithdrawalRow { destination, amount, .. }] = rows else {
             return console.confirm_payment(
                 &json!({ "row_count": row_count, "fee": fee, "total": total }),
-                format!("Withdrawing to {row_count} rows. Fee: {fee} each. Total debit: {total}."),
+                format!("Making {row_count} withdrawals. Fee: {fee} each. Total debit: {total}."),
             );
         };
-        let address = format_base_address(OutputKey(key));
+        let address = format_base_address(destination);
         console.confirm_payment(
             &json!({ "amount": amount, "fee": fee, "destination": address }),
             format!("Withdrawing {amount} to {address}. Fee: {fee}. Total debit: {total}."),
@@ -298,24 +374,23 @@ impl Order<'_> {
 
     async fn sign_run(
         &self,
-        rows: &[Row],
-        first_nonce: u64,
+        rows: &[WithdrawalRow],
+        mut first_nonce: u64,
         connectors: Vec<FinalConnector>,
     ) -> anyhow::Result<Run> {
         ensure!(rows.len() <= connectors.len(), "the account's history changed; try again");
-        let tip = self.wallet.get_client().get_base_tip().await?;
-        let mut withdrawals = Vec::new();
-        for ((&(key, amount), connector), nonce) in rows.iter().zip(connectors).zip(first_nonce..) {
-            let pending = self.wallet.sign_connector(
-                connector,
-                OutputKey(key),
-                amount,
-                self.fee,
-                nonce,
-                tip,
-            )?;
-            withdrawals.push(PendingWithdrawal { is_forced: self.is_forced, ..pending });
+        // Exits of era 2 need not wait for each other, but a pending one blocks its own nonce.
+        if self.is_forced
+            && self.wallet.get_client().get_rules().identifies_withdrawals_by_connector()
+        {
+            first_nonce = list_withdrawals(&self.store)?
+                .iter()
+                .map(|it| it.nonce + 1)
+                .fold(first_nonce, u64::max);
         }
+        let mut withdrawals =
+            self.wallet.sign_rows(rows, connectors, self.fee, first_nonce).await?;
+        withdrawals.iter_mut().for_each(|pending| pending.is_forced = self.is_forced);
         let run = Run::create(&self.store, withdrawals)?;
         let console = &self.session.console;
         let nonces = first_nonce..first_nonce + rows.len() as u64;
@@ -326,23 +401,33 @@ impl Order<'_> {
     }
 }
 
-fn list_amounts(rows: &[Row]) -> Vec<Amount> {
-    rows.iter().map(|(_, amount)| *amount).collect()
+fn get_terms(row: &WithdrawalRow) -> Row {
+    (row.destination.0, row.amount)
 }
 
-fn get_row(withdrawal: &Withdrawal) -> Row {
-    (withdrawal.destination.0, withdrawal.amount)
-}
-
-fn read_file(path: &Path, thousands_separator: Option<char>) -> anyhow::Result<Vec<Row>> {
-    let rows = read_rows(path, &["destination", "amount"], |row| {
-        let destination = row.parse_cell_with("destination", parse_base_address)?;
-        Ok((destination.0, row.parse_grouped_amount("amount", thousands_separator)?))
-    })?;
+fn read_file(
+    client: &Client,
+    path: &Path,
+    options: &FileOptions,
+    label: &PaymentLabel,
+) -> anyhow::Result<Vec<WithdrawalRow>> {
+    let rows =
+        options.read_payments(client, path, &label.reference, "destination", parse_base_address)?;
+    let build_row = |(destination, amount, reference)| WithdrawalRow {
+        destination,
+        amount,
+        label: PaymentLabel { reference, key: None },
+    };
+    let mut rows: Vec<_> = rows.into_iter().map(build_row).collect();
     let (path, row_count) = (path.display(), rows.len());
     ensure!(
         (1..=MAX_BATCH_OPERATIONS).contains(&row_count),
         "{path} has {row_count} rows; expected 1 to {MAX_BATCH_OPERATIONS}"
     );
+    // With no key from the user, the rows are the key, which stops two devices that start at once.
+    let is_keyed = client.has_payment_identities() && options.from_nonce.is_none();
+    if let Some(key) = label.key.or(is_keyed.then(|| WithdrawalRow::hash_rows(&rows))) {
+        WithdrawalRow::assign_keys(&mut rows, key);
+    }
     Ok(rows)
 }

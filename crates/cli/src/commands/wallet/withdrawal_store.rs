@@ -7,6 +7,7 @@ use std::fs::File;
 use anyhow::Context as _;
 use serde::Deserialize;
 use tovana_client::PendingWithdrawal;
+use tovana_protocol::Withdrawal;
 
 use super::history::has_payout_record;
 use super::store::{LoadedRecord, Store, WITHDRAWALS};
@@ -88,10 +89,14 @@ pub fn list_withdrawals(store: &Store) -> anyhow::Result<Vec<PendingWithdrawal>>
 pub fn select_untracked<T>(
     store: &Store,
     mut unpaid: Vec<T>,
-    get_nonce: fn(&T) -> u64,
+    get_terms: fn(&T) -> (u64, &Withdrawal),
 ) -> anyhow::Result<Vec<T>> {
-    let nonces: HashSet<_> = list_withdrawals(store)?.iter().map(|it| it.nonce).collect();
-    unpaid
-        .retain(|it| !nonces.contains(&get_nonce(it)) && !has_payout_record(store, get_nonce(it)));
+    let stored = list_withdrawals(store)?;
+    let connectors: HashSet<_> = stored.iter().map(|it| it.withdrawal.connector.outpoint).collect();
+    unpaid.retain(|listed| {
+        let (nonce, withdrawal) = get_terms(listed);
+        !connectors.contains(&withdrawal.connector.outpoint)
+            && !has_payout_record(store, nonce, withdrawal)
+    });
     Ok(unpaid)
 }

@@ -1,0 +1,94 @@
+//! What tells one payment from another under era 2.
+
+use serde::{Deserialize, Serialize};
+use tovana_protocol::{Action, Digest, Domain, Era, MAX_REFERENCE_BYTES, PaymentIdentity, Salt};
+
+use crate::{Client, ClientError};
+
+const MAX_KEY_BYTES: usize = 1_024;
+
+/// The digest of a text that the sender chooses for one payment or payroll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IdempotencyKey(pub Digest);
+
+/// The default has no reference and no key, and is the only one that era 1 accepts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PaymentLabel {
+    /// Public text for the recipient, such as an invoice number.
+    pub reference: String,
+    /// With a key, the payment executes once, whichever process or device repeats it.
+    pub key: Option<IdempotencyKey>,
+}
+
+/// One wallet's retry is the same operation, and another wallet's equal payment is not. A clone
+/// counts as another wallet.
+pub(super) struct InstanceSalt(pub Salt);
+
+impl IdempotencyKey {
+    pub fn from_text(text: &str) -> Result<Self, ClientError> {
+        check_length("the idempotency key", text, MAX_KEY_BYTES)?;
+        Ok(Self(Digest::hash_value(Domain::IdempotencyKey, &(0u8, text))))
+    }
+
+    /// Returns the key of one withdrawal among several that share this key.
+    pub(super) fn derive_child(self, path: impl borsh::BorshSerialize) -> Self {
+        Self(Digest::hash_value(Domain::IdempotencyKey, &(1u8, self.0, path)))
+    }
+}
+
+impl PaymentLabel {
+    pub(super) fn from_action(action: &Action) -> Self {
+        let Action::Pay(payment) = action else { return Self::default() };
+        let key = match payment.identity {
+            PaymentIdentity::Key { key, .. } => Some(IdempotencyKey(key)),
+            PaymentIdentity::Salt(_) => None,
+        };
+        Self { reference: payment.reference.clone(), key }
+    }
+
+    /// A withdrawal needs no random salt, because its connector is unique.
+    pub(super) fn get_withdrawal_identity(&self) -> PaymentIdentity {
+        self.key
+            .map_or(PaymentIdentity::Salt(Salt([0; 16])), |key| PaymentIdentity::from_key(key.0))
+    }
+}
+
+impl InstanceSalt {
+    pub fn generate() -> Self {
+        Self(Salt(rand::random()))
+    }
+}
+
+impl Clone for InstanceSalt {
+    fn clone(&self) -> Self {
+        Self::generate()
+    }
+}
+
+impl Client {
+    /// Whether payments can have references and idempotency keys.
+    pub fn has_payment_identities(&self) -> bool {
+        self.get_rules().get_era() >= Era::Two
+    }
+
+    /// Fails if the network would refuse a payment with `label`.
+    pub fn check_label(&self, label: &PaymentLabel) -> Result<(), ClientError> {
+        if label.key.is_some() && !self.has_payment_identities() {
+            return Err(ClientError::RequiresEra2("an idempotency key"));
+        }
+        self.check_reference(&label.reference)
+    }
+
+    pub fn check_reference(&self, reference: &str) -> Result<(), ClientError> {
+        match reference {
+            "" => Ok(()),
+            _ if !self.has_payment_identities() => Err(ClientError::RequiresEra2("a reference")),
+            _ => check_length("the reference", reference, MAX_REFERENCE_BYTES),
+        }
+    }
+}
+
+fn check_length(field: &'static str, text: &str, max_count: usize) -> Result<(), ClientError> {
+    let error = ClientError::InvalidLength { field, byte_count: text.len(), max_count };
+    (1..=max_count).contains(&text.len()).then_some(()).ok_or(error)
+}

@@ -1,0 +1,246 @@
+//! Transfers under an idempotency key. The ledger's record says which are paid, so the caller needs
+//! to store nothing, and may repeat a call on any device.
+
+use std::collections::HashMap;
+use std::time::Instant;
+
+use rayon::prelude::*;
+use tovana_protocol::{
+    Action, Address, Amount, Digest, Operation, OperationId, PaymentIdentity, Receipt,
+    SignedAction, encode,
+};
+
+use super::{IdempotencyKey, PaymentLabel, PayrollEntry, Wallet};
+use crate::api::batch::MAX_BATCH_OPERATIONS;
+use crate::api::{ErrorCode, PaymentRecord};
+use crate::{Client, ClientError};
+
+/// A row that loses its nonce to another device fails the rest of its submission. So submissions
+/// then start again from one row, and grow by this factor.
+const GROWTH_FACTOR: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentOutcome {
+    pub receipt: Receipt,
+    /// Whether the network showed that an earlier call with the same key had made the payment.
+    pub is_repeat: bool,
+}
+
+impl Wallet {
+    /// Makes one transfer. With a key in `label`, a repeat returns the receipt of the first.
+    pub async fn pay(
+        &mut self,
+        recipient: Address,
+        amount: Amount,
+        label: PaymentLabel,
+    ) -> Result<PaymentOutcome, ClientError> {
+        let mut entries =
+            [PayrollEntry { reference: label.reference, ..PayrollEntry::new(recipient, amount) }];
+        let Some(key) = label.key else {
+            self.check_unsigned_entries(&entries)?;
+            entries[0].salt = self.client.has_payment_identities().then_some(self.salt.0);
+            let receipt = self.execute_action(entries[0].build_action()).await?;
+            return Ok(PaymentOutcome { receipt, is_repeat: false });
+        };
+        if let Some(receipt) = self.pay_keyed_payroll(key, &mut entries, |_| {}).await? {
+            return Ok(PaymentOutcome { receipt, is_repeat: false });
+        }
+        let nonce = entries[0].nonce.expect("a paid entry has a nonce");
+        let receipt = self.client.get_receipt_by_nonce(self.get_address(), nonce).await?;
+        Ok(PaymentOutcome {
+            receipt: receipt.ok_or(ClientError::UnknownAction { nonce })?,
+            is_repeat: true,
+        })
+    }
+
+    /// Pays those of `entries` that the network does not show as paid under `key`, or none of them
+    /// if the balance is too low. `on_progress` takes the number of paid entries. Returns the
+    /// receipt of the last transfer, unless another call made it.
+    pub async fn pay_keyed_payroll(
+        &mut self,
+        key: IdempotencyKey,
+        entries: &mut [PayrollEntry],
+        mut on_progress: impl FnMut(usize),
+    ) -> Result<Option<Receipt>, ClientError> {
+        self.check_unsigned_entries(entries)?;
+        let (mut batch_length, mut progress) =
+            (MAX_BATCH_OPERATIONS, (Digest::ZERO, Instant::now()));
+        'attempts: loop {
+            // In this order, the balance has not been debited for a row that seems unpaid.
+            let account = self.refresh_account().await?;
+            let mut previous = self.client.read_paid_entries(account.address, key, entries).await?;
+            if previous != progress.0 {
+                progress = (previous, Instant::now());
+            }
+            let unpaid: Vec<_> =
+                (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
+            let due_entries = unpaid.iter().map(|&index| &entries[index]).collect();
+            self.check_transfers(&account, due_entries, previous == Digest::ZERO).await?;
+            let (mut remaining, mut receipt) = (unpaid.as_slice(), None);
+            while let Some(indexes @ [_, ..]) =
+                remaining.split_off(..batch_length.min(remaining.len()))
+            {
+                let operations = self.sign_chain(key, &mut previous, entries, indexes).await?;
+                receipt = match self.submit_chain(operations, entries, indexes).await {
+                    Err(error)
+                        if is_conflict(&error)
+                            && progress.1.elapsed() < self.client.get_timeout() =>
+                    {
+                        batch_length = 1;
+                        continue 'attempts;
+                    }
+                    result => result?,
+                };
+                progress = (previous, Instant::now());
+                batch_length = MAX_BATCH_OPERATIONS.min(GROWTH_FACTOR * batch_length);
+                on_progress(entries.len() - remaining.len());
+            }
+            return Ok(receipt);
+        }
+    }
+
+    /// Signs the entries at `indexes` with the next nonces, and advances `previous` past them.
+    async fn sign_chain(
+        &mut self,
+        IdempotencyKey(key): IdempotencyKey,
+        previous: &mut Digest,
+        entries: &[PayrollEntry],
+        indexes: &[usize],
+    ) -> Result<Vec<SignedAction>, ClientError> {
+        let build_action = |(&index, nonce): (&usize, u64)| {
+            let payment =
+                entries[index].build_payment(PaymentIdentity::Key { key, previous: *previous });
+            *previous = payment.compute_chain_digest();
+            (nonce, Action::Pay(payment.into()))
+        };
+        let actions: Vec<_> =
+            indexes.iter().zip(self.get_next_nonce().await?..).map(build_action).collect();
+        Ok(actions.into_par_iter().map(|(nonce, action)| self.sign_action(nonce, action)).collect())
+    }
+
+    async fn submit_chain(
+        &mut self,
+        actions: Vec<SignedAction>,
+        entries: &mut [PayrollEntry],
+        indexes: &[usize],
+    ) -> Result<Option<Receipt>, ClientError> {
+        let operations = actions.iter().map(|action| encode(&Operation::from(action.clone())));
+        let mut submission =
+            self.client.start_submission(operations.collect(), self.client.generate_affinity());
+        let mut last = None;
+        while let Some(resolutions) = submission.receive_within_timeout().await? {
+            for (position, resolution) in resolutions {
+                let (entry, action) = (&mut entries[indexes[position]], &actions[position]);
+                last = Some((resolution.map_err(ClientError::Refused)?, action));
+                (entry.nonce, entry.id) = (Some(action.nonce), Some(submission.get_id(position)));
+                self.advance_nonce(action.nonce.saturating_add(1));
+            }
+        }
+        Ok(last.map(|(inclusion, action)| inclusion.into_receipt(action.clone().into())))
+    }
+}
+
+impl Client {
+    /// Sets the nonce and identifier of exactly those `entries` that `sender` has paid under `key`.
+    /// Fails if it has paid anything else under it. Returns the end of the key's hash chain.
+    pub async fn read_paid_entries(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        entries: &mut [PayrollEntry],
+    ) -> Result<Digest, ClientError> {
+        self.check_label(&PaymentLabel { key: Some(key), ..PaymentLabel::default() })?;
+        let (record, known) =
+            (self.read_payment_record(sender, key).await?, hash_paid_entries(key, entries));
+        let (actions, start) = match record {
+            Some(record) => self.read_chain(sender, record, known).await?,
+            None => (Vec::new(), Digest::ZERO),
+        };
+        if start != known {
+            entries.iter_mut().for_each(|entry| (entry.nonce, entry.id) = (None, None));
+        }
+        if !actions.is_empty() {
+            mark_paid_entries(entries, actions)?;
+        }
+        Ok(record.map_or(Digest::ZERO, |record| record.chain_digest))
+    }
+
+    /// Follows the hash chain of `record` back to `known`, or else to its start. Returns its
+    /// actions, newest first, and the digest at which it stopped.
+    async fn read_chain(
+        &self,
+        sender: Address,
+        PaymentRecord { mut nonce, chain_digest: mut expected, .. }: PaymentRecord,
+        known: Digest,
+    ) -> Result<(Vec<(SignedAction, OperationId)>, Digest), ClientError> {
+        let mut chain = Vec::new();
+        while expected != known && expected != Digest::ZERO {
+            // Most chains have one payment, which needs no page of the history.
+            let page: Vec<_> = if chain.is_empty() {
+                match self
+                    .get_receipt_by_nonce(sender, nonce)
+                    .await?
+                    .map(|it| (it.operation.compute_id(), it.operation))
+                {
+                    Some((id, Operation::Signed(signed))) => vec![(signed, id)],
+                    _ => return Err(ClientError::UnknownAction { nonce }),
+                }
+            } else {
+                nonce = nonce.checked_sub(1).ok_or(ClientError::UnknownAction { nonce })?;
+                let sent = self.list_sent_actions(sender, nonce).await?;
+                sent.into_iter().map(|sent| (sent.action, sent.id)).collect()
+            };
+            for (signed, id) in page {
+                nonce = signed.nonce;
+                if let Action::Pay(payment) = &signed.action
+                    && let PaymentIdentity::Key { previous, .. } = payment.identity
+                    && expected != known
+                    && payment.compute_chain_digest() == expected
+                {
+                    expected = previous;
+                    chain.push((signed, id));
+                }
+            }
+            if chain.is_empty() {
+                return Err(ClientError::KeyReused { nonce });
+            }
+        }
+        Ok((chain, expected))
+    }
+}
+
+fn hash_paid_entries(IdempotencyKey(key): IdempotencyKey, entries: &[PayrollEntry]) -> Digest {
+    let mut paid: Vec<_> = entries.iter().filter(|entry| entry.id.is_some()).collect();
+    paid.sort_by_key(|entry| entry.nonce);
+    paid.into_iter().fold(Digest::ZERO, |previous, entry| {
+        entry.build_payment(PaymentIdentity::Key { key, previous }).compute_chain_digest()
+    })
+}
+
+/// Gives each of `actions` an unpaid entry with its terms, wherever that is in the payroll.
+fn mark_paid_entries(
+    entries: &mut [PayrollEntry],
+    actions: Vec<(SignedAction, OperationId)>,
+) -> Result<(), ClientError> {
+    let mut unpaid = HashMap::<_, Vec<_>>::new();
+    for entry in entries.iter_mut().rev().filter(|entry| entry.id.is_none()) {
+        let terms = (Some((entry.recipient, entry.amount)), entry.reference.clone());
+        unpaid.entry(terms).or_default().push(entry);
+    }
+    for (SignedAction { nonce, action, .. }, id) in actions.into_iter().rev() {
+        let terms = (action.get_transfer(), action.get_reference().to_owned());
+        let entry =
+            unpaid.get_mut(&terms).and_then(Vec::pop).ok_or(ClientError::KeyReused { nonce })?;
+        (entry.nonce, entry.id) = (Some(nonce), Some(id));
+    }
+    Ok(())
+}
+
+/// Whether another process of the sender may have caused `error`.
+fn is_conflict(error: &ClientError) -> bool {
+    use ErrorCode::{DuplicatePayment, IdempotencyKeyReused, InvalidOperation, NonceUsed};
+    matches!(
+        error.get_code(),
+        Some(NonceUsed | DuplicatePayment | IdempotencyKeyReused | InvalidOperation)
+    )
+}

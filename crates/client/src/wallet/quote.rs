@@ -1,0 +1,88 @@
+//! The fees of transfers.
+
+use std::collections::HashSet;
+
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use tovana_protocol::{Address, Amount};
+
+use super::{PayrollEntry, Wallet};
+use crate::api::{Account, MAX_LISTED_ACCOUNTS, route};
+use crate::poll::Poll;
+use crate::{Client, ClientError, NodeClient};
+
+const CONCURRENT_READ_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransferQuote {
+    /// The total. It is less if a recipient gets an account in the meantime.
+    pub fee: Amount,
+    /// The recipients that have never been paid.
+    pub new_account_count: usize,
+}
+
+impl Client {
+    /// Quotes one transfer to each of `recipients`, on one node's word for which of them are new.
+    pub async fn quote_transfers(
+        &self,
+        recipients: &[Address],
+        has_new_key: bool,
+    ) -> Result<TransferQuote, ClientError> {
+        let new_account_count = self.count_new_accounts(recipients, 1).await?;
+        let fee = self.compute_fee(recipients.len(), new_account_count + usize::from(has_new_key));
+        Ok(TransferQuote { fee, new_account_count })
+    }
+
+    pub(super) fn compute_fee(&self, transfer_count: usize, record_count: usize) -> Amount {
+        let fees = self.get_rules().get_fees();
+        let multiply = |fee: Amount, count| Amount(fee.0.saturating_mul(count as u64));
+        multiply(fees.transfer_fee, transfer_count)
+            .saturating_add(multiply(fees.record_fee, record_count))
+    }
+
+    async fn count_new_accounts(
+        &self,
+        recipients: &[Address],
+        vote_count: usize,
+    ) -> Result<usize, ClientError> {
+        let distinct = Vec::from_iter(HashSet::<Address>::from_iter(recipients.iter().copied()));
+        let count_chunk = |addresses: Vec<Address>| async move {
+            let addresses = &addresses;
+            let ask = |node: NodeClient| async move {
+                let accounts = node.call(&route::LIST_ACCOUNTS, &[], addresses).await?;
+                let is_new = |it: &&Account| (it.balance, it.nonce) == (Amount::ZERO, 0);
+                Ok(accounts.iter().take(addresses.len()).filter(is_new).count())
+            };
+            Poll::for_read(self, vote_count).run(self, ask, usize::eq).await
+        };
+        let reads: Vec<_> =
+            distinct.chunks(MAX_LISTED_ACCOUNTS).map(Vec::from).map(count_chunk).collect();
+        let counts: Vec<_> =
+            stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
+        Ok(counts.into_iter().sum())
+    }
+}
+
+impl Wallet {
+    /// Checks that `account` can pay `entries` and their fees.
+    pub(super) async fn check_transfers(
+        &self,
+        account: &Account,
+        entries: Vec<&PayrollEntry>,
+        has_new_key: bool,
+    ) -> Result<(), ClientError> {
+        let total =
+            entries.iter().map(|entry| entry.amount).fold(Amount::ZERO, Amount::saturating_add);
+        let add_fee = |account_count| {
+            total.saturating_add(
+                self.client.compute_fee(entries.len(), account_count + usize::from(has_new_key)),
+            )
+        };
+        let mut required = add_fee(0);
+        if (required..add_fee(entries.len())).contains(&account.balance) {
+            let recipients: Vec<_> = entries.iter().map(|entry| entry.recipient).collect();
+            let vote_count = self.client.get_honest_threshold();
+            required = add_fee(self.client.count_new_accounts(&recipients, vote_count).await?);
+        }
+        self.check_balance(account, required).await
+    }
+}

@@ -1,0 +1,143 @@
+//! From what a user asks to withdraw to withdrawals that the ledger accepts.
+//!
+//! Each has its own idempotency key. A hash chain, as for a payroll, would make an exit depend on
+//! which earlier rows have settled.
+
+use std::collections::HashMap;
+
+use tovana_protocol::base::OutputKey;
+use tovana_protocol::{Address, Amount, Digest};
+
+use super::{IdempotencyKey, PaymentLabel};
+use crate::api::batch::MAX_BATCH_OPERATIONS;
+use crate::{Client, ClientError};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WithdrawalRow {
+    pub destination: OutputKey,
+    pub amount: Amount,
+    pub label: PaymentLabel,
+}
+
+impl WithdrawalRow {
+    /// Returns a key that depends on the destinations and amounts of `rows`, but not on their order.
+    pub fn hash_rows(rows: &[Self]) -> IdempotencyKey {
+        let mut terms: Vec<_> = rows.iter().map(|row| (row.destination, row.amount)).collect();
+        terms.sort_unstable();
+        IdempotencyKey(Digest::ZERO).derive_child(terms)
+    }
+
+    /// Derives each row's key from `key` and its destination. So the order of `rows` does not
+    /// matter, and a changed amount is a reuse of the row's key.
+    pub fn assign_keys(rows: &mut [Self], key: IdempotencyKey) {
+        let (mut sorted, mut counts) = (Vec::from_iter(rows), HashMap::<_, u32>::new());
+        sorted.sort_unstable();
+        for row in sorted {
+            let count = counts.entry(row.destination).or_default();
+            row.label.key = Some(key.derive_child((row.destination, *count)));
+            *count += 1;
+        }
+    }
+
+    /// The reference names the part, so the same key with more or fewer parts is an error.
+    fn build_part(&self, index: u64, count: u64) -> Self {
+        let PaymentLabel { reference, key } = &self.label;
+        let label = PaymentLabel {
+            reference: format!("{reference} ({}/{count})", index + 1).trim_start().to_owned(),
+            key: key.map(|key| if index == 0 { key } else { key.derive_child(index) }),
+        };
+        let amount = Amount(self.amount.0 / count + u64::from(index < self.amount.0 % count));
+        Self { destination: self.destination, amount, label }
+    }
+}
+
+impl Client {
+    /// Splits each row above the ledger's limit into equal parts, and checks the labels.
+    pub fn split_withdrawals(
+        &self,
+        rows: &[WithdrawalRow],
+    ) -> Result<Vec<WithdrawalRow>, ClientError> {
+        let parts =
+            split_rows(rows, self.get_rules().get_max_withdrawal_amount(self.get_parameters()))?;
+        parts.iter().try_for_each(|part| self.check_label(&part.label)).map(|()| parts)
+    }
+
+    /// Returns what one withdrawal is debited on top of its amount.
+    pub fn compute_withdrawal_fee(&self, payer_fee: Amount, label: &PaymentLabel) -> Amount {
+        payer_fee.saturating_add(self.compute_fee(0, label.key.iter().len()))
+    }
+
+    /// Returns the amount that withdraws all of `balance`, at `fee` for each part.
+    pub fn compute_withdrawable_amount(&self, balance: Amount, fee: Amount) -> Amount {
+        let limit = self.get_rules().get_max_withdrawal_amount(self.get_parameters());
+        let part_debit = limit.saturating_add(fee).0;
+        Amount(balance.0 / part_debit * limit.0 + (balance.0 % part_debit).saturating_sub(fee.0))
+    }
+
+    /// Returns the nonce of the withdrawal that has used the key of `row`. Fails if its terms differ.
+    pub async fn find_keyed_withdrawal(
+        &self,
+        sender: Address,
+        row: &WithdrawalRow,
+    ) -> Result<Option<u64>, ClientError> {
+        let WithdrawalRow { destination, amount, label } = row;
+        let Some(key) = label.key else { return Ok(None) };
+        let digest = label.get_withdrawal_identity().hash_withdrawal(
+            *destination,
+            *amount,
+            &label.reference,
+        );
+        match self.read_payment_record(sender, key).await? {
+            Some(record) if record.chain_digest != digest => {
+                Err(ClientError::KeyReused { nonce: record.nonce })
+            }
+            record => Ok(record.map(|record| record.nonce)),
+        }
+    }
+}
+
+fn split_rows(rows: &[WithdrawalRow], limit: Amount) -> Result<Vec<WithdrawalRow>, ClientError> {
+    let count_parts = |row: &WithdrawalRow| row.amount.0.div_ceil(limit.0);
+    let count = rows.iter().map(count_parts).fold(0, u64::saturating_add);
+    if count > MAX_BATCH_OPERATIONS as u64 {
+        return Err(ClientError::TooManyWithdrawals { count, limit });
+    }
+    let split_row = |row: &WithdrawalRow| match count_parts(row) {
+        0 | 1 => vec![row.clone()],
+        count => (0..count).map(|index| row.build_part(index, count)).collect(),
+    };
+    Ok(rows.iter().flat_map(split_row).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn plan_rows(amounts: &[u64]) -> Result<BTreeSet<WithdrawalRow>, ClientError> {
+        let build_row = |&amount| WithdrawalRow {
+            destination: OutputKey([1; 32]),
+            amount: Amount(amount),
+            label: PaymentLabel::default(),
+        };
+        let mut rows: Vec<_> = amounts.iter().map(build_row).collect();
+        WithdrawalRow::assign_keys(&mut rows, IdempotencyKey::from_text("may")?);
+        split_rows(&rows, Amount(10)).map(BTreeSet::from_iter)
+    }
+
+    #[test]
+    fn parts_fit_the_limit_sum_to_the_amounts_and_keep_distinct_keys_in_any_order() {
+        for amount in 1..50 {
+            let parts = plan_rows(&[amount, 20, 20]).unwrap();
+            assert_eq!(parts, plan_rows(&[20, amount, 20]).unwrap());
+            assert!(parts.iter().all(|part| (1..=10).contains(&part.amount.0)));
+            assert_eq!(parts.iter().map(|part| part.amount.0).sum::<u64>(), amount + 40);
+            assert_eq!(
+                BTreeSet::from_iter(parts.iter().map(|part| part.label.key)).len(),
+                parts.len()
+            );
+        }
+        assert!(matches!(plan_rows(&[u64::MAX]), Err(ClientError::TooManyWithdrawals { .. })));
+    }
+}
