@@ -57,6 +57,7 @@ def test_reads_match_their_schemas(document: Any, api_url: str, activity: Any) -
     values = {
         "address": activity["address"],
         "id": activity["payment"]["id"],
+        "key": "cd" * 32,
         "nonce": activity["withdrawal"]["nonce"],
     }
     for path, operation in list_operations(document, "get"):

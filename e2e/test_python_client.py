@@ -6,10 +6,11 @@ import json
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Devnet
+from conftest import Devnet, start_devnet
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from tovana_client import (
     ApiError,
@@ -18,6 +19,7 @@ from tovana_client import (
     compute_operation_id,
     encoding,
     get_address,
+    sign_payment,
     sign_transfer,
 )
 
@@ -26,6 +28,10 @@ RECIPIENT = get_address(Ed25519PrivateKey.from_private_bytes(bytes(32)))
 
 @pytest.fixture
 def client(devnet: Devnet, network_id: bytes) -> Client:
+    return build_client(devnet, network_id)
+
+
+def build_client(devnet: Devnet, network_id: bytes) -> Client:
     members = devnet.network["genesis"]["members"]
     operators = [member["address"] for member in members if member["role"] == "operator"]
     return Client(devnet.list_nodes("operator")[0]["api_url"], network_id, operators)
@@ -157,3 +163,24 @@ def test_redirect_to_another_server_is_not_followed() -> None:
         pytest.raises(ApiError, match="HTTP status 302"),
     ):
         Client(url, bytes(32), [RECIPIENT]).get_account(RECIPIENT)
+
+
+def test_payments_of_era_2_have_identities(tmp_path: Path) -> None:
+    with start_devnet(tmp_path, "--era-2 --accounts 1") as devnet:
+        network_id = bytes.fromhex(devnet.run_wallet("address")["network_id"])
+        client, key = build_client(devnet, network_id), Ed25519PrivateKey.generate()
+        funding = devnet.run_wallet("send", get_address(key), "1000", "--reference=año")
+        receipt = json.loads(Path(funding["receipt_file"]).read_text())["receipt"]
+        # The client's node has executed the transfer once it returns the receipt.
+        client.submit_transfer(receipt["operation"])
+
+        def submit_payment(nonce: int, text: str | None) -> None:
+            payment = sign_payment(network_id, key, nonce, RECIPIENT, 5, idempotency_key=text)
+            client.submit_transfer(payment)
+
+        submit_payment(0, None)
+        with pytest.raises(ApiError, match="nonce_used"):
+            submit_payment(0, None)
+        submit_payment(1, "invoice 7")
+        with pytest.raises(ApiError, match="duplicate_payment"):
+            submit_payment(2, "invoice 7")

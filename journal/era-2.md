@@ -48,9 +48,8 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 | `LockBond`, `ReleaseBond` | Challengers do not lock bonds, and claimants do not require `find_bond_owner`. Until then frivolous Challenges can still be free. |
 | Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
 | `ReportEquivocation` | Replicas do not collect evidence. |
-| `Pay` | The wallet, the SDK, the Python client and the explorer neither send nor show it. |
-| Fees and limits | Wallets do not quote fees, split large withdrawals or avoid a small last vault. Signers do not check `min_vault_amount`. |
-| One withdrawal for each connector | A wallet must sign again with the same connector, and take a new one after a refund. |
+| `Pay` | The explorer does not show it. |
+| Fees and limits | Wallets do not avoid a small last vault. Signers do not check `min_vault_amount`. |
 
 ## Known gaps in the rules
 
@@ -59,13 +58,12 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 - Stallers that include a cosigning watcher still earn up to 0.01% of their own withdrawals.
 - Each of several paid demands for one checkpoint burns the price, and nobody repays the posters.
 - An applicant does not prove that it owns `claim_root`. It needs approvals to take another's.
-- A posted Redeem still depends on the nonce, and so does a posted `Pay`.
+- A posted Redeem still depends on the nonce.
 - An operator that is away for a whole game still loses repayment from its existing vaults.
 - Nothing validates that a watcher's demand covers an absence of `challenge_window`, which needs
   7/8 × `availability_window` ≥ `challenge_window` + `select_timeout` + `confirmations`. The defaults hold it.
   The short windows of tests and scenarios do not.
 - No search over coalitions has checked the incentives; each has single histories as tests.
-- 91 days of idempotency keys at 3,000 payments a second do not fit in memory.
 
 ## Mutants
 

@@ -1,7 +1,13 @@
 """Signs Tovana transfers and verifies their receipts, as docs/api.md specifies."""
 
 from .client import ApiError, Client
-from .formats import VerificationError, compute_operation_id, get_address, sign_transfer
+from .formats import (
+    VerificationError,
+    compute_operation_id,
+    get_address,
+    sign_payment,
+    sign_transfer,
+)
 
 __all__ = [
     "ApiError",
@@ -9,5 +15,6 @@ __all__ = [
     "VerificationError",
     "compute_operation_id",
     "get_address",
+    "sign_payment",
     "sign_transfer",
 ]

@@ -143,22 +143,33 @@ _VAULT_CERTIFICATE = _define_struct(
     ),
     signatures=_SIGNATURES,
 )
+_TRANSFER = _define_struct(recipient=decode_address, amount=U64)
+_WITHDRAWAL = _define_struct(
+    destination=BYTES_32,
+    amount=U64,
+    fee=U64,
+    connector=_define_struct(outpoint=_OUTPOINT, key=BYTES_32, amount=U64),
+    connector_deadline=U32,
+    connector_signature=SIGNATURE,
+)
+_APPLICATION = _define_struct(member=_MEMBER, endpoint=_ENDPOINT, approvals=_SIGNATURES)
 ACTION = _define_enum(
-    transfer=_define_struct(recipient=decode_address, amount=U64),
-    withdraw=_define_struct(
-        destination=BYTES_32,
-        amount=U64,
-        fee=U64,
-        connector=_define_struct(outpoint=_OUTPOINT, key=BYTES_32, amount=U64),
-        connector_deadline=U32,
-        connector_signature=SIGNATURE,
-    ),
+    transfer=_TRANSFER,
+    withdraw=_WITHDRAWAL,
     redeem=_define_struct(vault_indexes=_define_list(U32)),
-    join=_define_struct(member=_MEMBER, endpoint=_ENDPOINT, approvals=_SIGNATURES),
+    join=_APPLICATION,
     leave=None,
     release_stake=None,
     bond_watcher=_define_struct(endpoint=_ENDPOINT),
     announce=_define_struct(endpoint=_ENDPOINT),
+    join_with_proof=_define_struct(application=_APPLICATION, key_proof=SIGNATURE),
+    pay=_define_struct(
+        identity=_define_enum(
+            salt=_define_hex(16), key=_define_struct(key=BYTES_32, previous=BYTES_32)
+        ),
+        reference=_encode_text,
+        kind=_define_enum(transfer=_TRANSFER, withdraw=_WITHDRAWAL),
+    ),
 )
 OPERATION = _define_enum(
     signed=_define_struct(

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import secrets
 from enum import IntEnum
 from typing import Any
 
@@ -25,6 +26,7 @@ class Domain(IntEnum):
     HEADER = 3
     COMMITTEE = 5
     ACTION = 8
+    IDEMPOTENCY_KEY = 104
 
 
 class VerificationError(Exception):
@@ -39,14 +41,43 @@ def sign_transfer(
     network_id: bytes, key: Ed25519PrivateKey, nonce: int, recipient: str, amount: int
 ) -> Json:
     """Returns the body of POST /v1/operations."""
+    return _sign_action(network_id, key, nonce, _build_transfer(recipient, amount))
+
+
+def sign_payment(
+    network_id: bytes,
+    key: Ed25519PrivateKey,
+    nonce: int,
+    recipient: str,
+    amount: int,
+    *,
+    reference: str = "",
+    idempotency_key: str | None = None,
+) -> Json:
+    """Like `sign_transfer`, for era 2. Equal payments are distinct unless they share a key."""
+    identity: Json = {"salt": secrets.token_hex(16)}
+    if idempotency_key is not None:
+        text = idempotency_key.encode()
+        digest = _compute_digest(Domain.IDEMPOTENCY_KEY, b"\x00" + encoding.U32(len(text)) + text)
+        identity = {"key": {"key": digest.hex(), "previous": bytes(32).hex()}}
+    kind = _build_transfer(recipient, amount)
+    payment = {"identity": identity, "reference": reference, "kind": kind}
+    return _sign_action(network_id, key, nonce, {"pay": payment})
+
+
+def _build_transfer(recipient: str, amount: int) -> Json:
     recipient = recipient.lower() if recipient.isupper() else recipient
     _check_recipient(recipient)
+    return {"transfer": {"recipient": recipient, "amount": amount}}
+
+
+def _sign_action(network_id: bytes, key: Ed25519PrivateKey, nonce: int, action: Json) -> Json:
     signed: Json = {
         "version": "v1",
         "network_prefix": network_id[:4].hex(),
         "sender": get_address(key),
         "nonce": nonce,
-        "action": {"transfer": {"recipient": recipient, "amount": amount}},
+        "action": action,
     }
     body = (
         decode_address(signed["sender"]) + encoding.U64(nonce) + encoding.ACTION(signed["action"])

@@ -54,6 +54,7 @@ pub struct StatementDigest {
 #[serde(deny_unknown_fields)]
 pub struct BalanceQuery {
     /// The balance reflects the entries below this cursor.
+    #[serde(default)]
     pub cursor: u64,
 }
 
