@@ -53,6 +53,8 @@ enum Command {
     Replica(commands::node::ReplicaArguments),
     /// Join, leave or inspect the seat of a running node.
     Member(commands::member::Arguments),
+    /// Consent to moving the network to the newest era, and wait for it.
+    Upgrade(commands::upgrade::Arguments),
     /// Show the state of a running operator or watcher.
     Status(commands::status::Arguments),
     /// Offer open-loop load to a devnet, and verify every receipt.
@@ -87,6 +89,7 @@ impl Command {
             }
             Self::Replica(arguments) => commands::node::run_replica(arguments).await,
             Self::Member(arguments) => commands::member::run(arguments).await,
+            Self::Upgrade(arguments) => commands::upgrade::run(arguments).await,
             Self::Status(arguments) => commands::status::run(arguments).await,
             Self::Bench(arguments) => commands::bench::run(arguments).await,
             Self::Audit(arguments) => commands::audit::run(arguments).await,

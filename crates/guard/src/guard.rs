@@ -24,6 +24,8 @@ use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{LedgerSummary, SegmentSource, SideChain};
 use crate::store::{check_separate, open_peer_store, open_store};
 
+use crate::upgrade::{Upgrader, apply_stored_era};
+
 /// The network and the node to which a data directory belongs.
 const OWNER: Table<(), (NetworkId, Address)> = Table::new("owner");
 
@@ -45,8 +47,12 @@ pub struct Config {
 impl Config {
     /// Writes nothing, and opens no store.
     pub fn validate(&self) -> anyhow::Result<()> {
+        self.validate_files()?;
+        Ok(tovana_prover::find_network_program(&self.network.genesis).map(drop)?)
+    }
+
+    fn validate_files(&self) -> anyhow::Result<()> {
         self.network.genesis.validate()?;
-        tovana_prover::find_network_program(&self.network.genesis)?;
         self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
     }
 }
@@ -73,6 +79,7 @@ pub struct Shared {
     pub channels: Channels,
     pub graphs: GraphStore,
     pub(crate) cosigner: Cosigner,
+    pub(crate) upgrader: Upgrader,
     pub peers: Peers,
     pub metrics: Metrics,
     pub health: Health,
@@ -85,15 +92,17 @@ pub struct Shared {
 impl Guard {
     /// Recovers from disk, and needs no answer from `side_chain` or `segments`.
     pub async fn open(
-        config: Config,
+        mut config: Config,
         side_chain: Arc<dyn SideChain>,
         segments: Arc<dyn SegmentSource>,
         load_genesis_ledger: GenesisLoader,
     ) -> anyhow::Result<Self> {
-        let Config { network, keys, data_directory, .. } = &config;
-        config.validate()?;
-        let network_id = network.genesis.compute_network_id();
+        config.validate_files()?;
+        let network_id = config.network.genesis.compute_network_id();
         let database = open_database(&config, network_id)?;
+        apply_stored_era(&mut config.network.genesis, &database)?;
+        let Config { network, keys, data_directory, .. } = &config;
+        tovana_prover::find_network_program(&network.genesis)?;
         let owner = (network_id, keys.get_address());
         let store = open_store(&config, owner)?;
 
@@ -114,6 +123,7 @@ impl Guard {
             block_in_place(|| SettlementHandle::open(&config, load_genesis_ledger, &base, &store))?;
         let peer_store = open_peer_store(&config)?;
         import_backups(&peer_store, &config.data_directory, &network_id)?;
+        let upgrader = Upgrader::open(&config, &database, &store)?;
         let Config { kind, network, keys, data_directory, .. } = config;
         Ok(Self(Arc::new(Shared {
             kind,
@@ -128,6 +138,7 @@ impl Guard {
             store,
             peer_store,
             cosigner: Cosigner::new()?,
+            upgrader,
             base,
             broadcaster,
             peers,

@@ -32,6 +32,8 @@ pub enum Duty {
     Repayment,
     Replica,
     Stake,
+    Upgrade,
+    Sweeps,
 }
 
 /// Cheap to clone. Each duty has one reporter, because the last report replaces the others.

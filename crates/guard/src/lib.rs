@@ -19,6 +19,7 @@ pub mod repayment;
 pub mod settlement;
 pub mod side_chain;
 mod store;
+pub mod upgrade;
 
 pub use guard::{Config, Guard, NodeKind, Shared};
 use tovana_transport::{Metrics, peer};
@@ -37,6 +38,7 @@ pub fn build_services(guard: &Guard) -> Vec<Service> {
         repayment::build_services,
         settlement::build_services,
         dispute::build_services,
+        upgrade::build_services,
     ];
     topics.iter().flat_map(|build_services| build_services(guard)).collect()
 }

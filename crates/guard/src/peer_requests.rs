@@ -10,3 +10,7 @@ pub use crate::dispute::messages::{ConfirmChannel, OpenChannel, SignRejects};
 pub use crate::dispute::rejects::FetchRejects;
 pub use crate::dispute::relay::RelayCall;
 pub use crate::repayment::sharing::ShareRepays;
+pub use crate::upgrade::calls::{
+    CancelAttempt, GetReadiness, InsertSweeps, JoinPlan, PauseSigning, PrepareCommit,
+    PresignSweeps, SignCommit, SignSweeps,
+};

@@ -50,6 +50,8 @@ pub struct LedgerSummary {
     pub is_open: bool,
     /// The index after the highest registered one.
     pub next_vault_index: VaultIndex,
+    /// Lower indexes belong to earlier eras.
+    pub first_vault_index: VaultIndex,
     /// At `imported_height`.
     pub roster: Option<Roster>,
     /// Former members included.
@@ -64,6 +66,7 @@ impl LedgerSummary {
             imported_height,
             is_open: ledger.is_open(),
             next_vault_index: ledger.get_next_vault_index(),
+            first_vault_index: ledger.get_first_vault_index(),
             roster: ledger.get_roster(imported_height),
             members: ledger.list_members().collect(),
             standing_watchers: ledger.list_standing_watchers(),

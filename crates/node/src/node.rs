@@ -1,6 +1,8 @@
 //! Assembles and runs the guard process.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt as _;
+use std::process::Command;
 
 use anyhow::Context as _;
 use axum::Router;
@@ -20,10 +22,17 @@ pub struct Node {
     admin_listener: Option<TcpListener>,
 }
 
+enum Ending {
+    Shutdown,
+    NewEra,
+}
+
 impl Node {
     /// Recovers the guard's state from disk. Its services and the replica start in [`Node::run`].
-    pub async fn open(config: Config) -> anyhow::Result<Self> {
+    pub async fn open(mut config: Config) -> anyhow::Result<Self> {
         let context = Context::open(&config).await?;
+        // The guard knows of upgrades that the network file does not.
+        config.network.clone_from(&context.network);
         let admin_listener = match config.admin_listen {
             Some(address) => Some(bind_listener(address).await?),
             None => None,
@@ -82,6 +91,8 @@ impl Node {
 
     /// Runs until `shutdown` completes or the node cannot go on, as with a full disk. No failure
     /// of the replica process ends it, except the discovery of a second node with the same key.
+    ///
+    /// When a new era begins, the process replaces itself with a fresh one, which keeps its pid.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
         let context = self.context;
         let mut tasks = JoinSet::new();
@@ -110,18 +121,34 @@ impl Node {
         };
         tracing::info!(address = %context.keys.get_address(), kind = ?context.kind, "node started");
         let result = tokio::select! {
-            error = supervisor.supervise_replica() => Err(error),
-            never = serve_admin => match never {},
-            error = context.wait_for_failure() => Err(error),
-            () = shutdown => Ok(()),
-        };
+                    error = supervisor.supervise_replica() => Err(error),
+                    never = serve_admin => match never {},
+                    error = context.wait_for_failure() => Err(error),
+                    result = context.wait_for_new_era() => result.map(|()| Ending::NewEra),
+        () = shutdown => Ok(Ending::Shutdown),
+                };
         tasks.shutdown().await;
         supervisor.reap_process().await;
         tracing::info!("node stopped");
-        result
+        match result? {
+            Ending::Shutdown => Ok(()),
+            Ending::NewEra => {
+                let error = build_own_command()?.args(std::env::args_os().skip(1)).exec();
+                Err(error).context("cannot restart in the new era")
+            }
+        }
     }
 }
 
 pub(crate) async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Runs the running version of the executable, even if a new release has replaced its file.
+pub(crate) fn build_own_command() -> std::io::Result<Command> {
+    let is_linux = cfg!(target_os = "linux");
+    let mut command =
+        Command::new(if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? });
+    command.arg0(std::env::args_os().next().unwrap_or_default());
+    Ok(command)
 }

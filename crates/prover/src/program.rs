@@ -37,12 +37,11 @@ pub fn get_era_program(era: Era) -> &'static Program {
 
 /// Returns the program of a network. A node without it must not start: it would lose every game.
 pub fn find_network_program(genesis: &Genesis) -> Result<&'static Program, UnknownProgramError> {
-    find_program(&Rules::from_genesis(genesis))
+    find_program(Rules::from_genesis(genesis).get_program_root())
 }
 
-pub(crate) fn find_program(rules: &Rules) -> Result<&'static Program, UnknownProgramError> {
-    let (expected, programs) =
-        (rules.get_program_root(), Era::ALL.into_iter().map(get_era_program));
+pub(crate) fn find_program(expected: Digest) -> Result<&'static Program, UnknownProgramError> {
+    let programs = Era::ALL.into_iter().map(get_era_program);
     programs.clone().find(|program| program.get_root() == expected).ok_or_else(|| {
         UnknownProgramError { expected, available: programs.map(Program::get_root).collect() }
     })

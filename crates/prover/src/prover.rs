@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_circuit::{Trace, TraceError};
-use tovana_ledger::Queries;
+
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::{Preimage, Verdict};
 use tovana_protocol::{BaseHeight, Digest};
@@ -23,6 +23,7 @@ type EncodedPreimage = ([u8; 32], [u8; 64]);
 /// Its calls block, and may replay settlement for seconds.
 pub struct Prover {
     history: Arc<History>,
+    program: Option<&'static Program>,
     disputed_height: Option<BaseHeight>,
     /// The replay to the start of that height, until a call has waited for it.
     background_replay: Option<JoinHandle<()>>,
@@ -36,7 +37,14 @@ impl From<HistoryError> for TraceError {
 
 impl Prover {
     pub fn new(history: Arc<History>) -> Self {
-        Self { history, disputed_height: None, background_replay: None }
+        Self { history, program: None, disputed_height: None, background_replay: None }
+    }
+
+    /// Selects a channel's program, if this binary has it. Up to a commit, the programs of the eras
+    /// before and after it have the same trace.
+    #[must_use]
+    pub fn with_program(self, program_root: Digest) -> Self {
+        Self { program: find_program(program_root).ok(), ..self }
     }
 
     /// Starts the one long replay of a game, from the nearest snapshot to the start of `height`.
@@ -113,8 +121,11 @@ fn get_start(height: BaseHeight) -> Position {
 
 impl Trace for Prover {
     fn get_program(&self) -> &Program {
-        let rules = self.history.get_head().settlement.ledger.get_config().rules;
-        find_program(&rules).expect("a node starts only if it has the network's program")
+        self.program.unwrap_or_else(|| {
+            let rules = self.history.get_head().settlement.get_tip_config().rules;
+            find_program(rules.get_program_root())
+                .expect("a node starts only if it has the network's program")
+        })
     }
 
     fn find_verdict(&mut self, key: &Digest) -> Result<Option<(BaseHeight, Verdict)>, TraceError> {

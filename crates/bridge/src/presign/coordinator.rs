@@ -60,6 +60,12 @@ impl Coordinator {
         }
     }
 
+    /// Makes the allocator hand out only indexes above `reservation`.
+    #[must_use]
+    pub fn with_highest_reservation(self, reservation: Reservation) -> Self {
+        Self { highest: Some(reservation), ..self }
+    }
+
     /// Returns how many vaults the next batch should have. It is small if an operator returns from
     /// its exclusion, since the attempt may well fail. `now` is the time since any fixed instant.
     pub fn get_batch_limit(&self, now: Duration) -> u32 {

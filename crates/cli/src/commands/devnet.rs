@@ -39,7 +39,8 @@ pub struct Arguments {
     /// Shorten the protocol's waiting windows.
     #[arg(long)]
     short_windows: bool,
-    /// Use the rules of era 2. They are incomplete, and a later release may not open the network.
+    /// Use the rules of era 2, and upgrade an existing devnet of era 1 to them. They are unaudited,
+    /// and a later release may not open the network.
     #[arg(long)]
     era_2: bool,
     /// Make a node misbehave, as in operator-3=without:payer. May be repeated.

@@ -15,4 +15,5 @@ pub mod node;
 pub mod openapi;
 pub mod scenario;
 pub mod status;
+pub mod upgrade;
 pub mod wallet;

@@ -26,7 +26,7 @@ impl Environment for Guard {
 
     fn list_accepted_channels(&self) -> Vec<FanOutTree> {
         // Signing too few is safe: the watchers then leave this node out of the vault.
-        dispute::list_accepted(self)
+        dispute::list_accepted(self, self.get_program_root())
             .inspect_err(|error| tracing::warn!("cannot list the accepted channels: {error:#}"))
             .unwrap_or_default()
     }
@@ -36,7 +36,7 @@ impl Environment for Guard {
         if checks::is_claimant_excluded(claimant, &records) {
             return None;
         }
-        dispute::list_required(self, claimant)
+        dispute::list_required(self, claimant, self.get_program_root())
             .inspect_err(|error| tracing::debug!("leaving a claimant out: {error:#}"))
             .ok()
     }

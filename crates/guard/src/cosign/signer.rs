@@ -59,7 +59,11 @@ pub async fn answer_call(
                 tracing::error!("cannot store a presigning record: {error:#}");
             })?;
         }
-        Ok(response)
+        Ok(if guard.is_paused_by_upgrade() {
+            Response::Refused(Refusal::NotReady)
+        } else {
+            response
+        })
     };
     run_call(&guard, coordinator, job).await
 }
@@ -84,15 +88,23 @@ fn sign_request(
     coordinator: Address,
     request: Request,
 ) -> Result<(Response, Option<Record>), Refusal> {
-    let signer = guard.get_signer().ok_or(Refusal::NotReady)?;
+    let signer =
+        guard.get_signer().filter(|_| !guard.is_paused_by_upgrade()).ok_or(Refusal::NotReady)?;
+    let mut reservation = None;
     if let Request::Propose(proposal) = &request {
         check_proposal(guard, proposal)?;
+        reservation = Some(proposal.reservation.clone());
     }
     let (response, record) = signer.handle_request(guard, coordinator, request);
     if let Some(Record::Graph(graph)) = &record {
         charge_proposal(guard, &graph.proposal)?;
     }
-    Ok((response, record))
+    // The answer has Rejects, and an upgrade must know how far they reach.
+    let reservation = reservation.filter(|it| {
+        matches!(response, Response::Nonces { .. })
+            && it.get_indexes().end > guard.find_unused_index().0
+    });
+    Ok((response, record.or(reservation.map(Record::Reservation))))
 }
 
 fn check_proposal(guard: &Guard, proposal: &Proposal) -> Result<(), Refusal> {

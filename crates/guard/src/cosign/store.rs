@@ -66,6 +66,11 @@ impl GraphStore {
         VaultIndex(self.ranges.read().last_key_value().map_or(0, |(_, &end)| end))
     }
 
+    /// Lists the indexes of each stored batch from `start` on.
+    pub(crate) fn list_batches(&self, start: VaultIndex) -> Vec<std::ops::Range<u32>> {
+        self.ranges.read().range(start.0..).map(|(&start, &end)| start..end).collect()
+    }
+
     pub fn has_graph(&self, index: VaultIndex) -> bool {
         self.find_batch(index).is_some_and(|key| !self.store.is_lost(GRAPHS, &key))
     }

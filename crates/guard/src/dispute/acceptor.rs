@@ -9,6 +9,7 @@ use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, Offer, derive_labels};
 use tovana_dispute::{ChannelPhase, FinalizedChain as _};
 use tovana_keys::ToBitcoin as _;
+use tovana_ledger::Rules;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Address, Member, Signature, VaultIndex};
 
@@ -20,7 +21,7 @@ use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, REPLACEMENT_A
 use super::roles::{
     ChallengerRole, find_role, get_channel_capacity, get_member, get_next_vault_index,
 };
-use super::root_bonds::get_root_amount;
+
 use crate::{Guard, Service, peer};
 use tovana_transport::run_blocking;
 
@@ -86,16 +87,30 @@ async fn run_signing_job<T: Send + 'static>(
 /// Checks an offer as `claimant` must.
 pub async fn verify_offer(guard: &Guard, claimant: &Member, offer: &Offer) -> anyhow::Result<()> {
     let (challenger, offered) = (offer.terms.bond.challenger, &offer.terms.statement);
-    find_role(guard, &challenger).with_context(|| {
+    let role = find_role(guard, &challenger).with_context(|| {
         format!("challenger {challenger} is neither a watcher nor a seated operator with a stake")
     })?;
     let age_blocks = guard.base.get_finalized_height().count_blocks_since(offered.start_height);
     ensure!(age_blocks < REPLACEMENT_AGE_BLOCKS, "start_height is {age_blocks} blocks old");
-    let expected =
-        build_statement(guard, offered.start_height, offered.channel_root, claimant.claim_root)
-            .await?;
+    // Only the channels that an upgrade requires are opened ahead of it.
+    let rules = (guard.list_channel_rules())
+        .find(|it| {
+            role == ChallengerRole::CosigningWatcher
+                && it.get_program_root() == offered.program_root
+        })
+        .unwrap_or(Rules::from_genesis(&guard.genesis));
+    let expected = build_statement(
+        guard,
+        &rules,
+        offered.start_height,
+        offered.channel_root,
+        claimant.claim_root,
+    )
+    .await?;
     offer.verify(&guard.network_id, &guard.genesis.parameters, &expected, claimant.claim_key)?;
-    offer.verify_root_bond(get_root_amount(guard), claimant.payout_key)?;
+    ensure!(guard.find_new_era().is_none(), "this node is entering a new era");
+    offer
+        .verify_root_bond(rules.get_root_amount(&guard.genesis.parameters), claimant.payout_key)?;
     let Some(bond) = offer.root_bond else { return Ok(()) };
     // Otherwise channels that can never be used would fill the claimant's capacity for free.
     let (root, output) =
@@ -162,6 +177,7 @@ fn store_channel(
     for accepted in guard.channels.list_accepted() {
         let channel = &accepted.channel;
         if (channel.get_challenger(), channel.kind) == (challenger, kind)
+            && channel.get_program_root() == offer.terms.statement.program_root
             && (chain.is_live(channel)? || chain.read_phase(channel)? == ChannelPhase::InPlay)
         {
             siblings.push(accepted);
@@ -192,6 +208,11 @@ fn store_channel(
     Ok(accepted)
 }
 
+/// Returns the first index that gets no Reject signature while all vaults are below `next_index`.
+pub fn get_unsigned_reject_index(next_index: VaultIndex) -> VaultIndex {
+    VaultIndex(RejectPage(RejectPage::from_index(next_index).0 + MAX_PAGES_AHEAD).get_indexes().end)
+}
+
 /// Signs only for a channel that this node verified. A Reject for any other tree would let that
 /// tree's owner void a true claim without winning a game.
 async fn sign_rejects(
@@ -204,7 +225,8 @@ async fn sign_rejects(
     let accepted = channels
         .find(|accepted| accepted.channel.reject_root == reject_root)
         .with_context(|| format!("no channel has reject root {reject_root}"))?;
-    let last_page = RejectPage::from_index(get_next_vault_index(&guard)).0 + MAX_PAGES_AHEAD;
+    let end_index = get_unsigned_reject_index(get_next_vault_index(&guard));
+    let last_page = RejectPage::from_index(end_index).0 - 1;
     ensure!(page.0 <= last_page, "page {} is beyond page {last_page}", page.0);
     run_signing_job(&guard, &queues.pages, sender, move |guard, chain| {
         ensure!(chain.is_live(&accepted.channel)?, "the channel is used or too old");

@@ -9,6 +9,7 @@ use tovana_bridge::compute_claim_txid;
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript, verify_reject_signature};
+use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
 use tovana_protocol::{Address, Amount, BaseHeight, Member, Role, VaultIndex};
@@ -193,7 +194,14 @@ async fn store_channel(
 ) -> anyhow::Result<Channel> {
     let LentChannel { mut held, acceptance, reject_signature, .. } = lent;
     let (start_height, root) = (held.channel.get_start_height(), held.channel.get_root());
-    let statement = build_statement(guard, start_height, root, claim.tree.root).await?;
+    let statement = build_statement(
+        guard,
+        &Rules::from_genesis(&guard.genesis),
+        start_height,
+        root,
+        claim.tree.root,
+    )
+    .await?;
     run_blocking(guard, move |guard| {
         let (offer, seed) = (held.channel.offer.clone(), held.derive_seed(&guard.keys));
         offer.verify(&guard.network_id, &guard.genesis.parameters, &statement, claim.tree.key)?;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tovana_chain::{BaseBlock, Confirmation, Follower, StoreError, ToBitcoin, ToProtocol};
 use tovana_dispute::{ChainError, ChannelPhase, FinalizedChain, Inclusion};
-use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{OutPoint, Tag, Txid};
+use tovana_protocol::{BaseHeight, Digest};
 
 use super::records::{Channel, MAX_CHANNEL_AGE_BLOCKS};
 use crate::Guard;
@@ -36,11 +36,17 @@ impl BaseChain for Follower {
 pub struct ChainView<B = Follower> {
     pub follower: B,
     pub height: BaseHeight,
+    /// Those of the current era and, if this node has agreed to one, of the next.
+    pub program_roots: Vec<Digest>,
 }
 
 impl ChainView {
     pub fn new(guard: &Guard) -> Self {
-        Self { follower: guard.base.clone(), height: guard.base.get_finalized_height() }
+        Self {
+            follower: guard.base.clone(),
+            height: guard.base.get_finalized_height(),
+            program_roots: guard.list_channel_rules().map(|it| it.get_program_root()).collect(),
+        }
     }
 
     /// The view from which a claimant signs. In a stale one, a channel that its challenger has
@@ -55,7 +61,9 @@ impl<B: BaseChain> ChainView<B> {
     /// Whether the claimant still signs Rejects for the channel.
     pub fn is_live(&self, channel: &Channel) -> Result<bool, ChainError> {
         let age_blocks = self.height.count_blocks_since(channel.get_start_height());
-        Ok(age_blocks < MAX_CHANNEL_AGE_BLOCKS && self.find_spender(channel.get_root())?.is_none())
+        Ok(age_blocks < MAX_CHANNEL_AGE_BLOCKS
+            && self.program_roots.contains(&channel.get_program_root())
+            && self.find_spender(channel.get_root())?.is_none())
     }
 
     /// Returns `None` unless the channel's own Challenge is final.

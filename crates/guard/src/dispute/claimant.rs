@@ -33,6 +33,7 @@ async fn watch_channels<A: Asserter + Send + 'static>(
             let channel = &accepted.channel;
             // A failed read is repeated after the next block, and must stop no other game.
             if !games.is_started(&channel.id)
+                && !channel.is_retired(&guard.genesis)
                 && matches!(chain.read_phase(channel), Ok(ChannelPhase::InPlay))
             {
                 let asserter = build_asserter(&guard, channel.offer.terms.statement);

@@ -3,9 +3,10 @@
 use tovana_chain::ToBitcoin;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, BaseHeight, Member, Role};
+use tovana_protocol::{Address, BaseHeight, Digest, Member, Role};
 
 use super::chain_view::ChainView;
+use super::prefetcher::is_prefetched;
 use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{has_claimed_falsely, is_standing_watcher, may_require_rejects};
 use crate::{Guard, NodeKind};
@@ -27,12 +28,12 @@ pub enum CoverageError {
 
 /// Lists the channels for which this node, as claimant, signs Reject when it presigns a vault.
 /// It never signs for a tree that a peer names.
-pub fn list_accepted(guard: &Guard) -> anyhow::Result<Vec<FanOutTree>> {
+pub fn list_accepted(guard: &Guard, program_root: Digest) -> anyhow::Result<Vec<FanOutTree>> {
     let chain = ChainView::require_current(guard)?;
     let mut trees = Vec::new();
     for accepted in guard.channels.list_accepted() {
         let channel = &accepted.channel;
-        if channel.kind == ChannelKind::Primary
+        if (channel.kind, channel.get_program_root()) == (ChannelKind::Primary, program_root)
             && may_require_rejects(guard, &channel.get_challenger())
             && chain.is_live(channel)?
         {
@@ -43,7 +44,11 @@ pub fn list_accepted(guard: &Guard) -> anyhow::Result<Vec<FanOutTree>> {
 }
 
 /// Lists the channels for which this node, as signer, requires a valid Reject from `claimant`.
-pub fn list_required(guard: &Guard, member: &Member) -> Result<Vec<FanOutTree>, CoverageError> {
+pub fn list_required(
+    guard: &Guard,
+    member: &Member,
+    program_root: Digest,
+) -> Result<Vec<FanOutTree>, CoverageError> {
     let claimant = &member.address;
     if *claimant == guard.keys.get_address() {
         return Ok(Vec::new());
@@ -60,9 +65,13 @@ pub fn list_required(guard: &Guard, member: &Member) -> Result<Vec<FanOutTree>, 
         return Err(CoverageError::NoSpare(*claimant));
     }
     let mut trees = list_standing_channels(guard, claimant)?;
+    trees.retain(|_| program_root == guard.get_program_root());
     if guard.kind == NodeKind::Watcher {
-        let own_tree =
-            guard.channels.find_covering_channel(&guard.base, member.get_claim_tree())?;
+        let own_tree = guard.channels.find_covering_channel(
+            &guard.base,
+            member.get_claim_tree(),
+            program_root,
+        )?;
         trees.push(own_tree.ok_or(CoverageError::NoChannel(*claimant))?);
     }
     Ok(trees)
@@ -82,9 +91,32 @@ pub(super) fn is_refusal_overdue(
 /// Returns once a cosigning watcher has a channel against each of `claimants` that needs one.
 pub async fn wait_until_covered(guard: &Guard, claimants: &[Member]) {
     let mut changes = guard.channels.subscribe();
-    let lacks_channel =
-        |claimant| matches!(list_required(guard, claimant), Err(CoverageError::NoChannel(_)));
+    let lacks_channel = |claimant| {
+        matches!(
+            list_required(guard, claimant, guard.get_program_root()),
+            Err(CoverageError::NoChannel(_))
+        )
+    };
     while claimants.iter().any(lacks_channel) && changes.changed().await.is_ok() {}
+}
+
+/// Checks that this node could guard against `claimant` with `program_root` alone: on new vaults,
+/// and on an old one that is funded too late for its sweep.
+pub fn check_coverage(
+    guard: &Guard,
+    claimant: &Member,
+    program_root: Digest,
+) -> Result<(), CoverageError> {
+    let trees = list_required(guard, claimant, program_root)?;
+    let mut required = guard
+        .channels
+        .list_held()
+        .into_iter()
+        .filter(|held| trees.contains(&held.channel.get_reject_tree()));
+    required
+        .all(|held| is_prefetched(guard, &held))
+        .then_some(())
+        .ok_or(CoverageError::NoChannel(claimant.address))
 }
 
 /// Stops requiring a channel earlier than the claimant stops signing for it: at the first
@@ -94,10 +126,12 @@ pub(super) fn list_standing_channels(
     claimant: &Address,
 ) -> anyhow::Result<Vec<FanOutTree>> {
     let height = guard.base.get_finalized_height();
+    let program_height = guard.genesis.get_era_start().map(|start| start.program_height);
     let mut trees = Vec::new();
     for receipt in guard.channels.list_announced(claimant) {
         let terms = receipt.terms;
         if is_standing_watcher(guard, &terms.challenger)
+            && Some(terms.start_height) >= program_height
             && height.count_blocks_since(terms.start_height) < REPLACEMENT_AGE_BLOCKS * 3 / 2
             && is_unspent(guard, terms.channel_root)?
         {

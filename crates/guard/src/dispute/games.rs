@@ -7,9 +7,9 @@ use tovana_circuit::{Statement, StrategyError};
 use tovana_dispute::setup::ChannelId;
 use tovana_dispute::{ChannelPhase, GameError, Move, Outcome};
 use tovana_ledger::Queries;
+use tovana_ledger::Rules;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Amount, BaseHeight, Parameters};
-use tovana_prover::find_network_program;
 use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
@@ -21,6 +21,7 @@ use crate::settlement::SettledView;
 /// Builds a channel's statement from this node's own program and settlement state.
 pub async fn build_statement(
     guard: &Guard,
+    rules: &Rules,
     start_height: BaseHeight,
     channel_root: OutPoint,
     claim_root: OutPoint,
@@ -30,7 +31,7 @@ pub async fn build_statement(
     let Some(start_state) = guard.settlement.get_digest(start_height)? else {
         anyhow::bail!("settlement has no state at start_height {start_height}");
     };
-    let program_root = find_network_program(&guard.genesis)?.get_root();
+    let program_root = rules.get_program_root();
     Ok(Statement { program_root, start_height, start_state, channel_root, claim_root })
 }
 

@@ -101,7 +101,7 @@ impl Driver {
         let (guard, id) = (self.guard.clone(), held.channel.id);
         self.games.start(id, async move {
             let statement = held.channel.offer.terms.statement;
-            let player = Player::new(statement, guard.settlement.get_prover());
+            let player = Player::new(statement, guard.settlement.get_prover(&statement));
             let outcome = play_challenger(&guard, &held, player, challenge_deadline).await?;
             tracing::info!(channel = %id, ?outcome, "the game against a guilty claimant has ended");
             Ok(())

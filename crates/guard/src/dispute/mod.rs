@@ -55,15 +55,20 @@ mod spare_refusals;
 mod store;
 mod tasks;
 
+pub(crate) use acceptor::get_unsigned_reject_index;
 pub use borrower::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
 pub use chain_view::{BaseChain, ChainView};
 pub use challenger::play_challenger;
 pub use claimant::build_claimant_service;
-pub use coverage::{CoverageError, list_accepted, list_required, wait_until_covered};
+pub use coverage::{
+    CoverageError, check_coverage, list_accepted, list_required, wait_until_covered,
+};
 pub use games::build_move_broadcast;
 pub use labels::{LabelTracker, StoreLabels, insert_labels, read_labels};
 pub use monitor::{ClaimantMonitor, MonitorAction, NodeState};
-pub use records::{AcceptedChannel, Channel, ChannelKind, ChannelReceipt, HeldChannel};
+pub use records::{
+    AcceptedChannel, Channel, ChannelKind, ChannelReceipt, HeldChannel, REPLACEMENT_AGE_BLOCKS,
+};
 pub use store::Channels;
 use tovana_circuit::Player;
 
@@ -80,7 +85,7 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
         relay::build_service(guard),
         acceptor::build_service(guard),
         build_claimant_service(|guard, statement| {
-            Player::new(statement, guard.settlement.get_prover())
+            Player::new(statement, guard.settlement.get_prover(&statement))
         }),
         backup::build_service(guard),
         Service::from_task("channel-pruner", pruner::prune_channels),

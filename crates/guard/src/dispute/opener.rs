@@ -10,6 +10,7 @@ use rand::seq::SliceRandom as _;
 use tokio::sync::Semaphore;
 use tovana_dispute::FinalizedChain as _;
 use tovana_dispute::setup::{ChannelSeed, Offer, RootBond};
+use tovana_ledger::Rules;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Amount, Digest, Member, Role};
@@ -18,11 +19,9 @@ use tovana_transport::run_blocking;
 use super::calls;
 use super::chain_view::ChainView;
 use super::games::build_statement;
-use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
+use super::records::{Channel, ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{ChallengerRole, find_role, is_ledger_open, list_targets};
-use super::root_bonds::{
-    ChannelRoot, count_affordable_roots, create_roots, get_root_amount, plan_root_spends,
-};
+use super::root_bonds::{ChannelRoot, count_affordable_roots, create_roots, plan_root_spends};
 use super::setup::{ChannelSetup, LimitReached, OfferedChannel, SetupAction, SetupEvent};
 use super::tasks::{TaskSet, retry_with_backoff};
 use crate::health::Duty;
@@ -37,9 +36,10 @@ const BACKGROUND_INTERVAL_PER_CLAIMANT: Duration = Duration::from_millis(250);
 const MIN_BACKGROUND_INTERVAL: Duration = Duration::from_secs(3);
 
 /// One channel that this node has, or is opening.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Slot {
     claim_tree: ClaimTree,
+    program_root: Digest,
     kind: ChannelKind,
 }
 
@@ -57,6 +57,16 @@ struct Opener {
     setups: HashMap<OutPoint, Slot>,
     tasks: TaskSet<OutPoint>,
     uncovered_count: Gauge,
+}
+
+impl Slot {
+    fn from_channel(channel: &Channel) -> Self {
+        Self {
+            claim_tree: channel.get_claim_tree(),
+            program_root: channel.get_program_root(),
+            kind: channel.kind,
+        }
+    }
 }
 
 pub fn build_service(guard: &Guard) -> Service {
@@ -100,7 +110,25 @@ impl Opener {
         };
         let targets = list_targets(&guard);
         self.resume_setups(&targets);
-        let mut missing = self.list_missing_channels(role, &targets)?;
+        for rules in guard.list_channel_rules() {
+            self.open_channels(
+                &rules,
+                self.list_missing_channels(&rules, role, &targets)?,
+                targets.len(),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn open_channels(
+        &mut self,
+        rules: &Rules,
+        mut missing: Vec<MissingChannel>,
+        target_count: usize,
+    ) -> anyhow::Result<()> {
+        let guard = self.guard.clone();
+        let amount = rules.get_root_amount(&guard.genesis.parameters);
         // A channel starts at settlement's height, and must not be old from the start.
         let settled_height = guard.settlement.get_view().height;
         let lag_blocks = guard.base.get_finalized_height().count_blocks_since(settled_height);
@@ -110,10 +138,10 @@ impl Opener {
         // Otherwise all members would call the same claimant at the same time.
         missing.shuffle(&mut rand::rng());
         missing.sort_by_key(|it| (it.kind == ChannelKind::Spare, it.is_background));
-        missing.truncate(count_affordable_roots(&guard, missing.len())?);
+        missing.truncate(count_affordable_roots(&guard, amount, missing.len())?);
         let build_root = |channel: &MissingChannel| ChannelRoot {
             nonce: Digest(rand::random()),
-            amount: get_root_amount(&guard),
+            amount,
             claim_root: channel.claimant.claim_root,
             kind: channel.kind,
         };
@@ -121,18 +149,22 @@ impl Opener {
         let txid = create_roots(&guard, roots.clone()).await;
         let txid = txid.context("cannot create channel roots; check the node's base coins")?;
 
-        let interval = BACKGROUND_INTERVAL_PER_CLAIMANT * targets.len() as u32;
+        let interval = BACKGROUND_INTERVAL_PER_CLAIMANT * target_count as u32;
         let mut background_delay = Duration::ZERO;
         for ((vout, ChannelRoot { nonce, .. }), channel) in (0..).zip(roots).zip(missing) {
             let MissingChannel { claimant, kind, is_background } = channel;
             let root = OutPoint { txid, vout };
-            let offer = build_offer(&guard, &claimant, root, &nonce).await?;
+            let offer = build_offer(&guard, rules, &claimant, root, &nonce).await?;
             let offered = OfferedChannel { claimant: claimant.address, kind, nonce, offer };
             let delay = is_background.then(|| {
                 background_delay += interval.max(MIN_BACKGROUND_INTERVAL);
                 background_delay
             });
-            let slot = Slot { claim_tree: claimant.get_claim_tree(), kind };
+            let slot = Slot {
+                claim_tree: claimant.get_claim_tree(),
+                program_root: rules.get_program_root(),
+                kind,
+            };
             self.start_setup(root, slot, ChannelSetup::Offering(offered.into()), delay);
         }
         Ok(())
@@ -150,7 +182,7 @@ impl Opener {
         self.tasks.retain(|root| self.setups.contains_key(root));
         for pending in self.guard.channels.list_pending() {
             let channel = &pending.channel;
-            let slot = Slot { claim_tree: channel.get_claim_tree(), kind: channel.kind };
+            let slot = Slot::from_channel(channel);
             if is_target(&slot) {
                 self.start_setup(
                     channel.get_root(),
@@ -164,6 +196,7 @@ impl Opener {
 
     fn list_missing_channels(
         &self,
+        rules: &Rules,
         role: ChallengerRole,
         targets: &[Member],
     ) -> anyhow::Result<Vec<MissingChannel>> {
@@ -180,16 +213,30 @@ impl Opener {
                 && guard.channels.is_intact(&channel.id)
                 && !guard.channels.is_lent(&channel.id)
             {
-                let slot = Slot { claim_tree: channel.get_claim_tree(), kind: channel.kind };
+                let slot = Slot::from_channel(channel);
                 slots.insert(channel.get_root(), slot);
             }
         }
         let count_slots = |slots: &HashMap<OutPoint, Slot>, claimant: &Member, kind| {
-            let claim_tree = claimant.get_claim_tree();
-            slots.values().filter(|slot| (slot.claim_tree, slot.kind) == (claim_tree, kind)).count()
+            let expected = Slot {
+                claim_tree: claimant.get_claim_tree(),
+                program_root: rules.get_program_root(),
+                kind,
+            };
+            slots.values().filter(|slot| **slot == expected).count()
         };
         let is_uncovered = |it: &&Member| count_slots(&slots, it, ChannelKind::Primary) == 0;
-        self.uncovered_count.set(targets.iter().filter(is_uncovered).count() as i64);
+        let is_current = *rules == Rules::from_genesis(&guard.genesis);
+        if is_current {
+            self.uncovered_count.set(targets.iter().filter(is_uncovered).count() as i64);
+        }
+        // Ahead of an upgrade, only the channels that its vaults require.
+        let get_channel_count = |kind| match is_current {
+            true => role.get_channel_count(kind),
+            false => usize::from(
+                (role, kind) == (ChallengerRole::CosigningWatcher, ChannelKind::Primary),
+            ),
+        };
 
         slots.extend(&self.setups);
         let mut missing = Vec::new();
@@ -197,7 +244,7 @@ impl Opener {
             let is_between_operators =
                 (role, claimant.role) == (ChallengerRole::Operator, Role::Operator);
             for kind in [ChannelKind::Primary, ChannelKind::Spare] {
-                for index in count_slots(&slots, claimant, kind)..role.get_channel_count(kind) {
+                for index in count_slots(&slots, claimant, kind)..get_channel_count(kind) {
                     let is_background = is_between_operators || index > 0;
                     missing.push(MissingChannel {
                         claimant: claimant.clone(),
@@ -239,6 +286,7 @@ impl Opener {
 
 async fn build_offer(
     guard: &Guard,
+    rules: &Rules,
     claimant: &Member,
     root: OutPoint,
     nonce: &Digest,
@@ -247,12 +295,12 @@ async fn build_offer(
     let offer = Offer::new(
         &guard.network_id,
         &guard.genesis.parameters,
-        build_statement(guard, start_height, root, claimant.claim_root).await?,
+        build_statement(guard, rules, start_height, root, claimant.claim_root).await?,
         claimant.claim_key,
         &guard.keys.identity,
         &ChannelSeed::derive(&guard.keys, nonce),
     )?;
-    let amount = get_root_amount(guard);
+    let amount = rules.get_root_amount(&guard.genesis.parameters);
     let root_bond = (amount != Amount::ZERO).then(|| RootBond {
         amount,
         claimant_key: claimant.payout_key,

@@ -5,6 +5,7 @@ use tovana_broadcaster::Broadcast;
 use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
+use super::coverage::is_unspent;
 use super::lender::build_root_spend;
 use crate::{Guard, NodeKind};
 
@@ -18,7 +19,7 @@ pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
                 guard.channels.load_records()?;
             }
             guard.channels.prune_records(&ChainView::new(guard))?;
-            close_damaged_channels(guard)
+            Ok([close_damaged_channels(guard)?, close_retired_channels(guard)?].concat())
         });
         match result.await {
             Ok(root_spends) => {
@@ -50,6 +51,17 @@ fn close_damaged_channels(guard: &Guard) -> anyhow::Result<Vec<Broadcast>> {
             && chain.is_live(channel)?
             && guard.channels.read_acceptance(&channel.id).is_err()
         {
+            root_spends.push(build_root_spend(guard, &held));
+        }
+    }
+    Ok(root_spends)
+}
+
+/// Returns the root spends of the channels whose program an upgrade has replaced.
+fn close_retired_channels(guard: &Guard) -> anyhow::Result<Vec<Broadcast>> {
+    let mut root_spends = Vec::new();
+    for held in guard.channels.list_held() {
+        if held.channel.is_retired(&guard.genesis) && is_unspent(guard, held.channel.get_root())? {
             root_spends.push(build_root_spend(guard, &held));
         }
     }

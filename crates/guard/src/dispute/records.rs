@@ -4,9 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_chain::Keys;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{ChannelId, ChannelSeed, Confirmation, Offer};
+use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
-use tovana_protocol::{Address, BaseHeight, Digest, Domain, NetworkId, Signature};
+use tovana_protocol::{Address, BaseHeight, Digest, Domain, Genesis, NetworkId, Signature};
 
 /// A game covers 2^21 heights from the channel's start. A claimant signs no more Rejects after
 /// half of them, so that it can defend its claims on the last such vault for as long again.
@@ -96,6 +97,16 @@ impl Channel {
     /// The claimant's identity. Its address only says where to send calls.
     pub fn get_claim_tree(&self) -> ClaimTree {
         self.offer.terms.get_claim_tree()
+    }
+
+    pub fn get_program_root(&self) -> Digest {
+        self.offer.terms.statement.program_root
+    }
+
+    /// Whether an upgrade has replaced its program, and has swept every vault that it could reject.
+    pub fn is_retired(&self, genesis: &Genesis) -> bool {
+        self.get_start_height() < genesis.get_era_height()
+            && self.get_program_root() != Rules::from_genesis(genesis).get_program_root()
     }
 
     pub fn get_start_height(&self) -> BaseHeight {

@@ -180,7 +180,10 @@ pub fn is_ledger_open(guard: &Guard) -> bool {
 /// Returns the index after the highest registered one. Indexes that this node has merely signed
 /// do not count, because no other node need know them.
 pub fn get_next_vault_index(guard: &Guard) -> VaultIndex {
-    let indexes = iterate_ledgers(guard).map(|ledger| ledger.next_vault_index);
+    // This era's channels must get no Reject for a vault of the next.
+    let first_index = guard.genesis.get_first_vault_index();
+    let ledgers = iterate_ledgers(guard).filter(|ledger| ledger.first_vault_index <= first_index);
+    let indexes = ledgers.map(|ledger| ledger.next_vault_index);
     indexes.max().unwrap_or(VaultIndex(0))
 }
 

@@ -10,7 +10,7 @@ use tovana_broadcaster::{Broadcast, Class, Outcome};
 use tovana_dispute::FinalizedChain as _;
 use tovana_dispute::setup::ChannelSeed;
 use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
-use tovana_ledger::{MemberRecord, MemberStatus, Queries, Roster, Rules};
+use tovana_ledger::{MemberRecord, MemberStatus, Queries, Roster};
 use tovana_protocol::base::{OutPoint, TxOut, Txid};
 use tovana_protocol::{Amount, BaseHeight, Digest};
 use tovana_storage::RecordTable;
@@ -72,10 +72,6 @@ impl RootStatus {
     }
 }
 
-pub fn get_root_amount(guard: &Guard) -> Amount {
-    Rules::from_genesis(&guard.genesis).get_root_amount(&guard.genesis.parameters)
-}
-
 /// Whether the settled ledger has this claimant, and it is not retired.
 pub fn needs_bond(settled: &impl Queries, claim_root: &OutPoint) -> bool {
     find_member(settled, claim_root).is_some_and(|record| !is_retired(settled, &record))
@@ -104,8 +100,12 @@ fn is_retired(settled: &impl Queries, record: &MemberRecord) -> bool {
 }
 
 /// Returns how many of `count` roots the coins above the fee reserve can fund. None is an error.
-pub fn count_affordable_roots(guard: &Guard, count: usize) -> anyhow::Result<usize> {
-    let (status, amount) = (guard.broadcaster.get_status(), get_root_amount(guard));
+pub fn count_affordable_roots(
+    guard: &Guard,
+    amount: Amount,
+    count: usize,
+) -> anyhow::Result<usize> {
+    let status = guard.broadcaster.get_status();
     let available = status.balance.to_sat().saturating_sub(status.required_fee_reserve.to_sat());
     ensure!(
         available >= amount.0,

@@ -29,6 +29,8 @@ pub(super) async fn claim_vaults(guard: Guard) -> anyhow::Result<()> {
         block_in_place(|| {
             unclaimed.retain(|vault| is_assigned(&view.ledger, address, vault.index));
             unclaimed.extend(assigned.update(&view.ledger, view.progress));
+            // The sweep of an earlier era's vault returns its amount.
+            unclaimed.retain(|vault| vault.index >= guard.genesis.get_first_vault_index());
         });
         if let Some(record) = view.ledger.get_member(&address).filter(|_| !unclaimed.is_empty()) {
             let repays = submit_claims(&guard, &record.member, &unclaimed).await?;

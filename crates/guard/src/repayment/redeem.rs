@@ -65,7 +65,8 @@ pub(crate) fn build_criteria(guard: &Guard) -> Criteria<'_> {
 }
 
 pub fn has_repay(guard: &Guard, index: VaultIndex) -> bool {
-    matches!(guard.graphs.get_repay_signature(&guard.keys.get_address(), index), Ok(Some(_)))
+    index >= guard.genesis.get_first_vault_index()
+        && matches!(guard.graphs.get_repay_signature(&guard.keys.get_address(), index), Ok(Some(_)))
 }
 
 fn sign_redeem(guard: &Guard, Redeem { nonce, vault_indexes }: Redeem) -> Operation {

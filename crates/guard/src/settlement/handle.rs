@@ -9,7 +9,7 @@ use tokio::task::spawn_blocking;
 use tovana_chain::Follower;
 use tovana_ledger::schedule::{self, CheckpointRecord, Mode, Progress};
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::game::compute_verdict_key;
+use tovana_protocol::game::{Statement, compute_verdict_key};
 use tovana_protocol::{BaseHeight, Digest, VaultIndex};
 use tovana_prover::{History, HistoryError, Position, Prover, State};
 use tovana_settlement::{ChallengeRecord, Records, Settlement};
@@ -139,8 +139,8 @@ impl SettlementHandle {
     }
 
     /// Returns the true trace, for one move of a dispute.
-    pub fn get_prover(&self) -> Prover {
-        Prover::new(self.history.clone())
+    pub fn get_prover(&self, statement: &Statement) -> Prover {
+        Prover::new(self.history.clone()).with_program(statement.program_root)
     }
 
     pub(super) fn publish_state(&self, state: State) {

@@ -88,6 +88,7 @@ impl Network {
 
     pub fn get_view(&self) -> ChainView<&Self> {
         ChainView {
+            program_roots: vec![self.get_program_root()],
             follower: self,
             height: BaseHeight(self.chain.get_height().0 - MAX_REORG_DEPTH),
         }
@@ -121,6 +122,10 @@ impl Network {
         }
     }
 
+    pub fn get_program_root(&self) -> tovana_protocol::Digest {
+        find_network_program(&self.genesis).unwrap().get_root()
+    }
+
     pub fn build_statement(
         &self,
         start: &State,
@@ -128,7 +133,7 @@ impl Network {
         claimant: &Member,
     ) -> Statement {
         Statement {
-            program_root: find_network_program(&self.genesis).unwrap().get_root(),
+            program_root: self.get_program_root(),
             start_height: start.get_height(),
             start_state: start.compute_digest(),
             channel_root,

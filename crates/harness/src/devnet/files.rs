@@ -71,11 +71,7 @@ impl DevnetConfig {
             accounts.starting_balance,
             accounts.seed,
         );
-        ensure!(
-            self.era_2.is_none() || network.genesis.era_2.is_some(),
-            "{} holds a devnet of era 1; --era-2 needs another directory",
-            self.directory.display(),
-        );
+
         Ok(Some(network))
     }
 

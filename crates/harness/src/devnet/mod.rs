@@ -9,6 +9,7 @@ mod config;
 mod files;
 mod links;
 mod process;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,7 +44,7 @@ impl Devnet {
     /// Creates or resumes the devnet, and returns once the side ledger accepts transfers.
     pub async fn start(config: DevnetConfig) -> anyhow::Result<Self> {
         let is_resumed = config.load_network()?.is_some();
-        let devnet = Self::prepare(config).await?;
+        let mut devnet = Self::prepare(config).await?;
         let local_nodes = match &devnet.config.hosts {
             Some(hosts) => hosts.local_nodes.clone(),
             None => [vec![NodeId::Base], devnet.config.list_members()].concat(),
@@ -52,6 +53,9 @@ impl Devnet {
         tokio::select! {
             result = bootstrap::open_ledger(&devnet, is_resumed) => result?,
             error = devnet.wait_for_crash() => return Err(error),
+        }
+        if is_resumed {
+            devnet.adopt_era().await?;
         }
         devnet.network.save(&devnet.config.get_network_file())?;
         Ok(devnet)

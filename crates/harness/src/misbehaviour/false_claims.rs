@@ -79,7 +79,8 @@ fn add_liar(
     node.add_guard_service(build_claimant_service(move |context, statement| {
         let seed =
             u64::from(statement.claim_root.vout) << 32 | u64::from(statement.channel_root.vout);
-        let inner = Liar::new(statement, context.settlement.get_prover(), create_lie(seed));
+        let inner =
+            Liar::new(statement, context.settlement.get_prover(&statement), create_lie(seed));
         Delayed::new(context, inner, Pace::Period(period_blocks))
     }));
     let routes =

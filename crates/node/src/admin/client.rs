@@ -8,11 +8,12 @@ use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tovana_api::Network;
-use tovana_protocol::Member;
+use tovana_guard::upgrade::UpgradeStatus;
+use tovana_protocol::{EraParameters, Member};
 use tovana_transport::Identity;
 
-use super::STATUS_PATH;
 use super::token::{TOKEN_DIRECTORY_PATH, TOKEN_FILE_NAME, read_token};
+use super::{STATUS_PATH, upgrade};
 use crate::NodeStatus;
 use crate::membership::{Approval, MembershipChange, MembershipStatus, messages};
 
@@ -58,6 +59,19 @@ impl NodeAdminClient {
 
     pub async fn approve_watcher(&self, member: &Member) -> anyhow::Result<Approval> {
         self.send_command(messages::APPROVAL_PATH, member).await
+    }
+
+    /// Asks every member what an upgrade to `era_parameters` lacks. Changes nothing.
+    pub async fn get_upgrade_status(
+        &self,
+        era_parameters: EraParameters,
+    ) -> anyhow::Result<UpgradeStatus> {
+        self.send_command(upgrade::STATUS_PATH, &era_parameters).await
+    }
+
+    /// `None` withdraws the consent, and aborts any attempt.
+    pub async fn set_upgrade_consent(&self, consent: Option<EraParameters>) -> anyhow::Result<()> {
+        self.send_command(upgrade::CONSENT_PATH, &consent).await
     }
 
     async fn send_query<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {

@@ -3,6 +3,7 @@
 mod client;
 mod metrics;
 mod token;
+mod upgrade;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -29,6 +30,7 @@ pub(crate) fn build_admin_router(context: &Context) -> Router {
         .route("/ready", get(get_readiness))
         .route("/metrics", get(metrics::get_metrics))
         .merge(crate::membership::build_admin_routes())
+        .merge(upgrade::build_routes())
         .route(STATUS_PATH, get(async |State(context): State<Context>| Json(context.get_status())))
         .layer(middleware::from_fn_with_state(token, token::require_token))
         .with_state(context.clone())

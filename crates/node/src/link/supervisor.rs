@@ -115,11 +115,8 @@ impl Supervisor {
     /// The child calls the guard on its standard input, and answers on its standard output.
     fn spawn_process(&mut self) -> std::io::Result<(UnixStream, UnixStream)> {
         let ((inbound, input), (outbound, output)) = (UnixStream::pair()?, UnixStream::pair()?);
-        // This link still names the running version after an upgrade has replaced the file.
-        let is_linux = cfg!(target_os = "linux");
-        let executable = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
-        let mut command = Command::new(executable);
-        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&self.arguments);
+        let mut command = Command::from(crate::node::build_own_command()?);
+        command.args(&self.arguments);
         command.stdin(OwnedFd::from(input.into_std()?)).stdout(OwnedFd::from(output.into_std()?));
         self.process = Some(command.kill_on_drop(true).spawn()?);
         Ok((inbound, outbound))

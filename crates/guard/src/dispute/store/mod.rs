@@ -13,9 +13,9 @@ use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tovana_dispute::setup::{Acceptance, ChannelId};
-use tovana_protocol::Address;
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
+use tovana_protocol::{Address, Digest};
 use tovana_storage::{Database, RecordTable, Store, Table};
 
 use self::indexed::IndexedTable;
@@ -217,10 +217,12 @@ impl Channels {
         &self,
         chain: &impl BaseChain,
         claim_tree: ClaimTree,
+        program_root: Digest,
     ) -> anyhow::Result<Option<FanOutTree>> {
         let mut channels = self.list_held();
         channels.retain(|held| {
             held.channel.get_claim_tree() == claim_tree
+                && held.channel.get_program_root() == program_root
                 && held.channel.kind == ChannelKind::Primary
                 && self.is_intact(&held.channel.id)
         });

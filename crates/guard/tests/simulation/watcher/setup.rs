@@ -58,7 +58,11 @@ impl Opener {
             let tree = claimant.get_claim_tree();
             if is_target(&tree)
                 && self.setups.values().all(|(other, _)| *other != tree)
-                && stores.channels.find_covering_channel(&network, tree).unwrap().is_none()
+                && stores
+                    .channels
+                    .find_covering_channel(&network, tree, network.get_program_root())
+                    .unwrap()
+                    .is_none()
                 && let Some(offered) =
                     offer_channel(network, stores, broadcaster, claimant, Digest(random.random()))
             {

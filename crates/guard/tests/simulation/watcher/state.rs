@@ -149,8 +149,11 @@ impl Environment for SignerView<'_> {
     }
 
     fn list_required_channels(&self, claimant: &Member) -> Option<Vec<FanOutTree>> {
-        let tree =
-            self.stores.channels.find_covering_channel(&self.network, claimant.get_claim_tree());
+        let tree = self.stores.channels.find_covering_channel(
+            &self.network,
+            claimant.get_claim_tree(),
+            self.network.get_program_root(),
+        );
         Some(vec![tree.unwrap()?])
     }
 

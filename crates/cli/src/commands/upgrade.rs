@@ -1,0 +1,105 @@
+//! `tovana upgrade`: a member's part in moving the network to a new era.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tovana_node::NodeAdminClient;
+use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::{BaseHeight, EraParameters};
+
+use crate::output::{print_progress, print_result};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's `admin_listen` address.
+    #[arg(long, env = "TOVANA_ADMIN", value_name = "IP:PORT")]
+    admin: SocketAddr,
+    /// The admin.token in the node's data directory. On loopback, the node says where that is.
+    #[arg(long, env = "TOVANA_ADMIN_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Consent although era 2 is unaudited. An upgrade cannot be undone.
+    #[arg(long)]
+    accept_unaudited_era: bool,
+    /// Start a new era even if it has the current program, which moves every vault.
+    #[arg(long)]
+    renew: bool,
+    /// Only show what is missing.
+    #[arg(long)]
+    check: bool,
+    /// Withdraw the consent, and abort any attempt whose commit has not confirmed.
+    #[arg(long, conflicts_with_all = ["check", "renew", "accept_unaudited_era"])]
+    cancel: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let client = NodeAdminClient::new(arguments.admin, arguments.token_file);
+    if arguments.cancel {
+        client.set_upgrade_consent(None).await?;
+        return print_result("This node no longer consents to an upgrade.");
+    }
+    let (current, latest) = (client.get_network().await?.genesis.era_2, build_era_2_parameters());
+    let target = EraParameters { program_root: latest.program_root, ..current.unwrap_or(latest) };
+    if current == Some(target) && !arguments.renew {
+        return print_result(format!("The network already runs program {}.", target.program_root));
+    }
+    let status = client.get_upgrade_status(target).await?;
+    let obstacles = format_list(&status.obstacles);
+    ensure!(
+        obstacles.is_empty(),
+        "the network cannot upgrade, and nothing has changed:{obstacles}"
+    );
+    if arguments.check {
+        let waiting_for = format_list(&status.waiting_for);
+        return print_result(format!(
+            "Nothing prevents an upgrade. It would wait for:{waiting_for}"
+        ));
+    }
+    ensure!(
+        arguments.accept_unaudited_era,
+        "era 2 is unaudited, and an upgrade cannot be undone; pass --accept-unaudited-era to consent"
+    );
+    client.set_upgrade_consent(Some(target)).await?;
+    print_progress(format!(
+        "This node consents to program {}. It goes on if this command ends.",
+        target.program_root
+    ));
+    let height = wait_for_new_era(&client, target, status.era_height).await;
+    print_result(format!("The new era began after base block {height}."))
+}
+
+async fn wait_for_new_era(
+    client: &NodeAdminClient,
+    target: EraParameters,
+    old_height: BaseHeight,
+) -> BaseHeight {
+    let mut printed = String::new();
+    loop {
+        let reasons = match client.get_upgrade_status(target).await {
+            Ok(status) if status.era_height > old_height => return status.era_height,
+            Ok(status) => {
+                let failure =
+                    status.last_failure.map(|it| format!("a retry, after this failure: {it}"));
+                [status.obstacles, status.waiting_for, Vec::from_iter(failure)].concat()
+            }
+            // The node restarts at the commit.
+            Err(error) => vec![format!("{error:#}")],
+        };
+        let text = match reasons.is_empty() {
+            true => "The members are signing.".to_owned(),
+            false => format!("Waiting for:{}", format_list(&reasons)),
+        };
+        if text != printed {
+            print_progress(&text);
+            printed = text;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn format_list(items: &[String]) -> String {
+    items.iter().map(|item| format!("\n- {item}")).collect()
+}

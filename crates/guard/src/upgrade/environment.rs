@@ -1,0 +1,39 @@
+//! The signer's view for the vaults of the next era, whose Rejects are for that era's channels.
+
+use tovana_bridge::presign::Environment;
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::graph::FanOutTree;
+use tovana_protocol::{Address, BaseHeight, Digest, Member};
+
+use crate::{Guard, dispute};
+
+pub(super) struct NextEra<'a> {
+    pub guard: &'a Guard,
+    pub program_root: Digest,
+}
+
+impl Environment for NextEra<'_> {
+    fn get_base_height(&self) -> BaseHeight {
+        self.guard.get_base_height()
+    }
+
+    fn get_member(&self, address: &Address) -> Option<Member> {
+        self.guard.get_member(address)
+    }
+
+    fn is_spent(&self, outpoint: &OutPoint) -> bool {
+        self.guard.is_spent(outpoint)
+    }
+
+    fn list_accepted_channels(&self) -> Vec<FanOutTree> {
+        dispute::list_accepted(self.guard, self.program_root).unwrap_or_default()
+    }
+
+    fn list_required_channels(&self, claimant: &Member) -> Option<Vec<FanOutTree>> {
+        dispute::list_required(self.guard, claimant, self.program_root).ok()
+    }
+
+    fn generate_entropy(&self) -> [u8; 32] {
+        self.guard.generate_entropy()
+    }
+}

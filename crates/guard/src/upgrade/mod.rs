@@ -1,0 +1,249 @@
+//! Runs [`tovana_upgrade`].
+//!
+//! | Service | Duty |
+//! |---|---|
+//! | `upgrade` | Answers the coordinator, creates the node's coin, and aborts in time |
+//! | `upgrade-coordinator` | On the first live watcher, runs an attempt once everyone is ready |
+//! | `sweeper` | Broadcasts the sweeps after the commit |
+//!
+//! All other services see one era. The node restarts when [`Guard::wait_for_new_era`] completes.
+
+pub(crate) mod calls;
+mod coin;
+mod coordinator;
+mod environment;
+mod inventory;
+mod status;
+mod sweeper;
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, ensure};
+use parking_lot::Mutex;
+use tovana_ledger::{Queries, Rules, schedule};
+use tovana_protocol::base::{OutPoint, Txid};
+use tovana_protocol::{Address, BaseHeight, Digest, EraParameters, EraStart, Genesis};
+use tovana_storage::{Database, RecordTable, Store, Table};
+use tovana_transport::run_blocking;
+use tovana_upgrade::{Decision, Participant};
+
+pub use self::status::{UpgradeStatus, fetch_status};
+use crate::dispute::REPLACEMENT_AGE_BLOCKS;
+use crate::health::Duty;
+use crate::{Config, Guard, Service};
+
+/// By the txid of the commit.
+const DECISIONS: RecordTable<Txid, Decision> = RecordTable::new("upgrade-decisions");
+/// With the height of the era in which it was given, and with which it ends.
+const CONSENT: Table<(), Option<(BaseHeight, EraParameters)>> = Table::new("upgrade_consent_v1");
+/// If it is lost, the node starts in an earlier era and finds the commit again.
+const ERA_START: Table<(), EraStart> = Table::new("era_start_v1");
+
+/// A channel can reject a vault's Claims for ever, but lets an innocent claimant win only for
+/// twice this long after it last gave a signature. So an era of this age renews itself.
+const RENEWAL_AGE_BLOCKS: u32 = REPLACEMENT_AGE_BLOCKS;
+const ALERT_AGE_BLOCKS: u32 = RENEWAL_AGE_BLOCKS + RENEWAL_AGE_BLOCKS / 32;
+
+/// The state that the services of this module share.
+pub(crate) struct Upgrader {
+    /// Calls may hold it during a write, so async code must not lock it.
+    participant: Mutex<Participant>,
+    consent: Mutex<Option<EraParameters>>,
+    /// That of the participant's decision, for readers that cannot wait for its lock.
+    decided_era: Mutex<Option<EraParameters>>,
+    /// Final and unspent.
+    coin: Mutex<Option<OutPoint>>,
+    /// Why the last attempt that this node coordinated has failed.
+    last_failure: Mutex<Option<String>>,
+}
+
+impl Upgrader {
+    pub(crate) fn open(
+        config: &Config,
+        database: &Database,
+        store: &Store,
+    ) -> anyhow::Result<Self> {
+        let (genesis, keys) = (&config.network.genesis, &config.keys);
+        let decisions = store.list(DECISIONS)?.into_iter().map(|(_, decision)| decision);
+        let decision = (decisions.max_by_key(|decision| decision.start_height))
+            .filter(|decision| decision.start_height > genesis.get_era_height());
+        let decided_era = decision.as_ref().map(|it| it.terms.era_parameters).into();
+        let participant = Participant::new(
+            genesis.parameters.clone(),
+            keys.identity.clone(),
+            coin::derive_key(keys),
+            decision.map(Arc::new),
+        );
+        let consent = database.get(CONSENT, &())?.flatten();
+        let consent = consent.filter(|(era_height, _)| *era_height == genesis.get_era_height());
+        Ok(Self {
+            participant: participant.into(),
+            consent: consent.map(|(_, era_parameters)| era_parameters).into(),
+            decided_era,
+            coin: Mutex::default(),
+            last_failure: Mutex::default(),
+        })
+    }
+}
+
+/// Moves `genesis` to the last era that this node has seen begin.
+pub(crate) fn apply_stored_era(genesis: &mut Genesis, database: &Database) -> anyhow::Result<()> {
+    if let Some(start) = database.get(ERA_START, &())?
+        && start.height > genesis.get_era_height()
+    {
+        *genesis = genesis.to_upgraded(start);
+    }
+    Ok(())
+}
+
+pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
+    vec![
+        Service::from_task("upgrade", follow_attempts).with_routes(calls::build_routes(guard)),
+        Service::from_task("upgrade-coordinator", coordinator::coordinate_attempts),
+        Service::from_task("sweeper", sweeper::broadcast_sweeps),
+    ]
+}
+
+impl Guard {
+    /// Agrees to an upgrade or, with `None`, withdraws that and aborts any attempt. Blocks.
+    pub fn set_upgrade_consent(&self, consent: Option<EraParameters>) -> anyhow::Result<()> {
+        consent.map(|it| check_era_parameters(&self.genesis, it)).transpose()?;
+        let mut participant = self.upgrader.participant.lock();
+        self.database.put(CONSENT, &(), &consent.map(|it| (self.genesis.get_era_height(), it)))?;
+        if std::mem::replace(&mut *self.upgrader.consent.lock(), consent) != consent {
+            participant.cancel_attempt(self.base.get_tip_height());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_upgrade_consent(&self) -> Option<EraParameters> {
+        let explicit = *self.upgrader.consent.lock();
+        explicit.or_else(|| find_due_renewal(&self.genesis, self.base.get_finalized_height()))
+    }
+
+    pub(crate) fn get_program_root(&self) -> Digest {
+        Rules::from_genesis(&self.genesis).get_program_root()
+    }
+
+    /// Lists the current rules, and those of the next era if it has another program. A signed commit
+    /// outranks a change of consent, because the new vaults rely on the channels for it.
+    pub(crate) fn list_channel_rules(&self) -> impl Iterator<Item = Rules> + use<> {
+        let next = (self.find_new_era().map(|start| start.terms.era_parameters))
+            .or(*self.upgrader.decided_era.lock())
+            .or(self.get_upgrade_consent())
+            .filter(|next| next.program_root != self.get_program_root());
+        [Rules::from_genesis(&self.genesis)].into_iter().chain(next.map(Rules::from_era_parameters))
+    }
+
+    /// Whether a signature that creates or releases a vault could break an upgrade. Blocks. Ask
+    /// after storing the record or reading the assignment.
+    pub(crate) fn is_paused_by_upgrade(&self) -> bool {
+        self.side_chain.get_head().first_vault_index > self.genesis.get_first_vault_index()
+            || self.find_new_era().is_some()
+            || self.upgrader.participant.lock().is_paused()
+    }
+
+    /// Completes once a commit is final and stored. The node must then restart.
+    pub async fn wait_for_new_era(&self) -> anyhow::Result<()> {
+        loop {
+            // The eras before the current one may have programs that this binary lacks.
+            self.base.wait_until_synced().await;
+            let height = self.base.get_finalized_height();
+            self.settlement.wait_for_height(height).await;
+            if let Some(start) = self.find_new_era() {
+                tracing::info!(commit = %start.commit_txid, height = %start.height, "a new era has begun");
+                return run_blocking(self, move |guard| {
+                    Ok(guard.database.put(ERA_START, &(), &start)?)
+                })
+                .await;
+            }
+            self.settlement.wait_for_height(height.next()).await;
+        }
+    }
+
+    pub(crate) fn find_new_era(&self) -> Option<EraStart> {
+        let start = schedule::get_era_start(&self.settlement.get_view().records);
+        start.filter(|start| start.height > self.genesis.get_era_height())
+    }
+
+    /// A cosigning watcher can stop deposits anyway, so its power to pause them adds nothing.
+    fn find_upgrade_coordinator(&self) -> Option<Address> {
+        let view = self.settlement.get_view();
+        view.ledger.get_roster(view.progress.forced_height)?.live_watchers.first().copied()
+    }
+}
+
+fn check_era_parameters(genesis: &Genesis, era_parameters: EraParameters) -> anyhow::Result<()> {
+    let parameters = genesis.parameters.clone().extend_for_era_2();
+    let upgraded = Genesis { parameters, era_2: Some(era_parameters), ..genesis.clone() };
+    upgraded.validate().context("the network's parameters do not suit the new era")?;
+    Ok(tovana_prover::find_network_program(&upgraded).map(drop)?)
+}
+
+/// The program of era 1 knows no commit, so only a later era can renew itself.
+fn find_due_renewal(genesis: &Genesis, height: BaseHeight) -> Option<EraParameters> {
+    genesis
+        .era_2
+        .filter(|_| height.count_blocks_since(genesis.get_era_height()) >= RENEWAL_AGE_BLOCKS)
+}
+
+fn check_era_age(genesis: &Genesis, height: BaseHeight) -> anyhow::Result<()> {
+    let start_height = genesis.get_era_height();
+    ensure!(
+        height.count_blocks_since(start_height) < ALERT_AGE_BLOCKS,
+        "from height {} on, old channels can reject true Claims; run `tovana upgrade`",
+        start_height.add_blocks(2 * RENEWAL_AGE_BLOCKS)
+    );
+    Ok(())
+}
+
+async fn follow_attempts(guard: Guard) -> anyhow::Result<()> {
+    let mut coin_post = None;
+    loop {
+        guard.base.wait_until_synced().await;
+        let tip = guard.base.get_tip_height();
+        let result = async {
+            if let Some(coin) = run_blocking(&guard, move |guard| process_tip(guard, tip)).await? {
+                guard.broadcaster.submit(vec![coin::build_abort(&guard, coin, tip)]).await;
+            }
+            coin::maintain_coin(&guard, &mut coin_post).await?;
+            check_era_age(&guard.genesis, tip)
+        };
+        guard.health.report(Duty::Upgrade, result.await);
+        guard.base.wait_for_tip(tip.next()).await;
+    }
+}
+
+/// Returns the coin to spend, if an abort is due.
+fn process_tip(guard: &Guard, tip: BaseHeight) -> anyhow::Result<Option<OutPoint>> {
+    let mut participant = guard.upgrader.participant.lock();
+    if let Some(decision) = inventory::read_view(guard, |view| participant.resume_after_abort(view))
+    {
+        tracing::warn!(commit = %decision.commit_txid, "the upgrade was aborted");
+        *guard.upgrader.decided_era.lock() = None;
+        guard.store.remove(DECISIONS, &decision.commit_txid)?;
+    }
+    Ok(participant.process_tip(tip))
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn era_renews_itself_and_then_alerts_long_before_a_channel_expires() {
+        let mut network = TestNetwork::start();
+        network.mine_commit();
+        let era_2 = network.genesis.to_upgraded(schedule::get_era_start(&network.state).unwrap());
+        for genesis in [network.genesis, era_2] {
+            let to_height = |age_blocks| genesis.get_era_height().add_blocks(age_blocks);
+            assert_eq!(find_due_renewal(&genesis, to_height((1 << 19) - 1)), None);
+            assert_eq!(find_due_renewal(&genesis, to_height(1 << 19)), genesis.era_2);
+            assert!(check_era_age(&genesis, to_height(1 << 19)).is_ok());
+            let error = check_era_age(&genesis, to_height(ALERT_AGE_BLOCKS)).unwrap_err();
+            assert!(error.to_string().contains(&to_height(1 << 20).to_string()), "{error}");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What an upgrade is waiting for. Asking changes nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use tovana_protocol::{Address, BaseHeight, EraParameters};
+use tovana_transport::run_blocking;
+use tovana_upgrade::{Coin, UpgradeError};
+
+use super::calls::{GetReadiness, check_current_view};
+use super::inventory::collect_inventory;
+use super::{check_era_parameters, coin};
+use crate::{Guard, dispute};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Readiness {
+    /// With the failure of the last attempt that the member coordinated.
+    Ready(Coin, Option<String>),
+    Waiting(String),
+    Unable(String),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UpgradeStatus {
+    /// The height at which the node's era began.
+    pub era_height: BaseHeight,
+    pub era_parameters: Option<EraParameters>,
+    /// Each needs somebody's action besides consent.
+    pub obstacles: Vec<String>,
+    pub waiting_for: Vec<String>,
+    /// Why the coordinator's last attempt failed.
+    pub last_failure: Option<String>,
+    /// Of the members that are ready.
+    #[serde(skip)]
+    pub(super) coins: BTreeMap<Address, Coin>,
+}
+
+pub(super) fn read_readiness(guard: &Guard, era_parameters: EraParameters) -> Readiness {
+    if let Err(error) = check_era_parameters(&guard.genesis, era_parameters) {
+        return Readiness::Unable(format!("{error:#}"));
+    }
+    match find_coin_if_ready(guard, era_parameters) {
+        Ok(coin) => Readiness::Ready(coin, guard.upgrader.last_failure.lock().clone()),
+        Err(error) => Readiness::Waiting(format!("{error:#}")),
+    }
+}
+
+fn find_coin_if_ready(guard: &Guard, era_parameters: EraParameters) -> anyhow::Result<Coin> {
+    ensure!(
+        guard.get_upgrade_consent() == Some(era_parameters),
+        "it has not run `tovana upgrade` for this era"
+    );
+    check_current_view(guard)?;
+    let outpoint = (*guard.upgrader.coin.lock()).context("its input of the commit is not final")?;
+    let settled = guard.settlement.get_view().get_summary();
+    if settled.get_member(&guard.keys.get_address()).is_some_and(|record| record.has_seat()) {
+        ensure!(guard.get_signer().is_some(), "it does not sign vaults now");
+        for record in settled.members.iter().filter(|record| record.has_seat()) {
+            dispute::check_coverage(guard, &record.member, era_parameters.program_root)?;
+        }
+    }
+    Ok(Coin { outpoint, key: coin::derive_key(&guard.keys).get_output_key() })
+}
+
+/// Asks each signer of a live vault, and each seated member, about an upgrade to `era_parameters`.
+pub async fn fetch_status(
+    guard: &Guard,
+    era_parameters: EraParameters,
+) -> anyhow::Result<UpgradeStatus> {
+    let mut status = UpgradeStatus {
+        era_height: guard.genesis.get_era_height(),
+        era_parameters: guard.genesis.era_2,
+        ..UpgradeStatus::default()
+    };
+    let count_vaults = |guard: &Guard| {
+        let inventory = collect_inventory(guard)?;
+        inventory.check_sweep_count()?;
+        Ok(inventory.count_vaults_by_signer())
+    };
+    let mut vault_counts = match run_blocking(guard, count_vaults).await {
+        Ok(vault_counts) => vault_counts,
+        Err(error) => {
+            match error.downcast()? {
+                error @ (UpgradeError::NotOpen | UpgradeError::UnsettledUpgrade) => {
+                    status.waiting_for.push(error.to_string());
+                }
+                error => status.obstacles.push(error.to_string()),
+            }
+            BTreeMap::new()
+        }
+    };
+    let settled = guard.settlement.get_view().get_summary();
+    for record in settled.members.iter().filter(|record| record.has_seat()) {
+        vault_counts.entry(record.member.address).or_default();
+    }
+
+    let request = GetReadiness { era_parameters };
+    let calls = vault_counts.keys().map(|member| guard.peers.call(member, &request, CALL_TIMEOUT));
+    for (answer, (&member, vault_count)) in join_all(calls).await.into_iter().zip(&vault_counts) {
+        match answer {
+            Ok(Readiness::Ready(coin, failure)) => {
+                status.coins.insert(member, coin);
+                status.last_failure =
+                    status.last_failure.or(failure.map(|it| sanitize_reason(&it)));
+            }
+            Ok(Readiness::Waiting(reason)) => {
+                status.waiting_for.push(format!("{member}: {}", sanitize_reason(&reason)));
+            }
+            Ok(Readiness::Unable(reason)) => {
+                status.obstacles.push(format!("{member}: {}", sanitize_reason(&reason)));
+            }
+            Err(error) => status.obstacles.push(format!(
+                "{member} signed {vault_count} live vaults, and does not answer ({}); it must run \
+                 this release, or lose its seat and have those vaults rolled over",
+                sanitize_reason(&error.to_string())
+            )),
+        }
+    }
+    Ok(status)
+}
+
+/// A peer must not choose the size or the control characters of what a terminal shows.
+fn sanitize_reason(reason: &str) -> String {
+    reason.chars().filter(|character| !character.is_control()).take(400).collect()
+}

@@ -1,0 +1,163 @@
+//! Which vaults share a sweep, and who signs.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_bridge::MAX_DEPOSIT_INPUTS;
+use tovana_ledger::{Queries, schedule};
+use tovana_protocol::base::{OutPoint, OutputKey};
+use tovana_protocol::{
+    Address, Amount, BaseHeight, EraParameters, Member, Parameters, UpgradeTerms,
+};
+
+use crate::UpgradeError::{self, InvalidRequest};
+use crate::error::require;
+use crate::{Inventory, OldVault, View};
+
+/// The connectors of this many sweeps fit in one commit.
+pub const MAX_SWEEPS: usize = 8_192;
+/// Up to this many free vaults keep their amounts. More are merged, which saves presigning.
+const TARGET_SHARED_SWEEPS: usize = 1_024;
+/// One input is the connector.
+const MAX_SWEEP_VAULTS: usize = MAX_DEPOSIT_INPUTS - 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    pub terms: UpgradeTerms,
+    /// The signers of the new vaults, in ascending order of address.
+    pub signers: Vec<Member>,
+    pub old_signer_sets: Vec<Vec<Member>>,
+    /// The inputs of the commit. A participant aborts by spending its own.
+    pub coins: BTreeMap<Address, Coin>,
+    pub sweeps: Vec<Vec<OldVault>>,
+}
+
+/// A zero-value output that one participant owns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Coin {
+    pub outpoint: OutPoint,
+    pub key: OutputKey,
+}
+
+/// Returns the height at which the attempt that paused at `start_height` ends.
+///
+/// No free vault can be repaid within `claim_timeout` of the pause, which is at least
+/// `challenge_window` + `game_timeout` + `reject_window`. So a member that aborts this early can be
+/// away for `challenge_window`, lose the race against the commit, and still sweep in time.
+pub fn get_abort_height(parameters: &Parameters, start_height: BaseHeight) -> BaseHeight {
+    start_height.add_blocks(parameters.game_timeout / 4)
+}
+
+impl Inventory {
+    pub fn check_sweep_count(&self) -> Result<(), UpgradeError> {
+        let count =
+            self.free_vaults.len().div_ceil(self.get_group_length()) + self.isolated_vaults.len();
+        require(count <= MAX_SWEEPS, UpgradeError::SweepCount(count))
+    }
+
+    fn get_group_length(&self) -> usize {
+        self.free_vaults.len().div_ceil(TARGET_SHARED_SWEEPS).clamp(1, MAX_SWEEP_VAULTS)
+    }
+}
+
+impl Plan {
+    /// `inventory` has the reports of all participants, who own `coins`.
+    pub fn build(
+        view: View,
+        era_parameters: EraParameters,
+        inventory: Inventory,
+        coins: BTreeMap<Address, Coin>,
+    ) -> Result<Self, UpgradeError> {
+        let roster_height = schedule::get_progress(view.records).forced_height;
+        let signers = list_signers(view, roster_height, &coins)?;
+        inventory.check_sweep_count()?;
+        let group_length = inventory.get_group_length();
+        let mut free_vaults: Vec<_> = inventory.free_vaults.into_values().collect();
+        // Merging neighbours keeps a spread of sizes, from which any balance can redeem.
+        free_vaults.sort_by_key(|old| old.vault.amount);
+
+        let sweeps: Vec<_> = (free_vaults.chunks(group_length).map(<[_]>::to_vec))
+            .chain(inventory.isolated_vaults.into_values().map(|old| vec![old]))
+            .collect();
+
+        Ok(Self {
+            terms: UpgradeTerms {
+                era_parameters,
+                roster_height,
+                first_vault_index: inventory.unused_index,
+            },
+            signers,
+            old_signer_sets: inventory.signer_sets.into_values().collect(),
+            coins,
+            sweeps,
+        })
+    }
+
+    pub fn list_coins(&self) -> Vec<OutPoint> {
+        self.coins.values().map(|coin| coin.outpoint).collect()
+    }
+
+    /// Checks that the plan sweeps all of a participant's `inventory`, whatever the others do.
+    pub(crate) fn verify(
+        &self,
+        view: View,
+        inventory: &Inventory,
+        abort_height: BaseHeight,
+    ) -> Result<(), UpgradeError> {
+        let UpgradeTerms { roster_height, first_vault_index: actual, .. } = self.terms;
+        let (parameters, minimum) = (view.get_config().parameters, inventory.unused_index);
+        // This also gives each attempt its own commit, so the sweeps of an earlier one are void.
+        require(actual >= minimum, UpgradeError::UsedIndex { actual, minimum })?;
+        // A commit that confirmed after its roster had expired would release the sweeps alone.
+        let last_height =
+            abort_height.add_blocks(parameters.challenge_window + 2 * parameters.confirmations);
+        require(
+            last_height <= roster_height.add_blocks(parameters.certificate_lifetime),
+            UpgradeError::ExpiringRoster(roster_height),
+        )?;
+        require(
+            self.signers == list_signers(view, roster_height, &self.coins)?,
+            InvalidRequest("signers are not the seated participants"),
+        )?;
+        self.verify_sweeps(&parameters, inventory)
+    }
+
+    fn verify_sweeps(
+        &self,
+        parameters: &Parameters,
+        inventory: &Inventory,
+    ) -> Result<(), UpgradeError> {
+        require(self.sweeps.len() <= MAX_SWEEPS, UpgradeError::SweepCount(self.sweeps.len()))?;
+        let mut swept = BTreeMap::new();
+        for sweep in &self.sweeps {
+            for old @ OldVault { vault, .. } in sweep {
+                // A "vault" of amount 0 could be the connector of another sweep.
+                let is_vault = (Amount(1)..=parameters.max_vault_amount).contains(&vault.amount);
+                require(is_vault, InvalidRequest("the amount of a vault is out of range"))?;
+                let is_new = swept.insert(vault.outpoint, old).is_none();
+                require(is_new, InvalidRequest("a vault is in two sweeps"))?;
+                let is_free = inventory.free_vaults.contains_key(&vault.outpoint);
+                require(is_free || sweep.len() == 1, UpgradeError::SharedSweep(vault.index))?;
+            }
+        }
+        inventory.list_vaults().try_for_each(|old| {
+            let is_swept = swept.get(&old.vault.outpoint) == Some(&old);
+            require(is_swept, UpgradeError::MissingSweep(old.vault.index))
+        })
+    }
+}
+
+/// A participant without a seat signs only the sweeps of its old vaults.
+fn list_signers(
+    view: View,
+    roster_height: BaseHeight,
+    coins: &BTreeMap<Address, Coin>,
+) -> Result<Vec<Member>, UpgradeError> {
+    let roster =
+        view.ledger.get_roster(roster_height).ok_or(UpgradeError::ExpiringRoster(roster_height))?;
+    let is_seated =
+        |it: &Address| roster.operators.contains(it) || roster.cosigning_watchers.contains(it);
+    let signers: Vec<_> = coins.keys().copied().filter(is_seated).collect();
+    roster.check_signers(&signers)?;
+    Ok(signers.iter().filter_map(|it| Some(view.ledger.get_member(it)?.member)).collect())
+}

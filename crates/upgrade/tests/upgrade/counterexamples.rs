@@ -1,0 +1,247 @@
+//! The traces by which the model of eras refutes simpler designs, and others of their kind.
+//!
+//! Those about withdrawals and posted operations need no participant. They are in the ledger's
+//! `tests/rules/eras/upgrade.rs`.
+
+use tovana_ledger::testkit::Actor;
+use tovana_ledger::{Queries, VaultStatus};
+use tovana_protocol::{Amount, Era, Vault};
+use tovana_upgrade::{Plan, UpgradeError, get_abort_height};
+
+use crate::attempt::{Coordinator, Step};
+use crate::world::{AMOUNT, HONEST_INDEX, World};
+
+const CLAIMANT: Actor = Actor::Operator(1);
+
+/// Returns a world with a settled free vault that the claimant can redeem.
+fn create_world() -> (World, Vault) {
+    let mut world = World::new(Era::One);
+    let vault = world.fund_claimant(CLAIMANT);
+    world.wait_for_settlement();
+    (world, vault)
+}
+
+fn run_attempt(world: &mut World, step: Step) -> Coordinator {
+    let mut coordinator = Coordinator::new(world).unwrap();
+    coordinator.run_until(world, step).unwrap();
+    coordinator
+}
+
+fn broadcast_commit(world: &mut World, delay_blocks: u32) {
+    let commit = run_attempt(world, Step::Finished).get_commit(world).unwrap();
+    world.broadcast_after(delay_blocks, commit);
+}
+
+fn assign_vault(world: &mut World, vault: &Vault) {
+    assert!(world.redeem_vault(CLAIMANT, vault));
+    world.wait_for_settlement();
+}
+
+fn count_abort_blocks(world: &World) -> u32 {
+    let height = world.get_height();
+    get_abort_height(&world.get_parameters(), height).count_blocks_since(height)
+}
+
+fn propose_altered_plan(world: &mut World, alter: impl FnOnce(&mut Plan)) -> UpgradeError {
+    world.mine_blocks(1);
+    let mut coordinator = run_attempt(world, Step::Join);
+    alter(coordinator.plan.as_mut().unwrap());
+    coordinator.run_until(world, Step::Authorize).unwrap_err()
+}
+
+fn get_status(world: &World, vault: &Vault) -> VaultStatus {
+    world.network.state.get_vault(vault.index).unwrap().status
+}
+
+#[test]
+fn assigned_or_unfunded_vault_shares_no_sweep() {
+    let merge_last_sweep = |plan: &mut Plan| {
+        let isolated = plan.sweeps.pop().unwrap();
+        plan.sweeps[0].extend(isolated);
+    };
+    let (mut world, vault) = create_world();
+    assign_vault(&mut world, &vault);
+    assert_eq!(
+        propose_altered_plan(&mut world, merge_last_sweep),
+        UpgradeError::SharedSweep(vault.index)
+    );
+
+    let (mut world, _) = create_world();
+    let index = world.certify_deposit().vault.index;
+    assert_eq!(
+        propose_altered_plan(&mut world, merge_last_sweep),
+        UpgradeError::SharedSweep(index)
+    );
+}
+
+#[test]
+fn unregistered_vault_needs_a_sweep_to_its_own_recipient() {
+    let (mut world, _) = create_world();
+    let expected = UpgradeError::MissingSweep(world.certify_deposit().vault.index);
+    assert_eq!(propose_altered_plan(&mut world, |plan| drop(plan.sweeps.pop())), expected);
+    let redirect = |plan: &mut Plan| {
+        plan.sweeps.last_mut().unwrap()[0].vault.recipient = CLAIMANT.get_address()
+    };
+    assert_eq!(propose_altered_plan(&mut world, redirect), expected);
+}
+
+#[test]
+fn no_sweep_spends_the_connector_of_another() {
+    let (mut world, _) = create_world();
+    let error = propose_altered_plan(&mut world, |plan| {
+        let mut connector = plan.sweeps[0].clone();
+        (connector[0].vault.amount, connector[0].vault.outpoint.vout) = (Amount::ZERO, 1);
+        plan.sweeps.push(connector);
+    });
+    assert_eq!(error, UpgradeError::InvalidRequest("the amount of a vault is out of range"));
+}
+
+#[test]
+fn second_attempt_cannot_repeat_the_commit_of_the_first() {
+    let (mut world, _) = create_world();
+    let first_terms = run_attempt(&mut world, Step::Insert).plan.unwrap().terms;
+    let error = propose_altered_plan(&mut world, |plan| plan.terms = first_terms);
+    assert!(matches!(error, UpgradeError::UsedIndex { .. }), "{error}");
+}
+
+#[test]
+fn commit_that_settlement_could_ignore_gets_no_sweep() {
+    let (mut world, _) = create_world();
+    let mut coordinator = run_attempt(&mut world, Step::Prepare);
+    coordinator.signatures[1].0[0] ^= 1;
+    let expected = UpgradeError::InvalidRequest("settlement would ignore the commit");
+    assert_eq!(coordinator.call_next_node(&mut world), Err(expected));
+
+    let roster_height = coordinator.plan.unwrap().terms.roster_height;
+    world.mine_blocks(100);
+    let error = propose_altered_plan(&mut world, |plan| plan.terms.roster_height = roster_height);
+    assert_eq!(error, UpgradeError::ExpiringRoster(roster_height));
+}
+
+#[test]
+fn commit_is_signed_only_with_every_graph_and_every_valid_sweep() {
+    type Fault = fn(&mut Coordinator);
+    let faults: [(Step, Fault); 3] = [
+        (Step::Authorize, |coordinator| _ = coordinator.new_vaults.remove(0)),
+        (Step::Authorize, |coordinator| _ = coordinator.sweeps.remove(0)),
+        (Step::Insert, |coordinator| coordinator.sweep_signatures[0][0].0[0] ^= 1),
+    ];
+    let errors = faults.map(|(step, inject_fault)| {
+        let (mut world, _) = create_world();
+        let mut coordinator = run_attempt(&mut world, step);
+        inject_fault(&mut coordinator);
+        coordinator.run_until(&mut world, Step::Finished).unwrap_err()
+    });
+    use UpgradeError::{UnknownSweep, UnsignedSweep};
+    assert_eq!(errors, [UnknownSweep(0), UnsignedSweep(0), UnsignedSweep(0)]);
+}
+
+#[test]
+fn failed_write_of_the_decision_gives_no_signature() {
+    let (mut world, _) = create_world();
+    run_attempt(&mut world, Step::SignCommit);
+    let (tip, error) = (world.get_height(), UpgradeError::InvalidRequest("the disk is full"));
+    let result = world.call_node(HONEST_INDEX, |node, view| {
+        node.participant.sign_commit(view, tip, |_| Err(error.clone()))
+    });
+    assert_eq!(result, Err(error));
+    world.check_invariants();
+}
+
+#[test]
+fn false_claim_before_the_decision_stops_the_attempt() {
+    let (mut world, vault) = create_world();
+    let mut coordinator = run_attempt(&mut world, Step::SignCommit);
+    world.claim_vault(CLAIMANT, &vault);
+    world.mine_blocks(1);
+    let expected = UpgradeError::FalseClaimant(CLAIMANT.get_address());
+    assert_eq!(coordinator.call_next_node(&mut world), Err(expected.clone()));
+    assert_eq!(Coordinator::new(&mut world).err(), Some(expected));
+}
+
+#[test]
+fn sweeps_overtake_false_claims_that_follow_the_decision() {
+    let (mut world, vault) = create_world();
+    let (late, parameters) = (world.certify_deposit(), world.get_parameters());
+    world.network.execute_operation(&late.registration).unwrap();
+    world.honest_delay_blocks = parameters.challenge_window;
+    let delay_blocks = count_abort_blocks(&world) + parameters.challenge_window;
+    broadcast_commit(&mut world, delay_blocks);
+    world.claim_vault(CLAIMANT, &vault);
+    world.claim_vault(CLAIMANT, &late.vault);
+    world.broadcast_after(parameters.certificate_lifetime, late.transaction);
+    world.check_invariants();
+    assert_eq!([&vault, &late.vault].map(|it| get_status(&world, it)), [VaultStatus::Swept; 2]);
+}
+
+#[test]
+fn withheld_commit_is_aborted_before_a_later_claim_is_repaid() {
+    let (mut world, vault) = create_world();
+    let delay_blocks = world.get_parameters().claim_timeout;
+    broadcast_commit(&mut world, delay_blocks);
+    assign_vault(&mut world, &vault);
+    world.claim_vault(CLAIMANT, &vault);
+    world.check_invariants();
+    let expected = VaultStatus::Repaid { claimant: CLAIMANT.get_address() };
+    assert_eq!((world.find_commit(), get_status(&world, &vault)), (None, expected));
+}
+
+#[test]
+fn vault_that_is_assigned_during_the_attempt_is_swept_and_its_claimant_refunded() {
+    let (mut world, vault) = create_world();
+    let mut coordinator = run_attempt(&mut world, Step::SignCommit);
+    assign_vault(&mut world, &vault);
+    world.claim_vault(CLAIMANT, &vault);
+    coordinator.run_until(&mut world, Step::Finished).unwrap();
+    world.broadcast_after(0, coordinator.get_commit(&world).unwrap());
+    world.check_invariants();
+    assert_eq!(
+        (get_status(&world, &vault), world.network.get_balance(CLAIMANT)),
+        (VaultStatus::Swept, AMOUNT)
+    );
+}
+
+#[test]
+fn commit_is_not_signed_after_the_timeout() {
+    let (mut world, _) = create_world();
+    let mut coordinator = run_attempt(&mut world, Step::SignCommit);
+    world.mine_blocks(count_abort_blocks(&world));
+    assert_eq!(coordinator.call_next_node(&mut world), Err(UpgradeError::WrongStep));
+    assert!(!world.is_paused());
+}
+
+#[test]
+fn member_signs_no_vault_or_release_until_its_abort_is_final_even_after_a_crash() {
+    let (mut world, _) = create_world();
+    world.honest_delay_blocks = 10;
+    run_attempt(&mut world, Step::Finished);
+    for _ in 0..=count_abort_blocks(&world) + world.honest_delay_blocks {
+        world.restart_node(HONEST_INDEX);
+        assert!(world.is_paused());
+        world.mine_blocks(1);
+    }
+    assert!(!world.is_paused());
+}
+
+#[test]
+fn member_that_crashes_after_the_decision_still_sweeps() {
+    let (mut world, vault) = create_world();
+    broadcast_commit(&mut world, 0);
+    world.restart_node(HONEST_INDEX);
+    world.check_invariants();
+    assert_eq!(get_status(&world, &vault), VaultStatus::Swept);
+}
+
+#[test]
+fn deposit_that_is_funded_two_eras_late_is_credited_once() {
+    let (mut world, _) = create_world();
+    let late = world.certify_deposit();
+    world.network.execute_operation(&late.registration).unwrap();
+    for _ in 0..2 {
+        broadcast_commit(&mut world, 0);
+        world.wait_for_settlement();
+    }
+    world.broadcast_after(0, late.transaction);
+    world.check_invariants();
+    assert_eq!(world.network.state.get_account(&late.vault.recipient).balance, AMOUNT);
+}
