@@ -79,9 +79,9 @@ async fn a_current_watcher_leaves_a_slow_peer_before_the_timeout_of_a_page() {
     let router = Router::new().route("/v1/sync/commits", get(send_slowly));
     tokio::spawn(axum::serve(listener, router).into_future());
 
-    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
-    cluster.peers.send_modify(|peers| peers[FAULTY_INDEX].url = url);
-    cluster.start_all().await;
+    let cluster = Cluster::start().await;
+    // The watcher chooses each peer at random, so all of them become slow, once it is current.
+    cluster.peers.send_modify(|peers| peers.iter_mut().for_each(|peer| peer.url = url.clone()));
     wait_for(durations.wait_for(|duration| *duration < PAGE_TIMEOUT * 9 / 10)).await.unwrap();
 }
 
