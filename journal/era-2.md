@@ -42,21 +42,18 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
 | Rule | What is missing |
 |---|---|
-| Eviction by a majority | Operators post their heartbeats, and the ledger evicts. Replicas must then start an epoch with the settled ledger's committee, under an unused epoch number, from the longest certified log. Their own ledger can have another committee, and then misjudges that checkpoint. |
-| Prefix checked with the data | A guard must treat a log that does not continue `start.log` as missing, and demand it. |
 | `CancelRegistration` | Nothing sends it, and deposits have no input of a watcher. So an unfunded vault locks leavers' stakes. |
 | `LockBond`, `ReleaseBond` | Challengers do not lock bonds, and claimants do not require `find_bond_owner`. Until then frivolous Challenges can still be free. |
 | Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
-| `ReportEquivocation` | Replicas do not collect evidence. |
 | `Pay` | The explorer does not show it. |
 | Fees and limits | Wallets do not avoid a small last vault. Signers do not check `min_vault_amount`. |
 
 ## Known gaps in the rules
 
-- A slashed quorum that keeps checkpointing never causes forced progress, and so keeps the side chain. Exits
-  still execute. Overriding `next_committee` at settlement would void honest checkpoints after a rollback.
+- Operators that are not slashed, and are more than a third of the ledger's committee, can keep a slashed
+  quorum in charge. After a takeover from a slashed quorum, no wallet calls `trust_committee` yet.
 - Stallers that include a cosigning watcher still earn up to 0.01% of their own withdrawals.
-- Each of several paid demands for one checkpoint burns the price, and nobody repays the posters.
+- Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
 - An applicant does not prove that it owns `claim_root`. It needs approvals to take another's.
 - A posted Redeem still depends on the nonce.
 - An operator that is away for a whole game still loses repayment from its existing vaults.

@@ -20,7 +20,9 @@ below are estimates for 40 operators at 3,000 transfers a second, where the log 
 |---|---|---|
 | Every operator relays every block | 18 MB/s | Not built |
 | Each leader sends its blocks, and every operator sends each certificate before its receipts | 2.6 MB/s | Not built. It needs no client, but still races with the receipts. |
-| Each leader sends its blocks, and a receipt supplies the certificate | 0.45 MB/s | Chosen. The watcher decodes only headers until it needs the blocks. |
+| Each leader sends its blocks, and a receipt supplies the certificate | 0.45 MB/s | Built first. One leader could withhold a block, or stream a false body, and strand all later receipts. |
+| Voters announce digests, and the watcher requests what it lacks | 0.5 MB/s | Not built. The request takes longer than the receipt, and liars can stall it. |
+| Each voter sends one of 40 shards before its vote, of which 14 suffice | 1.7 MB/s | Chosen. It needs no round trip, and the watcher decodes nothing until it needs the blocks. Each operator codes each block while a watcher subscribes; the cost at full load is not measured. |
 
 ## Withheld batches
 

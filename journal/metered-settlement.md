@@ -46,7 +46,8 @@ then a log whose data is unavailable. Replacement within one block restarts no w
 The first version admitted any longer log. `data-withholding` failed under it: an honest checkpoint that was in
 flight was admitted behind the forged one and voided with it, and the scenario expects the next index to settle.
 That showed the reverse case too, in which anyone replays an abandoned fork behind honest checkpoints. So a
-checkpoint may not import less than its predecessor. The scenario's expectation still does not hold in era 2.
+checkpoint may not import less than its predecessor. The scenario still failed whenever both imported the same height, so
+it now posts the real log behind the forged one on purpose, and expects the first checkpoint after the void ones to settle.
 
 ## Measurements
 

@@ -75,11 +75,11 @@ fn build_era_2_fixture() -> Fixture {
     let spend = network.build_spend(&[input], Vec::new());
     let (vault_index, position) = (certificate.vault.index, network.mine_block(vec![spend]));
     let conflict = DepositConflict { vault_index, deposit: deposit.encode(), input, position };
-    let votes =
-        [Vote::Nullify, Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO })];
+    let votes = [0, 1]
+        .map(|parent_view| Vote::Finalize(Proposal { parent_view, header_digest: Digest::ZERO }));
     operations.extend([
         Operation::CancelRegistration(conflict.into()),
-        Operation::ReportEquivocation(network.build_equivocation(Actor::Operator(2), votes).into()),
+        Operation::ReportEquivocation(vec![network.build_equivocation(Actor::Operator(2), votes)]),
     ]);
     fixture
 }

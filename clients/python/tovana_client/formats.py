@@ -15,6 +15,7 @@ from .encoding import decode_address
 Json = dict[str, Any]
 
 MAX_COMMITTEE_SIZE = 64
+_TAKEOVER_VIEW = 0
 _FIELD_PRIME = 2**255 - 19
 _CURVE_D = -121665 * pow(121666, -1, _FIELD_PRIME)
 
@@ -135,9 +136,16 @@ def build_vote_message(network_id: bytes, certified_header: Json) -> bytes:
 
 
 def verify_committee_change(network_id: bytes, committee: list[bytes], change: Json) -> list[bytes]:
-    """Returns the committee that `committee` named as its successor."""
-    verify_certificate(network_id, committee, change["certified_header"])
+    """Returns the committee that `committee` named as its successor, or that took over from it."""
     successor = [decode_address(address) for address in change["next_committee"]]
+    certificate = change["certified_header"]["certificate"]
+    if certificate["view"] == _TAKEOVER_VIEW:
+        verify_certificate(network_id, successor, change["certified_header"])
+        voters = {successor[index] for index, _ in certificate["votes"]}
+        if len(voters.intersection(committee)) <= (len(committee) - 1) // 3:
+            raise VerificationError("at most a third of the committee voted for the takeover")
+    else:
+        verify_certificate(network_id, committee, change["certified_header"])
     digest = _compute_digest(Domain.COMMITTEE, encoding.COMMITTEE(change["next_committee"]))
     if digest.hex() != change["certified_header"]["header"]["next_committee"]:
         raise VerificationError(f"the header does not name committee {digest.hex()}")

@@ -3,7 +3,7 @@
 //! The last header of a committee names the next committee, so the genesis and the chain of
 //! [`CommitteeChange`]s determine who must have certified the header at any height.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -29,6 +29,8 @@ pub enum VerificationError {
     Path(#[from] tovana_state::ProofError),
     #[error("the header at height {height} names committee {expected}, not {actual}")]
     CommitteeMismatch { height: SideHeight, expected: Digest, actual: Digest },
+    #[error("committee {0} took over with the votes of at most a third of its predecessor")]
+    UntrustedTakeover(Digest),
     #[error("the header names state root {expected}, not {actual}")]
     StateRootMismatch { expected: Digest, actual: Digest },
 }
@@ -47,6 +49,7 @@ pub struct Verifier {
     network_id: NetworkId,
     genesis_committee: Committee,
     changes: RwLock<BTreeMap<SideHeight, CommitteeChange>>,
+    trusted_committees: RwLock<BTreeSet<Digest>>,
     /// Newest first. A block's receipts share a header, so its votes are checked once.
     verified_headers: Mutex<VecDeque<Arc<CertifiedHeader>>>,
     newest_height: AtomicU64,
@@ -58,6 +61,7 @@ impl Verifier {
             network_id: genesis.compute_network_id(),
             genesis_committee: genesis.get_committee(),
             changes: RwLock::default(),
+            trusted_committees: RwLock::default(),
             verified_headers: Mutex::default(),
             newest_height: AtomicU64::new(0),
         }
@@ -98,11 +102,39 @@ impl Verifier {
             return Err(VerificationError::CommitteeMismatch { height, expected, actual });
         }
         let (_, committee) = self.get_committee(height);
+        if change.certified_header.is_takeover() {
+            return self.apply_takeover(change, &committee);
+        }
         change.certified_header.verify(&self.network_id, &committee)?;
         if committee != change.next_committee {
             self.changes.write().insert(height, change);
             self.newest_height.fetch_max(height.next().0, Ordering::Relaxed);
         }
+        Ok(())
+    }
+
+    /// Accepts a takeover by the committee with `digest`, whoever preceded it. That is needed after
+    /// two thirds of the operators were slashed. The digest must not come from the operators.
+    pub fn trust_committee(&self, digest: Digest) {
+        self.trusted_committees.write().insert(digest);
+    }
+
+    /// An honest operator votes only for the takeover that its own settlement has made due. The base
+    /// ledger may never have admitted it, so it does not raise the newest height.
+    fn apply_takeover(
+        &self,
+        change: CommitteeChange,
+        previous: &Committee,
+    ) -> Result<(), VerificationError> {
+        let CommitteeChange { certified_header, next_committee } = &change;
+        let (height, digest) = (certified_header.header.height, next_committee.compute_digest());
+        certified_header.verify(&self.network_id, next_committee)?;
+        if !certified_header.has_honest_voter(next_committee, previous)
+            && !self.trusted_committees.read().contains(&digest)
+        {
+            return Err(VerificationError::UntrustedTakeover(digest));
+        }
+        self.changes.write().insert(height, change);
         Ok(())
     }
 

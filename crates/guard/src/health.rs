@@ -17,6 +17,7 @@ pub enum Duty {
     SettlementFiles,
     Checkpoint,
     CheckpointData,
+    Takeover,
     Store,
     Mirror,
     Channels,

@@ -112,8 +112,19 @@ impl Rules {
         if self.admits_racing_checkpoints() { log.prove_peaks() } else { log.prove_extension() }
     }
 
-    /// Whether the ledger's committee decides who may checkpoint during forced progress.
-    pub(crate) fn lets_ledger_committee_resume(&self) -> bool {
+    /// Whether the ledger's committee may take over from the one that the last checkpoint named.
+    pub fn lets_ledger_committee_resume(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether an import settles with its base height, and not with its segment. The head would
+    /// otherwise take a Claim for false that a forced import has made true.
+    pub(crate) fn settles_imports_by_height(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether members are repaid for posting the data of a paid demand.
+    pub(crate) fn repays_posters(&self) -> bool {
         self.era_2.is_some()
     }
 

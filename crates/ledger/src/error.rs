@@ -139,5 +139,5 @@ declare_errors! {
         ("{input} is not an input of both the deposit of vault {vault_index} and another transaction"),
     "vault_of_earlier_era": VaultOfEarlierEra(VaultIndex) =>
         ("vault {0} was certified before the last upgrade; request the deposit again"),
-    "no_equivocation": NoEquivocation => ("the two votes do not conflict"),
+    "no_equivocation": NoEquivocation => ("the votes prove no operator with a stake guilty"),
 }

@@ -18,7 +18,7 @@ use crate::cost::{MAX_DUE_TASKS, MAX_POSTED_COST, compute_posted_cost};
 use crate::ledger::Route;
 use crate::schedule::{self, BlockContext};
 use crate::storage::{IMPORTED_HEIGHT, ROSTERS_BY_HEIGHT};
-use crate::{Config, Event, Host, Ledger, LedgerError, Origin, Queries};
+use crate::{Config, Event, Host, Ledger, LedgerError, Origin};
 
 /// The most inputs that one step looks up, or Payout payments that it records.
 const SLICE_LENGTH: usize = 32;
@@ -95,8 +95,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if let Some(expired) = height.0.checked_sub(lifetime.saturating_add(1)) {
             ROSTERS_BY_HEIGHT.remove(self.store, &BaseHeight(expired));
         }
+        let is_by_height = self.config.rules.settles_imports_by_height();
         Ok(ImportCursor {
-            origin,
+            origin: if is_by_height { Origin::ForcedImport(height) } else { origin },
             // The coinbase spends nothing, and the base node alone chooses its outputs.
             position: TransactionPosition { height, index: 1 },
             transaction_count: self.host.count_transactions(height),
@@ -242,14 +243,17 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     fn update_schedule(&mut self, tagged: &TaggedTransaction) {
         let Some(tag) = &tagged.tag else { return };
         let Config { network_id, parameters, .. } = self.config;
-        let committee = matches!(tag, Tag::Checkpoint(_)).then(|| self.store.get_committee());
+        let committee = schedule::find_ledger_committee(self.store, self.store, tag);
         let (height, ledger_committee) = (tagged.position.height, committee.as_ref());
         let block = BlockContext { network_id, parameters, height, ledger_committee };
+        let missing_count = self.count_missing_segments(tag);
         let verify = |signer: &_, message: &_, signature: &_| {
             self.host.verify_signature(signer, message, signature)
         };
         // Anyone can write any tag, and a refused one is a no-op.
-        let _ = schedule::observe_tag(self.store, &block, &tagged.transaction, tag, verify);
+        if schedule::observe_tag(self.store, &block, &tagged.transaction, tag, verify).is_ok() {
+            self.account_for_posting(&tagged.transaction, tag, missing_count);
+        }
     }
 
     fn apply_single_step_tag(&mut self, tagged: &TaggedTransaction) {

@@ -39,7 +39,7 @@ pub use queries::Queries;
 pub use records::*;
 pub use rules::{
     FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS, MAX_PROOFS_PER_HEIGHT, MAX_QUEUE_LENGTH,
-    MAX_STANDING_WATCHERS, judge_claim,
+    MAX_REPORTED_EQUIVOCATIONS, MAX_STANDING_WATCHERS, judge_claim,
 };
 pub use schedule::Origin;
 pub use statement::{BalanceChange, EntryKind};

@@ -7,9 +7,9 @@ use tovana_protocol::{Address, BaseHeight, Committee, Digest, VaultIndex};
 use tovana_state::ReadStore;
 
 use crate::storage::{
-    CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES, FALSE_CLAIMANTS,
-    IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST, OPEN_CLAIMS,
-    PAYMENT_KEYS, PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS,
+    CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES, ELECTED_COMMITTEES,
+    FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST,
+    OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS,
     STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS, WITHDRAWALS,
 };
 use crate::{
@@ -46,6 +46,13 @@ pub trait Queries: ReadStore + Sized {
     /// Returns the committee that certifies the next side block.
     fn get_committee(&self) -> Committee {
         SEATS.get(self).committee.into_iter().collect()
+    }
+
+    /// Returns the committee after the import of `height`, or `None` before the first epoch boundary
+    /// of era 2.
+    fn get_elected_committee(&self, height: BaseHeight) -> Option<Committee> {
+        let boundary = height.0 - height.0 % self.get_config().parameters.epoch_length;
+        ELECTED_COMMITTEES.get(self, &BaseHeight(boundary))
     }
 
     /// Returns `None` if `height` is not imported, or is more than `certificate_lifetime` old.

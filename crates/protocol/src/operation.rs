@@ -40,7 +40,7 @@ pub enum Operation {
     /// Shows that an operator is not silent.
     Heartbeat(LeaseRenewal),
     /// Era 2: slashes an operator.
-    ReportEquivocation(Box<Equivocation>),
+    ReportEquivocation(Vec<Equivocation>),
     /// Era 2: removes a vault that can never be funded.
     CancelRegistration(Box<DepositConflict>),
 }

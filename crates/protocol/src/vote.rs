@@ -38,6 +38,14 @@ pub struct Equivocation {
     pub votes: [(Vote, Signature); 2],
 }
 
+impl Equivocation {
+    /// Whether both votes finalize. An operator that has lost its journal may cast any other pair,
+    /// but it finalizes only notarized proposals, and a view has at most one.
+    pub fn is_double_finalize(&self) -> bool {
+        matches!(self.votes, [(Vote::Finalize(_), _), (Vote::Finalize(_), _)])
+    }
+}
+
 impl Vote {
     /// Returns the bytes that the vote signs, as the consensus library lays them out.
     pub fn build_message(&self, network_id: &NetworkId, epoch: u64, view: u64) -> Vec<u8> {

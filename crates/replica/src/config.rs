@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey};
+use tovana_protocol::{Address, BaseHeight, Digest, Genesis, SecretKey, Segment};
 use tovana_state::Tree;
 use tovana_transport::peer::Peer;
 
@@ -16,6 +17,10 @@ use crate::Interceptor;
 
 /// Returns settlement's ledger state after a base height at which forced progress ended.
 pub type SettledLedger = Arc<dyn Fn(BaseHeight) -> BoxFuture<'static, Tree> + Send + Sync>;
+
+/// Returns at least the first of a range of segments, which ends the settled log with a given root.
+pub type SettledSegments =
+    Arc<dyn Fn(Digest, Range<u64>) -> BoxFuture<'static, Vec<Segment>> + Send + Sync>;
 
 /// Builds the state that `write_genesis_state` produces. It may block.
 pub type GenesisLoader = Arc<dyn Fn() -> std::io::Result<Tree> + Send + Sync>;

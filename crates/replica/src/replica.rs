@@ -9,17 +9,25 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
-use tovana_ledger::schedule::LogPosition;
-use tovana_protocol::{Committee, Operation, OperationId, Receipt, Segment, encode};
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
+use tovana_protocol::{
+    Address, Committee, Equivocation, Operation, OperationId, Receipt, Segment, encode,
+};
 
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::mempool::Submission;
 use crate::sync::Peers;
 use crate::tasks::{FailureSignal, Tasks};
-use crate::{Config, Failure, SettledLedger, StoreError, SubmitError, View, run_blocking};
+use crate::{
+    Config, Failure, SettledLedger, SettledSegments, StoreError, SubmitError, View, run_blocking,
+};
 
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The double votes of one view, and the operators that they would slash.
+pub type EquivocationReport = (Vec<Equivocation>, Vec<Address>);
 
 /// Cheap to clone, and usable from any Tokio runtime. The tasks stop when the last clone drops.
 #[derive(Clone)]
@@ -88,6 +96,16 @@ impl Replica {
         self.chain.executor.settled_ledger.set(settled_ledger).ok();
     }
 
+    /// Until this is called, a takeover waits for the segments that no peer has.
+    pub fn set_settled_segments(&self, settled_segments: SettledSegments) {
+        self.chain.settled_segments.set(settled_segments).ok();
+    }
+
+    /// Names the takeovers that settlement has admitted. The replica continues from each in turn.
+    pub fn set_takeovers(&self, takeovers: Vec<TakeoverRecord>) {
+        self.chain.takeovers.send_replace(takeovers);
+    }
+
     /// Names the end of the settled log. A replica that has followed a fork of it rolls back.
     pub fn set_settled_position(&self, position: LogPosition) {
         self.chain.settled_position.send_if_modified(|current| {
@@ -143,6 +161,23 @@ impl Replica {
         let mut submission = Submission::submit(&self.chain, vec![encode(&operation)]).await;
         let (_, result) = submission.receive().await.pop().ok_or(SubmitError::Timeout)?;
         Ok(self.chain.build_receipt(result?).await?)
+    }
+
+    /// Returns the new evidence of double votes that would slash operators. Blocks the thread.
+    pub fn take_equivocation_reports(&self) -> Result<Vec<EquivocationReport>, StoreError> {
+        let (mut state, mut reports) = (self.get_view().state.clone(), Vec::new());
+        for evidence in self.chain.equivocations.take_reports() {
+            let (previous, report) =
+                (state.clone(), Operation::ReportEquivocation(evidence.clone()));
+            if self.chain.executor.execute_operations(&mut state, |run| run(0, &report))?.is_ok() {
+                let operators = evidence.iter().map(|entry| entry.operator);
+                let guilty = operators
+                    .filter(|it| state.get_member(it) != previous.get_member(it))
+                    .collect();
+                reports.push((evidence, guilty));
+            }
+        }
+        Ok(reports)
     }
 
     /// Returns the receipt of an executed operation, under the newest certified header.

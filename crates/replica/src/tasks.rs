@@ -1,4 +1,5 @@
-//! The tasks of a replica. They stop together for a rollback, and then start from the new head.
+//! The tasks of a replica. They stop together for a rollback or a takeover, and then start from the
+//! new head.
 
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
@@ -8,6 +9,8 @@ use futures::FutureExt;
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use tovana_ledger::schedule::TakeoverRecord;
+use tovana_protocol::SideHeight;
 
 use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{Participation, run_operator};
@@ -24,7 +27,12 @@ pub struct Tasks {
     pub journal_directory: PathBuf,
 }
 
-/// The tasks between two rollbacks.
+enum Interruption {
+    Fork { settled_height: SideHeight },
+    Takeover(Box<TakeoverRecord>),
+}
+
+/// The tasks between two interruptions.
 struct Generation {
     tracker: TaskTracker,
     cancellation: CancellationToken,
@@ -76,12 +84,27 @@ impl Tasks {
                 failure: self.failure.clone(),
             };
             self.spawn_all(&generation);
-            let fork = sync::wait_for_fork(&self.chain, &self.peers);
-            let settled_height = self.failure.run_task("fork detection", &cancellation, fork).await;
+            let detection = self.wait_for_interruption();
+            let interruption =
+                self.failure.run_task("fork detection", &cancellation, detection).await;
             generation.stop().await;
-            let rollback = self.chain.roll_back(settled_height?);
-            self.failure.run_task("rollback", &cancellation, rollback).await?;
+            let recovery = match interruption? {
+                Interruption::Fork { settled_height } => {
+                    self.chain.roll_back(settled_height).boxed()
+                }
+                Interruption::Takeover(record) => self.chain.apply_takeover(*record).boxed(),
+            };
+            self.failure.run_task("rollback", &cancellation, recovery).await?;
         }
+    }
+
+    async fn wait_for_interruption(&self) -> Result<Interruption, StoreError> {
+        Ok(tokio::select! {
+            height = sync::wait_for_fork(&self.chain, &self.peers) => {
+                Interruption::Fork { settled_height: height? }
+            }
+            record = self.chain.wait_for_takeover() => Interruption::Takeover(record.into()),
+        })
     }
 
     fn spawn_all(&self, tasks: &Generation) {

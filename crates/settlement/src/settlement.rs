@@ -256,7 +256,7 @@ impl<S: Store> Settlement<S> {
     }
 
     fn update_schedule(&mut self, config: &Config, transaction: &Transaction, tag: &Tag) {
-        let committee = matches!(tag, Tag::Checkpoint(_)).then(|| self.ledger.get_committee());
+        let committee = schedule::find_ledger_committee(&self.records, &self.ledger, tag);
         let block = BlockContext {
             network_id: &config.network_id,
             parameters: &config.parameters,

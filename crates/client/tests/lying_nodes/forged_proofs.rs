@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::{Stream, StreamExt as _};
 use parking_lot::Mutex;
 use serde_json::json;
-use tovana_client::api::{StateProof, route};
+use tovana_client::api::{CommitteeChange, StateProof, route};
 use tovana_client::{Client, ClientError, Payment, VerificationError, Verifier};
+use tovana_protocol::base::Takeover;
 use tovana_protocol::{
-    Address, Amount, Digest, Header, InclusionProof, MAX_SEGMENT_OPERATIONS, Receipt, Segment,
-    SideHeight, StateCommitment, encode, merkle,
+    Address, Amount, Committee, Digest, Header, InclusionProof, MAX_SEGMENT_OPERATIONS, Receipt,
+    SecretKey, Segment, SideHeight, StateCommitment, encode, merkle,
 };
 
 use crate::mock::Behaviour::{Honest, ServesFrozenState};
@@ -213,4 +214,35 @@ async fn one_node_proves_a_header_of_a_later_committee() {
         Header { height: SideHeight(2), ..Header::from_genesis(&client.get_network().genesis) };
     let certified = chain.lock().sign_header(header);
     assert_eq!(*client.verify_header(&client.get_nodes()[0], &certified).await.unwrap(), certified);
+}
+
+#[tokio::test]
+async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
+    let (client, chain) = start_network(&[Honest; 5]).await;
+    let genesis = &client.get_network().genesis;
+    // Of the four operators, `kept_count` join strangers in a committee of four.
+    for (kept_count, vote_count, is_trusted, expected) in
+        [(2, 4, false, true), (1, 4, false, false), (0, 3, true, true), (3, 2, true, false)]
+    {
+        let strangers = (kept_count..4).map(|index| SecretKey::from_seed([200 + index as u8; 32]));
+        let mut keys: Vec<_> =
+            chain.lock().operators[..kept_count].iter().cloned().chain(strangers).collect();
+        keys.sort_by_key(SecretKey::get_address);
+        let committee: Committee = keys.iter().map(SecretKey::get_address).collect();
+        let (height, next_committee) = (SideHeight(1 << 30), committee.compute_digest());
+        let header = Header { height, next_committee, ..Header::from_genesis(genesis) };
+        let takeover = Takeover::new(header, committee.clone());
+        let message = takeover.build_vote_message(client.get_network_id());
+        let mut certified_header = takeover.certified_header;
+        certified_header.certificate.votes =
+            (0..vote_count).zip(keys.iter().map(|key| key.sign_message(&message))).collect();
+
+        let verifier = Verifier::new(genesis);
+        if is_trusted {
+            verifier.trust_committee(next_committee);
+        }
+        let change = CommitteeChange { certified_header, next_committee: committee.clone() };
+        assert_eq!(verifier.apply_change(change).is_ok(), expected);
+        assert_eq!(verifier.get_committee(height.next()).1 == committee, expected);
+    }
 }

@@ -62,7 +62,7 @@ pub enum Behaviour {
 pub struct Chain {
     pub genesis: Genesis,
     /// In committee order.
-    operators: Vec<SecretKey>,
+    pub operators: Vec<SecretKey>,
     log: merkle::Tree,
     pub receipts: Vec<Receipt>,
     changes: Vec<CommitteeChange>,

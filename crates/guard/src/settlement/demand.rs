@@ -11,7 +11,7 @@ use tovana_ledger::{Queries, Rules};
 use tovana_protocol::base::{DemandGrant, Tag, WatcherDemand};
 use tovana_protocol::{BaseHeight, Genesis, Parameters};
 
-use super::SettledView;
+use super::{Duty, SettledView, get_round_blocks};
 use crate::Guard;
 
 /// The demand for one checkpoint whose data is missing.
@@ -69,12 +69,13 @@ pub(super) async fn grant_free_demands(guard: Guard) -> anyhow::Result<()> {
 ///
 /// A cosigning watcher demands so early that it can be away for `challenge_window` blocks from just
 /// before, download for an eighth of the window, and still have a move's time left. It never risks
-/// the last eighth. Any other node pays, so it lets the watchers go first.
+/// the last eighth. Any other node pays, so it lets the watchers go first. Each paid demand burns
+/// the price, so it also waits for its `paid_round`, but not into the last eighth.
 fn choose_demand_height(
     checkpoint_height: BaseHeight,
     first_tip: BaseHeight,
     parameters: &Parameters,
-    is_free: bool,
+    paid_round: Option<u32>,
 ) -> BaseHeight {
     let count_eighths = |count: u32| parameters.availability_window * count / 8;
     let absence_blocks = parameters.challenge_window + parameters.select_timeout;
@@ -82,9 +83,12 @@ fn choose_demand_height(
     let free_delay_blocks =
         count_eighths(7).checked_sub(absence_blocks).unwrap_or(u32::MAX).min(count_eighths(4));
     let download_end = first_tip.count_blocks_since(checkpoint_height) + count_eighths(1);
-    checkpoint_height.add_blocks(match is_free {
-        true => download_end.clamp(free_delay_blocks, count_eighths(7)),
-        false => download_end.max(count_eighths(6)),
+    checkpoint_height.add_blocks(match paid_round {
+        None => download_end.clamp(free_delay_blocks, count_eighths(7)),
+        Some(round) => {
+            let turn = count_eighths(6) + round * get_round_blocks(parameters);
+            download_end.max(turn.min(count_eighths(7)))
+        }
     })
 }
 
@@ -109,7 +113,9 @@ fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64,
             continue;
         }
         let demand = previous.remove(&checkpoint.index).unwrap_or_else(|| {
-            Demand::Scheduled(choose_demand_height(checkpoint.height, tip, parameters, is_free))
+            let duty = Duty::new(&view.ledger.get_committee(), &guard.keys.get_address());
+            let paid_round = (!is_free).then(|| duty.get_first_round(checkpoint.index));
+            Demand::Scheduled(choose_demand_height(checkpoint.height, tip, parameters, paid_round))
         });
         match demand {
             Demand::Scheduled(height)
@@ -163,8 +169,17 @@ mod tests {
     use super::*;
 
     fn choose_height(first_tip: u32, is_free: bool) -> u32 {
-        choose_demand_height(BaseHeight(0), BaseHeight(first_tip), &Parameters::default(), is_free)
-            .0
+        let (parameters, paid_round) = (Parameters::default(), (!is_free).then_some(0));
+        choose_demand_height(BaseHeight(0), BaseHeight(first_tip), &parameters, paid_round).0
+    }
+
+    #[test]
+    fn each_round_of_paid_demands_is_final_before_the_next() {
+        let parameters = Parameters::default();
+        let heights = [0, 1, 6, 9].map(|round| {
+            choose_demand_height(BaseHeight(0), BaseHeight(6), &parameters, Some(round)).0
+        });
+        assert_eq!(heights, [540, 552, 612, 630]);
     }
 
     #[test]

@@ -22,11 +22,19 @@ impl Duty {
         }
     }
 
+    pub fn has_rank(self) -> bool {
+        self.own_index.is_some()
+    }
+
     pub fn is_on_duty(self, task_index: u64, round: u32) -> bool {
+        round >= self.get_first_round(task_index)
+    }
+
+    pub fn get_first_round(self, task_index: u64) -> u32 {
         let count = self.operator_count;
         let rank =
             self.own_index.map_or(count, |index| (index + count - task_index % count) % count);
-        rank < 2u64.saturating_pow(round)
+        u64::BITS - rank.leading_zeros()
     }
 }
 

@@ -1,22 +1,25 @@
 //! Posts demanded data on the base ledger.
 //!
-//! Only an operator posts, and only the checkpoints of its own log, on which its receipts and its
-//! fronted Payouts depend. Any other checkpoint may as well be void, so a quorum cannot make a node
-//! pay for data of its choice.
+//! A node posts the checkpoints of its replica's log, on which receipts and fronted Payouts depend.
+//! A fork of that log may as well be void. While the replica cannot tell, the node posts.
 //!
 //! A checkpoint is cut into stripes, and each stripe is a task with its own operator on duty. So
 //! the operators share the cost, and rarely spend block space on the same segment twice.
+//!
+//! A watcher's turn comes last. A quorum chooses its log, so it spends only coins that it can spare.
 
 use std::collections::HashMap;
 
 use bitcoin::hashes::siphash24;
+use futures::FutureExt as _;
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
 use tovana_broadcaster::{Class, Post};
+use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
-use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Tag;
+use tovana_protocol::{Amount, BaseHeight, Parameters};
 use tovana_transport::run_blocking;
 
 use super::SettledView;
@@ -60,9 +63,6 @@ fn list_demanded(view: &SettledView) -> impl Iterator<Item = CheckpointRecord> {
 }
 
 pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
-    if guard.kind != NodeKind::Operator {
-        return std::future::pending().await;
-    }
     let mut rounds = HashMap::<u64, u32>::new();
     loop {
         guard.settlement.wait_for_view(|view| list_demanded(view).next().is_some()).await;
@@ -72,9 +72,7 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
         drop(view);
         let mut tasks = Vec::new();
         for checkpoint in demanded {
-            if guard.settlement.data.is_stored(&checkpoint)
-                && is_in_own_log(&guard, &checkpoint).await
-            {
+            if guard.settlement.data.is_stored(&checkpoint) && !is_fork(&guard, &checkpoint).await {
                 tasks
                     .push((rounds.get(&checkpoint.index).map_or(0, |round| round + 1), checkpoint));
             }
@@ -99,9 +97,17 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
-async fn is_in_own_log(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
+/// Whether the replica has caught up with a live quorum, and lacks the checkpoint's log.
+async fn is_fork(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
     let last_index = checkpoint.segment_count.saturating_sub(1);
-    !guard.segments.read_segments(checkpoint.into(), last_index).await.is_empty()
+    guard.segments.read_segments(checkpoint.into(), last_index).await.is_empty()
+        && guard.side_chain.wait_until_synced().now_or_never().is_some()
+}
+
+/// Leaves the coins for the largest withdrawal, even if all unconfirmed posts pay their cap.
+fn compute_watcher_fee_cap(parameters: &Parameters, liquidity: Amount) -> Amount {
+    let spare_amount = liquidity.saturating_sub(parameters.max_vault_amount);
+    parameters.demand_price.min(Amount(spare_amount.0 / (2 * MAX_QUOTA as u64)))
 }
 
 /// Each later round shuffles the stripes, which spreads those of an absent operator over all the
@@ -131,7 +137,10 @@ fn build_posts(
     let deadline = checkpoint.get_posting_deadline(&guard.genesis.parameters);
     let log = guard.settlement.data.load_log(checkpoint)?;
 
-    let mut segments = (range.clone())
+    // Nodes outside the committee all have every stripe, so each starts at another segment.
+    let first_index = if duty.has_rank() { range.start } else { rand::random_range(range.clone()) };
+    let mut segments = (first_index..range.end)
+        .chain(range.start..first_index)
         .filter(|index| {
             is_on_stripe(duty, checkpoint.index, (index - range.start) / stripe_length, round)
         })
@@ -150,10 +159,13 @@ fn build_posts(
         && let Some(post) = schedule::pack_post(checkpoint.index, &log, &mut segments)
     {
         // Near a deadline a bid follows the last block, which here holds mostly other posters' bids.
-        sender.blocking_send((
-            Post::from_tag(Class::Routine, &Tag::PostedSegments(post)),
-            deadline,
-        ))?;
+        let mut post = Post::from_tag(Class::Routine, &Tag::PostedSegments(post));
+        if guard.kind == NodeKind::Watcher {
+            let liquidity = guard.broadcaster.get_status().liquidity.to_protocol();
+            post.fee_cap =
+                Some(compute_watcher_fee_cap(&guard.genesis.parameters, liquidity).to_bitcoin());
+        }
+        sender.blocking_send((post, deadline))?;
     }
     Ok(())
 }
@@ -245,6 +257,16 @@ mod tests {
             (height, max_slot_count) = (height + 1, max_slot_count.max(slot_count));
         }
         (height, max_slot_count)
+    }
+
+    #[test]
+    fn no_amount_of_data_takes_the_coins_that_a_watcher_needs_for_exits() {
+        let (parameters, mut liquidity) = (Parameters::default(), Amount(80_000_000_000));
+        assert_eq!(compute_watcher_fee_cap(&parameters, liquidity), parameters.demand_price);
+        for _ in 0..100_000 {
+            liquidity.0 -= MAX_QUOTA as u64 * compute_watcher_fee_cap(&parameters, liquidity).0;
+        }
+        assert!(liquidity >= parameters.max_vault_amount);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
 use tovana_client::Network;
 use tovana_node::genesis::NETWORK_FILE_NAME;
+use tovana_protocol::base::Tag;
 use tovana_protocol::{Address, Allocation, Amount, Fees, Member, Parameters};
 
 use super::{BASE_BLOCKS_FILE_NAME, Chain, Report, SIDE_LOG_FILE_NAME, VerifiedLog};
@@ -122,7 +123,13 @@ impl<'a> AuditedRun<'a> {
 
     pub fn verify_log(&self) -> anyhow::Result<VerifiedLog> {
         let path = self.evidence.directory.join(SIDE_LOG_FILE_NAME);
-        VerifiedLog::verify(&path, &self.network.genesis, &self.ledger.committees)
+        let takeovers =
+            self.chain.list_transactions().iter().filter_map(|entry| match &entry.tag {
+                Some(Tag::Takeover(takeover)) => Some(&takeover.certified_header.header),
+                _ => None,
+            });
+        let takeovers: Vec<_> = takeovers.collect();
+        VerifiedLog::verify(&path, &self.network.genesis, &self.ledger.committees, &takeovers)
     }
 
     pub fn check_completeness(&self, report: &mut Report) {

@@ -88,11 +88,13 @@ impl Prefixes {
 }
 
 impl VerifiedLog {
-    /// `committees` are untrusted: a header selects the next one by its digest.
+    /// `committees` are untrusted: a header selects the next one by its digest. So are the posted
+    /// `takeovers`: no receipt after one settles unless the schedule admits it.
     pub fn verify(
         path: &Path,
         genesis: &Genesis,
         committees: &[Committee],
+        takeovers: &[&Header],
     ) -> anyhow::Result<Self> {
         let (network_id, first_committee) = (genesis.compute_network_id(), genesis.get_committee());
         let committees: HashMap<_, _> = (committees.iter().chain([&first_committee]))
@@ -114,8 +116,13 @@ impl VerifiedLog {
             let hash_commit = |(index, commit): (usize, &Commit)| -> anyhow::Result<Vec<_>> {
                 let previous =
                     batch[..index].last().map_or(log.get_head(), |it| &it.certified.header);
-                let committee =
-                    committees.get(&previous.next_committee).context("its committee is missing")?;
+                let takeover = takeovers.iter().copied().find(|it| {
+                    it.log_root == previous.log_root
+                        && (previous.epoch..commit.certified.header.epoch).contains(&it.epoch)
+                });
+                let committee = committees
+                    .get(&takeover.unwrap_or(previous).next_committee)
+                    .context("its committee is missing")?;
                 verify_certificates([&commit.certified], &network_id, committee)?;
                 Ok(commit.segments.par_iter().map(|it| hash_segment(it, &network_id)).collect())
             };

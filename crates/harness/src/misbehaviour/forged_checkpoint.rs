@@ -112,9 +112,8 @@ async fn forge_checkpoint(
         );
         let confirmation = context.broadcaster.post(post).wait_for_finality().await?;
         let view = context.settlement.wait_for_height(confirmation.position.height).await;
-        let admitted = schedule::get_admitted_position(&view.records).log;
-        if admitted.compute_root() == quorum.header.log_root {
-            return Ok(admitted.get_leaf_count());
+        if view.list_pending_checkpoints().any(|it| it.log_root == quorum.header.log_root) {
+            return Ok(quorum.header.segment_count);
         }
     }
 }

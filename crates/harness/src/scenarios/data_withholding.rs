@@ -13,7 +13,7 @@ use tovana_ledger::schedule::Availability;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, Operation, Segment, Vault, encode};
 
-use super::checkpoint_tracker::{CheckpointState, CheckpointTracker};
+use super::checkpoint_tracker::{CheckpointState, CheckpointTracker, TrackedCheckpoint};
 use super::disputes::{
     WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_resolved, require_defeat,
     set_game_schedule, sign_action, wait_for_claims,
@@ -145,8 +145,13 @@ async fn claim_against_withheld_data(
     let segment_count = run.devnet.call_node(CHEATER, &request, CALL_TIMEOUT).await?;
     tracker.follow_chain(&*run.read_final_chain().await?);
     let forged =
-        tracker.checkpoints.last().filter(|tracked| tracked.record.segment_count == segment_count);
-    let forged = forged.context("the forged checkpoint is not the newest")?.record.clone();
+        tracker.checkpoints.iter().find(|tracked| tracked.record.segment_count == segment_count);
+    let forged = forged.context("the forged checkpoint is not admitted")?.record.clone();
+    if run.options.era_2.is_some() {
+        // Era 2 admits the real log behind a fork, as it would an honest checkpoint in flight.
+        let request = ForgeCheckpoint::new(&run.devnet, Vec::new(), true);
+        run.devnet.call_node(CHEATER, &request, CALL_TIMEOUT).await?;
+    }
 
     let window_end = forged.get_window_end(parameters);
     let is_over = |chain: &Chain| chain.get_tip_height() >= window_end;
@@ -154,8 +159,10 @@ async fn claim_against_withheld_data(
         .await?;
     file_false_claims(run, CHEATER, vaults).await?;
     wait_for_state(run, tracker, forged.index, CheckpointState::Void).await?;
+    let is_void = |tracked: &&TrackedCheckpoint| tracked.state == CheckpointState::Void;
+    let void_count = tracker.checkpoints.iter().filter(is_void).count() as u64;
     wait_for_claims(run, "the claims are resolved", &[CHEATER], VAULT_COUNT, is_resolved).await?;
-    wait_for_state(run, tracker, forged.index + 1, CheckpointState::Settled).await?;
+    wait_for_state(run, tracker, forged.index + void_count, CheckpointState::Settled).await?;
 
     let watcher = run.devnet.connect_node(WATCHER)?;
     wait_until("the honest watcher has executed the real log", CALL_TIMEOUT, async || {

@@ -13,6 +13,7 @@ pub mod forced_exit;
 mod frivolous_challenge;
 mod options;
 mod presign_dropout;
+mod quorum_loss;
 mod remittance;
 mod rotation;
 mod run;
@@ -43,6 +44,7 @@ scenarios! {
     "data-withholding" => data_withholding::run_scenario,
     "chaos" => chaos::run_scenario,
     "chaos-short" => chaos::run_short_scenario,
+    "quorum-loss" => quorum_loss::run_scenario,
     "rotation" => rotation::run_scenario,
     "presign-dropout" => presign_dropout::run_scenario,
     "forced-exit" => forced_exit::run_scenario,

@@ -3,8 +3,10 @@
 mod admission;
 mod challenge;
 mod claim;
+mod data_posts;
 mod deposit;
 mod due_tasks;
+mod equivocation;
 mod membership;
 mod payment;
 mod payout;
@@ -21,6 +23,7 @@ mod withdrawal;
 pub use admission::MAX_QUEUE_LENGTH;
 pub(crate) use admission::insert_member;
 pub use claim::judge_claim;
+pub use equivocation::MAX_REPORTED_EQUIVOCATIONS;
 pub use payment::{FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS};
 pub use proofs::MAX_PROOFS_PER_HEIGHT;
 pub(crate) use seats::record_roster;

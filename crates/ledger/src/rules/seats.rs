@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use tovana_protocol::{Address, BaseHeight, Committee, Digest, Domain, Parameters};
 use tovana_state::{ReadStore, Store};
 
-use crate::storage::{POSTED_HEARTBEATS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS};
+use crate::storage::{ELECTED_COMMITTEES, POSTED_HEARTBEATS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS};
 use crate::{Event, Host, Ledger, MemberRecord, MemberStatus, Queries, Roster, Seats};
 
 /// The smallest committee that tolerates a fault. A smaller genesis committee keeps its size.
@@ -82,7 +82,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                     self.retire_watchers(&mut seats, height);
                 }
                 self.rotate_operators(&mut seats, height);
-                self.elect_committee(&mut seats);
+                self.elect_committee(&mut seats, height);
             }
             SEATS.set(self.store, &seats);
         }
@@ -166,11 +166,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     /// If slashing left too few operators, former ones keep ordering blocks. They sign no vault.
-    fn elect_committee(&mut self, seats: &mut Seats) {
+    fn elect_committee(&mut self, seats: &mut Seats, height: BaseHeight) {
         let former = seats.committee.iter().filter(|address| !seats.operators.contains(address));
         let shortfall = self.get_min_committee_size().saturating_sub(seats.operators.len());
         let committee: Committee =
             seats.operators.iter().chain(former.take(shortfall)).copied().collect();
+        if self.config.rules.lets_ledger_committee_resume() {
+            ELECTED_COMMITTEES.set(self.store, &height, &committee);
+        }
         if committee.get_operators() != seats.committee {
             seats.committee = committee.get_operators().into();
             self.host.emit_event(Event::CommitteeChanged { committee });

@@ -5,7 +5,7 @@
 
 use alloc::vec::Vec;
 
-use tovana_protocol::{Address, Amount, BaseHeight, Equivocation, Parameters, Role};
+use tovana_protocol::{Address, Amount, BaseHeight, Parameters};
 use tovana_state::Store;
 
 use crate::era::StakeLevels;
@@ -70,27 +70,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         };
         self.credit_account(&address, amount, Pool::Stakes, EntryKind::Stake);
         self.host.emit_event(Event::StakeReleased { address, amount });
-        Ok(())
-    }
-
-    pub(crate) fn slash_equivocator(&mut self, evidence: &Equivocation) -> Result<(), LedgerError> {
-        let &Equivocation { operator, epoch, view, ref votes } = evidence;
-        let record = (self.store.get_member(&operator))
-            .filter(|record| record.member.role == Role::Operator)
-            .ok_or(LedgerError::NotAMember(operator))?;
-        if record.status == MemberStatus::Slashed {
-            return Err(LedgerError::WrongStatus(record.status));
-        }
-        if !votes[0].0.conflicts_with(&votes[1].0) {
-            return Err(LedgerError::NoEquivocation);
-        }
-        for (vote, signature) in votes {
-            let message = vote.build_message(&self.config.network_id, epoch, view);
-            if !self.host.verify_signature(&operator, &message, signature) {
-                return Err(LedgerError::InvalidSignature(operator));
-            }
-        }
-        self.slash_members(&[operator]);
         Ok(())
     }
 

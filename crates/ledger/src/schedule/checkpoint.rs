@@ -10,7 +10,7 @@ use tovana_state::{ReadStore, Store};
 
 use super::meter::Meter;
 use super::records::{RecordKey, Schedule};
-use super::{BlockContext, MAX_POST_BYTES, MAX_POST_SEGMENTS, Mode, ScheduleError};
+use super::{BlockContext, MAX_POST_BYTES, MAX_POST_SEGMENTS, ScheduleError};
 
 /// Each segment also counts for its share of a post, so that small segments are not underweighted.
 pub const SEGMENT_WEIGHT: u64 = (MAX_POST_BYTES / MAX_POST_SEGMENTS) as u64;
@@ -120,7 +120,7 @@ pub(super) fn admit(
     verify_signature: impl FnMut(&Address, &[u8], &Signature) -> bool,
 ) -> Result<(), ScheduleError> {
     let mut schedule = Schedule::load(store);
-    let end = schedule.check_checkpoint(block, checkpoint)?;
+    let end = schedule.check_checkpoint(store, block, checkpoint)?;
     let certified = &checkpoint.certified_header;
     let last_index = schedule.checkpoints.to_range().next_back();
     let previous = last_index
@@ -167,6 +167,7 @@ impl Schedule {
     /// Checks everything but the votes, and returns where the checkpoint ends.
     fn check_checkpoint(
         &self,
+        store: &impl ReadStore,
         block: &BlockContext,
         checkpoint: &Checkpoint,
     ) -> Result<LogPosition, ScheduleError> {
@@ -178,7 +179,7 @@ impl Schedule {
         if self.checkpoints.end - self.checkpoints.start >= MAX_PENDING_CHECKPOINTS {
             return Err(ScheduleError::TooManyCheckpoints(MAX_PENDING_CHECKPOINTS));
         }
-        self.check_committee(block, checkpoint)?;
+        self.check_committee(store, block, checkpoint)?;
         if header.base_height >= block.height {
             return Err(ScheduleError::FutureImport(header.base_height));
         }
@@ -197,34 +198,6 @@ impl Schedule {
         }
         let (side_height, next_committee) = (header.height, header.next_committee);
         Ok(LogPosition { log, weight, side_height, next_committee })
-    }
-
-    /// The previous header names the committee. Once forced imports have reached the tip, the
-    /// ledger knows the current one. That one may then take over, and the named one counts only
-    /// if its voters are more than a third of the current one.
-    fn check_committee(
-        &self,
-        block: &BlockContext,
-        checkpoint: &Checkpoint,
-    ) -> Result<(), ScheduleError> {
-        let (actual, mut expected) =
-            (checkpoint.committee.compute_digest(), self.admitted.next_committee);
-        if self.rules.lets_ledger_committee_resume()
-            && matches!(self.progress.mode, Mode::Forced { .. })
-            && self.progress.forced_height.next() == block.height
-            && let Some(current) = block.ledger_committee
-        {
-            let (signers, operators) =
-                (checkpoint.committee.get_operators(), current.get_operators());
-            let votes = checkpoint.certified_header.certificate.votes.iter();
-            let voters = votes.filter_map(|(index, _)| signers.get(usize::from(*index)));
-            let current_count =
-                voters.filter(|voter| operators.binary_search(voter).is_ok()).count();
-            if actual != expected || current_count <= operators.len() - current.get_quorum() {
-                expected = current.compute_digest();
-            }
-        }
-        (actual == expected).then_some(()).ok_or(ScheduleError::WrongCommittee { actual, expected })
     }
 
     /// Settles or voids the oldest pending checkpoint if it is due. At most one settles at a

@@ -13,6 +13,10 @@ pub enum ScheduleError {
     TooManyCheckpoints(u64),
     #[error("checkpoint has committee {actual}; the previous checkpoint named {expected}")]
     WrongCommittee { actual: Digest, expected: Digest },
+    #[error("the voters of committee {0} are at most a third of the settled ledger's committee")]
+    UnseatedCommittee(Digest),
+    #[error("base block {0} admits no takeover, or one with another header or committee")]
+    UnexpectedTakeover(BaseHeight),
     #[error("checkpoint's log of {segment_count} segments does not extend the admitted log")]
     NotAnExtension { segment_count: u64 },
     #[error("checkpoint imports base height {0}, which is not before the checkpoint")]

@@ -28,6 +28,11 @@ pub enum Mode {
     Resuming { until: BaseHeight },
 }
 
+/// Whether an operation on the base ledger has started `inclusion_timeout`.
+pub fn has_posted_operation(store: &impl ReadStore) -> bool {
+    !Schedule::load(store).posted_heights.to_range().is_empty()
+}
+
 pub(super) fn record_posted_operation(store: &mut impl Store, height: BaseHeight) {
     let mut schedule = Schedule::load(store);
     if schedule.last_posted_height < height {

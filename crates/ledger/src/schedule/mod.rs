@@ -25,6 +25,7 @@ mod packing;
 mod quorum;
 mod records;
 mod registry;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -47,7 +48,7 @@ pub use self::checkpoint::{
 };
 pub use self::early::{get_attested_end, get_early_height};
 pub use self::error::{ScheduleError, Suspension};
-pub use self::forced_progress::{MAX_FORCED_IMPORTS_PER_HEIGHT, Mode};
+pub use self::forced_progress::{MAX_FORCED_IMPORTS_PER_HEIGHT, Mode, has_posted_operation};
 use self::meter::Meter;
 pub use self::meter::{Grant, Workload, get_workload, meter_transaction, sum_import_costs};
 pub use self::packing::pack_post;
@@ -55,6 +56,9 @@ pub use self::packing::pack_post;
 pub use self::quorum::Quorum;
 use self::records::{RecordKey, Schedule};
 pub use self::registry::get_registry;
+pub use self::takeover::{
+    TakeoverRecord, build_takeover_state, draft_takeover, find_ledger_committee, list_takeovers,
+};
 pub use self::upgrade::{
     authenticate_commit, finish_block, get_config, get_era_start, record_commit,
 };
@@ -103,7 +107,7 @@ pub struct BlockContext<'a> {
     pub network_id: &'a NetworkId,
     pub parameters: &'a Parameters,
     pub height: BaseHeight,
-    /// The committee of the caller's ledger. Only a checkpoint needs it.
+    /// See [`find_ledger_committee`].
     pub ledger_committee: Option<&'a Committee>,
 }
 
@@ -149,6 +153,9 @@ pub fn observe_tag(
     match tag {
         Tag::Checkpoint(checkpoint) => {
             checkpoint::admit(store, block, checkpoint, verify_signature)
+        }
+        Tag::Takeover(takeover) => {
+            takeover::accept_takeover(store, block, takeover, verify_signature)
         }
         Tag::WatcherDemand(demand) => {
             availability::accept_watcher_demand(store, block, demand, verify_signature)

@@ -30,6 +30,8 @@ pub(super) enum RecordKey {
     EraStart,
     Registry,
     Attestations,
+    TakeoverCount,
+    Takeover(u64),
 }
 
 impl RecordKey {

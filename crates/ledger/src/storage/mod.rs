@@ -8,7 +8,7 @@ use alloc::vec::Vec;
 use list::Lists;
 pub(crate) use table::{Cell, Table};
 use tovana_protocol::base::{OutPoint, Txid};
-use tovana_protocol::{Address, BaseHeight, Digest, MusigKey, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Committee, Digest, MusigKey, VaultIndex};
 
 use crate::{
     Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, Game, MemberRecord,
@@ -60,6 +60,8 @@ pub(crate) enum Prefix {
     GameWinner,
     ClaimFloor,
     PostedHeartbeat,
+    ElectedCommittee,
+    PostingBudget,
     PaymentKey,
     PaymentKeyList,
     SweepSignerSet,
@@ -140,6 +142,11 @@ pub(crate) const CLAIM_FLOORS: Table<Address, VaultIndex> = Table::new(Prefix::C
 /// The height of each member's last renewal on the base ledger.
 pub(crate) const POSTED_HEARTBEATS: Table<Address, BaseHeight> =
     Table::new(Prefix::PostedHeartbeat);
+/// The committee that each epoch boundary elected, by the boundary's height.
+pub(crate) const ELECTED_COMMITTEES: Table<BaseHeight, Committee> =
+    Table::new(Prefix::ElectedCommittee);
+/// By checkpoint index: what a paid demand has left to repay.
+pub(crate) const POSTING_BUDGETS: Table<u64, Amount> = Table::new(Prefix::PostingBudget);
 /// By sender and idempotency key.
 pub(crate) const PAYMENT_KEYS: Table<(Address, Digest), PaymentRecord> =
     Table::new(Prefix::PaymentKey);

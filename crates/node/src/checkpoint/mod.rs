@@ -2,12 +2,12 @@
 
 pub(crate) mod draft;
 mod duty;
+mod takeover;
 
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_guard::health::Duty;
 use tovana_guard::side_chain::SideChain;
-use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, BlockContext, LogPosition};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Tag;
@@ -16,13 +16,17 @@ use tovana_transport::run_blocking;
 pub(crate) use self::duty::Backlog;
 use self::duty::CheckpointDuty;
 use crate::link::messages::{GetBacklog, ProveCheckpoint};
-use crate::{Context, Service};
+use crate::{Context, NodeKind, Service};
 
 /// Above a checkpoint of the largest committee. It saves decoding posted data.
 const MAX_CHECKPOINT_BYTES: usize = 16 * 1024;
 
-pub(crate) fn build_services(_: &Context) -> Vec<Service> {
-    vec![Service::from_task("checkpoint", post_checkpoints)]
+pub(crate) fn build_services(context: &Context) -> Vec<Service> {
+    let mut services = vec![Service::from_task("checkpoint", post_checkpoints)];
+    if context.kind == NodeKind::Operator {
+        services.extend(takeover::build_services(context));
+    }
+    services
 }
 
 async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
@@ -59,16 +63,18 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
 /// would be void whenever one of them holds another checkpoint.
 fn project_admitted_position(context: &Context, tip: BaseHeight) -> anyhow::Result<LogPosition> {
     let (view, parameters) = (context.settlement.get_view(), &context.genesis.parameters);
-    let (mut records, committee) = (view.records.clone(), view.ledger.get_committee());
-    let (network_id, ledger_committee) = (&context.network_id, Some(&committee));
+    let (mut records, network_id) = (view.records.clone(), &context.network_id);
     for height in (view.height.next().0..=tip.0).map(BaseHeight) {
         let Some(block) = context.base.get_block(height)? else { break };
         schedule::begin_block(&mut records, parameters, height);
-        let block_context = BlockContext { network_id, parameters, height, ledger_committee };
         for transaction in &block.block.txdata {
             let script = transaction.output.last().map(|output| output.script_pubkey.as_bytes());
             let script = script.filter(|script| script.len() <= MAX_CHECKPOINT_BYTES);
             if let Some(tag @ Tag::Checkpoint(_)) = script.and_then(Tag::from_script) {
+                let committee = schedule::find_ledger_committee(&records, &view.ledger, &tag);
+                let ledger_committee = committee.as_ref();
+                let block_context =
+                    BlockContext { network_id, parameters, height, ledger_committee };
                 // A refused checkpoint is a no-op.
                 let _ = schedule::observe_tag(
                     &mut records,

@@ -12,9 +12,11 @@ use tovana_guard::payout::FrontingOffer;
 use tovana_guard::settlement::ProvedSegment;
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
 use tovana_ledger::WithdrawalId;
-use tovana_ledger::schedule::LogPosition;
+use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
 use tovana_protocol::base::{Checkpoint, OutputKey};
-use tovana_protocol::{Address, Amount, BaseHeight, Operation, Receipt, SideHeight, VaultIndex};
+use tovana_protocol::{
+    Address, Amount, BaseHeight, Equivocation, Operation, Receipt, Segment, SideHeight, VaultIndex,
+};
 use tovana_transport::link::LinkRequest;
 use tovana_transport::peer::Peer;
 
@@ -58,6 +60,8 @@ define_requests! {
     /// Also returns the operators, or `None` if the replica's log does not extend `start`.
     GetBacklog { start: LogPosition } -> Option<(Backlog, Vec<Address>)>;
     ProveCheckpoint { start: LogPosition, poster_key: OutputKey } -> Checkpoint;
+    /// Returns the evidence of each view, with the operators that it would slash.
+    TakeEquivocationReports {} -> Vec<(Vec<Equivocation>, Vec<Address>)>;
     ListRollovers { turn: u32, spare_capital: Amount, base_fee: Amount } -> Rollovers;
 }
 
@@ -73,6 +77,8 @@ define_requests! {
     /// Returns those whose presigned Repay the guard lacks. If there are none, it redeems all.
     OfferVaults { indexes: Vec<VaultIndex> } -> Vec<VaultIndex>, timeout_seconds: 90;
     ReleaseStake {} -> (), timeout_seconds: 90;
+    /// Returns one stored page at most.
+    ReadSettledSegments { log: LogId, start: u64 } -> Vec<Segment>;
     /// Says why the replica process is about to exit.
     ReportFailure { reason: String, is_duplicate_operator: bool } -> ();
 }
@@ -111,6 +117,7 @@ pub struct ReplicaStatus {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GuardStatus {
     pub settled_position: LogPosition,
+    pub takeovers: Vec<TakeoverRecord>,
     pub precedence: SettledPrecedence,
     pub peers: Vec<Peer>,
     pub base_fee: Amount,

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
@@ -12,14 +12,14 @@ use axum::routing::post;
 use tokio::sync::{Semaphore, mpsc};
 use tovana_guard::repayment::{accept_redeem_offer, has_repay};
 use tovana_ledger::Queries;
-use tovana_ledger::schedule::{Mode, get_settled_position};
-use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, VaultIndex, decode};
+use tovana_ledger::schedule::{Mode, get_settled_position, list_takeovers};
+use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode};
 use tovana_transport::link::route;
 use tovana_transport::run_blocking;
 
 use super::messages::{
-    GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals, ReleaseStake, SETTLED_LEDGER_PATH,
-    SettledPrecedence,
+    GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals, ReadSettledSegments, ReleaseStake,
+    SETTLED_LEDGER_PATH, SettledPrecedence,
 };
 use crate::Context;
 
@@ -44,6 +44,7 @@ pub(super) fn build_routes(context: &Context) -> Router {
         .route(SETTLED_LEDGER_PATH, post(stream_settled_ledger))
         .with_state(context.clone())
         .merge(route(context, wait_for_status))
+        .merge(route(context, read_settled_segments))
         .merge(route(context, accept_withdrawals))
         .merge(route(context, accept_vaults))
         .merge(route(context, release_stake))
@@ -73,6 +74,7 @@ fn read_status(context: &Context) -> GuardStatus {
         settled.progress.segment_count > 0 && settled.list_pending_checkpoints().next().is_none();
     GuardStatus {
         settled_position: get_settled_position(&settled.records),
+        takeovers: list_takeovers(&settled.records).collect(),
         precedence: match settled.progress.mode {
             _ if !is_current => SettledPrecedence::Never,
             Mode::Normal if has_settled_all => SettledPrecedence::UntilSynced,
@@ -103,6 +105,19 @@ async fn accept_vaults(context: Context, offer: OfferVaults) -> anyhow::Result<V
         tracing::debug!(%error, "Redeem did not execute");
     }
     Ok(refused)
+}
+
+async fn read_settled_segments(
+    context: Context,
+    ReadSettledSegments { log, start }: ReadSettledSegments,
+) -> anyhow::Result<Vec<Segment>> {
+    let permit = REPLAY_PERMIT.acquire().await?;
+    let read = move |context: &Context| {
+        let _permit = permit;
+        let segments = context.settlement.data.read_settled_segments(log, start);
+        segments.with_context(|| format!("segment {start} of log {} is not stored", log.root))
+    };
+    run_blocking(&context, read).await
 }
 
 async fn stream_settled_ledger(

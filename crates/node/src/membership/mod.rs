@@ -6,6 +6,7 @@
 
 mod admin;
 pub(crate) mod directory;
+mod equivocations;
 mod heartbeat;
 pub(crate) mod messages;
 pub(crate) mod rollover;
@@ -27,6 +28,9 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     ];
     if context.kind == NodeKind::Operator {
         services.push(Service::from_task("heartbeat", heartbeat::send_heartbeats));
+        if context.genesis.era_2.is_some() {
+            services.push(Service::from_task("equivocations", equivocations::report_equivocations));
+        }
     }
     services
 }

@@ -10,7 +10,8 @@ use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tovana_chain::{BaseClient, Follower};
-use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, encode};
+use tovana_guard::side_chain::LogId;
+use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, Segment, encode};
 use tovana_replica::{ConsensusConfig, Interceptor, Peer, Replica};
 use tovana_state::Tree;
 use tovana_transport::Metrics;
@@ -20,7 +21,9 @@ use tovana_transport::peer::Peers;
 use crate::NodeKind;
 use crate::fronting::handover::Inbox;
 use crate::genesis::build_genesis_loader;
-use crate::link::messages::{GetGuardStatus, GuardStatus, ReplicaConfig, SETTLED_LEDGER_PATH};
+use crate::link::messages::{
+    GetGuardStatus, GuardStatus, ReadSettledSegments, ReplicaConfig, SETTLED_LEDGER_PATH,
+};
 
 /// Holds every file of the replica process, and none of the guard's.
 const DIRECTORY_NAME: &str = "replica";
@@ -57,6 +60,11 @@ impl ReplicaContext {
         let client = guard.clone();
         let read_ledger = move |height| fetch_settled_ledger(client.clone(), height).boxed();
         replica.set_settled_ledger(Arc::new(read_ledger));
+        let client = guard.clone();
+        replica.set_settled_segments(Arc::new(move |root, range| {
+            let log = LogId { root, segment_count: range.end };
+            fetch_settled_segments(client.clone(), log, range.start).boxed()
+        }));
         let metrics = Metrics::new("replica_service_restarts");
         metrics.register_with(|registry| replica.register_metrics(registry));
         Ok(Self(Arc::new(Shared {
@@ -79,6 +87,7 @@ impl ReplicaContext {
             let status = self.guard.call(&GetGuardStatus { known }).await?;
             insert_peers(&self.peers, &status);
             self.replica.set_settled_position(status.settled_position.clone());
+            self.replica.set_takeovers(status.takeovers.clone());
             self.guard_status.send_replace(status.clone());
             known = Some(status);
         }
@@ -153,6 +162,16 @@ async fn fetch_settled_ledger(guard: LinkClient, height: BaseHeight) -> Tree {
         match fetch.await {
             Ok(ledger) => return ledger,
             Err(error) => tracing::warn!(%height, "cannot read the settled ledger: {error:#}"),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn fetch_settled_segments(guard: LinkClient, log: LogId, start: u64) -> Vec<Segment> {
+    loop {
+        match guard.call(&ReadSettledSegments { log, start }).await {
+            Ok(segments) => return segments,
+            Err(error) => tracing::warn!(start, "cannot read the settled log: {error:#}"),
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }

@@ -18,6 +18,7 @@ use crate::checkpoint::draft;
 use crate::link::messages::{
     CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
     GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus, SubmitOperation,
+    TakeEquivocationReports,
 };
 use crate::membership::{MembershipStatus, rollover};
 
@@ -49,6 +50,9 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
             Ok(context.metrics.encode_text(&Registry::default()))
         }),
         route_query(context, |_, view, CheckHead { check }| Ok(check.apply_to(&view.state))),
+        route_query(context, |context, _, TakeEquivocationReports {}| {
+            Ok(context.replica.take_equivocation_reports()?)
+        }),
         route_query(context, draft::find_backlog),
         route_query(context, draft::prove_checkpoint),
         route_query(context, move |_, view, request: ListRollovers| {

@@ -8,6 +8,7 @@ mod finality;
 mod identifiers;
 mod statement;
 mod tag;
+mod takeover;
 mod transaction;
 
 pub use checkpoint::{Attestation, Checkpoint, DemandGrant, PostedSegments, WatcherDemand};
@@ -17,6 +18,7 @@ pub use identifiers::{BlockHash, OutPoint, OutputKey, TransactionPosition, Txid,
 pub(crate) use statement::limit_signed_height;
 pub use statement::{ChannelBond, LeaseRenewal};
 pub use tag::Tag;
+pub use takeover::Takeover;
 pub use transaction::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
 
 /// Transaction slots in a block, besides the coinbase.

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
     Attestation, ChannelBond, Checkpoint, DemandGrant, LeaseRenewal, OutPoint, PostedSegments,
-    Transaction, TxOut, WatcherDemand,
+    Takeover, Transaction, TxOut, WatcherDemand,
 };
 use crate::registry::RegistryTag;
 use crate::{Address, Amount, Commit, Digest, Era, FormatVersion, VaultIndex, decode, encode};
@@ -67,6 +67,7 @@ pub enum Tag {
     /// Output 0 is the tag's [`Marker`](crate::registry::Marker).
     Registry(Box<RegistryTag>),
     Attestation(Attestation),
+    Takeover(Box<Takeover>),
 }
 
 impl Tag {
@@ -85,7 +86,7 @@ impl Tag {
             | Self::PostedSegments(_)
             | Self::DemandGrant(_) => Era::One,
             Self::Commit(_) | Self::Sweep { .. } => Era::Two,
-            Self::Registry(_) | Self::Attestation(_) => Era::Two,
+            Self::Registry(_) | Self::Attestation(_) | Self::Takeover(_) => Era::Two,
         }
     }
 

@@ -120,12 +120,13 @@ pub fn run_era_2_story(network: &mut TestNetwork) -> Vec<&'static str> {
             input,
             position,
         };
-        let finalize = Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO });
-        let evidence =
-            network.build_equivocation(Actor::Operator(index), [Vote::Nullify, finalize]);
+        let votes = [0, 1].map(|parent_view| {
+            Vote::Finalize(Proposal { parent_view, header_digest: Digest::ZERO })
+        });
+        let evidence = network.build_equivocation(Actor::Operator(index), votes);
         let unsigned = [
             Operation::CancelRegistration(conflict.into()),
-            Operation::ReportEquivocation(evidence.into()),
+            Operation::ReportEquivocation(vec![evidence]),
         ];
         let operations: Vec<_> = nonces.zip(actions).map(sign_action).chain(unsigned).collect();
         if is_posted {

@@ -5,17 +5,18 @@
 
 mod recovery;
 mod snapshots;
+mod takeover;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
-use tovana_ledger::schedule::LogPosition;
+use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
 use tovana_protocol::{Genesis, Header, NetworkId, SideHeight};
 
 use self::recovery::recover_state;
@@ -29,7 +30,7 @@ use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
-use crate::{Config, GenesisLoader, StoreError, Tuning, View, run_blocking};
+use crate::{Config, GenesisLoader, SettledSegments, StoreError, Tuning, View, run_blocking};
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -62,6 +63,9 @@ pub struct Chain {
     /// The end of the settled log, once settlement has named it.
     pub settled_position: watch::Sender<Option<LogPosition>>,
     pub load_genesis_state: GenesisLoader,
+    /// Those that settlement has admitted, oldest first.
+    pub takeovers: watch::Sender<Vec<TakeoverRecord>>,
+    pub settled_segments: SetOnce<SettledSegments>,
     /// Each write shares it, because a write outlives the cancellation of its task.
     writes: Arc<tokio::sync::RwLock<()>>,
     view: watch::Sender<Arc<View>>,
@@ -93,7 +97,8 @@ impl Chain {
         executor.has_replayed_log.store(true, Ordering::Release);
 
         let committee_changes = log.list_committee_changes()?;
-        let view = View::new(&config.genesis, head, state.into(), committee_changes.len() as u64);
+        let view =
+            View::new(&config.genesis, head, state.into(), get_next_epoch(&committee_changes));
         Ok(Arc::new(Self {
             genesis: Arc::clone(&config.genesis),
             network_id,
@@ -109,6 +114,8 @@ impl Chain {
             requested_count: watch::Sender::new(0),
             durable_header: watch::Sender::default(),
             settled_position: watch::Sender::default(),
+            takeovers: watch::Sender::default(),
+            settled_segments: SetOnce::new(),
             load_genesis_state,
             writes: Arc::default(),
             view: watch::Sender::new(Arc::new(view)),
@@ -119,7 +126,7 @@ impl Chain {
             index,
             statements,
             snapshots,
-            proposal_feed: ProposalFeed::default(),
+            proposal_feed: ProposalFeed::new(config.own_address),
             proposals: ProposalPool::open(config.data_directory.join("proposals")),
             commit_lock: Mutex::default(),
         }))
@@ -147,7 +154,9 @@ impl Chain {
 
     /// Returns the change that ended `epoch`.
     pub fn get_committee_change(&self, epoch: u64) -> Option<CommitteeChange> {
-        self.committee_changes.read().get(usize::try_from(epoch).ok()?).cloned()
+        let changes = self.committee_changes.read();
+        let index = changes.binary_search_by_key(&epoch, |it| it.certified_header.header.epoch);
+        Some(changes[index.ok()?].clone())
     }
 
     pub fn read_committee_changes<T>(&self, read: impl FnOnce(&[CommitteeChange]) -> T) -> T {
@@ -241,4 +250,9 @@ impl Chain {
         batch.set_gap(Some(Gap { start: previous.get_cursor(), end }));
         Ok(())
     }
+}
+
+/// A takeover skips epochs, so this is not the number of `changes`.
+fn get_next_epoch(changes: &[CommitteeChange]) -> u64 {
+    changes.last().map_or(0, |change| change.certified_header.header.epoch + 1)
 }

@@ -7,12 +7,12 @@ use std::time::Instant;
 
 use tovana_protocol::SideHeight;
 
-use super::Chain;
 use super::snapshots::Snapshots;
+use super::{Chain, get_next_epoch};
 use crate::execution::{ChainState, Executor, LogState};
 use crate::statements::Statements;
-use crate::store::Log;
 use crate::store::snapshot::Snapshot;
+use crate::store::{HeaderRecord, Log, TakeoverStart};
 use crate::{GenesisLoader, StoreError, View, run_blocking};
 
 const SEGMENTS_PER_REPLAY: u64 = 256;
@@ -25,6 +25,7 @@ impl Chain {
         let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
         tracing::warn!(segment_count, "rolling back to the settled log");
         let state = load_state(&self.snapshots, &self.load_genesis_state, segment_count).await?;
+        let state = skip_to_takeover(&self.executor, &self.log, state, head.as_ref()).await?;
         let state = replay_log(&self.executor, &self.statements, state, segment_count).await?;
         self.run_write(move |chain| {
             // What derives from the fork goes first, so that a crash leaves none of it behind.
@@ -33,16 +34,26 @@ impl Chain {
             chain.indexed_count.send_replace(0);
             chain.requested_count.send_replace(0);
             chain.log.truncate(head.as_ref())?;
-            let changes = chain.log.list_committee_changes()?;
-            let view = View::new(&chain.genesis, head, state.into(), changes.len() as u64);
-            *chain.committee_changes.write() = changes;
-            *chain.start.lock() = Instant::now();
-            chain.publish_view(view);
-            chain.metrics.is_forked.set(0);
+            chain.replace_head(head, state)?;
             chain.metrics.rollbacks.inc();
             Ok(())
         })
         .await
+    }
+
+    /// Publishes a stored `head` that does not descend from the current view.
+    pub(super) fn replace_head(
+        &self,
+        head: Option<HeaderRecord>,
+        state: ChainState,
+    ) -> Result<(), StoreError> {
+        let changes = self.log.list_committee_changes()?;
+        let view = View::new(&self.genesis, head, state.into(), get_next_epoch(&changes));
+        *self.committee_changes.write() = changes;
+        *self.start.lock() = Instant::now();
+        self.publish_view(view);
+        self.metrics.is_forked.set(0);
+        Ok(())
     }
 
     /// Whether the followed log can never settle.
@@ -78,7 +89,12 @@ pub(super) async fn recover_state(
         let segment_count = if extent.gap.as_ref().is_some_and(|gap| start < gap.end) {
             extent.count_contiguous()
         } else {
-            match replay_log(executor, statements, state, extent.segment_count).await {
+            let replay = async {
+                let state =
+                    skip_to_takeover(executor, log, state, log.get_head()?.as_ref()).await?;
+                replay_log(executor, statements, state, extent.segment_count).await
+            };
+            match replay.await {
                 Err(StoreError::MissingResumption { segment_count, .. }) => segment_count,
                 result => return result,
             }
@@ -86,6 +102,21 @@ pub(super) async fn recover_state(
         tracing::warn!(segment_count, "dropping the part of the log that cannot be replayed");
         log.truncate(log.find_last_header(segment_count, SideHeight(u64::MAX))?.as_ref())?;
     }
+}
+
+/// Returns the state after the last takeover up to `head`, unless `state` is past it.
+async fn skip_to_takeover(
+    executor: &Executor,
+    log: &Log,
+    state: ChainState,
+    head: Option<&HeaderRecord>,
+) -> Result<ChainState, StoreError> {
+    let start = log.find_takeover(head.map_or(0, |head| head.certified.header.epoch))?;
+    let start = start.filter(|it| it.log.get_segment_count() >= state.log.get_segment_count());
+    let Some(TakeoverStart { height, log }) = start else { return Ok(state) };
+    // Without that ledger, the log ends before the takeover's header.
+    let replayable_count = log.get_segment_count().saturating_sub(1);
+    Ok(ChainState { tree: executor.load_settled_ledger(height, replayable_count).await?, log })
 }
 
 async fn load_state(

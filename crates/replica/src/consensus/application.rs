@@ -54,7 +54,7 @@ impl Application {
             return Ok(None);
         };
         let (timestamp_ms, (state, segments)) = self.wait_for_body(&parent, start).await?;
-        let parent_state = parent.get_commitment().await.clone();
+        let parent_state = parent.get_commitment().await;
         let header = state.describe(Header {
             height: self.speculation.get_child_height(&parent.header),
             parent: parent.digest,
@@ -71,8 +71,7 @@ impl Application {
         let Some(block) = Block::new(header, epoch_height, hashed) else { return Ok(None) };
         let executed = parent.build_child(block.header.clone(), state, segments).await;
         self.speculation.insert(&block, executed);
-        let block = self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await;
-        Ok(block.inspect(|block| self.chain.proposal_feed.publish_block(block, parent_state)))
+        Ok(self.interceptor.edit_proposal(block, &parent.state.log.accumulator).await)
     }
 
     /// Paces blocks: operations wait for the pacer's interval, imports alone for twice that, and
@@ -215,6 +214,7 @@ impl Application {
             tracing::warn!(%leader, view, %violation, "refusing a proposal");
             self.chain.metrics.refused_blocks.inc();
         } else {
+            self.speculation.publish_ancestry(id).await;
             // One long sleep would outlast a correction of this node's own clock.
             while block.header.timestamp_ms > get_unix_time_ms() + MAX_CLOCK_SKEW_MS {
                 tokio::time::sleep(CLOCK_POLL_INTERVAL).await;

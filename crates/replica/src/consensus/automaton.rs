@@ -58,8 +58,10 @@ impl Automaton {
         let block = self.failure.check(self.application.build_block(context).await)??;
         let digest = to_consensus_digest(block.get_digest());
         tracing::debug!(view, timestamp_ms = block.header.timestamp_ms, "built a block");
-        self.duplicates.record_proposal(BlockId { view, digest: block.get_digest() });
+        let id = BlockId { view, digest: block.get_digest() };
+        self.duplicates.record_proposal(id);
         self.blocks.insert_block(view, Arc::new(block));
+        tokio::spawn(async move { self.application.speculation.publish_ancestry(id).await });
         Some(digest)
     }
 
@@ -90,6 +92,7 @@ impl Automaton {
                 if self.failure.check(executed).flatten().is_some() {
                     self.application.pacer.record_execution(start.elapsed());
                     tracing::debug!(view = id.view, "executed a block");
+                    self.application.speculation.publish_ancestry(id).await;
                 }
             });
         }

@@ -1,5 +1,6 @@
 //! Signed evidence of double votes, which anyone can verify.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,8 +11,10 @@ use commonware_consensus::simplex::types::{self, Attributable, Nullify};
 use commonware_cryptography::certificate::Attestation;
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
+use tovana_ledger::MAX_REPORTED_EQUIVOCATIONS;
 use tovana_protocol::{
-    Committee, Digest, Equivocation, FormatVersion, NetworkId, Proposal, Signature, Vote, decode,
+    Address, Committee, Digest, Equivocation, FormatVersion, NetworkId, Proposal, Signature, Vote,
+    decode,
 };
 use tovana_storage::{FileAccess, write_file_atomically};
 
@@ -21,9 +24,17 @@ use super::activity::Activity;
 type Notarize = types::Notarize<Scheme, sha256::Digest>;
 type Finalize = types::Finalize<Scheme, sha256::Digest>;
 
-/// Holds the first equivocation of each operator, so that a faulty one cannot grow it.
+/// More views than the engine accepts votes for.
+const MAX_RECENT_VIEWS: usize = 256;
+
+/// The equivocations of one view, by operator.
+type ViewEvidence = BTreeMap<Address, Equivocation>;
+
 pub struct EquivocationLog {
     network_id: NetworkId,
+    /// By epoch and view: the evidence, and whether it has grown since it was last taken.
+    recent: Mutex<BTreeMap<(u64, u64), (ViewEvidence, bool)>>,
+    /// The first of each operator, so that a faulty one cannot grow the file.
     entries: Mutex<Vec<Equivocation>>,
     /// Locked for the whole of a write.
     path: Mutex<PathBuf>,
@@ -40,7 +51,12 @@ impl EquivocationLog {
                 Vec::new()
             }
         };
-        Arc::new(Self { network_id, entries: Mutex::new(entries), path: path.into() })
+        Arc::new(Self {
+            network_id,
+            recent: Mutex::default(),
+            entries: Mutex::new(entries),
+            path: path.into(),
+        })
     }
 
     pub fn list_entries(&self) -> Vec<Equivocation> {
@@ -53,13 +69,45 @@ impl EquivocationLog {
         let is_signed = |(vote, signature): &(Vote, _)| {
             operator.verify_signature(&vote.build_message(&self.network_id, epoch, view), signature)
         };
+        if !votes.iter().all(is_signed) {
+            return None;
+        }
+        self.insert_recent(equivocation.clone());
         let mut entries = self.entries.lock();
-        if entries.iter().any(|entry| entry.operator == operator) || !votes.iter().all(is_signed) {
+        if entries.iter().any(|entry| entry.operator == operator) {
             return None;
         }
         entries.push(equivocation);
         let log = Arc::clone(self);
         Some(std::thread::spawn(move || log.save()))
+    }
+
+    /// Returns a report for each view with new evidence. The ledger decides which of them slash.
+    pub fn take_reports(&self) -> Vec<Vec<Equivocation>> {
+        let mut reports = Vec::new();
+        for (evidence, is_new) in self.recent.lock().values_mut().filter(|(_, is_new)| *is_new) {
+            *is_new = false;
+            // Two overlapping reports cover the largest committee, and each has enough operators.
+            let excess = evidence.len().saturating_sub(MAX_REPORTED_EQUIVOCATIONS);
+            for start in BTreeSet::from([0, excess]) {
+                let entries = evidence.values().skip(start).take(MAX_REPORTED_EQUIVOCATIONS);
+                reports.push(entries.cloned().collect());
+            }
+        }
+        reports
+    }
+
+    fn insert_recent(&self, equivocation: Equivocation) {
+        let mut recent = self.recent.lock();
+        let (evidence, is_new) = recent.entry((equivocation.epoch, equivocation.view)).or_default();
+        let known = evidence.get(&equivocation.operator).map(Equivocation::is_double_finalize);
+        if known < Some(equivocation.is_double_finalize()) {
+            evidence.insert(equivocation.operator, equivocation);
+            *is_new = true;
+        }
+        if recent.len() > MAX_RECENT_VIEWS {
+            recent.pop_first();
+        }
     }
 
     fn save(&self) {
@@ -116,7 +164,9 @@ pub(super) fn to_equivocation(activity: &Activity, committee: &Committee) -> Opt
 mod tests {
     use commonware_consensus::types::{Epoch, Round, View};
     use commonware_cryptography::Signer;
-    use tovana_protocol::{SecretKey, get_consensus_namespace};
+    use tovana_ledger::Queries;
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Era, Operation, Parameters, SecretKey, get_consensus_namespace};
 
     use super::*;
     use crate::consensus::convert::to_private_key;
@@ -152,6 +202,29 @@ mod tests {
             log.insert(equivocation.clone()).unwrap().join().unwrap();
             assert!(log.insert(equivocation.clone()).is_none());
             assert_eq!(open_log().list_entries(), [equivocation]);
+        }
+    }
+
+    #[test]
+    fn reports_slash_all_who_equivocate_in_one_view_whatever_they_did_before() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 40, 1);
+        let (directory, network_id) = (tempfile::tempdir().unwrap(), network.config.network_id);
+        let log = EquivocationLog::open(directory.path().join("log"), network_id);
+        let finalize = Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO });
+        for (view, operator_count, expected) in [(1, 13, 0), (2, 13, 0), (3, 35, 35)] {
+            for key in (0..operator_count).map(|index| Actor::Operator(index).derive_key()) {
+                let votes = [Vote::Nullify, finalize].map(|vote| {
+                    (vote, key.sign_message(&vote.build_message(&network_id, 0, view)))
+                });
+                let equivocation =
+                    Equivocation { operator: key.get_address(), epoch: 0, view, votes };
+                log.insert(equivocation).map(JoinHandle::join);
+            }
+            for report in log.take_reports() {
+                let _ = network.execute_operation(&Operation::ReportEquivocation(report));
+            }
+            let slashed_count = network.state.list_members().filter(|it| !it.has_seat()).count();
+            assert_eq!((slashed_count, log.take_reports()), (expected, Vec::new()));
         }
     }
 }

@@ -39,6 +39,7 @@ pub struct Executed {
 struct Slot {
     checked: OnceCell<Option<Vec<Arc<CheckedSegment>>>>,
     executed: OnceCell<Verdict<Arc<Executed>>>,
+    published: OnceCell<()>,
 }
 
 /// The blocks that lead from the finalized head to some block, oldest first.
@@ -254,6 +255,18 @@ impl Speculation {
             self.chain.mempool.mark_proposed(block.header.view, segment);
         });
         self.get_slot(block).executed.set(Ok(share(executed))).ok();
+    }
+
+    /// Streams this operator's shards of block `id` and its unfinalized ancestors, each once.
+    pub async fn publish_ancestry(&self, id: BlockId) -> Option<()> {
+        let Ancestry { head, blocks } = self.fetch_ancestry(id).await?;
+        for block in &blocks {
+            let (slot, feed) = (self.get_slot(block), &self.chain.proposal_feed);
+            let parent_state = slot.executed.get()?.as_ref().ok()?.parent_state.clone()?;
+            let publish = || feed.publish_block(block, parent_state, head.committee.clone());
+            slot.published.get_or_init(publish).await;
+        }
+        Some(())
     }
 
     /// Lists the views of `block` and of its executed ancestors, back to the finalized head.

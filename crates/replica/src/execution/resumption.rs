@@ -77,7 +77,7 @@ impl Executor {
     }
 
     /// Keeps a copy on disk, because a restart replays the log before settlement is running.
-    async fn load_settled_ledger(
+    pub async fn load_settled_ledger(
         &self,
         height: BaseHeight,
         segment_count: u64,

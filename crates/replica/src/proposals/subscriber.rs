@@ -30,7 +30,7 @@ pub async fn collect_proposals(chain: Arc<Chain>, peers: Peers) -> StoreError {
 async fn follow_committees(chain: &Chain, peers: &Peers) -> ! {
     loop {
         let committee = chain.get_view().committee.clone();
-        let feeds = committee.get_operators().iter().map(|it| follow_leader(chain, peers, *it));
+        let feeds = committee.get_operators().iter().map(|it| follow_operator(chain, peers, *it));
         tokio::select! {
             _ = join_all(feeds), if !committee.get_operators().is_empty() => {}
             _ = chain.wait_for_view(|view| view.committee != committee) => {}
@@ -38,12 +38,12 @@ async fn follow_committees(chain: &Chain, peers: &Peers) -> ! {
     }
 }
 
-async fn follow_leader(chain: &Chain, peers: &Peers, leader: Address) -> ! {
+async fn follow_operator(chain: &Chain, peers: &Peers, operator: Address) -> ! {
     loop {
-        if let Some(peer) = peers.list_shuffled().into_iter().find(|peer| peer.address == leader)
+        if let Some(peer) = peers.list_shuffled().into_iter().find(|peer| peer.address == operator)
             && let Err(error) = read_feed(chain, peers, &peer).await
         {
-            tracing::debug!(url = peer.url, %error, "cannot read a leader's proposals");
+            tracing::debug!(url = peer.url, %error, "cannot read an operator's proposals");
         }
         tokio::time::sleep(RECONNECT_DELAY).await;
     }

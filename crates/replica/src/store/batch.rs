@@ -6,8 +6,8 @@ use fjall::{OwnedWriteBatch, PersistMode};
 use tovana_api::CommitteeChange;
 use tovana_protocol::{encode, merkle};
 
-use super::log::{GAP_KEY, HEAD_KEY, build_node_key};
-use super::{Gap, HeaderRecord, Log};
+use super::log::{GAP_KEY, HEAD_KEY, build_node_key, build_takeover_key};
+use super::{Gap, HeaderRecord, Log, TakeoverStart};
 use crate::StoreError;
 use crate::segment::{CheckedSegment, HashedSegment};
 
@@ -37,25 +37,41 @@ impl<'a> LogBatch<'a> {
 
     /// Inserts `commits` after the segments that `accumulator` covers.
     pub fn insert_commits(&mut self, mut accumulator: merkle::Accumulator, commits: &[Commit]) {
-        let (log, batch) = (self.log, &mut self.batch);
-        for Commit { record, segments } in commits {
-            for segment in segments {
-                let (index, hashed) = (accumulator.get_leaf_count(), &segment.hashed);
-                batch.insert(&log.segments, index.to_be_bytes(), encode(&hashed.segment));
-                if segment.operations.contains(&None) {
-                    batch.insert(&log.metadata, index.to_be_bytes(), []);
-                }
-                for (level, node) in (0..).zip(accumulator.list_completed_subtrees(hashed.digest)) {
-                    batch.insert(&log.nodes, build_node_key(level, index >> level), node.0);
-                }
-                accumulator.append(hashed.digest);
-                self.segments.push((index, Arc::clone(hashed)));
-            }
-            if !segments.is_empty() {
-                let segment_count = accumulator.get_leaf_count();
-                batch.insert(&log.headers, segment_count.to_be_bytes(), encode(record));
-            }
+        for Commit { record, segments } in commits.iter().filter(|it| !it.segments.is_empty()) {
+            self.insert_segments(&mut accumulator, segments);
+            self.insert_header(record);
         }
+    }
+
+    /// Appends `segments` to `accumulator`. No reader reaches those beyond the head.
+    pub fn insert_segments(
+        &mut self,
+        accumulator: &mut merkle::Accumulator,
+        segments: &[Arc<CheckedSegment>],
+    ) {
+        let (log, batch) = (self.log, &mut self.batch);
+        for segment in segments {
+            let (index, hashed) = (accumulator.get_leaf_count(), &segment.hashed);
+            batch.insert(&log.segments, index.to_be_bytes(), encode(&hashed.segment));
+            if segment.operations.contains(&None) {
+                batch.insert(&log.metadata, index.to_be_bytes(), []);
+            }
+            for (level, node) in (0..).zip(accumulator.list_completed_subtrees(hashed.digest)) {
+                batch.insert(&log.nodes, build_node_key(level, index >> level), node.0);
+            }
+            accumulator.append(hashed.digest);
+            self.segments.push((index, Arc::clone(hashed)));
+        }
+    }
+
+    /// `record` must be the first with its segment count.
+    pub fn insert_header(&mut self, record: &HeaderRecord) {
+        let segment_count = record.certified.header.segment_count;
+        self.batch.insert(&self.log.headers, segment_count.to_be_bytes(), encode(record));
+    }
+
+    pub fn insert_takeover(&mut self, epoch: u64, start: &TakeoverStart) {
+        self.batch.insert(&self.log.metadata, build_takeover_key(epoch), encode(start));
     }
 
     /// Stores what the proofs of later segments need from the ones that `accumulator` covers.

@@ -11,7 +11,8 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tovana_api::CommitteeChange;
 use tovana_protocol::{
-    CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode, merkle,
+    BaseHeight, CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode,
+    merkle,
 };
 
 use super::{build_keyspace_options, decode_entry, open_database, read_value};
@@ -21,6 +22,7 @@ use crate::segment::HashedSegment;
 
 pub(super) const HEAD_KEY: &[u8] = b"head";
 pub(super) const GAP_KEY: &[u8] = b"gap";
+const TAKEOVER_PREFIX: &[u8] = b"takeover";
 const SETTLED_KEY: &[u8] = b"settled";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +49,14 @@ pub struct Cursor {
     pub committee: Committee,
 }
 
+/// What a replay needs to continue after a takeover.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct TakeoverStart {
+    /// The state is the settled ledger after this base block.
+    pub height: BaseHeight,
+    pub log: LogState,
+}
+
 /// Which segments the log holds.
 #[derive(Clone, Default)]
 pub struct Extent {
@@ -55,6 +65,12 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Whether the log can compute the root of its first `segment_count` segments.
+    pub fn has_root(&self, segment_count: u64) -> bool {
+        self.segment_count >= segment_count
+            && self.gap.as_ref().is_none_or(|gap| gap.end < segment_count)
+    }
+
     /// Returns the number of segments before the first missing one.
     pub fn count_contiguous(&self) -> u64 {
         self.gap.as_ref().map_or(self.segment_count, |gap| gap.start.log.get_segment_count())
@@ -71,7 +87,8 @@ pub struct Log {
     pub(super) headers: Keyspace,
     /// Epoch to the [`CommitteeChange`] that ended it.
     pub(super) epochs: Keyspace,
-    /// The head, the gap, the settled count, and the index of each segment with an invalid signature.
+    /// The head, the gap, the settled count, each takeover, and the index of each segment with an
+    /// invalid signature.
     pub(super) metadata: Keyspace,
     /// Log root, segment count and index to the segment and its proof.
     forks: Keyspace,
@@ -154,6 +171,7 @@ impl Log {
     /// Durably removes all that follows `head`, which [`Self::find_last_header`] returned.
     pub fn truncate(&self, head: Option<&HeaderRecord>) -> Result<(), StoreError> {
         let segment_count = head.map_or(0, |head| head.certified.header.segment_count);
+        let epoch = head.map_or(0, |head| head.certified.header.epoch);
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         // Merkle nodes stay, because no reader reaches one before it is overwritten.
         for entry in self.segments.range(segment_count.to_be_bytes()..) {
@@ -165,8 +183,10 @@ impl Log {
             batch.remove(&self.headers, entry.key()?);
         }
         for CommitteeChange { certified_header, .. } in self.list_committee_changes()? {
-            if certified_header.header.segment_count > segment_count {
-                batch.remove(&self.epochs, certified_header.header.epoch.to_be_bytes());
+            let header = certified_header.header;
+            if header.segment_count > segment_count || header.epoch > epoch {
+                batch.remove(&self.epochs, header.epoch.to_be_bytes());
+                batch.remove(&self.metadata, build_takeover_key(header.epoch));
             }
         }
         batch.remove(&self.metadata, GAP_KEY);
@@ -184,6 +204,12 @@ impl Log {
 
     pub fn get_committee_change(&self, epoch: u64) -> Result<Option<CommitteeChange>, StoreError> {
         read_value(&self.epochs, epoch.to_be_bytes())
+    }
+
+    /// Returns the last takeover up to `epoch`.
+    pub fn find_takeover(&self, epoch: u64) -> Result<Option<TakeoverStart>, StoreError> {
+        let keys = build_takeover_key(0)..=build_takeover_key(epoch);
+        self.metadata.range(keys).next_back().map(decode_entry).transpose()
     }
 
     pub fn list_committee_changes(&self) -> Result<Vec<CommitteeChange>, StoreError> {
@@ -264,6 +290,10 @@ impl Log {
 
 pub(super) fn build_node_key(level: u32, index: u64) -> Vec<u8> {
     [&[level as u8], index.to_be_bytes().as_slice()].concat()
+}
+
+pub(super) fn build_takeover_key(epoch: u64) -> Vec<u8> {
+    [TAKEOVER_PREFIX, &epoch.to_be_bytes()].concat()
 }
 
 fn build_fork_key(log_root: &Digest, segment_count: u64, index: u64) -> Vec<u8> {

@@ -16,7 +16,7 @@ use tovana_storage::create_atomically;
 
 pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index};
-pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log};
+pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart};
 use crate::StoreError;
 
 const MIB: u64 = 1024 * 1024;

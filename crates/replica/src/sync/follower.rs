@@ -71,7 +71,7 @@ pub async fn commit_proposals(
     let segment_count = view.header.segment_count;
     let assemble = move || {
         verify_certificates([&certified], &reader.network_id, &committee)
-            .map(|()| reader.proposals.assemble_commit(certified, segment_count))
+            .map(|()| reader.proposals.assemble_commit(certified, &committee, segment_count))
     };
     let Some((record, segments)) = run_blocking(assemble).await? else { return Ok(()) };
     let response = vec![EncodedCommit { record, segments }];

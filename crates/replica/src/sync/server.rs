@@ -83,7 +83,8 @@ async fn read_page<T: BorshSerialize>(
     Ok(run_blocking(encode_page).await?)
 }
 
-/// Stops at the end of an epoch, because the next committee is known only after execution.
+/// Stops at the end of an epoch, because the next committee is known only after execution. Each
+/// replica gets a takeover from its own settlement.
 fn read_commits(chain: &Chain, query: CommitQuery) -> Result<Vec<EncodedCommit>, StoreError> {
     if chain.log.get_extent().gap.as_ref().is_some_and(|gap| query.segment_count < gap.end) {
         return Ok(Vec::new());
@@ -98,6 +99,7 @@ fn read_commits(chain: &Chain, query: CommitQuery) -> Result<Vec<EncodedCommit>,
         // No correct replica is past a header whose segments it lacks.
         let is_inconsistent = header.height <= height && header.segment_count > segment_count;
         if is_inconsistent
+            || record.certified.is_takeover()
             || byte_count >= TARGET_COMMITS_BYTES
             || first_epoch.is_some_and(|epoch| epoch != header.epoch)
         {
@@ -139,8 +141,10 @@ pub(super) fn collect_segments(
 }
 
 async fn list_epochs(State(replica): State<Replica>, Query(query): Query<EpochQuery>) -> Vec<u8> {
-    let start = usize::try_from(query.start).unwrap_or(usize::MAX);
-    replica.chain.read_committee_changes(|changes| encode(changes.get(start..).unwrap_or_default()))
+    replica.chain.read_committee_changes(|changes| {
+        let start = changes.partition_point(|it| it.certified_header.header.epoch < query.start);
+        encode(&changes[start..])
+    })
 }
 
 async fn send_snapshot(State(replica): State<Replica>, Query(query): Query<SnapshotQuery>) -> Body {

@@ -46,10 +46,7 @@ async fn wait_for_conflict(chain: &Arc<Chain>, peers: &Peers) -> Result<LogPosit
             continue;
         };
         let settled = LogId::from(&position.log);
-        let has_root = |extent: &Extent| {
-            extent.segment_count >= settled.segment_count
-                && extent.gap.as_ref().is_none_or(|gap| gap.end < settled.segment_count)
-        };
+        let has_root = |extent: &Extent| extent.has_root(settled.segment_count);
         if !has_root(&chain.log.get_extent()) {
             if proves_conflict(peers, &head, &position).await {
                 return Ok(position);

@@ -1,5 +1,6 @@
 //! Outages of every operator.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,12 +92,16 @@ async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served()
     for peer in &mut proxies {
         peer.url = start_proposal_proxy(&peer.url, Arc::clone(&subscriptions)).await;
     }
+    // This operator leads every fourth term, and withholds all blocks from the watcher.
+    proxies[3].url += "/absent";
     let _directory = std::mem::replace(&mut cluster.peers, watch::Sender::new(proxies));
     cluster.start_node(WATCHER).await;
-    wait_for(subscriptions.acquire_many(4)).await.unwrap().forget();
+    wait_for(subscriptions.acquire_many(3)).await.unwrap().forget();
     let mut receipts = Vec::new();
-    for _ in 0..20 {
+    let mut leaders = HashSet::new();
+    while receipts.len() < 60 || leaders.len() < WATCHER {
         receipts.extend(cluster.execute_transfers(0, 3).await);
+        leaders.extend(receipts.last().map(|receipt| receipt.certified_header.header.leader));
     }
     for index in 0..WATCHER {
         cluster.stop_node(index).await;

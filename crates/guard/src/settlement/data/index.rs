@@ -25,6 +25,10 @@ impl PageIndex {
         self.list_pages(log, index).rfind(|key| index < key.end)
     }
 
+    pub fn find_first_page(&self, log: LogId) -> Option<PageKey> {
+        self.list_pages(log, u64::MAX).next()
+    }
+
     /// Returns the first index in `range` that no page holds.
     pub fn find_missing(&self, log: LogId, range: Range<u64>) -> Option<u64> {
         let skip_page = |index, key: PageKey| match key.get_range().contains(&index) {

@@ -22,7 +22,7 @@ use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::Notify;
 use tovana_ledger::schedule::CheckpointRecord;
-use tovana_protocol::{Digest, NetworkId, merkle};
+use tovana_protocol::{Digest, NetworkId, Segment, merkle};
 use tovana_prover::ArchivedSegment;
 use tovana_settlement::LogId;
 use tovana_storage::{RecordTable, Store, StoreError};
@@ -90,6 +90,17 @@ impl CheckpointData {
         Some(page.prove_segments(&key).swap_remove((index - key.start) as usize))
     }
 
+    /// Returns some segments from `start` on, of a `log` that has settled through any checkpoints.
+    pub fn read_settled_segments(&self, mut log: LogId, start: u64) -> Option<Vec<Segment>> {
+        while let Some(key) = self.index.read().find_first_page(log)
+            && key.start > start
+        {
+            log = LogId { root: key.prefix_root, segment_count: key.start };
+        }
+        let key = self.find_page(log, start)?;
+        Some(self.read_cached_page(key)?.segments[(start - key.start) as usize..].to_vec())
+    }
+
     /// Returns a tree that proves the checkpoint's segments.
     pub fn load_log(&self, checkpoint: &CheckpointRecord) -> anyhow::Result<merkle::Tree> {
         let mut tree = merkle::Tree::from_accumulator(&checkpoint.start.log);
@@ -132,9 +143,17 @@ impl CheckpointData {
 
     fn has_extension(&self, prefix: &merkle::Accumulator, log: LogId) -> bool {
         let start = prefix.get_leaf_count();
-        let first_page = self.find_page(log, start).filter(|key| key.start == start);
-        first_page.is_none_or(|key| key.prefix_root == prefix.compute_root())
-            && self.find_missing(log, start..log.segment_count).is_none()
+        self.find_missing(log, start..log.segment_count).is_none()
+            && self.compute_prefix_root(log, start) == Some(prefix.compute_root())
+    }
+
+    /// Reads a page only if it was stored for a void checkpoint of the same log with an earlier start.
+    fn compute_prefix_root(&self, log: LogId, segment_count: u64) -> Option<Digest> {
+        let key = self.find_page(log, segment_count)?;
+        match key.start == segment_count {
+            true => Some(key.prefix_root),
+            false => Some(self.read_cached_page(key)?.compute_prefix_root(&key, segment_count)),
+        }
     }
 
     fn load_index(&self) -> Result<(), StoreError> {

@@ -54,6 +54,12 @@ impl Page {
         let split = self.proof.split(key.start, &self.digests, key.log.segment_count);
         split.expect("a stored proof was verified").1
     }
+
+    /// Returns the root of the log before segment `index`, which is in this page.
+    pub fn compute_prefix_root(&self, key: &PageKey, index: u64) -> Digest {
+        let proof = &self.prove_segments(key)[(index - key.start) as usize];
+        join_peaks(partition_siblings(proof, index, key.log).0.into_iter())
+    }
 }
 
 impl VerifiedSegments {
@@ -82,9 +88,7 @@ impl VerifiedSegments {
         let mut left_siblings: Vec<Digest> = decode(&encode(proof)).ok()?;
         let right_siblings = left_siblings.split_off(start.count_ones() as usize);
         let byte_count = segments.iter().map(|segment| segment.count_bytes() as u64).sum();
-        let peaks = left_siblings.iter().rev().copied();
-        let prefix_root =
-            peaks.reduce(|right, left| hash_node(&left, &right)).unwrap_or(Digest::ZERO);
+        let prefix_root = join_peaks(left_siblings.iter().rev().copied());
         let key =
             PageKey { log, start, end: start + segments.len() as u64, byte_count, prefix_root };
         Some(Self { key, segments, digests, left_siblings, right_siblings })
@@ -139,6 +143,11 @@ fn partition_siblings(proof: &Proof, index: u64, log: LogId) -> (Vec<Digest>, Ve
         }
     }
     (left_siblings, right_siblings)
+}
+
+/// `peaks` are ordered from right to left.
+fn join_peaks(peaks: impl Iterator<Item = Digest>) -> Digest {
+    peaks.reduce(|right, left| hash_node(&left, &right)).unwrap_or(Digest::ZERO)
 }
 
 fn build_range_proof(siblings: &[Digest]) -> RangeProof {

@@ -110,9 +110,34 @@ fn stored_segments_extend_only_their_own_prefix() {
     log.insert_into(&data, 7..SEGMENT_COUNT);
     for (source, expected) in [(log.clone(), true), (TestLog::new(2), false)] {
         let mut prefix = merkle::Accumulator::default();
-        source.proved[..7].iter().for_each(|(segment, _)| prefix.append(segment.compute_digest()));
-        assert_eq!(data.has_extension(&prefix, log.id), expected);
+        // A void checkpoint may be admitted again behind a fork, with a later start.
+        for (index, (segment, _)) in source.proved.iter().enumerate() {
+            assert_eq!(data.has_extension(&prefix, log.id), expected && index >= 7);
+            prefix.append(segment.compute_digest());
+        }
     }
+}
+
+#[test]
+fn settled_log_is_read_across_its_checkpoints() {
+    let (log, data) = (TestLog::new(1), open_data(&MemoryDisk::new(0)));
+    let segments: Vec<_> = log.proved.iter().map(|(segment, _)| segment.clone()).collect();
+    for range in [0..4, 4..9, 9..segments.len()] {
+        let tree: merkle::Tree =
+            segments[..range.end].iter().map(Segment::compute_digest).collect();
+        let id = LogId { root: tree.compute_root(), segment_count: tree.get_leaf_count() };
+        let start = range.start as u64;
+        let proof = tree.prove_range(start..id.segment_count).unwrap();
+        let verified = VerifiedSegments::verify_range(id, start, segments[range].into(), &proof);
+        data.insert_segments(verified.unwrap()).unwrap();
+    }
+    for range in [0..4, 3..4, 4..9, 10..segments.len()] {
+        assert_eq!(
+            data.read_settled_segments(log.id, range.start as u64).unwrap(),
+            segments[range]
+        );
+    }
+    assert_eq!(data.read_settled_segments(log.id, SEGMENT_COUNT), None);
 }
 
 #[test]

@@ -7,6 +7,7 @@
 
 mod bonds;
 mod claims;
+mod data_posts;
 mod equivocations;
 mod members;
 mod payments;
@@ -198,7 +199,7 @@ impl<'a> Model<'a> {
 
     /// Ends the schedule's current height.
     pub fn scan_block(&mut self) {
-        self.schedule.scan_block(self.chain.get_block(self.schedule.height), &self.seats.committee);
+        self.schedule.scan_block(self.chain.get_block(self.schedule.height));
     }
 
     pub fn force_imports(&mut self, last_height: BaseHeight) {
@@ -210,6 +211,9 @@ impl<'a> Model<'a> {
 
     fn import_next_block(&mut self) {
         self.height = self.height.next();
+        if self.era > Era::One {
+            self.origin = Origin::ForcedImport(self.height);
+        }
         if self.schedule.height < self.height {
             self.schedule.begin_height();
             self.scan_block();
@@ -259,6 +263,7 @@ impl<'a> Model<'a> {
             }
             Some(Tag::LeaseRenewal(renewal)) => self.renew_lease(renewal),
             Some(Tag::Registry(tag)) => self.registry.read_tag(entry, tag).unwrap_or_default(),
+            Some(Tag::PostedSegments(_)) => self.repay_poster(entry),
             Some(Tag::Operations(operations)) => self.execute_posted(operations),
             _ => {}
         }
@@ -292,7 +297,7 @@ impl<'a> Model<'a> {
                 self.prove_connector((sender, nonce), position)
             }
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(&heartbeat),
-            Operation::ReportEquivocation(evidence) => self.slash_equivocator(&evidence),
+            Operation::ReportEquivocation(evidence) => self.slash_equivocators(&evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(&conflict),
         }
     }

@@ -8,7 +8,7 @@ use tovana_protocol::{
 
 use super::{Model, RuleResult, require};
 
-const FEE_ACCOUNT: Address = Address([2; 32]);
+pub(super) const FEE_ACCOUNT: Address = Address([2; 32]);
 const KEY_LIFETIME_BLOCKS: u32 = 91 * 1_440;
 const MAX_EXPIRED_KEYS_PER_PAYMENT: usize = 2;
 

@@ -207,6 +207,9 @@ impl Model<'_> {
             self.seats.committee.get_operators().iter().filter(|it| !operators.contains(it));
         let substitutes = former.take(min_size.saturating_sub(operators.len()));
         self.seats.committee = operators.iter().chain(substitutes).copied().collect();
+        if self.era > Era::One {
+            self.schedule.elected_committees.insert(self.height, self.seats.committee.clone());
+        }
     }
 
     fn seat_members(&mut self, addresses: &[Address], max_count: usize) {

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use tovana_chain::ToBitcoin;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries as _, schedule};
-use tovana_protocol::base::{Tag, Transaction, TransactionPosition, WatcherDemand};
+use tovana_protocol::base::{Tag, Transaction, TransactionPosition, TxOut, WatcherDemand};
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
     Action, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Era, Operation,
@@ -159,11 +159,18 @@ impl Generator {
             31 => self.generate_exits(actor, other, amount),
             32..34 => self.generate_unfunded_vault(actor, amount),
             34 if self.rng.random_bool(0.3) => {
-                let proposal = Proposal { parent_view: 0, header_digest: Digest::ZERO };
-                let vote =
-                    *[Vote::Finalize(proposal), Vote::Notarize(proposal)].choose(&mut self.rng)?;
-                let evidence = self.network.build_equivocation(actor, [vote, Vote::Nullify]);
-                self.submit_operation(Operation::ReportEquivocation(evidence.into()));
+                let [first, second] =
+                    [0, 1].map(|parent_view| Proposal { parent_view, header_digest: Digest::ZERO });
+                let vote = *[Vote::Finalize(second), Vote::Notarize(second), Vote::Nullify]
+                    .choose(&mut self.rng)?;
+                let voters = [actor, other, Actor::Operator(0)]
+                    .into_iter()
+                    .take(self.rng.random_range(1..4));
+                let mut evidence: Vec<_> = voters
+                    .map(|it| self.network.build_equivocation(it, [Vote::Finalize(first), vote]))
+                    .collect();
+                evidence.sort_by_key(|entry| entry.operator);
+                self.submit_operation(Operation::ReportEquivocation(evidence));
             }
             35 => {
                 for index in 0..self.rng.random_range(3..8) {
@@ -321,10 +328,19 @@ impl Generator {
         let checkpoint = schedule::list_pending_checkpoints(&self.network.state).next()?;
         let (key, index) = (Actor::Watcher(0).derive_key(), checkpoint.index);
         let demand = WatcherDemand::sign(&self.network.config.network_id, &key, index, index);
-        self.network.mine_tag(&Tag::WatcherDemand(demand));
+        let mut demand = self.network.build_tagged(Vec::new(), &Tag::WatcherDemand(demand));
+        if index % 2 == 1 {
+            let config = &self.network.config;
+            let price = checkpoint.compute_demand_price(&config.rules, &config.parameters);
+            demand.outputs = checkpoint.build_demand_outputs(price).into();
+        }
+        self.mine_transaction(demand);
         if self.rng.random() {
             for post in self.network.quorum.build_posts(index, checkpoint.get_segment_range()) {
-                self.network.mine_tag(&Tag::PostedSegments(post));
+                let mut post = self.network.build_tagged(Vec::new(), &Tag::PostedSegments(post));
+                let change_key = Actor::Watcher(0).build_member().payout_key;
+                post.outputs.insert(0, TxOut::to_key(change_key, Amount(1)));
+                self.mine_transaction(post);
             }
         }
         Some(())

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use tovana_protocol::base::{self, OutputKey};
 use tovana_protocol::merkle::Accumulator;
-use tovana_protocol::{BaseHeight, Committee, Digest, Era};
+use tovana_protocol::{BaseHeight, Digest, Era};
 use tovana_signatures::verify_certificates;
 
 use super::{Mode, SEGMENT_WEIGHT_BYTES, Schedule};
@@ -29,6 +29,8 @@ pub(super) struct Checkpoint {
     pub import_cost: u64,
     pub poster_key: OutputKey,
     pub is_demanded: bool,
+    /// What a paid demand has left to repay.
+    pub posting_budget: u64,
     pub posted_segments: HashSet<u64>,
 }
 
@@ -44,11 +46,7 @@ impl Checkpoint {
 }
 
 impl Schedule {
-    pub(super) fn admit_checkpoint(
-        &mut self,
-        posted: &base::Checkpoint,
-        ledger_committee: &Committee,
-    ) -> Option<()> {
+    pub(super) fn admit_checkpoint(&mut self, posted: &base::Checkpoint) -> Option<()> {
         let header = &posted.certified_header.header;
         let previous = self.pending.values().next_back();
         let start = previous.map_or(&self.settled, |previous| &previous.end);
@@ -67,7 +65,7 @@ impl Schedule {
         };
         let is_admissible = is_in_order
             && self.pending.len() < MAX_PENDING_CHECKPOINTS
-            && self.is_authorized(posted, start.next_committee, ledger_committee)
+            && self.is_authorized(posted, start.next_committee)
             && header.base_height < self.height
             && header.log_root == end.log.compute_root()
             && header.segment_count > start.log.get_leaf_count()
@@ -86,6 +84,7 @@ impl Schedule {
             import_cost: self.charge_imports(header.base_height),
             poster_key: posted.poster_key,
             is_demanded: false,
+            posting_budget: 0,
             posted_segments: HashSet::new(),
         };
         match self.pending.values().next_back().filter(|it| it.height == self.height) {
@@ -100,22 +99,5 @@ impl Schedule {
             self.mode = Mode::Resuming { until: self.height };
         }
         Some(())
-    }
-
-    /// `named` is the digest of the committee that the previous header names.
-    fn is_authorized(&self, posted: &base::Checkpoint, named: Digest, current: &Committee) -> bool {
-        let is_named = posted.committee.compute_digest() == named;
-        let is_ledger_current = matches!(self.mode, Mode::Forced { .. })
-            && self.step.forced_height.next() == self.height;
-        if self.era == Era::One || !is_ledger_current {
-            return is_named;
-        }
-        let (signers, operators) = (posted.committee.get_operators(), current.get_operators());
-        let current_voters =
-            posted.certified_header.certificate.votes.iter().filter(|(index, _)| {
-                signers.get(usize::from(*index)).is_some_and(|voter| operators.contains(voter))
-            });
-        posted.committee == *current
-            || is_named && current_voters.count() + current.get_quorum() > operators.len()
     }
 }

@@ -58,7 +58,10 @@ impl Schedule {
         let is_paid = payment.to_protocol().get_key() == Some(checkpoint.poster_key)
             && payment.value.to_sat() >= min_payment
             && burn.value.to_sat() >= min_burn;
-        is_paid.then(|| checkpoint.demand_data(self.era, self.height))
+        (is_paid && !checkpoint.is_demanded)
+            .then(|| checkpoint.demand_data(self.era, self.height))?;
+        (checkpoint.is_demanded && self.era > Era::One)
+            .then(|| checkpoint.posting_budget = min_burn / 2)
     }
 
     fn verify_demander(
@@ -74,7 +77,11 @@ impl Schedule {
         (is_free && signer.verify_signature(&digest.0, signature)).then_some(())
     }
 
-    pub(super) fn accept_post(&mut self, post: &PostedSegments) -> Option<()> {
+    pub(super) fn accept_post(
+        &mut self,
+        entry: &ChainTransaction,
+        post: &PostedSegments,
+    ) -> Option<()> {
         let checkpoint = self.pending.get_mut(&post.checkpoint_index)?;
         let (segments, start) = (&post.segments, post.first_segment_index);
         let (prefix, log) = (&checkpoint.start.log, &checkpoint.end.log);
@@ -88,6 +95,13 @@ impl Schedule {
             && (start > prefix.get_leaf_count() || post.proof.has_prefix(prefix))
             && post.proof.compute_root(start, &digests, log.get_leaf_count())?
                 == log.compute_root();
-        is_valid.then(|| checkpoint.posted_segments.extend((start..).take(segments.len())))
+        let old_count = checkpoint.posted_segments.len() as u64;
+        let missing_count = log.get_leaf_count() - prefix.get_leaf_count() - old_count;
+        is_valid.then(|| checkpoint.posted_segments.extend((start..).take(segments.len())))?;
+        let new_count = checkpoint.posted_segments.len() as u64 - old_count;
+        let repayment = (checkpoint.posting_budget * new_count).checked_div(missing_count)?;
+        checkpoint.posting_budget -= repayment;
+        self.post_repayments.insert(entry.txid, repayment);
+        Some(())
     }
 }

@@ -1,14 +1,15 @@
 //! What settles at each base height.
 //!
 //! It follows from the base chain alone, except that in era 2 the settled ledger's committee may
-//! end forced progress.
+//! take over.
 
 mod admission;
 mod attestations;
 mod demands;
 mod grants;
+mod takeover;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Address, BaseHeight, Committee, Era, Genesis, NetworkId, Parameters, Role};
@@ -44,6 +45,11 @@ pub(super) struct Schedule {
     meter: grants::Meter,
     registry: Registry,
     attestations: attestations::Attestations,
+    /// The ledger's committee from each epoch boundary of era 2 on.
+    pub elected_committees: BTreeMap<BaseHeight, Committee>,
+    takeover_epoch: Option<u64>,
+    /// What each post earns from a paid demand.
+    pub post_repayments: HashMap<bitcoin::Txid, u64>,
 }
 
 /// What has settled when the Claims of one base block are judged.
@@ -84,6 +90,9 @@ impl Schedule {
             meter: grants::Meter::default(),
             registry: Registry::new(genesis),
             attestations: attestations::Attestations::new(genesis),
+            elected_committees: BTreeMap::new(),
+            takeover_epoch: None,
+            post_repayments: HashMap::new(),
         }
     }
 
@@ -106,11 +115,11 @@ impl Schedule {
         workload
     }
 
-    /// Ends the height. `block` starts with its coinbase, and `committee` is the ledger's.
-    pub fn scan_block(&mut self, block: &[ChainTransaction], committee: &Committee) {
+    /// Ends the height. `block` starts with its coinbase.
+    pub fn scan_block(&mut self, block: &[ChainTransaction]) {
         self.meter_block(block);
         for entry in block.iter().skip(1) {
-            self.read_tag(entry, committee);
+            self.read_tag(entry);
         }
     }
 
@@ -133,9 +142,10 @@ impl Schedule {
     }
 
     /// Anyone can write any tag, so an invalid one is ignored, and gives `None`.
-    fn read_tag(&mut self, entry: &ChainTransaction, committee: &Committee) -> Option<()> {
+    fn read_tag(&mut self, entry: &ChainTransaction) -> Option<()> {
         match entry.get_tag(self.era)? {
-            Tag::Checkpoint(checkpoint) => self.admit_checkpoint(checkpoint, committee),
+            Tag::Checkpoint(checkpoint) => self.admit_checkpoint(checkpoint),
+            Tag::Takeover(takeover) => self.admit_takeover(takeover),
             Tag::Operations(_) => self.urgent_heights.insert(self.height).then_some(()),
             Tag::DemandGrant(grant) => self.accept_demand_grant(grant),
             Tag::WatcherDemand(demand) => self.accept_watcher_demand(demand),
@@ -144,7 +154,7 @@ impl Schedule {
             }
             Tag::Registry(tag) => self.registry.read_tag(entry, tag),
             Tag::Attestation(attestation) => self.accept_attestation(attestation),
-            Tag::PostedSegments(post) => self.accept_post(post),
+            Tag::PostedSegments(post) => self.accept_post(entry, post),
             _ => None,
         }
     }

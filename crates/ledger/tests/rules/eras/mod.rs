@@ -1,9 +1,12 @@
 //! What era 2 changes. Most tests run one history under each era, and expect a fault of era 1
 //! first and its absence second.
 
+mod data_posts;
+mod equivocations;
 mod payments;
 mod rewards;
 mod seats;
+mod takeover;
 mod upgrade;
 mod vaults;
 mod watcher_seats;

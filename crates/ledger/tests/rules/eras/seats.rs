@@ -1,68 +1,23 @@
-//! Admission, eviction and slashing.
+//! Admission and eviction.
 
 use k256::schnorr::SigningKey;
-use tovana_ledger::schedule::{self, Quorum};
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
 use tovana_protocol::base::{OutputKey, Tag, TxOut};
-use tovana_protocol::{
-    Action, Amount, Digest, Era, Member, Operation, Parameters, Proposal, RootProof, Signature,
-    VaultIndex, Vote,
-};
+use tovana_protocol::{Action, Amount, Era, Member, Parameters, RootProof, Signature};
 
 use super::{get_code, join_network, start_network};
-use crate::claims::mine_claim;
 use crate::membership::finish_epoch;
 
 /// Mines `epoch_count` epochs, in each of which the first `live_count` operators post a heartbeat.
-fn post_heartbeats(network: &mut TestNetwork, live_count: u32, epoch_count: u32) {
+pub fn post_heartbeats(network: &mut TestNetwork, live_count: u32, epoch_count: u32) {
     for _ in 0..epoch_count {
         for index in 0..live_count {
             network.mine_tag(&Tag::LeaseRenewal(network.sign_renewal(Operator(index))));
         }
         finish_epoch(network);
     }
-}
-
-/// Whether a checkpoint by a committee of these operators would be admitted.
-fn is_admitted(network: &TestNetwork, indexes: std::ops::Range<u32>) -> bool {
-    let keys = indexes.map(|index| Operator(index).derive_key()).collect();
-    let mut network = network.clone();
-    let previous = std::mem::replace(&mut network.quorum, Quorum::new(&network.genesis, keys));
-    previous.segments.into_iter().for_each(|segment| network.quorum.append_segment(segment));
-    network.post_checkpoint();
-    schedule::get_last_checkpoint_height(&network.state) == network.get_height()
-}
-
-#[test]
-fn majority_resumes_after_more_than_a_third_has_vanished() {
-    let run_history = |era, live_count| {
-        let mut network = start_network(era, 10);
-        network.mine_tag(&Tag::Operations(Vec::new()));
-        post_heartbeats(&mut network, live_count, 7);
-        assert!(!is_admitted(&network, 0..live_count), "forced progress has not started");
-        post_heartbeats(&mut network, live_count, 1);
-        (network.state.get_committee().get_operators().len(), is_admitted(&network, 0..live_count))
-    };
-    assert_eq!(Era::ALL.map(|era| run_history(era, 6)), [(10, false), (6, true)]);
-    assert_eq!(run_history(Era::Two, 5), (10, false));
-}
-
-#[test]
-fn slashed_committee_cannot_end_forced_progress() {
-    let run_history = |era, slashed_count| {
-        let mut network = start_network(era, 4);
-        network.mine_tag(&Tag::Operations(Vec::new()));
-        (4..8).for_each(|index| join_network(&mut network, Operator(index)).unwrap());
-        for index in 0..slashed_count {
-            assert!(!mine_claim(&mut network, Operator(index), VaultIndex(0)));
-        }
-        post_heartbeats(&mut network, 8, 8);
-        [0..4, slashed_count..slashed_count + 4].map(|indexes| is_admitted(&network, indexes))
-    };
-    assert_eq!(Era::ALL.map(|era| run_history(era, 3)), [[true, false], [false, true]]);
-    assert_eq!(run_history(Era::Two, 2), [true, true]);
 }
 
 #[test]
@@ -171,40 +126,6 @@ fn standing_watchers_past_their_notice_are_released() {
         (network.state.list_standing_watchers().len(), network.get_balance(User(101)) == bond)
     };
     assert_eq!(Era::ALL.map(run_history), [(MAX_STANDING_WATCHERS, false), (1, true)]);
-}
-
-#[test]
-fn only_signed_conflicting_votes_cost_the_stake() {
-    use Vote::{Finalize, Notarize, Nullify};
-    let [first, second] =
-        [1, 2].map(|byte| Proposal { parent_view: 3, header_digest: Digest([byte; 32]) });
-    let networks = Era::ALL.map(|era| start_network(era, 4));
-    for (votes, is_conflict) in [
-        ([Notarize(first), Notarize(second)], true),
-        ([Finalize(first), Finalize(second)], true),
-        ([Finalize(first), Nullify], true),
-        ([Nullify, Finalize(first)], true),
-        ([Notarize(first), Nullify], false),
-        ([Notarize(first), Finalize(second)], false),
-        ([Finalize(first); 2], false),
-        ([Nullify; 2], false),
-    ] {
-        let is_slashed = networks.clone().map(|mut network| {
-            let evidence = network.build_equivocation(Operator(0), votes);
-            for index in 0..2 {
-                let mut forged = evidence.clone();
-                forged.votes[index] = network.build_equivocation(Operator(1), votes).votes[index];
-                network
-                    .execute_operation(&Operation::ReportEquivocation(forged.into()))
-                    .unwrap_err();
-            }
-            let operation = Operation::ReportEquivocation(evidence.into());
-            let _ = network.execute_operation(&operation);
-            network.execute_operation(&operation).unwrap_err();
-            network.get_member(Operator(0)).status == MemberStatus::Slashed
-        });
-        assert_eq!(is_slashed, [false, is_conflict], "{votes:?}");
-    }
 }
 
 #[test]

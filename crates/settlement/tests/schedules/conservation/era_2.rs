@@ -20,11 +20,11 @@ impl Search {
             0..40 => self.submit_payment(world, actor, other),
             130..170 => self.cancel_deposit(world),
             170 => {
-                let proposal = Proposal { parent_view: 0, header_digest: Digest::ZERO };
-                let evidence = world
-                    .network
-                    .build_equivocation(actor, [Vote::Nullify, Vote::Finalize(proposal)]);
-                self.submit_operation(world, Operation::ReportEquivocation(evidence.into()));
+                let votes = [0, 1].map(|parent_view| {
+                    Vote::Finalize(Proposal { parent_view, header_digest: Digest::ZERO })
+                });
+                let evidence = world.network.build_equivocation(actor, votes);
+                self.submit_operation(world, Operation::ReportEquivocation(vec![evidence]));
             }
             _ => {}
         }

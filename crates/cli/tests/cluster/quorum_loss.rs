@@ -1,0 +1,129 @@
+//! What the remaining nodes do once operators are gone for good.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use tovana_client::Client;
+use tovana_client::api::{SettlementStatus, route};
+use tovana_harness::devnet::{Devnet, NodeId};
+use tovana_harness::misbehaviour::spurious_demands::DemandAllCheckpoints;
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::{Action, Amount, BaseHeight, Receipt, SignedAction};
+
+use crate::support::Fixture;
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+const MAX_BLOCK_COUNT: u32 = 2_000;
+
+/// Mines each block only after every guard has settled the last final one.
+async fn mine_until(devnet: &Devnet, condition: impl Fn(&SettlementStatus) -> bool) -> Result<()> {
+    let depth = devnet.network.genesis.parameters.get_finality_depth();
+    let members = devnet.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base);
+    let nodes: Vec<_> = members.map(|node| devnet.connect_node(node)).collect::<Result<_>>()?;
+    loop {
+        let height = BaseHeight(devnet.base.get_tip_height().await?.0 - depth);
+        let statuses = wait_for("every guard has settled the block", TIMEOUT, async || {
+            let requests = nodes.iter().map(|node| node.call(&route::GET_SETTLEMENT, &[], &()));
+            let statuses = try_join_all(requests).await?;
+            Ok(statuses.iter().all(|status| status.height == height).then_some(statuses))
+        });
+        let status = statuses.await?.swap_remove(0);
+        if condition(&status) {
+            return Ok(());
+        }
+        ensure!(height.0 < MAX_BLOCK_COUNT, "the condition never held: {status:?}");
+        devnet.base_admin.mine_blocks(2).await?;
+    }
+}
+
+async fn execute_transfer(devnet: &Devnet, client: &Client, nonce: u64) -> Result<Receipt> {
+    let [key, recipient] = [0, 1].map(|it| devnet.config.get_accounts().derive_account_key(it));
+    let action = Action::Transfer { recipient: recipient.get_address(), amount: Amount(1) };
+    let transfer = SignedAction::sign(client.get_network_id(), &key, nonce, action).into();
+    wait_for("a receipt is issued", TIMEOUT, async || Ok(Some(client.submit(&transfer).await?)))
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_of_seven_operators_resume_and_keep_the_last_receipt() -> Result<()> {
+    let mut fixture = Fixture::acquire().await;
+    let (options, era_2) = (&mut fixture.options, build_era_2_parameters());
+    (options.operator_count, options.era_2) = (7, Some(era_2));
+    let parameters = &mut options.parameters;
+    (parameters.inclusion_timeout, parameters.silence_timeout, parameters.epoch_length) =
+        (240, 200, 60);
+    let mut config = options.build_bridge_config();
+    (config.block_interval, config.has_challenging_operators) = (None, false);
+    let devnet = Devnet::start(config).await?;
+    let client = Client::new(devnet.network.clone())?;
+    let first = execute_transfer(&devnet, &client, 0).await?;
+    let (watcher, id) = (devnet.connect_node(WATCHER)?, first.operation.compute_id());
+    let is_stored = async |id| Ok(watcher.call(&route::GET_RECEIPT, &[&id], &()).await.is_ok());
+    wait_until("a survivor has stored the receipt", TIMEOUT, async || is_stored(id).await).await?;
+    let operators = devnet.list_operators();
+    devnet.kill_nodes(&operators[..3]);
+
+    mine_until(&devnet, |status| status.is_forced).await?;
+    mine_until(&devnet, |status| !status.is_forced).await?;
+    execute_transfer(&devnet, &client, 1).await?;
+
+    devnet.kill_nodes(&[operators[3]]);
+    devnet.erase_data(operators[3])?;
+    devnet.restart_nodes(&operators[3..])?;
+    let last = execute_transfer(&devnet, &client, 2).await?;
+    client.get_verifier().export_receipt(last.clone()).verify(&devnet.network.genesis)?;
+    for node in [WATCHER, operators[3]] {
+        let node = devnet.connect_node(node)?;
+        for id in [id, last.operation.compute_id()] {
+            let fetch = async || Ok(Some(node.call(&route::GET_RECEIPT, &[&id], &()).await?));
+            wait_for("the node proves the transfer", TIMEOUT, fetch).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_posts_an_honest_checkpoint_that_is_demanded_with_no_operator_left() -> Result<()> {
+    const DEMANDER: NodeId = NodeId::Watcher(1);
+    let fixture = Fixture::acquire().await;
+    let mut config = fixture.options.build_bridge_config();
+    (config.watcher_count, config.block_interval, config.has_challenging_operators) =
+        (2, None, false);
+    // Leaves a slow demander and a slow poster many blocks.
+    (config.parameters.availability_window, config.parameters.max_availability_delay) = (100, 180);
+    config.misbehaviours.insert(DEMANDER, "spurious-demands".into());
+    let devnet = Devnet::start(config).await?;
+    let receipt = execute_transfer(&devnet, &Client::new(devnet.network.clone())?, 0).await?;
+    let index = receipt.proof.segment_proof.leaf_index;
+    mine_until(&devnet, |it| it.pending_checkpoints.iter().any(|it| it.segment_count > index))
+        .await?;
+    let watcher = devnet.connect_node(WATCHER)?;
+    let id = receipt.operation.compute_id();
+    let height = watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.height;
+    wait_until("the watcher has the checkpoints", TIMEOUT, async || {
+        let status = watcher.call(&route::GET_SETTLEMENT, &[], &()).await?;
+        let head = watcher.call(&route::GET_RECEIPT, &[&id], &()).await?.certified_header.header;
+        Ok(head.base_height >= height && status.pending_checkpoints.iter().all(|it| it.is_stored))
+    })
+    .await?;
+    devnet.kill_nodes(&devnet.list_operators());
+
+    let is_demanded = |status: &SettlementStatus| {
+        status.pending_checkpoints.iter().any(|it| it.missing_segment_count.is_some())
+    };
+    let demand = devnet.call_node(DEMANDER, &DemandAllCheckpoints, TIMEOUT);
+    tokio::try_join!(demand, mine_until(&devnet, is_demanded))?;
+    devnet.kill_nodes(&[DEMANDER]);
+    mine_until(&devnet, |it| it.segment_count > index || it.pending_checkpoints.is_empty()).await?;
+    assert!(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count > index);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn scenario_passes() {
+    Fixture::acquire().await.pass_scenario("quorum-loss").await;
+}

@@ -1,0 +1,156 @@
+//! An operator's part in a takeover, by which the settled ledger's committee resumes the side chain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt as _;
+use futures::stream::FuturesUnordered;
+use tokio::sync::watch;
+use tovana_broadcaster::{Class, Post};
+use tovana_guard::health::Duty as HealthDuty;
+use tovana_guard::settlement::{Duty, SettledView, get_round_blocks};
+use tovana_ledger::schedule::{self, Mode};
+use tovana_ledger::{Queries, Rules};
+use tovana_protocol::Signature;
+use tovana_protocol::base::{Tag, Takeover};
+use tovana_transport::peer::{self, PeerRequest};
+
+use crate::link::messages::GetBacklog;
+use crate::{Context, Service};
+
+const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the peer's vote for the takeover that is due in its own settlement.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct GetTakeoverVote;
+
+impl PeerRequest for GetTakeoverVote {
+    const NAME: &str = "takeover-vote";
+    const MAX_BYTES: usize = 1_024;
+    type Response = Signature;
+}
+
+pub(super) fn build_services(context: &Context) -> Vec<Service> {
+    if !Rules::from_genesis(&context.genesis).lets_ledger_committee_resume() {
+        return Vec::new();
+    }
+    let (sender, votes) = watch::channel(None);
+    let routes = peer::route(context, move |_, _, GetTakeoverVote| {
+        std::future::ready(votes.borrow().context("this operator votes for no takeover"))
+    });
+    vec![
+        Service::from_task("forced-progress", start_forced_progress),
+        Service::from_task("takeover-vote", move |context| cast_votes(context, sender.clone()))
+            .with_routes(routes),
+        Service::from_task("takeover", post_takeovers),
+    ]
+}
+
+/// Once checkpoints stop, starts `inclusion_timeout`, which otherwise waits for a user's exit.
+async fn start_forced_progress(context: Context) -> anyhow::Result<()> {
+    let parameters = &context.genesis.parameters;
+    let stall_blocks = parameters.inclusion_timeout / 8;
+    let is_due = |view: &SettledView| {
+        let (height, records) = (view.height, &view.records);
+        let idle_blocks = height.count_blocks_since(schedule::get_last_checkpoint_height(records));
+        let Some(late_blocks) = idle_blocks.checked_sub(stall_blocks) else { return false };
+        let duty = Duty::new(&view.ledger.get_committee(), &context.keys.get_address());
+        view.progress.mode == Mode::Normal
+            && !schedule::has_posted_operation(records)
+            && duty.is_on_duty(0, late_blocks / get_round_blocks(parameters))
+    };
+    loop {
+        context.settlement.wait_for_view(is_due).await;
+        if is_due(&*wait_for_current_view(&context).await) {
+            let post = Post::from_tag(Class::Routine, &Tag::Operations(Vec::new()));
+            let confirmation = context.broadcaster.post(post).wait_for_finality().await?;
+            context.settlement.wait_for_height(confirmation.position.height).await;
+        }
+    }
+}
+
+/// A takeover abandons whatever has not settled. So an operator votes only once its replica has run
+/// for long enough to recover its blocks, follow its peers' and have them checkpointed.
+async fn cast_votes(
+    context: Context,
+    votes: watch::Sender<Option<Signature>>,
+) -> anyhow::Result<()> {
+    let (delay_blocks, mut first_tip) = (get_vote_delay_blocks(&context), None);
+    loop {
+        let (view, tip) = (wait_for_current_view(&context).await, context.base.get_tip_height());
+        let request = GetBacklog { start: schedule::get_admitted_position(&view.records) };
+        let mut vote = None;
+        if let Some(takeover) = draft_own_takeover(&context, &view)
+            && context.replica.call(&request).await.is_ok()
+        {
+            let is_due = tip.count_blocks_since(*first_tip.get_or_insert(tip)) >= delay_blocks;
+            let message = takeover.build_vote_message(&context.network_id);
+            vote = is_due.then(|| context.keys.identity.sign_message(&message));
+        } else {
+            first_tip = None;
+        }
+        votes.send_replace(vote);
+        context.settlement.wait_for_height(view.height.next()).await;
+    }
+}
+
+async fn post_takeovers(context: Context) -> anyhow::Result<()> {
+    let round_blocks = get_round_blocks(&context.genesis.parameters);
+    loop {
+        context.health.report(HealthDuty::Takeover, anyhow::Ok(()));
+        let is_due = |view: &SettledView| draft_own_takeover(&context, view).is_some();
+        let start = context.settlement.wait_for_view(is_due).await.height;
+        let mut height = start.add_blocks(get_vote_delay_blocks(&context)).next();
+        let mut _handle = None;
+        for round in 0.. {
+            context.settlement.wait_for_height(height).await;
+            let view = wait_for_current_view(&context).await;
+            let Some(takeover) = draft_own_takeover(&context, &view) else { break };
+            height = view.height.add_blocks(round_blocks);
+            if Duty::new(&takeover.committee, &context.keys.get_address()).is_on_duty(0, round) {
+                let result = collect_votes(&context, takeover).await;
+                context.health.report(HealthDuty::Takeover, result.as_ref().map(drop));
+                _handle = result.ok().map(|takeover| {
+                    let post = Post::from_tag(Class::Routine, &Tag::Takeover(takeover.into()));
+                    context.broadcaster.post(post.with_deadline(height))
+                });
+            }
+        }
+    }
+}
+
+async fn collect_votes(context: &Context, mut takeover: Takeover) -> anyhow::Result<Takeover> {
+    let (message, quorum) =
+        (&takeover.build_vote_message(&context.network_id), takeover.committee.get_quorum());
+    let operators = takeover.committee.get_operators().iter().copied();
+    let requests = (0..).zip(operators).map(|(index, operator)| async move {
+        let vote = context.peers.call(&operator, &GetTakeoverVote, VOTE_TIMEOUT).await.ok()?;
+        operator.verify_signature(message, &vote).then_some((index, vote))
+    });
+    let responses = FuturesUnordered::from_iter(requests).filter_map(std::future::ready);
+    let mut votes: Vec<_> = responses.take(quorum).collect().await;
+    ensure!(
+        votes.len() == quorum,
+        "{} operators vote for the takeover, which needs {quorum}; start the nodes of the others",
+        votes.len()
+    );
+    votes.sort_unstable_by_key(|(index, _)| *index);
+    takeover.certified_header.certificate.votes = votes;
+    Ok(takeover)
+}
+
+fn draft_own_takeover(context: &Context, view: &SettledView) -> Option<Takeover> {
+    schedule::draft_takeover(&view.records, &view.ledger)
+        .filter(|takeover| takeover.committee.get_operators().contains(&context.keys.get_address()))
+}
+
+fn get_vote_delay_blocks(context: &Context) -> u32 {
+    2 * get_round_blocks(&context.genesis.parameters)
+}
+
+async fn wait_for_current_view(context: &Context) -> Arc<SettledView> {
+    context.base.wait_until_synced().await;
+    context.settlement.wait_for_height(context.base.get_finalized_height()).await
+}
