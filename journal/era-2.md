@@ -43,7 +43,6 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 | Rule | What is missing |
 |---|---|
 | `CancelRegistration` | Nothing sends it, and deposits have no input of a watcher. So an unfunded vault locks leavers' stakes. |
-| `LockBond`, `ReleaseBond` | Challengers do not lock bonds, and claimants do not require `find_bond_owner`. Until then frivolous Challenges can still be free. |
 | Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
 | `Pay` | The explorer does not show it. |
 | Fees and limits | Wallets do not avoid a small last vault. Signers do not check `min_vault_amount`. |
@@ -52,15 +51,10 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
 - Operators that are not slashed, and are more than a third of the ledger's committee, can keep a slashed
   quorum in charge. After a takeover from a slashed quorum, no wallet calls `trust_committee` yet.
-- Stallers that include a cosigning watcher still earn up to 0.01% of their own withdrawals.
 - Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
-- An applicant does not prove that it owns `claim_root`. It needs approvals to take another's.
 - A posted Redeem still depends on the nonce.
 - An operator that is away for a whole game still loses repayment from its existing vaults.
-- Nothing validates that a watcher's demand covers an absence of `challenge_window`, which needs
-  7/8 × `availability_window` ≥ `challenge_window` + `select_timeout` + `confirmations`. The defaults hold it.
-  The short windows of tests and scenarios do not.
-- No search over coalitions has checked the incentives; each has single histories as tests.
+- A former member's false Claim is free on a vault whose assignment no longer locks stakes ([incentives.md](incentives.md#the-search)).
 
 ## Mutants
 

@@ -145,6 +145,6 @@ routes! {
     LIST_MEMBERS: Get "/v1/members" (()) -> Vec<MemberStatus>;
     /// Returns the terms of the ledger's invariant.
     GET_TOTALS: Get "/v1/totals" (()) -> Totals;
-    /// Lists unresolved claims.
+    /// Lists the oldest 32,768 unresolved claims.
     LIST_CLAIMS: Get "/v1/claims" (()) -> Vec<ClaimStatus>;
 }

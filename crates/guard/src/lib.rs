@@ -14,6 +14,7 @@ pub mod lease;
 mod monitor;
 pub mod payout;
 pub mod peer_requests;
+mod public_reads;
 pub mod registry;
 pub mod repayment;
 pub mod settlement;
@@ -22,6 +23,7 @@ mod store;
 pub mod upgrade;
 
 pub use guard::{Config, Guard, NodeKind, Shared};
+pub use public_reads::run_public_read;
 use tovana_transport::{Metrics, peer};
 
 pub type Service = tovana_transport::Service<Guard>;

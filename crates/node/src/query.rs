@@ -6,11 +6,16 @@ use axum::routing::get;
 use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{self as api, ApiError, ErrorCode, route};
 use tovana_guard::lease::get_lease_end;
+use tovana_guard::run_public_read;
 use tovana_ledger::{Queries, VaultStatus, WithdrawalId, WithdrawalState};
 use tovana_protocol::{Address, VaultIndex};
 use tovana_replica::{LedgerSource, build_ledger_router};
+use tovana_state::Tree;
 
 use crate::{Context, Service};
+
+/// A Claim on an index with no vault stays open for good.
+const MAX_LISTED_CLAIMS: usize = 32_768;
 
 /// The routes that the guard answers from its settled ledger while no quorum extends the log.
 pub(crate) const LEDGER_PATHS: [&str; 11] = [
@@ -49,9 +54,15 @@ pub(crate) fn build_routes(source: LedgerSource) -> Router {
     Router::new()
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
         .route(route::GET_VAULT.path, get(get_vault))
-        .route(route::LIST_MEMBERS.path, get(list_members))
+        .route(
+            route::LIST_MEMBERS.path,
+            get(async |State(source)| scan_ledger(&source, list_members).await),
+        )
         .route(route::GET_TOTALS.path, get(get_totals))
-        .route(route::LIST_CLAIMS.path, get(list_claims))
+        .route(
+            route::LIST_CLAIMS.path,
+            get(async |State(source)| scan_ledger(&source, list_claims).await),
+        )
         .with_state(source)
 }
 
@@ -91,8 +102,16 @@ async fn get_vault(
     Ok(Json(api::VaultStatus { vault: record.vault, state }))
 }
 
-async fn list_members(State(source): State<LedgerSource>) -> ApiResult<Vec<api::MemberStatus>> {
-    let (ledger, _) = source.get_ledger()?;
+/// Runs a scan of the ledger off the async threads.
+async fn scan_ledger<T: Send + 'static>(
+    source: &LedgerSource,
+    scan: fn(&Tree) -> T,
+) -> ApiResult<T> {
+    let result = run_public_read(&source.get_ledger()?.0, move |ledger| Ok(scan(ledger))).await;
+    result.map(Json).map_err(|error| ApiError::new(ErrorCode::Unavailable, format!("{error:#}")))
+}
+
+fn list_members(ledger: &Tree) -> Vec<api::MemberStatus> {
     let parameters = ledger.get_config().parameters;
     let members = ledger.list_members().map(|record| api::MemberStatus {
         stake: record.stake,
@@ -101,7 +120,7 @@ async fn list_members(State(source): State<LedgerSource>) -> ApiResult<Vec<api::
         api_url: record.endpoint.map(|endpoint| endpoint.url),
         member: record.member,
     });
-    Ok(Json(members.collect()))
+    members.collect()
 }
 
 async fn get_totals(State(source): State<LedgerSource>) -> ApiResult<api::Totals> {
@@ -119,8 +138,7 @@ async fn get_totals(State(source): State<LedgerSource>) -> ApiResult<api::Totals
     }))
 }
 
-async fn list_claims(State(source): State<LedgerSource>) -> ApiResult<Vec<api::ClaimStatus>> {
-    let (ledger, _) = source.get_ledger()?;
+fn list_claims(ledger: &Tree) -> Vec<api::ClaimStatus> {
     let claim_timeout = ledger.get_config().parameters.claim_timeout;
     let claims = ledger.list_open_claims().map(|claim| api::ClaimStatus {
         txid: claim.txid,
@@ -130,7 +148,7 @@ async fn list_claims(State(source): State<LedgerSource>) -> ApiResult<Vec<api::C
         repay_height: claim.height.add_blocks(claim_timeout),
         is_true: claim.is_true,
     });
-    Ok(Json(claims.collect()))
+    claims.take(MAX_LISTED_CLAIMS).collect()
 }
 
 async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus> {

@@ -28,8 +28,9 @@ use tovana_state::Tree;
 use super::build_config;
 use super::environment::get_roster;
 use super::workers::run_job;
+use crate::dispute::build_blocking_route;
 use crate::health::Duty;
-use crate::peer::{self, PeerRequest};
+use crate::peer::PeerRequest;
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
 
@@ -58,12 +59,11 @@ impl PeerRequest for GetGraph {
 /// These answer from the disk alone, so a cluster that restarts all at once does not deadlock.
 pub(super) fn build_routes(guard: &Guard) -> Router {
     let get_reservation =
-        async |guard: Guard, _, GetHighestReservation| read_highest_reservation(&guard).await;
-    let get_graph = async |guard: Guard, _, GetGraph(index)| {
-        let graph = run_blocking(&guard, move |guard| Ok(guard.graphs.get_graph(index)?)).await?;
-        Ok(graph.map(Arc::unwrap_or_clone))
+        |guard: &Guard, _, GetHighestReservation| Ok(guard.graphs.get_highest_reservation());
+    let get_graph = |guard: &Guard, _, GetGraph(index)| {
+        Ok(guard.graphs.get_graph(index)?.map(Arc::unwrap_or_clone))
     };
-    peer::route(guard, get_reservation).merge(peer::route(guard, get_graph))
+    build_blocking_route(guard, get_reservation).merge(build_blocking_route(guard, get_graph))
 }
 
 async fn read_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Reservation>> {

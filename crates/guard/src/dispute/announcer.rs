@@ -7,12 +7,12 @@ use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::Address;
 
+use super::fair_queue::build_blocking_route;
 use super::messages::CALL_TIMEOUT;
 use super::records::{ChannelKind, ChannelReceipt};
 use super::roles::{get_member, is_standing_watcher, list_signers};
-use crate::peer::{self, PeerRequest};
+use crate::peer::PeerRequest;
 use crate::{Guard, NodeKind, Service};
-use tovana_transport::run_blocking;
 
 /// Repeating reaches signers that were down, are new, or have lost their disk.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ impl PeerRequest for AnnounceChannels {
 
 pub fn build_service(guard: &Guard) -> Service {
     Service::from_task("channel-announcer", announce_channels)
-        .with_routes(peer::route(guard, store_announcement))
+        .with_routes(build_blocking_route(guard, store_announcement))
 }
 
 async fn announce_channels(guard: Guard) -> anyhow::Result<()> {
@@ -61,12 +61,12 @@ fn list_newest_receipts(guard: &Guard) -> Vec<ChannelReceipt> {
     receipts
 }
 
-async fn store_announcement(
-    guard: Guard,
+fn store_announcement(
+    guard: &Guard,
     watcher: Address,
     AnnounceChannels(mut receipts): AnnounceChannels,
 ) -> anyhow::Result<()> {
-    ensure!(is_standing_watcher(&guard, &watcher), "{watcher} is not a standing watcher");
+    ensure!(is_standing_watcher(guard, &watcher), "{watcher} is not a standing watcher");
     // A replayed announcement must not bring back an older channel.
     receipts.retain(|receipt| {
         let stored = guard.channels.list_announced(&receipt.terms.claimant);
@@ -76,18 +76,15 @@ async fn store_announcement(
     if receipts.is_empty() {
         return Ok(());
     }
-    run_blocking(&guard, move |guard| {
-        for receipt in &receipts {
-            let terms = &receipt.terms;
-            get_member(guard, &terms.claimant)?;
-            ensure!(
-                (terms.challenger, terms.kind) == (watcher, ChannelKind::Primary),
-                "the receipt of claimant {} is not for a primary channel of {watcher}",
-                terms.claimant,
-            );
-            receipt.verify_signatures(&guard.network_id)?;
-        }
-        guard.channels.insert_announced(&receipts)
-    })
-    .await
+    for receipt in &receipts {
+        let terms = &receipt.terms;
+        get_member(guard, &terms.claimant)?;
+        ensure!(
+            (terms.challenger, terms.kind) == (watcher, ChannelKind::Primary),
+            "the receipt of claimant {} is not for a primary channel of {watcher}",
+            terms.claimant,
+        );
+        receipt.verify_signatures(&guard.network_id)?;
+    }
+    guard.channels.insert_announced(&receipts)
 }

@@ -17,7 +17,7 @@ use super::loan::read_final_transaction;
 use super::prefetcher::is_prefetched;
 use super::records::ChannelKind;
 use super::roles::find_claimant;
-use crate::{Guard, Service};
+use crate::{Guard, Service, run_public_read};
 use tovana_transport::run_blocking;
 
 /// Keyed by the complement of the height, so that the newest comes first.
@@ -64,19 +64,19 @@ fn scan_blocks(guard: &Guard, start: BaseHeight) -> anyhow::Result<BaseHeight> {
 }
 
 async fn list_disputes(State(guard): State<Guard>) -> ApiResult<Vec<Dispute>> {
-    let disputes = run_blocking(&guard, |guard| {
+    let disputes = run_public_read(&guard, |guard| {
         list_newest_challenges(guard)?.into_iter().map(|txid| read_dispute(guard, txid)).collect()
     });
     disputes.await.map(Json).map_err(|error| build_error(ErrorCode::Unavailable, &error))
 }
 
 async fn get_dispute(State(guard): State<Guard>, Path(txid): Path<Txid>) -> ApiResult<Dispute> {
-    let dispute = run_blocking(&guard, move |guard| read_dispute(guard, txid));
+    let dispute = run_public_read(&guard, move |guard| read_dispute(guard, txid));
     dispute.await.map(Json).map_err(|error| build_error(ErrorCode::NotFound, &error))
 }
 
 async fn list_channels(State(guard): State<Guard>) -> ApiResult<Vec<ChannelStatus>> {
-    let statuses = run_blocking(&guard, |guard| {
+    let statuses = run_public_read(&guard, |guard| {
         let chain = ChainView::new(guard);
         let mut statuses = Vec::new();
         for held in guard.channels.list_held() {

@@ -29,6 +29,8 @@ pub const SINGLES: RecordTable<(OutPoint, VaultIndex), Signature> =
 
 /// Signatures reach this far past the newest vault.
 const LOOKAHEAD_INDEXES: u32 = 128;
+/// A fork can register any index, and each takes 64 bytes for every channel.
+const MAX_UNSETTLED_INDEXES: u32 = 65_536;
 /// An operator fetches one page in this time over all its channels, so that the signatures between
 /// operators never compete with a burst of deposits.
 const OPERATOR_PAGE_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,8 +40,13 @@ pub fn build_service() -> Service {
 }
 
 pub fn get_last_page(guard: &Guard) -> RejectPage {
-    let next_index = get_next_vault_index(guard);
-    RejectPage::from_index(VaultIndex(next_index.0.saturating_add(LOOKAHEAD_INDEXES)))
+    let [settled, head] = guard.list_ledgers().map(|ledger| ledger.next_vault_index);
+    compute_last_page(settled, head)
+}
+
+fn compute_last_page(settled: VaultIndex, head: VaultIndex) -> RejectPage {
+    let next_index = head.0.clamp(settled.0, settled.0.saturating_add(MAX_UNSETTLED_INDEXES));
+    RejectPage::from_index(VaultIndex(next_index.saturating_add(LOOKAHEAD_INDEXES)))
 }
 
 pub fn get_prefetched_signature(
@@ -123,4 +130,15 @@ fn count_page(guard: &Guard, reject_root: OutPoint, page: RejectPage) {
     let mut page_counts = guard.channels.page_counts.write();
     let page_count = page_counts.entry(reject_root).or_default();
     *page_count += u32::from(*page_count == page.0);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn head_adds_a_bounded_number_of_pages() {
+        let get_page = |head| compute_last_page(VaultIndex(512), VaultIndex(head)).0;
+        assert_eq!([0, 1_024, u32::MAX].map(get_page), [2, 4, 258]);
+    }
 }

@@ -22,8 +22,9 @@ use tovana_storage::Table;
 
 use super::batch::wrap_repay;
 use crate::Guard;
+use crate::dispute::build_blocking_route;
 use crate::payout::list_successors;
-use crate::peer::{self, PeerRequest};
+use crate::peer::PeerRequest;
 use tovana_transport::run_blocking;
 
 /// Operators that get a copy, besides every cosigning watcher.
@@ -87,8 +88,8 @@ async fn deliver_repays(guard: &Guard, peer: &Address, request: &ShareRepays) {
 }
 
 pub(super) fn build_routes(guard: &Guard) -> Router {
-    peer::route(guard, async |guard: Guard, sender, ShareRepays(repays)| {
-        run_blocking(&guard, move |guard| store_repays(guard, sender, &repays)).await
+    build_blocking_route(guard, |guard, sender, ShareRepays(repays)| {
+        store_repays(guard, sender, &repays)
     })
 }
 
