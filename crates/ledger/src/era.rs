@@ -210,6 +210,11 @@ impl Rules {
         parameters.channel_bond.saturating_add(self.get_root_amount(parameters))
     }
 
+    /// Whether `Announce`, which has no fee, has a limit for each sender and height.
+    pub(crate) fn limits_announcements(&self) -> bool {
+        self.era_2.is_some()
+    }
+
     /// Whether the Reject of a true Claim sets [`Queries::get_claim_floor`](crate::Queries).
     pub(crate) fn records_claim_floors(&self) -> bool {
         self.era_2.is_some()

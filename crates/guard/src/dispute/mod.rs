@@ -60,10 +60,10 @@ pub use borrower::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
 pub use chain_view::{BaseChain, ChainView};
 pub use challenger::play_challenger;
 pub use claimant::build_claimant_service;
-pub(crate) use fair_queue::build_blocking_route;
 pub use coverage::{
     CoverageError, check_coverage, list_accepted, list_required, wait_until_covered,
 };
+pub(crate) use fair_queue::build_blocking_route;
 pub use games::build_move_broadcast;
 pub use labels::{LabelTracker, StoreLabels, insert_labels, read_labels};
 pub use monitor::{ClaimantMonitor, MonitorAction, NodeState};

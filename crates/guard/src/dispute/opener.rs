@@ -23,13 +23,15 @@ use super::records::{Channel, ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{ChallengerRole, find_role, is_ledger_open, list_targets};
 use super::root_bonds::{ChannelRoot, count_affordable_roots, create_roots, plan_root_spends};
 use super::setup::{ChannelSetup, LimitReached, OfferedChannel, SetupAction, SetupEvent};
-use super::tasks::{TaskSet, retry_with_backoff};
+use super::tasks::{TaskSet, retry_with_backoff, run_with_soft_timeout};
 use crate::health::Duty;
 use crate::{Guard, Service};
 
 /// By kind. Bounds the memory of acceptances in flight. Spares have their own permits, so that they
 /// never hold up the channels that deposits wait for.
 const MAX_CONCURRENT_CALLS: [usize; 2] = [16, 2];
+/// A slower call gives up its permit. Each claimant still has only one call open at a time.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A setup takes about a second of CPU, and 40 members need 1,640. At this interval for each
 /// claimant, all members together start at most 4 a second, which one machine can carry.
 const BACKGROUND_INTERVAL_PER_CLAIMANT: Duration = Duration::from_millis(250);
@@ -324,8 +326,8 @@ async fn advance_setup(
     } else if ChainView::new(guard).find_spender(root)?.is_some() {
         Ok(SetupEvent::RootSpent)
     } else {
-        let _permit = permits.acquire().await?;
-        perform_action(guard, action).await
+        let permit = permits.acquire().await?;
+        run_with_soft_timeout(perform_action(guard, action), PERMIT_TIMEOUT, || drop(permit)).await
     };
     run_blocking(guard, move |guard| {
         let result = event

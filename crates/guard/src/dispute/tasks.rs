@@ -82,9 +82,31 @@ pub async fn retry_with_backoff<T, F: Future<Output = anyhow::Result<T>>>(
     }
 }
 
+/// Completes `work`, and calls `unblock` as soon as it has ended or `timeout` has passed.
+pub async fn run_with_soft_timeout<T>(
+    work: impl Future<Output = T>,
+    timeout: Duration,
+    unblock: impl FnOnce(),
+) -> T {
+    let mut work = std::pin::pin!(work);
+    let result = tokio::time::timeout(timeout, &mut work).await;
+    unblock();
+    match result {
+        Ok(output) => output,
+        Err(_) => work.await,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn slow_work_unblocks_others_at_its_soft_timeout_and_continues() {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let work = run_with_soft_timeout(receiver, Duration::ZERO, || sender.send(7).unwrap());
+        assert_eq!(tokio::time::timeout(MAX_RETRY_DELAY, work).await, Ok(Ok(7)));
+    }
 
     #[tokio::test]
     async fn a_task_that_fails_or_panics_stops_no_other_and_may_start_again() {

@@ -25,7 +25,6 @@ use crate::Guard;
 use crate::dispute::build_blocking_route;
 use crate::payout::list_successors;
 use crate::peer::PeerRequest;
-use tovana_transport::run_blocking;
 
 /// Operators that get a copy, besides every cosigning watcher.
 const OPERATOR_COPY_COUNT: usize = 3;

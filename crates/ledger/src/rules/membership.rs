@@ -4,8 +4,10 @@ use tovana_protocol::base::LeaseRenewal;
 use tovana_protocol::{Address, BaseHeight, Endpoint, MAX_ENDPOINT_BYTES, Role};
 use tovana_state::Store;
 
-use crate::storage::{MEMBERS, POSTED_HEARTBEATS, SEATS};
+use crate::storage::{ANNOUNCEMENT_COUNTS, MEMBERS, POSTED_HEARTBEATS, SEATS};
 use crate::{Event, Host, Ledger, LedgerError, MemberRecord, MemberStatus, Queries};
+
+const MAX_ANNOUNCEMENTS_PER_HEIGHT: usize = 4;
 
 pub(super) fn check_endpoint(endpoint: &Endpoint) -> Result<(), LedgerError> {
     let is_valid = |text: &str| {
@@ -53,9 +55,16 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         endpoint: &Endpoint,
     ) -> Result<(), LedgerError> {
         check_endpoint(endpoint)?;
+        let height = self.store.get_imported_height();
+        let previous = ANNOUNCEMENT_COUNTS.get(self.store, &address).filter(|it| it.0 == height);
+        let count = previous.map_or(0, |(_, count)| count);
+        check_limit("announcements at this height", count.into(), MAX_ANNOUNCEMENTS_PER_HEIGHT)?;
         let set_endpoint = |record: &mut MemberRecord| record.endpoint = Some(endpoint.clone());
         if MEMBERS.update(self.store, &address, set_endpoint).is_none() {
             self.update_standing_watcher(&address, |watcher| watcher.endpoint = endpoint.clone())?;
+        }
+        if self.config.rules.limits_announcements() {
+            ANNOUNCEMENT_COUNTS.set(self.store, &address, &(height, count + 1));
         }
         self.host.emit_event(Event::EndpointAnnounced { address, endpoint: endpoint.clone() });
         Ok(())

@@ -59,6 +59,7 @@ pub(crate) enum Prefix {
     Game,
     GameWinner,
     ClaimFloor,
+    AnnouncementCount,
     PostedHeartbeat,
     ElectedCommittee,
     PostingBudget,
@@ -137,6 +138,9 @@ pub(crate) const ASSIGNMENTS_BY_LOCK_END: Lists<BaseHeight, VaultIndex> =
 pub(crate) const GAMES: Table<Txid, Game> = Table::new(Prefix::Game);
 /// By claimant and challenger.
 pub(crate) const GAME_WINNERS: Table<(Address, Address), ()> = Table::new(Prefix::GameWinner);
+/// The imported height of each sender's last `Announce`, and how many it sent at that height.
+pub(crate) const ANNOUNCEMENT_COUNTS: Table<Address, (BaseHeight, u8)> =
+    Table::new(Prefix::AnnouncementCount);
 /// By claimant.
 pub(crate) const CLAIM_FLOORS: Table<Address, VaultIndex> = Table::new(Prefix::ClaimFloor);
 /// The height of each member's last renewal on the base ledger.

@@ -17,7 +17,7 @@ use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
 use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
 use crate::dispute::roles::{is_claimant, is_watcher, list_signers};
-use crate::dispute::tasks::retry_with_backoff;
+use crate::dispute::tasks::{retry_with_backoff, run_with_soft_timeout};
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
 
@@ -41,19 +41,10 @@ enum Record {
 pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
     let signers = list_signers(&guard);
     let fetches = join_all(signers.iter().map(|peer| fetch_backups(&guard, peer.address)));
-    let recovery = run_recovery(fetches, RECOVERY_TIMEOUT, || guard.channels.mark_recovered());
+    // A channel that a slower peer restores after the timeout is only redundant.
+    let recovery =
+        run_with_soft_timeout(fetches, RECOVERY_TIMEOUT, || guard.channels.mark_recovered());
     tokio::try_join!(recovery.map(Ok), follow_peers(&guard)).map(drop)
-}
-
-/// Calls `mark_recovered` once all `fetches` have ended, or after `timeout`. A channel
-/// that a slower peer restores later is only redundant.
-async fn run_recovery(fetches: impl Future, timeout: Duration, mark_recovered: impl FnOnce()) {
-    let mut fetches = std::pin::pin!(fetches);
-    let is_late = tokio::time::timeout(timeout, &mut fetches).await.is_err();
-    mark_recovered();
-    if is_late {
-        fetches.await;
-    }
 }
 
 async fn follow_peers(guard: &Guard) -> anyhow::Result<()> {
@@ -208,15 +199,6 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-
-    #[tokio::test]
-    async fn a_slow_fetch_continues_after_the_recovery_has_ended() {
-        let ((sender, receiver), mut is_fetched) = (tokio::sync::oneshot::channel(), false);
-        let fetch = async { is_fetched = receiver.await.is_ok() };
-        let recovery = run_recovery(fetch, Duration::ZERO, || sender.send(()).unwrap());
-        tokio::time::timeout(REPAIR_INTERVAL, recovery).await.unwrap();
-        assert!(is_fetched);
-    }
 
     #[tokio::test]
     async fn the_task_of_a_departed_peer_stops_and_that_of_a_returning_one_starts() {

@@ -11,6 +11,7 @@ use tovana_protocol::{
 
 use super::{Model, RuleResult, require, verify_signatures};
 
+const MAX_ANNOUNCEMENTS_PER_HEIGHT: usize = 4;
 const MAX_QUEUED_OPERATORS: usize = 64;
 const MAX_STANDING_WATCHERS: usize = 16;
 
@@ -54,6 +55,7 @@ pub(super) struct StandingWatcher {
 pub(super) struct Members {
     pub claimants: BTreeMap<Address, Claimant>,
     pub standing_watchers: BTreeMap<Address, StandingWatcher>,
+    announcement_counts: BTreeMap<(Address, BaseHeight), usize>,
 }
 
 impl Claimant {
@@ -64,7 +66,11 @@ impl Claimant {
 
 impl Members {
     pub fn new(genesis: &Genesis) -> Self {
-        let mut members = Self { claimants: BTreeMap::new(), standing_watchers: BTreeMap::new() };
+        let mut members = Self {
+            claimants: BTreeMap::new(),
+            standing_watchers: BTreeMap::new(),
+            announcement_counts: BTreeMap::new(),
+        };
         for member in &genesis.members {
             members.insert_claimant(member.clone(), Status::Seated).unfunded_stake =
                 genesis.parameters.get_stake(member.role).0;
@@ -174,9 +180,17 @@ impl Model<'_> {
         Ok(())
     }
 
-    pub(super) fn check_announcement(&self, sender: &Address, endpoint: &Endpoint) -> RuleResult {
+    pub(super) fn record_announcement(
+        &mut self,
+        sender: &Address,
+        endpoint: &Endpoint,
+    ) -> RuleResult {
         check_endpoint(endpoint)?;
-        require(self.members.contains_address(sender), "not_a_member")
+        require(self.members.contains_address(sender), "not_a_member")?;
+        let count = self.members.announcement_counts.entry((*sender, self.height)).or_default();
+        require(*count < MAX_ANNOUNCEMENTS_PER_HEIGHT, "limit_reached")?;
+        *count += usize::from(self.era == Era::Two);
+        Ok(())
     }
 
     pub(super) fn give_notice(&mut self, sender: Address) -> RuleResult {

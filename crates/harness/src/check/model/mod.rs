@@ -324,7 +324,7 @@ impl<'a> Model<'a> {
             Action::Leave => self.give_notice(sender)?,
             Action::ReleaseStake => self.release_stake(sender)?,
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, &endpoint)?,
-            Action::Announce { endpoint } => self.check_announcement(&sender, &endpoint)?,
+            Action::Announce { endpoint } => self.record_announcement(&sender, &endpoint)?,
             Action::Pay(payment) => self.execute_payment(sender, nonce, *payment)?,
         }
         self.get_account_mut(sender).nonce += u64::from(nonce == next_nonce);

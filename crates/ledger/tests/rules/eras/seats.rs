@@ -158,3 +158,16 @@ fn applicant_cannot_take_the_claim_root_of_another() {
     thief_proof.clone_from(root_proof);
     assert_eq!(get_code(network.execute_action(User(1), thief)), Err("invalid_application"));
 }
+
+#[test]
+fn announcements_are_limited_for_each_height() {
+    let run_history = |era| {
+        let mut network = start_network(era, 4);
+        let action = Action::Announce { endpoint: Operator(0).build_endpoint() };
+        [(); 2].map(|()| {
+            network.mine_blocks(1);
+            (0..9).flat_map(|_| network.execute_action(Operator(0), action.clone())).count()
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[9, 9], [4, 4]]);
+}
