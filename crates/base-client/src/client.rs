@@ -38,6 +38,8 @@ pub enum ClientError {
     Status { status: StatusCode, message: String },
     #[error("the base ledger's answer is malformed: {0}")]
     Malformed(String),
+    #[error("a reorg removed transaction {0} while its script's history was being read")]
+    Reorganized(Txid),
 }
 
 impl ClientError {
@@ -197,7 +199,7 @@ impl BaseClient {
         Ok(BlockStream { body, buffer: BytesMut::new() })
     }
 
-    fn get(&self, path: &str) -> RequestBuilder {
+    pub(crate) fn get(&self, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.url))
     }
 
@@ -232,7 +234,7 @@ impl BaseClient {
         }
     }
 
-    async fn fetch_json<T: DeserializeOwned>(
+    pub(crate) async fn fetch_json<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
     ) -> Result<T, ClientError> {

@@ -5,6 +5,8 @@
 mod client;
 mod fee_market;
 mod finality;
+#[cfg(feature = "client")]
+mod history;
 mod rejection;
 pub mod stream;
 #[cfg(feature = "client")]
@@ -14,6 +16,8 @@ pub mod wallet;
 pub use client::{BaseClient, BlockStream, ClientError, Spend};
 pub use fee_market::{FeeBand, FeeMarket};
 pub use finality::FinalityRecord;
+#[cfg(feature = "client")]
+pub use history::{HistoryEntry, ScriptHistory};
 pub use rejection::{RejectReason, Rejection};
 #[cfg(feature = "client")]
 pub use wallet::{Coin, FundedTransaction, FundingError, fund_transaction};

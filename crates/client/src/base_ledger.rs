@@ -117,11 +117,9 @@ impl Client {
         let (start, mut failure_count) = (Instant::now(), 0);
         loop {
             match request().await {
-                Err(BaseError::Transport(_) | BaseError::Timeout(_))
-                    if start.elapsed() < self.get_timeout() =>
-                {
-                    failure_count += 1
-                }
+                Err(
+                    BaseError::Transport(_) | BaseError::Timeout(_) | BaseError::Reorganized(_),
+                ) if start.elapsed() < self.get_timeout() => failure_count += 1,
                 result => return Ok(result?),
             }
             sleep(compute_retry_delay(failure_count)).await;

@@ -15,6 +15,7 @@ use tovana_protocol::{
 use crate::api::{CommitteeQuery, MAX_COMMITTEE_CHANGES, route};
 use crate::base_ledger::BaseLedger;
 use crate::directory::Directory;
+use crate::registry::RegistryCache;
 use crate::task_counter::TaskCounter;
 use crate::watchers::Watchers;
 use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
@@ -32,6 +33,7 @@ pub struct Client {
     pub(crate) base: Arc<BaseLedger>,
     pub(crate) certifications: TaskCounter,
     pub(crate) watchers: Arc<tokio::sync::Mutex<Watchers>>,
+    pub(crate) registry: Arc<RegistryCache>,
     honest_threshold: usize,
     /// Whether a certified root may stand for the current state of an account.
     pub(crate) trusts_quorum: bool,
@@ -53,6 +55,7 @@ impl Client {
             base: Arc::new(BaseLedger::new(&network)),
             certifications: TaskCounter::default(),
             watchers: Arc::new(Watchers::new(&network).into()),
+            registry: Arc::new(RegistryCache::new(&network.genesis)),
             trusts_quorum: true,
             interrupts_requests: false,
             timeout: DEFAULT_TIMEOUT,

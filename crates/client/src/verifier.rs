@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tovana_ledger::get_account_key;
+use tovana_protocol::registry::SettledCommittee;
 use tovana_protocol::{
     Address, CertificateError, CertifiedHeader, Committee, Digest, Genesis, NetworkId, OperationId,
     Receipt, ReceiptError, SideHeight, StateCommitment,
@@ -31,6 +32,8 @@ pub enum VerificationError {
     CommitteeMismatch { height: SideHeight, expected: Digest, actual: Digest },
     #[error("committee {0} took over with the votes of at most a third of its predecessor")]
     UntrustedTakeover(Digest),
+    #[error("the header at height {0} follows no settled committee that a watcher signed")]
+    RetiredCommittee(SideHeight),
     #[error("the header names state root {expected}, not {actual}")]
     StateRootMismatch { expected: Digest, actual: Digest },
 }
@@ -50,6 +53,8 @@ pub struct Verifier {
     genesis_committee: Committee,
     changes: RwLock<BTreeMap<SideHeight, CommitteeChange>>,
     trusted_committees: RwLock<BTreeSet<Digest>>,
+    /// Empty until the watcher registry has been read.
+    settled_committees: RwLock<Vec<SettledCommittee>>,
     /// Newest first. A block's receipts share a header, so its votes are checked once.
     verified_headers: Mutex<VecDeque<Arc<CertifiedHeader>>>,
     newest_height: AtomicU64,
@@ -62,6 +67,7 @@ impl Verifier {
             genesis_committee: genesis.get_committee(),
             changes: RwLock::default(),
             trusted_committees: RwLock::default(),
+            settled_committees: RwLock::default(),
             verified_headers: Mutex::default(),
             newest_height: AtomicU64::new(0),
         }
@@ -151,11 +157,39 @@ impl Verifier {
             return Ok(known.clone());
         }
         certified.verify(&self.network_id, &self.get_committee(certified.header.height).1)?;
+        self.check_settled_committee(certified.header.height)?;
         self.newest_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
         let certified = Arc::new(certified.clone());
         verified_headers.truncate(MAX_CACHED_HEADERS - 1);
         verified_headers.push_front(certified.clone());
         Ok(certified)
+    }
+
+    pub(crate) fn set_settled_committees(&self, statements: Vec<SettledCommittee>) {
+        // A trusted takeover needs no vote of its predecessor, so all watchers must agree on it.
+        if let [first, others @ ..] = statements.as_slice()
+            && others.iter().all(|other| other.committee == first.committee)
+        {
+            self.trust_committee(first.committee);
+        }
+        *self.settled_committees.write() = statements;
+        self.verified_headers
+            .lock()
+            .retain(|it| self.check_settled_committee(it.header.height).is_ok());
+    }
+
+    /// A retired committee can hide its last header, or sign one of its own time. Nodes prove
+    /// everything under their newest header, so an older one than the settled state is refused.
+    ///
+    /// One watcher's statement is enough, or a single liar could make wallets refuse every receipt.
+    fn check_settled_committee(&self, height: SideHeight) -> Result<(), VerificationError> {
+        let statements = self.settled_committees.read();
+        let is_followed = |&SettledCommittee { side_height, committee }: &SettledCommittee| {
+            let (_, known) = self.get_committee(height.min(side_height.next()));
+            height >= side_height && known.compute_digest() == committee
+        };
+        let is_accepted = statements.is_empty() || statements.iter().any(is_followed);
+        is_accepted.then_some(()).ok_or(VerificationError::RetiredCommittee(height))
     }
 
     pub fn verify_state_proof(

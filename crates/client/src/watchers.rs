@@ -1,8 +1,8 @@
 //! Which cosigning watchers must have signed a vault, decided without trusting any quorum.
 //!
 //! A receipt for a vault's registration proves nothing against a quorum or a retired committee,
-//! which can certify any log. The client relies only on the genesis, on the watchers' own
-//! signatures, and on the base ledger:
+//! which can certify any log. In era 2 the watcher registry decides. In era 1 the client relies
+//! only on the genesis, on the watchers' own signatures, and on the base ledger:
 //!
 //! - A watcher is *established* if the genesis lists it, or an established watcher approved it.
 //! - Each watcher that is established or in the network file must sign, unless it has signed a
@@ -16,13 +16,14 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tokio::time::Instant;
 use tovana_keys::ToProtocol as _;
 use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::registry::SignerError;
 use tovana_protocol::{
     Action, Address, Application, BaseHeight, MAX_VAULT_SIGNERS, NetworkId, Role, SignedAction,
     VaultCertificate,
 };
 
 use crate::api::{MAX_WATCHER_ACTIONS, route};
-use crate::{Client, ClientError, Network, NodeClient, NodeEntry};
+use crate::{Client, ClientError, Network, NodeClient, NodeEntry, RegistrySnapshot};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ROSTER_AGE: Duration = Duration::from_secs(60);
@@ -39,6 +40,15 @@ pub enum UnsafeVault {
     NoWatcher,
     #[error("the vault's certificate expired at base height {expiry}; the tip is {tip}")]
     Expired { expiry: BaseHeight, tip: BaseHeight },
+}
+
+impl From<SignerError> for UnsafeVault {
+    fn from(error: SignerError) -> Self {
+        match error {
+            SignerError::MissingWatcher(watcher) => Self::MissingWatcher(watcher),
+            SignerError::NoLiveWatcher => Self::NoWatcher,
+        }
+    }
 }
 
 pub(crate) struct Watchers {
@@ -208,6 +218,8 @@ async fn find_renewal(
 impl Client {
     /// Treats `watcher` like one in the genesis. It is for a watcher that the operators appointed
     /// alone, after all others fell silent. The address must not come from the operators.
+    ///
+    /// It has no effect in era 2, whose registry records such an appointment.
     pub async fn trust_watcher(&self, watcher: Address) {
         self.watchers.lock().await.established.insert(watcher);
     }
@@ -215,6 +227,14 @@ impl Client {
     /// Lists the watchers in the network file that must still sign each vault.
     pub(crate) async fn list_required_watchers(&self) -> Result<Vec<NodeEntry>, ClientError> {
         let (tip, mut required) = (self.get_base_tip().await?, Vec::new());
+        if let Some(RegistrySnapshot { registry, .. }) = self.read_registry().await? {
+            // A retired watcher still guards its vaults, and serves exits.
+            let is_live = |node: &&NodeEntry| {
+                let entry = registry.get_entry(&node.address);
+                entry.is_some_and(|entry| entry.has_live_lease(self.get_parameters(), tip))
+            };
+            return Ok(list_watcher_entries(self.get_network()).filter(is_live).cloned().collect());
+        }
         let mut watchers = self.watchers.lock().await;
         watchers.refresh_roster(self).await;
         for entry in list_watcher_entries(self.get_network()) {
@@ -238,6 +258,12 @@ impl Client {
         let expiry = certificate.statement.base_height.add_blocks(usable_blocks);
         if tip >= expiry {
             return Err(UnsafeVault::Expired { expiry, tip }.into());
+        }
+        if let Some(RegistrySnapshot { registry, .. }) = self.read_registry().await? {
+            let is_signer =
+                |watcher: &_| certificate.signatures.iter().any(|(it, _)| it == watcher);
+            let result = registry.check_vault_signers(self.get_parameters(), tip, is_signer);
+            return Ok(result.map_err(UnsafeVault::from)?);
         }
         let mut watchers = self.watchers.lock().await;
         if watchers.is_roster_stale(Instant::now()) {

@@ -6,6 +6,7 @@ mod forged_proofs;
 mod mock;
 mod payouts;
 mod refusals;
+mod registry;
 mod watchers;
 mod withdrawals;
 

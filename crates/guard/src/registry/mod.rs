@@ -8,6 +8,8 @@
 mod attestation;
 mod entrance;
 mod plan;
+#[cfg(test)]
+mod tests;
 
 use anyhow::{Context as _, bail};
 use tovana_broadcaster::{Class, Post};

@@ -22,6 +22,21 @@ pub struct TagContext<'a> {
     pub height: BaseHeight,
 }
 
+impl RegistryTag {
+    pub fn check_limits(&self) -> Result<(), RegistryError> {
+        match self {
+            Self::Renewal(_) => Ok(()),
+            Self::Announcement(watchers) => check_length(watchers.len(), MAX_COSIGNING_WATCHERS),
+            Self::Change(SignedChange { signatures, committee, .. }) => {
+                check_length(signatures.len(), MAX_CHANGE_SIGNATURES)?;
+                committee
+                    .iter()
+                    .try_for_each(|it| check_length(it.get_operators().len(), MAX_OPERATORS))
+            }
+        }
+    }
+}
+
 impl Registry {
     /// Applies the tag of a transaction with these `outputs`. An error changes nothing.
     pub fn apply_tag(
@@ -34,6 +49,7 @@ impl Registry {
         if context.height <= self.start_height {
             return Err(RegistryError::NotStarted(self.start_height));
         }
+        tag.check_limits()?;
         let burned = match outputs {
             [first, .., last] if *first == tag.get_marker().to_output(context.network_id) => {
                 last.amount
@@ -50,7 +66,6 @@ impl Registry {
             }
             RegistryTag::Announcement(watchers) => self.announce_silence(context, watchers),
             RegistryTag::Change(signed) => {
-                check_length(signed.signatures.len(), MAX_CHANGE_SIGNATURES)?;
                 let digest =
                     signed.change.compute_signed_digest(context.network_id, signed.revision);
                 self.apply_change(context, signed, |address| {
@@ -98,7 +113,6 @@ impl Registry {
         context: &TagContext,
         watchers: &[Address],
     ) -> Result<(), RegistryError> {
-        check_length(watchers.len(), MAX_COSIGNING_WATCHERS)?;
         let mut result = Err(RegistryError::NothingToAnnounce);
         for entry in self.entries.iter_mut().filter(|entry| watchers.contains(&entry.address)) {
             if entry.is_announceable(context.parameters, context.height) {
@@ -166,8 +180,7 @@ impl Registry {
         }
         let has_quorum = committee.is_some_and(|committee| {
             let operators = committee.get_operators();
-            check_length(operators.len(), MAX_OPERATORS).is_ok()
-                && committee.compute_digest() == expected_committee
+            committee.compute_digest() == expected_committee
                 && operators.iter().filter(|it| has_signed(it)).count() >= committee.get_quorum()
         });
         has_quorum.then_some(()).ok_or(RegistryError::NoQuorum(expected_committee))

@@ -75,6 +75,27 @@ fn each_inequality_of_era_2_is_checked() {
     }
 }
 
+#[test]
+fn each_inequality_of_the_models_holds_at_its_bound_and_fails_past_it() {
+    let defaults =
+        Parameters { availability_window: 16, ..Parameters::default() }.extend_for_era_2();
+    let find_violation = |[early_window, cosigner_lease, inclusion_timeout]: [u32; 3]| {
+        let era = EraParameters { early_window, ..EraParameters::new(Digest::ZERO) };
+        let parameters = Parameters { cosigner_lease, inclusion_timeout, ..defaults };
+        parameters.validate_for_era_2(&era).err().map(|error| error.name)
+    };
+    let receipt_margin = defaults.availability_window * 5 / 4 + 480 + 750;
+    for (values, expected) in [
+        ([13, 522, receipt_margin + 1], None),
+        ([12, 522, receipt_margin + 1], Some("early_window")),
+        ([1_025, 522, receipt_margin + 1], Some("early_window")),
+        ([13, 521, receipt_margin + 1], Some("cosigner_lease")),
+        ([13, 522, receipt_margin], Some("inclusion_timeout")),
+    ] {
+        assert_eq!(find_violation(values), expected);
+    }
+}
+
 /// Claims fill every block until the Forfeit, with one index in each group of the reject tree. The
 /// real plan of Rejects then takes 2.26 slots for each.
 #[test]

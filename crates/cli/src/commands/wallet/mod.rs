@@ -17,6 +17,7 @@ mod payroll_identity;
 mod payroll_store;
 mod receipts;
 mod refused_transfers;
+mod registry;
 mod repeats;
 mod send;
 mod session;

@@ -16,6 +16,7 @@ use super::Options;
 use super::console::Console;
 use super::hints::Hints;
 use super::key_file::KeyFile;
+use super::registry::{refresh_registry, restore_registry};
 use super::store::Store;
 use crate::files::read_json;
 
@@ -77,15 +78,20 @@ impl Session {
             return Ok(client.clone());
         }
         let client = Client::new(self.load_network()?)?.with_strict_timeout(self.options.timeout);
+        restore_registry(&client, &self.open_store(&client));
         let hints = Hints::load_into(&client, &self.open_store(&client));
         Ok(self.client.get_or_init(|| (client, hints)).0.clone())
     }
 
-    /// Like [`Self::get_client`], but first finds a near operator if the wallet remembers none.
+    /// Like [`Self::get_client`], but first finds a near operator if the wallet remembers none,
+    /// and reads the watcher registry if its copy is old.
     pub async fn connect(&self) -> anyhow::Result<Client> {
         let client = self.get_client()?;
         if client.get_preferred_operator().is_none() && self.get_key_path().exists() {
             client.select_near_operator().await;
+        }
+        if self.get_key_path().exists() {
+            refresh_registry(&client, &self.open_store(&client)).await;
         }
         Ok(client)
     }

@@ -1,0 +1,203 @@
+//! The watcher registry of era 2, read from final base transactions alone.
+//!
+//! The client reads the histories of the registry's marker scripts. Before each membership tag, and
+//! at the end, it applies only each watcher's newest lease. So the number of requests grows with
+//! the changes of the cosigning set, and not with the age of the network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::try_join_all;
+use tovana_base_client::{BaseClient, ClientError as BaseError, HistoryEntry, ScriptHistory};
+use tovana_keys::{ToBitcoin as _, ToProtocol};
+use tovana_ledger::Rules;
+use tovana_protocol::base::{Tag, TxOut};
+use tovana_protocol::registry::{Entry, Marker, Registry, RegistryTag, TagContext};
+use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis};
+
+use crate::{Client, ClientError};
+
+/// The cosigning and retired watchers after the final block at `height`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RegistrySnapshot {
+    version: FormatVersion,
+    pub height: BaseHeight,
+    pub registry: Registry,
+}
+
+struct Reader<'a> {
+    base: &'a BaseClient,
+    /// Its height is the last one to read.
+    context: TagContext<'a>,
+    /// The last height that an earlier reader applied.
+    start_height: BaseHeight,
+    registry: Registry,
+}
+
+struct PostedTag {
+    txid: bitcoin::Txid,
+    height: BaseHeight,
+    tag: RegistryTag,
+    /// The first and the last.
+    outputs: [TxOut; 2],
+}
+
+pub(crate) struct RegistryCache {
+    snapshot: parking_lot::Mutex<RegistrySnapshot>,
+    reader_lock: tokio::sync::Mutex<()>,
+}
+
+impl RegistryCache {
+    pub fn new(genesis: &Genesis) -> Self {
+        let registry = Registry::from_genesis(genesis);
+        let snapshot = RegistrySnapshot {
+            version: FormatVersion::V1,
+            height: registry.get_start_height(),
+            registry,
+        };
+        Self { snapshot: snapshot.into(), reader_lock: ().into() }
+    }
+}
+
+impl Client {
+    /// Reads the registry up to the last final block. From then on, the client accepts only headers
+    /// that follow a committee that a watcher signed. Returns `None` in era 1.
+    pub async fn read_registry(&self) -> Result<Option<RegistrySnapshot>, ClientError> {
+        if !Rules::from_genesis(&self.get_network().genesis).has_watcher_registry() {
+            return Ok(None);
+        }
+        let tip = self.get_base_tip().await?;
+        let height = BaseHeight(tip.0.saturating_sub(self.get_parameters().get_finality_depth()));
+        // Concurrent deposits share one read.
+        let _guard = self.registry.reader_lock.lock().await;
+        let snapshot = self.get_registry_snapshot();
+        if height > snapshot.height {
+            let read_tags = || Reader::new(self, snapshot.clone(), height).read_tags();
+            let registry = self.retry_base_request(read_tags).await?;
+            self.restore_registry(RegistrySnapshot { height, registry, ..snapshot });
+        }
+        Ok(Some(self.get_registry_snapshot()))
+    }
+
+    /// Returns what the client has read so far, for a later one to restore.
+    pub fn get_registry_snapshot(&self) -> RegistrySnapshot {
+        self.registry.snapshot.lock().clone()
+    }
+
+    /// Trusts `snapshot`, which must come from a client of the same network. An older one than the
+    /// client's own has no effect.
+    pub fn restore_registry(&self, snapshot: RegistrySnapshot) {
+        let mut current = self.registry.snapshot.lock();
+        if snapshot.height > current.height {
+            let statements = snapshot.registry.list_settled_committees(self.get_parameters());
+            self.get_verifier().set_settled_committees(statements);
+            *current = snapshot;
+        }
+    }
+}
+
+impl<'a> Reader<'a> {
+    fn new(client: &'a Client, start: RegistrySnapshot, height: BaseHeight) -> Self {
+        let fees = Rules::from_genesis(&client.get_network().genesis).get_fees();
+        let context = TagContext {
+            network_id: client.get_network_id(),
+            parameters: client.get_parameters(),
+            standing_fee_per_block: fees.standing_fee_per_block,
+            height,
+        };
+        Self {
+            base: client.get_base_client(),
+            context,
+            start_height: start.height,
+            registry: start.registry,
+        }
+    }
+
+    async fn read_tags(mut self) -> Result<Registry, BaseError> {
+        let (mut history, mut tags) = (self.open_history(Marker::Membership, None), Vec::new());
+        while let Some(posted) =
+            self.read_tag(&mut history, Marker::Membership, BaseHeight(0)).await?
+        {
+            tags.push(posted);
+        }
+        for posted in tags.iter().rev() {
+            self.apply_newest_leases(Some(posted.txid)).await?;
+            posted.apply_to(&mut self.registry, self.context);
+        }
+        self.apply_newest_leases(None).await?;
+        Ok(self.registry)
+    }
+
+    async fn apply_newest_leases(&mut self, end: Option<bitcoin::Txid>) -> Result<(), BaseError> {
+        let searches =
+            self.registry.list_entries().map(|entry| self.find_newest_lease(*entry, end));
+        for posted in try_join_all(Vec::from_iter(searches)).await?.into_iter().flatten() {
+            posted.apply_to(&mut self.registry, self.context);
+        }
+        Ok(())
+    }
+
+    /// Anyone can replay an old renewal, so the newest lease need not be the last one posted. No
+    /// lease is newer than its block, which ends the search. Of equal ones, the first posted counts.
+    async fn find_newest_lease(
+        &self,
+        entry: Entry,
+        end: Option<bitcoin::Txid>,
+    ) -> Result<Option<PostedTag>, BaseError> {
+        let marker = Marker::Renewals(entry.address);
+        let (mut history, mut min_height, mut newest) =
+            (self.open_history(marker, end), entry.lease.height.next(), None);
+        while let Some(posted) = self.read_tag(&mut history, marker, min_height).await? {
+            let mut registry = self.registry.clone();
+            posted.apply_to(&mut registry, self.context);
+            if let Some(renewed) = registry.get_entry(&entry.address)
+                && renewed.lease.height >= min_height
+            {
+                (min_height, newest) = (renewed.lease.height, Some(posted));
+            }
+        }
+        Ok(newest)
+    }
+
+    fn open_history(&self, marker: Marker, end: Option<bitcoin::Txid>) -> ScriptHistory {
+        ScriptHistory::new(
+            &marker.to_output(self.context.network_id).to_bitcoin().script_pubkey,
+            end,
+        )
+    }
+
+    /// Returns the next older tag of `marker` that is final, unread, and not below `min_height`.
+    async fn read_tag(
+        &self,
+        history: &mut ScriptHistory,
+        marker: Marker,
+        min_height: BaseHeight,
+    ) -> Result<Option<PostedTag>, BaseError> {
+        while let Some(entry) = history.read_entry(self.base).await?
+            && entry.height >= min_height.max(self.start_height.next())
+        {
+            if entry.height <= self.context.height
+                && let Some(posted) = PostedTag::from_entry(entry)
+                && posted.tag.get_marker() == marker
+            {
+                return Ok(Some(posted));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl PostedTag {
+    fn from_entry(HistoryEntry { txid, height, outputs }: HistoryEntry) -> Option<Self> {
+        let [first, .., last] = outputs.as_slice() else { return None };
+        let Tag::Registry(tag) = Tag::from_script(last.script_pubkey.as_bytes())? else {
+            return None;
+        };
+        tag.check_limits().ok()?;
+        Some(Self { txid, height, tag: *tag, outputs: [first, last].map(ToProtocol::to_protocol) })
+    }
+
+    fn apply_to(&self, registry: &mut Registry, context: TagContext) {
+        let context = TagContext { height: self.height, ..context };
+        // Anyone can write any tag, and a refused one is a no-op.
+        let _ = registry.apply_tag(&context, &self.tag, &self.outputs, Address::verify_signature);
+    }
+}

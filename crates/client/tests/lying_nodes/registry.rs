@@ -1,0 +1,248 @@
+//! A wallet of era 2 on a real base ledger, where all 40 operators and a retired committee lie.
+
+use rand::seq::IndexedRandom as _;
+use rand::{RngExt as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use tovana_client::{Client, ClientError, PendingDeposit, UnsafeVault, Wallet};
+use tovana_keys::ToBitcoin;
+use tovana_protocol::registry::*;
+use tovana_protocol::*;
+
+use crate::fixture::{Fixture, WATCHER};
+use crate::mock::Behaviour::Honest;
+use crate::mock::{derive_keys, start_network};
+
+const OPERATORS: std::ops::Range<u8> = 0..40;
+const NEW_OPERATORS: std::ops::Range<u8> = 100..140;
+const GENESIS_WATCHER: u8 = 40;
+const SUCCESSOR: u8 = 50;
+const IMPOSTOR: u8 = 60;
+const LEASE_BLOCKS: u32 = 20;
+const PASS_OVER_BLOCKS: u32 = 30;
+const FINALITY_DEPTH: u32 = 5;
+const FEE: Amount = Amount(100);
+
+fn get_address(index: u8) -> Address {
+    derive_keys(index).get_address()
+}
+
+async fn start_fixture(era: Era) -> Fixture {
+    let (mut fixture, (client, chain)) =
+        (Fixture::start().await, start_network(&[Honest; 41]).await);
+    let mut network = client.get_network().clone();
+    network.base_url = fixture.client.get_network().base_url.clone();
+    network.genesis.era_2 = (era == Era::Two).then(|| EraParameters::new(Digest::ZERO));
+    network.genesis.parameters = Parameters {
+        cosigner_lease: LEASE_BLOCKS,
+        inclusion_timeout: LEASE_BLOCKS,
+        availability_window: PASS_OVER_BLOCKS - LEASE_BLOCKS,
+        ..Parameters::default()
+    };
+    chain.lock().genesis = network.genesis.clone();
+    fixture.chain = chain;
+    fixture.restart_wallet(network);
+    fixture
+}
+
+impl Fixture {
+    async fn mine_registry_tag(&self, tag: RegistryTag, fee: Amount) {
+        let outputs = tag.into_outputs(self.client.get_network_id(), fee);
+        let outputs = outputs.iter().map(ToBitcoin::to_bitcoin).collect();
+        let poster = Wallet::new(self.client.clone(), derive_keys(WATCHER));
+        self.confirm_transaction(&poster.sign_base_payment(outputs, FEE, &[]).await.unwrap()).await;
+    }
+
+    async fn finalize_tag(&self, tag: RegistryTag) {
+        self.mine_registry_tag(tag, Amount::ZERO).await;
+        self.admin.mine_blocks(FINALITY_DEPTH).await.unwrap();
+    }
+
+    fn sign_change(&self, change: Change, revision: u64, signers: &[u8]) -> SignedChange {
+        let keys: Vec<_> = signers.iter().map(|index| derive_keys(*index).identity).collect();
+        change.sign(self.client.get_network_id(), revision, &keys)
+    }
+
+    async fn admit_successor(&self) {
+        let change = Change::Admit(get_address(SUCCESSOR));
+        let signed = self.sign_change(change, 0, &[GENESIS_WATCHER, SUCCESSOR]);
+        self.finalize_tag(RegistryTag::Change(signed)).await;
+    }
+
+    async fn appoint_watcher(&self, entrant: u8, operators: std::ops::Range<u8>) {
+        let signers = Vec::from_iter(operators.clone().chain([entrant]));
+        let signed = self.sign_change(Change::Admit(get_address(entrant)), 0, &signers);
+        let committee = Some(operators.map(get_address).collect());
+        self.finalize_tag(RegistryTag::Change(SignedChange { committee, ..signed })).await;
+    }
+
+    async fn sign_new_committee(&self, watcher: u8, side_height: u64) {
+        let committee = Committee::from_iter(NEW_OPERATORS.map(get_address)).compute_digest();
+        let settled = SettledCommittee { side_height: SideHeight(side_height), committee };
+        let height = self.client.get_base_tip().await.unwrap();
+        let lease = Lease { height: height.next(), settled, is_terminated: false };
+        self.finalize_tag(lease.sign(self.client.get_network_id(), &derive_keys(watcher).identity))
+            .await;
+    }
+
+    /// Every node offers a vault that all operators and `watchers` signed.
+    async fn request_vault(&self, watchers: &[u8]) -> Result<PendingDeposit, ClientError> {
+        let watchers = watchers.iter().map(|&index| (index, Role::CosigningWatcher));
+        let signers = OPERATORS.map(|index| (index, Role::Operator)).chain(watchers);
+        let (tip, coins) = (self.client.get_base_tip().await?, self.wallet.list_coins().await?);
+        self.chain.lock().vault_offer = (signers.collect(), tip);
+        self.wallet.certify_deposit(Amount(10_000), FEE, DepositPurpose::Balance, &coins).await
+    }
+
+    async fn assert_vault_refused(&self, watchers: &[u8], expected: UnsafeVault) {
+        let error = self.request_vault(watchers).await.unwrap_err().to_string();
+        assert!(error.contains(&expected.to_string()), "{error}");
+    }
+
+    async fn submit_transfer(&self, nonce: u64) -> Result<Receipt, ClientError> {
+        let action = Action::Transfer { recipient: Address([1; 32]), amount: Amount(1) };
+        let key = &self.wallet.get_keys().identity;
+        let signed = SignedAction::sign(self.client.get_network_id(), key, nonce, action);
+        self.client.submit(&signed.into()).await
+    }
+}
+
+#[tokio::test]
+async fn nodes_can_hide_a_newer_watcher_only_in_era_1() {
+    let [era_1, era_2] = [start_fixture(Era::One).await, start_fixture(Era::Two).await];
+    era_1.admit_successor().await;
+    era_1.request_vault(&[GENESIS_WATCHER]).await.unwrap();
+
+    era_2.admit_successor().await;
+    let expected = UnsafeVault::MissingWatcher(get_address(SUCCESSOR));
+    era_2.assert_vault_refused(&[GENESIS_WATCHER, IMPOSTOR], expected).await;
+    era_2.request_vault(&[GENESIS_WATCHER, SUCCESSOR]).await.unwrap();
+}
+
+#[tokio::test]
+async fn watcher_that_enters_after_the_certificate_stops_the_broadcast() {
+    let fixture = start_fixture(Era::Two).await;
+    let deposit = fixture.request_vault(&[GENESIS_WATCHER]).await.unwrap();
+    fixture.admit_successor().await;
+    let error = fixture.wallet.complete_deposit(&deposit, |_| {}).await.unwrap_err();
+    assert!(matches!(error, ClientError::UnsafeVault(UnsafeVault::MissingWatcher(_))), "{error}");
+    let txid = deposit.list_vaults().next().unwrap().outpoint.txid.to_bitcoin();
+    assert_eq!(fixture.client.get_base_client().get_transaction(txid).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn only_the_last_signed_committee_replaces_silent_watchers_and_only_after_the_delay() {
+    let fixture = start_fixture(Era::Two).await;
+    fixture.chain.lock().replace_committee(NEW_OPERATORS);
+    fixture.sign_new_committee(GENESIS_WATCHER, 1).await;
+    fixture.admin.mine_blocks(LEASE_BLOCKS).await.unwrap();
+    fixture.finalize_tag(RegistryTag::Announcement(vec![get_address(GENESIS_WATCHER)])).await;
+    fixture.appoint_watcher(IMPOSTOR, NEW_OPERATORS).await;
+    fixture.admin.mine_blocks(PASS_OVER_BLOCKS).await.unwrap();
+    fixture.appoint_watcher(IMPOSTOR, OPERATORS).await;
+    fixture.assert_vault_refused(&[IMPOSTOR], UnsafeVault::NoWatcher).await;
+
+    fixture.appoint_watcher(SUCCESSOR, NEW_OPERATORS).await;
+    fixture.request_vault(&[SUCCESSOR]).await.unwrap();
+}
+
+/// The forged header has height 2, which is after the first retirement and before the second.
+#[tokio::test]
+async fn receipt_of_a_retired_committee_is_refused() {
+    for last_side_height in [1, 1_000] {
+        let fixture = start_fixture(Era::Two).await;
+        fixture.sign_new_committee(GENESIS_WATCHER, last_side_height).await;
+        fixture.submit_transfer(0).await.unwrap();
+        fixture.client.read_registry().await.unwrap();
+        let error = fixture.submit_transfer(1).await.unwrap_err().to_string();
+        assert!(error.contains("follows no settled committee"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn one_watcher_that_signs_a_false_committee_stops_no_receipt() {
+    let fixture = start_fixture(Era::Two).await;
+    fixture.admit_successor().await;
+    fixture.sign_new_committee(SUCCESSOR, u64::MAX).await;
+    fixture.client.read_registry().await.unwrap();
+    fixture.submit_transfer(0).await.unwrap();
+}
+
+fn generate_tag(
+    fixture: &Fixture,
+    registry: &Registry,
+    height: BaseHeight,
+    random: &mut ChaCha8Rng,
+) -> RegistryTag {
+    const WATCHERS: [u8; 3] = [GENESIS_WATCHER, SUCCESSOR, IMPOSTOR];
+    let watcher = *WATCHERS.choose(random).unwrap();
+    let is_silent = watcher == WATCHERS[height.0 as usize / 90 % WATCHERS.len()];
+    let address = get_address(watcher);
+    let change = match random.random_range(0..24) {
+        0..2 => Change::Admit(address),
+        2 if !is_silent => Change::Retire(address),
+        3 => Change::PassOver { survivor: address },
+        4..8 => return RegistryTag::Announcement(vec![address]),
+        _ => {
+            let lease = Lease {
+                height: BaseHeight(
+                    (height.0 + 8).saturating_sub(random.random_range(0..24)) / 2 * 2,
+                ),
+                settled: SettledCommittee {
+                    side_height: SideHeight(random.random()),
+                    committee: Digest::ZERO,
+                },
+                is_terminated: random.random_bool(0.3),
+            };
+            let key = derive_keys(if is_silent { 0 } else { watcher }).identity;
+            let signature =
+                key.sign_digest(&lease.compute_signed_digest(fixture.client.get_network_id()));
+            return RegistryTag::Renewal(Renewal { watcher: address, lease, signature });
+        }
+    };
+    RegistryTag::Change(fixture.sign_change(change, registry.get_revision(), &WATCHERS))
+}
+
+#[tokio::test]
+async fn wallet_that_skips_renewals_agrees_with_a_reader_of_every_tag() {
+    let mut changes = Vec::new();
+    for seed in 0..3 {
+        let (fixture, mut random) =
+            (start_fixture(Era::Two).await, ChaCha8Rng::seed_from_u64(seed));
+        let (network, network_id) = (fixture.client.get_network(), fixture.client.get_network_id());
+        let parameters = &network.genesis.parameters;
+        let first_height = fixture.client.get_base_tip().await.unwrap().next().0;
+        let mut states = vec![Registry::from_genesis(&network.genesis); first_height as usize];
+        for height in (first_height..=300).map(BaseHeight) {
+            let mut registry = states[states.len() - 1].clone();
+            let tag = generate_tag(&fixture, &registry, height, &mut random);
+            // With no fee, every valid renewal of a removed watcher makes it a standing one.
+            let context =
+                TagContext { network_id, parameters, standing_fee_per_block: Amount::ZERO, height };
+            let outputs = tag.clone().into_outputs(network_id, Amount::ZERO);
+            let result = registry.apply_tag(&context, &tag, &outputs, Address::verify_signature);
+            if let (Ok(()), RegistryTag::Change(signed)) = (result, &tag) {
+                changes.push(std::mem::discriminant(&signed.change));
+            }
+            states.push(registry);
+            fixture.mine_registry_tag(tag, Amount::ZERO).await;
+            if random.random_bool(0.1) {
+                for client in [fixture.client.clone(), Client::new(network.clone()).unwrap()] {
+                    let actual = client.read_registry().await.unwrap().unwrap().registry;
+                    let expected =
+                        states[height.0.saturating_sub(FINALITY_DEPTH) as usize].list_entries();
+                    let expected = expected.filter(|entry| entry.kind != WatcherKind::Standing);
+                    assert_eq!(
+                        Vec::from_iter(actual.list_entries()),
+                        Vec::from_iter(expected),
+                        "seed {seed}, height {height}"
+                    );
+                }
+            }
+        }
+    }
+    assert_eq!(
+        std::collections::HashSet::<_>::from_iter(changes).len(),
+        3,
+        "a kind of change never succeeded"
+    );
+}

@@ -1,0 +1,106 @@
+use tovana_ledger::schedule;
+use tovana_ledger::testkit::Actor::{self, User, Watcher};
+use tovana_ledger::testkit::TestNetwork;
+use tovana_protocol::registry::{Change, RegistryTag};
+use tovana_protocol::{Action, Amount, Era, Parameters, VaultIndex};
+
+use super::plan::*;
+use crate::side_chain::LedgerSummary;
+
+fn start_network() -> TestNetwork {
+    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 2);
+    network.fund_genesis();
+    network
+}
+
+fn plan_steps(
+    settled: &TestNetwork,
+    head: &TestNetwork,
+    actor: Actor,
+) -> (Option<LeaseStep>, Option<MembershipStep>) {
+    let planner = Planner {
+        address: actor.get_address(),
+        parameters: &settled.config.parameters,
+        height: settled.get_height(),
+        registry: &schedule::get_registry(&settled.state),
+        settled: &LedgerSummary::from_ledger(&settled.state),
+    };
+    (planner.plan_lease(&LedgerSummary::from_head(&head.state)), planner.plan_membership())
+}
+
+/// Mines the membership step that `actor` plans, and returns it.
+fn mine_planned_step(network: &mut TestNetwork, actor: Actor) -> Option<MembershipStep> {
+    let step = plan_steps(network, network, actor).1?;
+    let transaction = match step.clone() {
+        MembershipStep::Change(change) => network.build_registry_change(change, &[actor]),
+        MembershipStep::Announce(watchers) => {
+            network.build_registry_post(RegistryTag::Announcement(watchers), Amount::ZERO)
+        }
+    };
+    network.mine_block(vec![transaction]);
+    assert_eq!(plan_steps(network, network, actor).1, None, "the registry refused {step:?}");
+    Some(step)
+}
+
+#[test]
+fn fork_neither_ends_a_lease_nor_retires_a_watcher() {
+    let mut settled = start_network();
+    settled.mine_renewal(User(0));
+    let endpoint = User(0).build_endpoint();
+    settled.execute_action(User(0), Action::BondWatcher { endpoint }).unwrap();
+    let mut fork = settled.clone();
+    fork.mine_block(vec![fork.build_claim(Watcher(0), VaultIndex(0))]);
+    fork.execute_action(User(0), Action::Leave).unwrap();
+    for actor in [Watcher(0), User(0)] {
+        assert_eq!(plan_steps(&settled, &fork, actor), (Some(LeaseStep::Renew), None));
+    }
+    assert_eq!(plan_steps(&fork, &fork, User(0)), (Some(LeaseStep::Terminate), None));
+    assert_eq!(plan_steps(&fork, &fork, User(1)), (None, None));
+}
+
+#[test]
+fn leaver_retires_and_renews_for_as_long_as_it_may_have_vaults() {
+    let mut network = start_network();
+    network.deposit(Watcher(2), network.config.parameters.watcher_stake);
+    network.mine_admission(Watcher(2));
+    assert_eq!(plan_steps(&network, &network, Watcher(2)), (None, None));
+    network.execute_action(Watcher(2), network.build_join(Watcher(2), &[])).unwrap();
+    let steps = [2, 1, 0].map(Watcher).map(|leaver| {
+        network.execute_action(leaver, Action::Leave).unwrap();
+        mine_planned_step(&mut network, leaver).is_some()
+    });
+    assert_eq!(steps, [true, true, false]);
+    let plan_leases = |it: &TestNetwork| [1, 2].map(|index| plan_steps(it, it, Watcher(index)).0);
+    assert_eq!(plan_leases(&network), [Some(LeaseStep::Renew); 2]);
+    network.mine_blocks(network.config.parameters.certificate_lifetime);
+    network.mine_renewal(Watcher(2));
+    assert_eq!(plan_leases(&network), [LeaseStep::Renew, LeaseStep::Terminate].map(Some));
+}
+
+#[test]
+fn survivor_announces_and_then_passes_over_a_silent_watcher() {
+    let mut network = start_network();
+    let parameters = network.config.parameters.clone();
+    let steps =
+        [0, parameters.cosigner_lease, parameters.get_pass_over_delay()].map(|block_count| {
+            network.mine_blocks(block_count);
+            mine_planned_step(&mut network, Watcher(0))
+        });
+    let announcement = MembershipStep::Announce(vec![Watcher(1).get_address()]);
+    let change = MembershipStep::Change(Change::PassOver { survivor: Watcher(0).get_address() });
+    assert_eq!(steps, [None, Some(announcement), Some(change)]);
+}
+
+#[test]
+fn entrant_needs_the_data_of_each_checkpoint_that_precedes_its_entry() {
+    let mut network = start_network();
+    network.post_checkpoint();
+    network.mine_admission(Watcher(2));
+    network.post_checkpoint();
+    let entry =
+        *schedule::get_registry(&network.state).get_entry(&Watcher(2).get_address()).unwrap();
+    let results = [0, 1].map(|missing_index| {
+        find_missing_predecessor(&network.state, &entry, |it| it.index != missing_index).is_some()
+    });
+    assert_eq!(results, [true, false]);
+}
