@@ -14,7 +14,7 @@ use stateright::{Checker, Model};
 /// Searches the whole state space.
 ///
 /// # Panics
-/// With a shortest trace if an `always` property fails, or if a `sometimes` property never holds.
+/// With a trace if an `always` property fails, or if a `sometimes` property never holds.
 pub fn assert_properties_hold<M>(model: M)
 where
     M: Model + Send + Sync + 'static,
@@ -26,7 +26,7 @@ where
     checker.assert_properties();
 }
 
-/// Prints and returns a shortest trace that violates the `always` property named `property`.
+/// Prints and returns a trace that violates the `always` property named `property`.
 ///
 /// # Panics
 /// If the property holds in the whole state space.
