@@ -34,7 +34,7 @@ written without a change to those digests.
 
 ## Not built
 
-The watcher registry, early settlement, the Release, and the upgrade from era 1. Era 2 has had no audit.
+The Release, and the upgrade from era 1. Era 2 has had no audit.
 The upgrade must initialize settlement's `Usage.first_segment`, the ledger's `DUE_HEIGHT`, the schedule's
 copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 

@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::base::{Attestation, Tag, Transaction};
+use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
     Action, Amount, Application, DepositConflict, DepositPurpose, Digest, Era, FormatVersion,
     InclusionProof, Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Proposal,
@@ -77,6 +78,17 @@ fn build_era_2_fixture() -> Fixture {
     let conflict = DepositConflict { vault_index, deposit: deposit.encode(), input, position };
     let votes = [0, 1]
         .map(|parent_view| Vote::Finalize(Proposal { parent_view, header_digest: Digest::ZERO }));
+    let entrant = Actor::Watcher(1);
+    let announcement = RegistryTag::Announcement(vec![WATCHER.get_address()]);
+    let attestation =
+        Attestation::sign(&network.config.network_id, &WATCHER.derive_key(), 0, Digest::ZERO);
+    transactions.extend([
+        network.build_renewal(WATCHER),
+        network.build_renewal(entrant),
+        network.build_registry_post(announcement, Amount::ZERO),
+        network.build_registry_change(Change::Admit(entrant.get_address()), &[WATCHER, entrant]),
+        network.build_tagged(Vec::new(), &Tag::Attestation(attestation)),
+    ]);
     operations.extend([
         Operation::CancelRegistration(conflict.into()),
         Operation::ReportEquivocation(vec![network.build_equivocation(Actor::Operator(2), votes)]),

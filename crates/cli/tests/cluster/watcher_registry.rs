@@ -185,10 +185,11 @@ async fn operator_demands_withheld_data_once_every_watcher_has_attested() -> any
     };
     let forged = find_forged().await?;
 
-    let (wallet, key) = (open_wallet(&devnet)?, devnet.config.derive_keys(WATCHER).identity);
+    let wallet =
+        Wallet::new(Client::new(devnet.network.clone())?, devnet.config.derive_keys(WATCHER));
     let attestation = Attestation::sign(
         wallet.get_client().get_network_id(),
-        &key,
+        &wallet.get_keys().identity,
         forged.index,
         forged.log_root,
     );
