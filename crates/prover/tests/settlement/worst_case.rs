@@ -9,6 +9,7 @@ use tovana_protocol::base::{
     Txid,
 };
 use tovana_protocol::game::abi::MAX_STEP_INSTRUCTIONS;
+use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
     Action, Amount, BaseHeight, DepositPurpose, Era, MAX_OPERATORS, MAX_REDEEM_VAULTS,
     MAX_VAULT_SIGNERS, Operation, Parameters, Segment, VaultIndex, encode,
@@ -61,6 +62,25 @@ fn largest_certificates() {
         assert!(network.take_events().len() > 1, "the certificate was not executed");
         check_bound("80 signers and 64 votes in full transactions", &network, BaseHeight(0), 1);
     }
+}
+
+#[test]
+fn appointment_of_a_watcher_by_the_largest_committee() {
+    let watcher_count = (MAX_VAULT_SIGNERS - MAX_OPERATORS) as u32;
+    let mut network = start_network(Era::Two, MAX_OPERATORS as u32, watcher_count);
+    network.mine_blocks(network.config.parameters.cosigner_lease);
+    let silent = (0..watcher_count).map(|index| Actor::Watcher(index).get_address()).collect();
+    let announcement = network.build_registry_post(RegistryTag::Announcement(silent), Amount::ZERO);
+    network.mine_block(vec![announcement]);
+    network.mine_blocks(network.config.parameters.get_pass_over_delay());
+
+    let entrant = Actor::Watcher(watcher_count);
+    let signers = [network.list_seated_actors(), vec![entrant]].concat();
+    let admission = network.build_registry_change(Change::Admit(entrant.get_address()), &signers);
+    let start = network.mine_block(vec![pad_transaction(admission)]).height;
+    network.mine_blocks(1);
+    assert!(schedule::get_registry(&network.state).is_cosigning(&entrant.get_address()));
+    check_bound("an appointment that passes over 16 watchers", &network, start, 1);
 }
 
 #[test]
