@@ -230,7 +230,7 @@ fn forced_progress_and_voiding_in_one_step_on_the_deepest_trees() {
 
 #[test]
 fn steps_that_touch_every_member_or_the_most_vaults() {
-    let (watcher_count, epoch_length) = ((MAX_VAULT_SIGNERS - MAX_OPERATORS) as u32, 180);
+    let (watcher_count, epoch_length) = ((MAX_VAULT_SIGNERS - MAX_OPERATORS) as u32, 181);
     let parameters =
         Parameters { availability_window: WINDOW, epoch_length, ..Parameters::default() };
     let mut network =
