@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::base::MAX_BLOCK_TRANSACTIONS;
+use crate::base::{MAX_BLOCK_TRANSACTIONS, MAX_DISPUTE_SLOTS};
 use crate::graph::FAN_OUT_ARITY;
 use crate::{Amount, EraParameters, MAX_VAULT_SIGNERS, Role};
 
@@ -301,15 +301,17 @@ impl Parameters {
     }
 
     /// Claims may fill every slot until the Forfeit. Each needs a Reject and its own lowest node of
-    /// a reject tree. Each tree has 1,024 middle nodes, and eight transactions share a fee child.
+    /// a reject tree. Each tree has 1,024 middle nodes. A claimant can invalidate shared fee
+    /// children, so every transaction may need its own. The number of vaults does not matter.
     fn count_reject_blocks(&self) -> u64 {
         let (dispute_blocks, block_slots) =
             (self.count_dispute_blocks(), MAX_BLOCK_TRANSACTIONS as u64);
         let claim_count = dispute_blocks * block_slots;
         let middle_node_count =
             claim_count.min(MAX_VAULT_SIGNERS as u64 * u64::from(FAN_OUT_ARITY));
-        let slot_count = ((2 * claim_count + middle_node_count) * 9).div_ceil(8);
+        // Another sixteenth is for game moves, and for the blocks that invalidated children waste.
+        let slot_count = (2 * (2 * claim_count + middle_node_count) * 17).div_ceil(16);
         // The last Claim is `dispute_blocks` later than the first.
-        slot_count.div_ceil(block_slots) - dispute_blocks + u64::from(self.confirmations)
+        slot_count.div_ceil(MAX_DISPUTE_SLOTS) - dispute_blocks + u64::from(self.confirmations)
     }
 }

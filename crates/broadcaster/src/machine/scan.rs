@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bitcoin::{Transaction, TxIn, Txid, absolute, relative};
 use tovana_chain::StoreError;
 use tovana_protocol::BaseHeight;
+use tovana_protocol::base::MAX_DISPUTE_SLOTS;
 
 use super::queue::{JobId, Queue, Subject, Terms};
 use super::sharing::count_slots;
@@ -17,7 +18,7 @@ const MAX_SLEEP_BLOCKS: u32 = 16;
 /// Longer chains confirm over several blocks. It keeps packages within the base ledger's limit.
 const MAX_CHAIN_DEPTH: usize = 8;
 /// One class takes at most 90% of a block.
-const MAX_CLASS_SLOT_COUNT: u64 = 270;
+const MAX_CLASS_SLOT_COUNT: u64 = MAX_DISPUTE_SLOTS;
 
 /// Returns the slots of `class` together with those above it. The total stays below a block, so a
 /// node never outbids itself, and no flood of Rejects stops its exits or its checkpoints.

@@ -1,7 +1,5 @@
 //! Scripted attacks on slots and fees, each at the size at which it matters.
 
-use std::collections::BTreeMap;
-
 use bitcoin::Amount;
 use tovana_broadcaster::machine::Event;
 use tovana_broadcaster::testing::chain::{Chain, build_open_output};
@@ -109,15 +107,7 @@ fn one_conflict_for_each_shared_fee_child_leaves_over_100_rejects_a_block() {
     for _ in 0..12 {
         world.add_traffic();
         world.run_node();
-        let mut connectors_by_child = BTreeMap::<_, Vec<_>>::new();
-        for connector in connectors.iter().filter(|connector| !world.is_spent(connector)) {
-            if let Some(child) = world.node.last_package_ends.get(connector) {
-                connectors_by_child.entry(*child).or_default().push(*connector);
-            }
-        }
-        let shared = connectors_by_child.values().filter(|connectors| connectors.len() > 1);
-        let targets: Vec<_> = shared.map(|connectors| connectors[0]).collect();
-        world.chain.spend_connectors(&targets, CAPITAL);
+        world.invalidate_shared_children(&connectors);
         world.chain.mine_block();
         spent_counts.push(connectors.iter().filter(|connector| world.is_spent(connector)).count());
     }

@@ -4,6 +4,7 @@ mod adversary;
 mod attacks;
 mod checker;
 mod coins;
+mod reject_capacity;
 mod repayment;
 mod reports;
 mod world;

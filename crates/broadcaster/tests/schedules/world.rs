@@ -1,5 +1,7 @@
 //! One watcher on a base ledger, and the transactions that its duties need.
 
+use std::collections::BTreeMap;
+
 use bitcoin::{OutPoint, TxIn};
 use tovana_broadcaster::testing::chain::{Chain, build_open_output, build_transaction};
 use tovana_broadcaster::testing::node::Node;
@@ -72,9 +74,19 @@ impl World {
 
     /// Returns their claim connectors. Each Reject also spends a leaf of an unconfirmed tree node.
     pub fn submit_rejects(&mut self, count: usize, timeout_blocks: u32) -> Vec<OutPoint> {
+        self.submit_reject_groups(count, REJECT_TREE_FAN_OUT, timeout_blocks)
+    }
+
+    /// The same, with one tree node for each `group_length` Rejects.
+    pub fn submit_reject_groups(
+        &mut self,
+        count: usize,
+        group_length: usize,
+        timeout_blocks: u32,
+    ) -> Vec<OutPoint> {
         let connectors: Vec<_> = (0..count).map(|_| self.chain.take_connector()).collect();
         let mut transactions = Vec::new();
-        for siblings in connectors.chunks(REJECT_TREE_FAN_OUT) {
+        for siblings in connectors.chunks(group_length) {
             let outputs = vec![build_open_output(0); 1 + siblings.len()];
             let tree_node = build_transaction([self.chain.take_connector()], outputs);
             let txid = tree_node.compute_txid();
@@ -89,6 +101,19 @@ impl World {
         };
         self.node.submit_broadcasts(transactions.into_iter().map(wrap).collect());
         connectors
+    }
+
+    /// The claimant spends one of the `connectors` under each fee child that has several.
+    pub fn invalidate_shared_children(&mut self, connectors: &[OutPoint]) {
+        let mut connectors_by_child = BTreeMap::<_, Vec<_>>::new();
+        for connector in connectors.iter().filter(|connector| !self.is_spent(connector)) {
+            if let Some(child) = self.node.last_package_ends.get(connector) {
+                connectors_by_child.entry(*child).or_default().push(*connector);
+            }
+        }
+        let shared = connectors_by_child.values().filter(|connectors| connectors.len() > 1);
+        let targets: Vec<_> = shared.map(|connectors| connectors[0]).collect();
+        self.chain.spend_connectors(&targets, CAPITAL);
     }
 
     pub fn build_payout(&mut self, amount: u64) -> Post {

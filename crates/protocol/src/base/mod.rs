@@ -23,4 +23,6 @@ pub use transaction::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
 
 /// Transaction slots in a block, besides the coinbase.
 pub const MAX_BLOCK_TRANSACTIONS: usize = 300;
+/// The most slots of a block that one node's game moves and Rejects take.
+pub const MAX_DISPUTE_SLOTS: u64 = 270;
 pub const MAX_TRANSACTION_BYTES: usize = 400_000;
