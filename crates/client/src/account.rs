@@ -15,7 +15,6 @@ use crate::{Client, ClientError, IdempotencyKey, NodeClient, NodeError, PathPara
 
 /// How stale a lying node can make a proved read. It also allows for the error of the local clock.
 const MAX_ROOT_AGE: Duration = Duration::from_secs(5);
-const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AccountRead {
@@ -31,10 +30,9 @@ impl Client {
     }
 
     pub async fn read_account(&self, address: Address) -> Result<AccountRead, ClientError> {
-        let poll = Poll { node_timeout: PROOF_TIMEOUT, ..Poll::for_single_pass(self, 1) };
         let ask = |node| self.request_proved_account(node, address);
         if self.trusts_quorum
-            && let Ok(account) = poll.run(self, ask, |_, _| true).await
+            && let Ok(account) = Poll::for_proof(self).run(self, ask, |_, _| true).await
         {
             return Ok(AccountRead { account, is_proved: true });
         }
@@ -65,7 +63,7 @@ impl Client {
         key: IdempotencyKey,
     ) -> Result<Option<PaymentRecord>, ClientError> {
         let parameters: PathParameters = &[&sender, &key.0];
-        let poll = Poll { node_timeout: PROOF_TIMEOUT, ..Poll::for_single_pass(self, 1) };
+        let poll = Poll::for_proof(self);
         let ask = |node| async move {
             let proof =
                 self.request_proof(node, &route::GET_PAYMENT_RECORD_PROOF, parameters).await?;

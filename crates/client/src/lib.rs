@@ -16,6 +16,8 @@ mod registry;
 mod statement;
 mod submission;
 mod task_counter;
+#[cfg(test)]
+mod testing;
 mod verifier;
 mod wallet;
 mod watcher_accounts;

@@ -17,6 +17,7 @@ use crate::directory::{Directory, compute_retry_delay};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HEDGE_FACTOR: u32 = 4;
 
 /// How one request is asked.
@@ -103,6 +104,11 @@ impl Poll {
     /// For a caller that polls, and so repeats the request itself.
     pub fn for_single_pass(client: &Client, vote_count: usize) -> Self {
         Self { timeout: Duration::ZERO, ..Self::for_read(client, vote_count) }
+    }
+
+    /// For a proof that nodes without a quorum cannot give, so that the caller soon falls back.
+    pub fn for_proof(client: &Client) -> Self {
+        Self { node_timeout: PROOF_TIMEOUT, ..Self::for_single_pass(client, 1) }
     }
 
     /// Returns an answer for which `is_equal` holds among `vote_count` nodes.
@@ -261,5 +267,25 @@ impl<T> Vote<T> {
             (Err(left), Err(right)) => left.code == right.code,
             _ => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::testing::{NODE_COUNT, build_offline_client};
+
+    #[tokio::test]
+    async fn proof_is_requested_once_from_each_stalled_node_with_its_own_timeout() {
+        let (client, request_count) = (build_offline_client(), Cell::new(0));
+        let ask = |_| {
+            request_count.set(request_count.get() + 1);
+            assert!(request_count.get() <= NODE_COUNT, "expected one pass over the nodes");
+            std::future::pending::<Result<(), NodeError>>()
+        };
+        let error = Poll::for_proof(&client).run(&client, ask, |(), ()| true).await.unwrap_err();
+        assert!(error.to_string().contains(&NodeError::Timeout(PROOF_TIMEOUT).to_string()));
     }
 }

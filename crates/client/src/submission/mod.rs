@@ -7,6 +7,8 @@
 //! and one that has no room is asked again after a growing delay.
 
 mod attempt;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -22,7 +22,7 @@ use super::coins::{OwnedCoin, select_coins, sum_coins};
 use super::deposit_tracker::DepositTracker;
 use crate::api::{DepositRequest, DepositResponse, DepositTerms, route};
 use crate::poll::Poll;
-use crate::{ClientError, NodeClient, NodeError};
+use crate::{Client, ClientError, NodeClient, NodeError};
 
 /// A second coordinator repeats the presigning and uses up vault indexes, so a client waits longer
 /// for each vault that it has in flight.
@@ -142,14 +142,7 @@ impl Wallet {
             self.register_vaults(&response).await.map_err(NodeError::from_invalid)?;
             Ok(response)
         };
-        let poll = Poll {
-            get_hedge_delay: |client| {
-                COORDINATOR_HEDGE_DELAY
-                    + HEDGE_DELAY_PER_VAULT * client.certifications.count_tasks()
-            },
-            node_timeout: COORDINATOR_TIMEOUT,
-            ..Poll::for_read(&self.client, 1)
-        };
+        let poll = build_coordinator_poll(&self.client);
         let _vaults: Vec<_> =
             (0..vault_count).map(|_| self.client.certifications.start_task()).collect();
         let response = poll.run(&self.client, ask, |_, _| true).await?;
@@ -214,4 +207,30 @@ impl Wallet {
 pub(super) fn list_registrations(response: &DepositResponse) -> impl Iterator<Item = Operation> {
     let certificates = response.certificates.iter().cloned();
     certificates.map(|certificate| Operation::RegisterVault(Box::new(certificate)))
+}
+
+fn build_coordinator_poll(client: &Client) -> Poll {
+    Poll {
+        get_hedge_delay: |client| {
+            COORDINATOR_HEDGE_DELAY + HEDGE_DELAY_PER_VAULT * client.certifications.count_tasks()
+        },
+        node_timeout: COORDINATOR_TIMEOUT,
+        ..Poll::for_read(client, 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::build_offline_client;
+
+    #[test]
+    fn second_coordinator_is_asked_later_for_each_vault_in_flight() {
+        let client = build_offline_client();
+        let poll = build_coordinator_poll(&client);
+        assert_eq!((poll.get_hedge_delay)(&client), Duration::from_secs(3));
+        let _vaults = [(); 8].map(|()| client.certifications.start_task());
+        assert_eq!((poll.get_hedge_delay)(&client), Duration::from_secs(5));
+        assert!(poll.node_timeout > Duration::from_secs(120), "a coordinator tries for 120 s");
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tovana_protocol::Parameters;
+
 use super::Wallet;
 use super::deposit::{DepositProgress, PendingDeposit, list_registrations};
 use super::deposit_funding::Funding;
@@ -70,7 +72,7 @@ impl<'a, OnProgress: FnMut(DepositProgress)> DepositTracker<'a, OnProgress> {
             return Ok(Some(()));
         }
         // Operators that have stopped import nothing. A posted operation forces the import.
-        if confirmation_count > parameters.confirmations + parameters.fronting_timeout
+        if is_import_overdue(confirmation_count, parameters)
             && self.overdue_time.get_or_insert_with(Instant::now).elapsed() >= IMPORT_GRACE_PERIOD
         {
             for registration in &mut self.registrations {
@@ -101,5 +103,20 @@ impl<'a, OnProgress: FnMut(DepositProgress)> DepositTracker<'a, OnProgress> {
         };
         let client = &self.wallet.client;
         Poll::for_single_pass(client, vote_count).run(client, ask, bool::eq).await
+    }
+}
+
+fn is_import_overdue(confirmation_count: u32, parameters: &Parameters) -> bool {
+    confirmation_count > parameters.confirmations + parameters.fronting_timeout
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operators_have_the_whole_fronting_timeout_to_import_a_final_deposit() {
+        let is_overdue = |count| is_import_overdue(count, &Parameters::default());
+        assert_eq!([6, 16, 17].map(is_overdue), [false, false, true]);
     }
 }

@@ -246,3 +246,33 @@ async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
         assert_eq!(verifier.get_committee(height.next()).1 == committee, expected);
     }
 }
+
+#[tokio::test]
+async fn payment_stream_reconnects_at_growing_intervals() {
+    let fixture = Fixture::start().await;
+    fixture.set_payments(&[]);
+    let start = std::time::Instant::now();
+    let wait_for_requests = async {
+        while fixture.chain.lock().replaced_response_count < 9 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    assert_eq!(fixture.stream_payments().take_until(wait_for_requests).count().await, 0);
+    // The third delay is 15 ms, and each of the next five is twice the last.
+    assert!(start.elapsed() >= Duration::from_millis(945));
+}
+
+#[tokio::test]
+async fn verifier_remembers_exactly_the_last_64_headers() {
+    let fixture = Fixture::start().await;
+    let verifier = tovana_client::Verifier::new(&fixture.client.get_network().genesis);
+    let mut headers = Vec::new();
+    for height in (1..=65).map(SideHeight) {
+        let header = Header { height, ..fixture.receipts[0].certified_header.header };
+        let mut certified = fixture.chain.lock().sign_header(header);
+        verifier.verify_header(&certified).unwrap();
+        certified.certificate.votes.clear();
+        headers.push(certified);
+    }
+    assert_eq!([0, 1].map(|index| verifier.verify_header(&headers[index]).is_ok()), [false, true]);
+}
