@@ -42,13 +42,13 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
 | Rule | What is missing |
 |---|---|
-| `CancelRegistration` | Nothing sends it, and deposits have no input of a watcher. So an unfunded vault locks leavers' stakes. |
 | Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
 | `Pay` | The explorer does not show it. |
-| Fees and limits | Wallets do not avoid a small last vault. Signers do not check `min_vault_amount`. |
 
 ## Known gaps in the rules
 
+- Strangers with large, aged coins can keep out small deposits. [deposit-permits.md](deposit-permits.md) lists this
+  and the other gaps of deposits.
 - Operators that are not slashed, and are more than a third of the ledger's committee, can keep a slashed
   quorum in charge. After a takeover from a slashed quorum, no wallet calls `trust_committee` yet.
 - Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
