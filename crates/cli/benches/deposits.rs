@@ -39,6 +39,9 @@ struct Arguments {
     /// The network file of a running devnet, which may span machines. Skips the dropout samples.
     #[arg(long, conflicts_with_all = ["operators", "executable"])]
     network: Option<PathBuf>,
+    /// Measures deposits that spend permits.
+    #[arg(long = "era-2", conflicts_with = "network")]
+    is_era_2: bool,
     /// Cargo passes this.
     #[arg(long, hide = true)]
     bench: bool,
@@ -54,15 +57,17 @@ struct Bench {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { operators: operator_count, deposit_counts, executable, network, .. } =
-        Arguments::parse();
+    let Arguments {
+        operators: operator_count, deposit_counts, executable, network, is_era_2, ..
+    } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     if let Some(network_file) = network {
         let bench = Bench::connect(Network::load(&network_file)?, directory.path())?;
         return bench.measure_without_dropouts(&deposit_counts).await;
     }
     let config = DevnetConfig::new(directory.path().join("devnet"), executable);
-    let devnet = Devnet::start(DevnetConfig { operator_count, ..config }).await?;
+    let era_2 = is_era_2.then(tovana_node::genesis::build_era_2_parameters);
+    let devnet = Devnet::start(DevnetConfig { operator_count, era_2, ..config }).await?;
     let bench = Bench::connect(devnet.network.clone(), directory.path())?;
     bench.measure_without_dropouts(&deposit_counts).await?;
     if operator_count > 2 * DROPOUT_SAMPLE_COUNT {
@@ -143,7 +148,9 @@ impl Bench {
 
     /// Each request spends its own confirmed coin.
     async fn build_requests(&self, count: usize) -> anyhow::Result<Vec<DepositRequest>> {
-        let deposits: Vec<_> = (1..=count as u64).map(|serial| (0, Amount(serial))).collect();
+        let minimum = self.client.get_network().genesis.get_min_vault_amount();
+        let deposits: Vec<_> =
+            (1..=count as u64).map(|serial| (0, Amount(minimum.0 + serial))).collect();
         let coins = self.users.fund_deposits(&deposits).await?;
         self.base_admin.mine_blocks(1).await?;
         tokio::time::sleep(Duration::from_secs(1)).await;
