@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bitcoin::consensus::{Decodable, serialize};
 use bitcoin::{OutPoint, Transaction, Txid, Witness};
 use borsh::BorshDeserialize;
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
 use parking_lot::Mutex;
 use tovana_protocol::base::{self, FinalizedBlock, TransactionPosition};
@@ -57,15 +58,17 @@ impl Store {
         })?;
         let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
         let database = builder.max_journaling_size(JOURNAL_BYTES).open()?;
-        let build_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
-        let build_blob_options =
-            || build_options().with_kv_separation(Some(KvSeparationOptions::default()));
+        let build_blob_options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .with_kv_separation(Some(KvSeparationOptions::default()))
+        };
         let store = Self {
             blocks: database.keyspace("blocks", build_blob_options)?,
             transactions: database.keyspace("transactions", build_blob_options)?,
             witnesses: database.keyspace("witnesses", build_blob_options)?,
-            positions: database.keyspace("positions", build_options)?,
-            spends: database.keyspace("spends", build_options)?,
+            positions: open_index(&database, "positions")?,
+            spends: open_index(&database, "spends")?,
             database,
             decoded_blocks: Mutex::default(),
         };
@@ -221,6 +224,27 @@ fn build_position_key(position: TransactionPosition) -> [u8; 8] {
 }
 
 /// Writes the rows atomically and durably, as one sorted table.
+/// The whole filter of a large table does not fit in a shard of the cache, so every lookup would
+/// read it from disk again. A keyspace keeps its first options, so the rows of an older one are moved.
+fn open_index(database: &Database, name: &str) -> Result<Keyspace, StoreError> {
+    let index = database.keyspace(&format!("{name}-partitioned"), || {
+        KeyspaceCreateOptions::default()
+            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+            .index_block_partitioning_policy(PartitioningPolicy::all(true))
+    })?;
+    if database.keyspace_exists(name) {
+        let unpartitioned = database.keyspace(name, KeyspaceCreateOptions::default)?;
+        let mut ingestion = index.start_ingestion()?;
+        for row in unpartitioned.iter() {
+            let (key, value) = row.into_inner()?;
+            ingestion.write(key, value)?;
+        }
+        ingestion.finish()?;
+        database.delete_keyspace(unpartitioned)?;
+    }
+    Ok(index)
+}
+
 fn ingest_rows(
     index: &Keyspace,
     rows: impl Iterator<Item = (Vec<u8>, Vec<u8>)>,
@@ -245,4 +269,44 @@ fn decode_block(mut record: &[u8]) -> Result<FinalBlock, StoreError> {
         Some(FinalBlock { finality, contents })
     };
     decode().ok_or(StoreError::Corrupt("base block"))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    const ROW_COUNT: u32 = 400_000;
+    const LOOKUP_COUNT: u32 = 1_000;
+
+    fn count_read_bytes() -> u64 {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn lookup_in_a_large_migrated_index_reads_a_few_pages() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("store");
+        let build_outpoint = |vout| OutPoint { vout, ..OutPoint::null() };
+        let build_row = |index| {
+            let position = TransactionPosition { height: BaseHeight(1), index };
+            (serialize(&build_outpoint(index)), encode(&(base::Txid([0; 32]), position)))
+        };
+        let database = Database::builder(&directory).open().unwrap();
+        let spends = database.keyspace("spends", KeyspaceCreateOptions::default).unwrap();
+        ingest_rows(&spends, (0..ROW_COUNT).map(build_row)).unwrap();
+        drop((spends, database));
+        drop(Store::open(&directory).unwrap());
+
+        let (store, start_bytes) = (Store::open(&directory).unwrap(), count_read_bytes());
+        for index in (0..ROW_COUNT).step_by((ROW_COUNT / LOOKUP_COUNT) as usize) {
+            assert_eq!(
+                store.get_spend(&build_outpoint(index)).unwrap().unwrap().position.index,
+                index
+            );
+        }
+        let byte_count = (count_read_bytes() - start_bytes) / u64::from(LOOKUP_COUNT);
+        assert!(byte_count < 32_768, "a lookup reads {byte_count} bytes");
+        assert!(!store.database.keyspace_exists("spends"));
+    }
 }
