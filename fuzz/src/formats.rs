@@ -107,7 +107,7 @@ pub const SPREADSHEET: Target = Target {
     },
 };
 
-fn decode_canonical<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> Option<T> {
+pub fn decode_canonical<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> Option<T> {
     decode(input).ok().inspect(|value| assert_eq!(encode(value), input))
 }
 

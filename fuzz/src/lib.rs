@@ -6,8 +6,10 @@ mod base_ledger;
 mod fixture;
 mod formats;
 mod proposal;
+mod responses;
 mod side_ledger;
 mod stores;
+mod votes;
 
 pub struct Target {
     pub name: &'static str,
@@ -30,6 +32,12 @@ pub const TARGETS: &[Target] = &[
     proposal::BLOCK,
     proposal::MANIFEST,
     proposal::SHARDS,
+    votes::VOTE,
+    votes::CERTIFICATE,
+    votes::CERTIFIED_HEADER,
+    responses::COMMIT_PAGE,
+    responses::COMMITTEE_PAGE,
+    responses::PEER_RESPONSE,
     stores::RECORD_STORE,
     stores::CHECKPOINT_PAGE,
 ];
@@ -46,6 +54,31 @@ mod tests {
             for (index, seed) in seeds.iter().enumerate() {
                 assert!(check_input(seed), "target {name} refuses seed {index}");
             }
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_in_a_short_seed_breaks_a_target() {
+        let targets = [
+            stores::RECORD_STORE,
+            stores::CHECKPOINT_PAGE,
+            votes::VOTE,
+            votes::CERTIFICATE,
+            votes::CERTIFIED_HEADER,
+            responses::COMMIT_PAGE,
+            responses::COMMITTEE_PAGE,
+            responses::PEER_RESPONSE,
+        ];
+        for Target { check_input, list_seeds, name } in targets {
+            let mut refused_count = 0;
+            for seed in list_seeds().iter().filter(|seed| seed.len() < 1_024) {
+                for bit_index in 0..8 * seed.len() {
+                    let mut input = seed.clone();
+                    input[bit_index / 8] ^= 1 << (bit_index % 8);
+                    refused_count += usize::from(!check_input(&input));
+                }
+            }
+            assert!(refused_count > 0, "target {name} accepts every input");
         }
     }
 }

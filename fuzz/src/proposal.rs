@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use tovana_protocol::{Digest, Domain, Header, Segment, decode, encode};
-use tovana_replica::{Block, Coding, Commitment, Manifest, ShardSets};
+use tovana_replica::Block;
+use tovana_replica::fuzzing::{Coding, Commitment, Manifest, ShardSets};
 
 use crate::Target;
 use crate::fixture::FIXTURE;

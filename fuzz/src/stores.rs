@@ -97,23 +97,3 @@ fn join_responses(input: &[u8]) -> Option<(VerifiedSegments, u64)> {
     segments.append(VerifiedSegments::verify(LOG.0, middle, second)?);
     Some((segments, end))
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_flipped_bit_in_a_short_seed_breaks_a_target() {
-        for Target { check_input, list_seeds, name } in [RECORD_STORE, CHECKPOINT_PAGE] {
-            let mut refused_count = 0;
-            for seed in list_seeds().iter().filter(|seed| seed.len() < 512) {
-                for bit_index in 0..8 * seed.len() {
-                    let mut input = seed.clone();
-                    input[bit_index / 8] ^= 1 << (bit_index % 8);
-                    refused_count += usize::from(!check_input(&input));
-                }
-            }
-            assert!(refused_count > 0, "target {name} accepts every input");
-        }
-    }
-}

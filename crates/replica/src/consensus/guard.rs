@@ -149,14 +149,14 @@ impl Evidence {
     }
 }
 
-fn verify_certificate(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<ConsensusView> {
+pub fn verify_certificate(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<ConsensusView> {
     let certificate =
         Certificate::decode_cfg(bytes.to_vec(), &scheme.certificate_codec_config()).ok()?;
     let is_valid = certificate.verify(&mut rand::rng(), scheme, &Sequential);
     (is_valid && certificate.epoch().get() == epoch).then(|| certificate.view())
 }
 
-fn verify_own_vote(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<Vote> {
+pub fn verify_own_vote(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<Vote> {
     let vote = Vote::decode(bytes.to_vec()).ok()?;
     let rng = &mut rand::rng();
     let (signer, is_valid) = match &vote {

@@ -158,7 +158,11 @@ impl Operator {
 }
 
 /// Returns `None` unless `key` is in `committee`.
-fn build_scheme(network_id: &NetworkId, committee: &Committee, key: &SecretKey) -> Option<Scheme> {
+pub fn build_scheme(
+    network_id: &NetworkId,
+    committee: &Committee,
+    key: &SecretKey,
+) -> Option<Scheme> {
     let keys: Vec<_> =
         committee.get_operators().iter().map(to_public_key).collect::<Option<_>>()?;
     let namespace = get_consensus_namespace(network_id);

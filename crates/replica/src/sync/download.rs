@@ -4,14 +4,18 @@ use std::sync::{Arc, LazyLock};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tovana_protocol::{CertificateError, CertifiedHeader, Digest, Header, NetworkId, SegmentError};
+use tovana_protocol::{
+    CertificateError, CertifiedHeader, Digest, Genesis, Header, NetworkId, Segment, SegmentError,
+    SideHeight,
+};
 use tovana_signatures::verify_certificates;
+use tovana_transport::decode_prefix;
 
 use super::Peers;
 use super::messages::{COMMITS_PATH, CommitQuery, EncodedCommit};
 use super::peers::RequestError;
 use crate::chain::Chain;
-use crate::execution::Violation;
+use crate::execution::{LogState, Violation};
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::store::{Commit, Cursor, HeaderRecord};
 use crate::{Peer, StoreError, run_blocking};
@@ -116,6 +120,18 @@ pub async fn verify_response(
     run_blocking(move || VERIFICATION_POOL.install(verify)).await
 }
 
+/// Returns the segments that a replica at `genesis` accepts from the body of a response.
+pub fn verify_first_page(genesis: &Genesis, body: &[u8]) -> Option<Vec<Segment>> {
+    let committee = genesis.get_committee();
+    let mut cursor =
+        Cursor { height: SideHeight(0), log: LogState::default(), epoch: 0, committee };
+    let commits =
+        verify_commits(&genesis.compute_network_id(), &mut cursor, decode_prefix(body).ok()?)
+            .ok()?;
+    let segments = commits.iter().flat_map(|commit| &commit.segments);
+    Some(segments.map(|checked| checked.hashed.segment.clone()).collect())
+}
+
 fn verify_commits(
     network_id: &NetworkId,
     cursor: &mut Cursor,
@@ -152,12 +168,9 @@ fn split_batches<T: Sync>(items: &[T]) -> impl ParallelIterator<Item = &[T]> {
 mod tests {
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{
-        BaseHeight, FinalityCertificate, Segment, SideHeight, StateCommitment, decode, encode,
-    };
+    use tovana_protocol::{BaseHeight, FinalityCertificate, StateCommitment, decode, encode};
 
     use super::*;
-    use crate::execution::LogState;
 
     fn build_commit(network: &TestNetwork) -> EncodedCommit {
         let segments = vec![Segment::Import(BaseHeight(1)), Segment::Operations(vec![vec![7; 40]])];

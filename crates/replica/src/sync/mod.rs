@@ -18,7 +18,7 @@ mod snapshot;
 use std::time::Duration;
 
 pub use self::backfill::fill_gaps;
-pub use self::download::SyncError;
+pub use self::download::{SyncError, verify_first_page};
 pub use self::follower::{commit_proposals, follow_peers};
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
