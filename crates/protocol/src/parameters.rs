@@ -124,6 +124,11 @@ impl Parameters {
         u64::from(self.max_availability_delay) * POSTABLE_BYTES_PER_BLOCK
     }
 
+    /// The unsettled side data above which receipts stop. The rest is for blocks in flight.
+    pub fn get_max_receipted_bytes(&self) -> u64 {
+        self.get_max_unsettled_bytes() / 8 * 7
+    }
+
     /// The number of blocks mined after a block by the time that it is final.
     pub fn get_finality_depth(&self) -> u32 {
         self.confirmations.saturating_sub(1)

@@ -24,6 +24,10 @@ pub enum SubmitError {
     Timeout,
     #[error("the mempool is full")]
     Overloaded,
+    #[error(
+        "unsettled data is near its limit, and the sender has used its share of this base block"
+    )]
+    Throttled,
     #[error("this node is catching up with the side chain")]
     NotSynced,
     #[error("receipts are suspended: {0}")]

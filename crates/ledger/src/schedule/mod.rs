@@ -237,8 +237,7 @@ pub fn check_receipts_allowed(
     let execution_heights = Meter::load(store)
         .map_or(0, |meter| meter.count_execution_heights(&schedule, store, weight));
     schedule.check_forced_progress_margin(store, parameters, execution_heights)?;
-    // One eighth is left for blocks that are already in flight.
-    let limit = parameters.get_max_unsettled_bytes() / 8 * 7;
+    let limit = parameters.get_max_receipted_bytes();
     let byte_count = weight.saturating_sub(schedule.settled_weight);
     if byte_count > limit {
         return Err(Suspension::UnsettledData { byte_count, limit });

@@ -15,7 +15,7 @@ impl From<SubmitError> for ApiError {
             SubmitError::NonceTooFarAhead { .. } => ErrorCode::NonceTooHigh,
             SubmitError::NoncePending { .. } => ErrorCode::RateLimited,
             SubmitError::Evicted(_) | SubmitError::Timeout => ErrorCode::Timeout,
-            SubmitError::Overloaded => ErrorCode::Overloaded,
+            SubmitError::Overloaded | SubmitError::Throttled => ErrorCode::Overloaded,
             SubmitError::NotSynced | SubmitError::ReceiptsSuspended(_) => ErrorCode::Unavailable,
             SubmitError::Store(error) => return error.clone().into(),
         };

@@ -24,7 +24,7 @@ use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
 use crate::consensus::EquivocationLog;
 use crate::execution::{Executor, HeadState};
-use crate::mempool::Mempool;
+use crate::mempool::{Mempool, UnsettledData, list_action_sizes};
 use crate::metrics::Metrics;
 use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::statements::Statements;
@@ -229,9 +229,14 @@ impl Chain {
             self.committee_changes.write().extend(changes);
         }
         let view = View::new(&self.genesis, Some(last.record.clone()), head, epoch);
+        let unsettled = UnsettledData::from_view(&view, &self.genesis.parameters);
         self.publish_view(view);
+        let list_segments = || commits.iter().flat_map(|commit| &commit.segments);
         self.mempool
-            .remove_executed(first_index, commits.iter().flat_map(|commit| &commit.segments));
+            .pressure
+            .write()
+            .record_commit(unsettled, list_segments().flat_map(list_action_sizes));
+        self.mempool.remove_executed(first_index, list_segments());
         self.snapshots.schedule_if_due(&previous, &first.record);
         Ok(true)
     }

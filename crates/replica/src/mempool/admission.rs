@@ -63,7 +63,7 @@ pub fn admit_owned(
             Operation::Signed(action) if !is_valid => Err(describe_forgery(chain, action)),
             operation => check_operation(chain, &view, operation),
         };
-        match result {
+        match result.and_then(|readiness| check_pressure(chain, &pending, readiness)) {
             Ok(readiness) => candidates.push(Candidate { pending, waiter, readiness }),
             Err(error) => waiter.notify(Err(error)),
         }
@@ -71,6 +71,24 @@ pub fn admit_owned(
     refused_count += chain.mempool.insert_owned(candidates);
     chain.metrics.overloaded_operations.inc_by(refused_count as u64);
     ids
+}
+
+/// Unsigned operations pass. They are few, and the bridge depends on them.
+fn check_pressure(
+    chain: &Chain,
+    pending: &Pending,
+    readiness: Readiness,
+) -> Result<Readiness, SubmitError> {
+    let Operation::Signed(action) = &pending.operation else { return Ok(readiness) };
+    let waiting_count = match readiness {
+        Readiness::Executable => 0,
+        Readiness::Ahead { account_nonce } => action.nonce - account_nonce,
+    };
+    let waiting_bytes = waiting_count * pending.encoded.len() as u64;
+    let is_admitted = chain.mempool.pressure.read().admits_action(&action.sender, waiting_bytes)
+        // A refusal says that this node has not passed the operation on.
+        || chain.mempool.stripes.lock_stripe(pending.get_slot()).get_owned(pending.get_slot()).is_some();
+    is_admitted.then_some(readiness).ok_or(SubmitError::Throttled)
 }
 
 fn describe_forgery(chain: &Chain, action: &SignedAction) -> SubmitError {

@@ -10,6 +10,7 @@ mod congestion;
 mod eviction;
 mod insertion;
 mod pending;
+mod pressure;
 mod queues;
 #[cfg(test)]
 mod schedules;
@@ -23,7 +24,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rayon::slice::ParallelSliceMut;
 use tokio::sync::watch;
 use tovana_ledger::LedgerError;
@@ -36,6 +37,8 @@ use self::congestion::{CommitSample, Congestion};
 pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};
 pub use self::pending::{Pending, encode_batches, split_batches};
+use self::pressure::Pressure;
+pub use self::pressure::{UnsettledData, list_action_sizes};
 use self::queues::Entry;
 pub use self::selection::{Candidates, select_operations};
 use self::stripes::Stripes;
@@ -49,6 +52,7 @@ const MAX_WAITERS_PER_OPERATION: usize = 16;
 pub struct Mempool {
     pub batches: BatchCache,
     pub budgets: PeerBudgets,
+    pub pressure: RwLock<Pressure>,
     requests: RequestLimits,
     /// It is locked before a stripe or `unsent`, and lets one request insert at a time.
     congestion: Mutex<Congestion>,
@@ -79,6 +83,7 @@ impl Mempool {
         Self {
             batches: BatchCache::default(),
             budgets: PeerBudgets::default(),
+            pressure: RwLock::default(),
             requests: RequestLimits::default(),
             congestion: Congestion::new(max_owned_weight).into(),
             stripes: Stripes::default(),

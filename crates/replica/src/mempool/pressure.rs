@@ -1,0 +1,185 @@
+//! Slows the heaviest senders as unsettled data nears the limit at which all receipts stop.
+//!
+//! Past half of the limit, each base block may add only a fixed share of the room that is left. So
+//! the log approaches the limit geometrically, even while nothing settles. Senders share a block's
+//! budget by dynamic thresholds, as they share a congested mempool. Usage is counted from the
+//! finalized log, so a sender gains nothing from using many nodes.
+
+use std::sync::Arc;
+
+use ahash::HashMap;
+use tovana_ledger::schedule;
+use tovana_protocol::{Address, BaseHeight, Operation, Parameters};
+
+use crate::View;
+use crate::segment::CheckedSegment;
+
+/// The budgets of this fraction of `availability_window` add up to the room that is left. A steady
+/// load then reaches 8/9 of the rate that would stop receipts.
+const WINDOW_DIVISOR: u32 = 8;
+/// A sender may use this fraction of what is left of the budget.
+const SENDER_DIVISOR: u64 = 16;
+/// A sender's first operation in a base block is admitted up to this multiple of the budget.
+const FIRST_OPERATION_FACTOR: u64 = 2;
+
+#[derive(Clone, Copy)]
+pub struct UnsettledData {
+    base_height: BaseHeight,
+    log_bytes: u64,
+    unsettled_bytes: u64,
+    limit_bytes: u64,
+    window_blocks: u32,
+}
+
+/// It is `None` while there is no pressure.
+#[derive(Default)]
+pub struct Pressure(Option<BlockBudget>);
+
+struct BlockBudget {
+    start: UnsettledData,
+    used_bytes: u64,
+    sender_bytes: HashMap<Address, u64>,
+}
+
+impl UnsettledData {
+    pub fn from_view(view: &View, parameters: &Parameters) -> Self {
+        let log_bytes = schedule::weigh_log(&view.header);
+        Self {
+            base_height: view.header.base_height,
+            log_bytes,
+            unsettled_bytes: log_bytes
+                .saturating_sub(schedule::get_settled_position(&view.state).weight),
+            limit_bytes: parameters.get_max_receipted_bytes(),
+            window_blocks: parameters.availability_window,
+        }
+    }
+
+    fn compute_block_budget(&self) -> u64 {
+        let block_count = u64::from(self.window_blocks / WINDOW_DIVISOR);
+        self.limit_bytes.saturating_sub(self.unsettled_bytes)
+            / block_count.max(2 * FIRST_OPERATION_FACTOR)
+    }
+}
+
+impl Pressure {
+    /// `data` is the state after the commit, and `actions` has the sender and size of each action.
+    pub fn record_commit(
+        &mut self,
+        data: UnsettledData,
+        actions: impl Iterator<Item = (Address, usize)>,
+    ) {
+        if self.0.as_ref().is_none_or(|budget| budget.start.base_height != data.base_height) {
+            self.0 = (data.unsettled_bytes > data.limit_bytes / 2).then(|| BlockBudget {
+                start: data,
+                used_bytes: 0,
+                sender_bytes: HashMap::default(),
+            });
+        }
+        let Some(budget) = &mut self.0 else { return };
+        budget.used_bytes = data.log_bytes.saturating_sub(budget.start.log_bytes);
+        // Past this no action is admitted, so a faulty leader cannot grow the map further.
+        if budget.used_bytes >= FIRST_OPERATION_FACTOR * budget.start.compute_block_budget() {
+            return;
+        }
+        for (sender, byte_count) in actions {
+            *budget.sender_bytes.entry(sender).or_default() += byte_count as u64;
+        }
+    }
+
+    /// Whether `sender` may add an action behind `waiting_bytes` of its own.
+    pub fn admits_action(&self, sender: &Address, waiting_bytes: u64) -> bool {
+        let Some(budget) = &self.0 else { return true };
+        let total_bytes = budget.start.compute_block_budget();
+        match waiting_bytes + budget.sender_bytes.get(sender).unwrap_or(&0) {
+            0 => budget.used_bytes < FIRST_OPERATION_FACTOR * total_bytes,
+            bytes => bytes < total_bytes.saturating_sub(budget.used_bytes) / SENDER_DIVISOR,
+        }
+    }
+}
+
+pub fn list_action_sizes(segment: &Arc<CheckedSegment>) -> impl Iterator<Item = (Address, usize)> {
+    let operations = segment.operations.iter().zip(segment.hashed.segment.get_operations());
+    operations.filter_map(|(operation, encoded)| match operation {
+        Some(Operation::Signed(action)) => Some((action.sender, encoded.len())),
+        _ => None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_protocol::{Digest, Domain};
+
+    use super::*;
+
+    const ACTION_BYTES: usize = 150;
+    const WINDOW_BLOCKS: u32 = 80;
+    /// The steady number of actions a block that would reach the limit.
+    const MAX_RATE: u64 = 2_000;
+    const LIMIT_BYTES: u64 = MAX_RATE * ACTION_BYTES as u64 * WINDOW_BLOCKS as u64;
+
+    struct Log {
+        pressure: Pressure,
+        data: UnsettledData,
+        /// The size of the log at the start of each base block.
+        sizes: Vec<u64>,
+    }
+
+    impl Log {
+        fn new() -> Self {
+            let (base_height, log_bytes, unsettled_bytes) = Default::default();
+            let data = UnsettledData {
+                base_height,
+                log_bytes,
+                unsettled_bytes,
+                limit_bytes: LIMIT_BYTES,
+                window_blocks: WINDOW_BLOCKS,
+            };
+            Self { pressure: Pressure::default(), data, sizes: Vec::new() }
+        }
+
+        fn import_block(&mut self, settlement_delay_blocks: u32) {
+            self.sizes.push(self.data.log_bytes);
+            let settled_bytes = self.sizes.iter().nth_back(settlement_delay_blocks as usize);
+            self.data.unsettled_bytes = self.data.log_bytes - settled_bytes.unwrap_or(&0);
+            self.data.base_height = self.data.base_height.next();
+            self.pressure.record_commit(self.data, std::iter::empty());
+        }
+
+        /// Returns the number of admitted actions.
+        fn submit_actions(&mut self, sender_indexes: impl Iterator<Item = u64>) -> u64 {
+            let mut admitted_count = 0;
+            for index in sender_indexes {
+                let sender = Address(Digest::hash_value(Domain::KeyDerivation, &index).0);
+                if self.pressure.admits_action(&sender, 0) {
+                    self.data.log_bytes += ACTION_BYTES as u64;
+                    self.data.unsettled_bytes += ACTION_BYTES as u64;
+                    self.pressure.record_commit(self.data, [(sender, ACTION_BYTES)].into_iter());
+                    admitted_count += 1;
+                }
+            }
+            assert!(self.data.unsettled_bytes < LIMIT_BYTES, "receipts are suspended");
+            admitted_count
+        }
+    }
+
+    #[test]
+    fn heavy_senders_get_most_of_the_capacity_and_displace_no_light_one() {
+        let (mut log, mut heavy_count) = (Log::new(), 0);
+        for _ in 0..4 * WINDOW_BLOCKS {
+            log.import_block(WINDOW_BLOCKS);
+            heavy_count += log.submit_actions((0..2 * MAX_RATE).map(|index| index % 30));
+            assert_eq!(log.submit_actions((100..200).chain(100..200)), 200);
+        }
+        let rate = heavy_count / u64::from(4 * WINDOW_BLOCKS);
+        assert!(rate > MAX_RATE * 2 / 3, "the heavy senders got {rate} actions a block");
+    }
+
+    #[test]
+    fn new_senders_do_not_reach_the_limit_while_nothing_settles() {
+        let (mut log, mut sender_indexes) = (Log::new(), 0..);
+        for _ in 0..WINDOW_BLOCKS / 2 {
+            log.import_block(u32::MAX);
+            assert!(log.submit_actions(sender_indexes.by_ref().take(5 * MAX_RATE as usize)) > 0);
+        }
+    }
+}
