@@ -10,7 +10,7 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries, VaultRecord, WithdrawalId};
 use tovana_protocol::base::{Transaction, TransactionPosition, Txid};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Parameters, SignedAction,
+    Action, Amount, BaseHeight, Era, MAX_SEGMENT_OPERATIONS, Operation, Parameters, SignedAction,
 };
 use tovana_state::Tree;
 
@@ -128,7 +128,7 @@ impl World {
         let (parameters, base_fee) = (Parameters::default(), Amount::ZERO);
         let criteria =
             Criteria { parameters: &parameters, base_fee, has_repay: Box::new(|_| true) };
-        let mut payer = Payer::new(parameters.clone(), Vec::new());
+        let mut payer = Payer::new(Era::One, parameters.clone(), Vec::new());
         let mut redeemer = Redeemer::new(PAYER.get_address(), 0);
         let (mut tracker, mut paid_counts) = (WithdrawalTracker::<()>::default(), Vec::new());
         for _ in 0..block_count {

@@ -7,7 +7,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::block_in_place;
 use tovana_broadcaster::PostHandle;
 use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
-use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries};
+use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries, Rules};
 use tovana_protocol::{Amount, BaseHeight};
 use tovana_storage::Table;
 
@@ -53,7 +53,11 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
         block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?.unwrap_or_default();
     let mut driver = Driver {
         guard: guard.clone(),
-        payer: Payer::new(guard.genesis.parameters.clone(), stored_payouts.clone()),
+        payer: Payer::new(
+            Rules::from_genesis(&guard.genesis).get_era(),
+            guard.genesis.parameters.clone(),
+            stored_payouts.clone(),
+        ),
         tracker: WithdrawalTracker::default(),
         incoming: IncomingRepayments::new(guard.keys.get_address()),
         stored_payouts,

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::base::{OutPoint, Txid};
-use tovana_protocol::{Amount, BaseHeight, Parameters, Withdrawal};
+use tovana_protocol::{Amount, BaseHeight, Era, Parameters, Withdrawal};
 
 use self::exposure::Exposure;
 use super::{MAX_OFFER_COUNT, get_last_payable_height};
@@ -24,8 +24,8 @@ pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
 const PAYOUT_LENGTHS: [usize; 3] = [MAX_PAYOUT_LENGTH, 8, 1];
 /// Ten times the rate at which 2,000,000 exits are paid in 2 days, with one round in a block.
 const MAX_ROUND_LENGTH: usize = 64 * MAX_PAYOUT_LENGTH;
-/// An operator adds at most `challenge_reward` to the fees of offers in this many blocks. Otherwise
-/// a rise of the base fee would turn a lone withdrawal into a forced exit, which costs the nodes more.
+/// In era 1, whose first wallets ignore the base fee, an operator adds at most `challenge_reward`
+/// to the fees of offers in this many blocks. In era 2 it never fronts at a loss.
 const SUBSIDY_BLOCKS: u64 = 1_440;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,12 +119,21 @@ pub(super) struct Payer {
     /// The subsidy that is left at `subsidy_height`.
     subsidy: Amount,
     subsidy_height: Option<BaseHeight>,
+    subsidy_per_block: Amount,
 }
 
 impl Payer {
     /// `unsettled_payouts` is from [`Self::list_unsettled_payouts`], so that the cap outlives a crash.
-    pub fn new(parameters: Parameters, unsettled_payouts: Vec<(BaseHeight, Amount)>) -> Self {
+    pub fn new(
+        era: Era,
+        parameters: Parameters,
+        unsettled_payouts: Vec<(BaseHeight, Amount)>,
+    ) -> Self {
         let (queue, ranks, queued_offer_count, open_payouts, payout_count) = Default::default();
+        let subsidy_per_block = match era {
+            Era::One => Amount(parameters.challenge_reward.0 / SUBSIDY_BLOCKS),
+            Era::Two => Amount::ZERO,
+        };
         Self {
             parameters,
             queue,
@@ -135,6 +144,7 @@ impl Payer {
             exposure: Exposure::new(unsettled_payouts),
             subsidy: Amount::ZERO,
             subsidy_height: None,
+            subsidy_per_block,
         }
     }
 
@@ -274,7 +284,7 @@ impl Payer {
         let Liquidity { mut available, incoming, base_fee } = liquidity;
         if self.subsidy_height < Some(tip) {
             self.subsidy_height = Some(tip);
-            self.subsidy = Amount(self.parameters.challenge_reward.0 / SUBSIDY_BLOCKS);
+            self.subsidy = self.subsidy_per_block;
         }
         let mut fronting_allowance = self.compute_fronting_allowance(available);
         let (mut selection, mut offers, mut lapsed) =

@@ -29,7 +29,7 @@ fn build_pending(index: u32, amount: u64) -> PendingWithdrawal {
 }
 
 fn build_payer(source: Source, amounts: &[u64]) -> Payer {
-    let mut payer = Payer::new(Parameters::default(), Vec::new());
+    let mut payer = Payer::new(Era::One, Parameters::default(), Vec::new());
     for (index, amount) in (0..).zip(amounts) {
         payer.add_withdrawal(build_pending(index, *amount), source, 0, TIP);
     }
@@ -91,6 +91,15 @@ fn offers_wait_until_their_fees_and_the_subsidy_cover_the_base_fee() {
 }
 
 #[test]
+fn no_offer_is_fronted_at_a_loss_in_era_2() {
+    let mut payer = Payer::new(Era::Two, Parameters::default(), Vec::new());
+    payer.add_withdrawal(build_pending(0, 1), Source::Offered, 0, TIP);
+    assert!(run_round(&mut payer, build_liquidity(9, 0, FEE + 1), TIP).1.is_empty());
+    let (_, payouts) = run_round(&mut payer, build_liquidity(9, 0, FEE), TIP);
+    assert_eq!(payouts[0].fee_cap, Some(Amount(FEE)));
+}
+
+#[test]
 fn stream_of_lone_offers_takes_one_subsidy_in_each_block() {
     let (mut payer, mut indexes) = (build_payer(Source::Offered, &[]), 0..);
     for (tip, base_fee) in [(TIP, 10 * FEE), (TIP.next(), 20 * FEE)] {
@@ -121,7 +130,8 @@ fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
     let (selection, payouts) = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), TIP);
     assert_eq!((list_amounts(&payouts).len(), selection.declined.len()), (5, 5));
 
-    let mut payer = Payer::new(Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
+    let mut payer =
+        Payer::new(Era::One, Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
     payer.add_withdrawal(build_pending(5, VAULT), Source::Offered, 0, TIP);
     assert!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.is_empty());
     let mut settled = TestNetwork::start();
@@ -202,7 +212,8 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
     payer.record_progress(payout.id, PayoutProgress::Final(height, txid), TIP);
     payer.record_settled_ledger(&settled.state, TIP);
 
-    let mut payer = Payer::new(Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
+    let mut payer =
+        Payer::new(Era::One, Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
     for index in 0..3 {
         payer.add_withdrawal(build_pending(index, VAULT), Source::Offered, 0, TIP);
     }
@@ -325,5 +336,5 @@ fn only_an_uncredited_offer_is_a_loss_and_it_counts_for_four_inclusion_timeouts(
         }
     }
     let amounts = vec![(TIP.add_blocks(6), Amount(1)), (TIP.add_blocks(7), Amount(2))];
-    assert_eq!(Payer::new(Parameters::default(), amounts).sum_losses(TIP), Amount(2));
+    assert_eq!(Payer::new(Era::One, Parameters::default(), amounts).sum_losses(TIP), Amount(2));
 }
