@@ -7,7 +7,7 @@ use bitcoin::Transaction;
 use tovana_bridge::{sign_branch, sign_claim, sign_repay};
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
-use tovana_protocol::{Member, Vault};
+use tovana_protocol::{Member, Vault, VaultIndex};
 
 use crate::Guard;
 
@@ -31,23 +31,30 @@ impl<'a> ClaimBatch<'a> {
         else {
             return Ok(None);
         };
-        let (tree, key) = (member.get_claim_tree(), guard.keys.claim);
+        let key = guard.keys.claim;
         let describe = || format!("vault index {} is outside the claim tree", vault.index);
-        if self.branch_indexes.insert(vault.index.0 / FAN_OUT_ARITY) {
-            let nodes = sign_branch(&tree, vault.index, &key).with_context(describe)?;
-            let wrap_node =
-                |node| Broadcast::new(Class::Routine, node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
-            self.broadcasts.extend(nodes.map(wrap_node));
-        }
-        let claim = sign_claim(&tree, vault.index, &key).with_context(describe)?;
-        self.broadcasts
-            .push(Broadcast::new(Class::Routine, claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
+        self.add_bare_claim(vault.index).with_context(describe)?;
         let claim_timeout = guard.genesis.parameters.claim_timeout;
         let repay =
             sign_repay(vault, member, claim_timeout, &signature, &key).with_context(describe)?;
         // Above the Claims, so that they cannot use up the fees that bring the capital back.
         self.broadcasts.push(wrap_repay(Class::Exit, repay.clone()));
         Ok(Some(repay))
+    }
+
+    /// Adds a Claim without its Repay. Returns `None` if `index` is outside the claim tree.
+    pub fn add_bare_claim(&mut self, index: VaultIndex) -> Option<()> {
+        let (tree, key) = (self.member.get_claim_tree(), self.guard.keys.claim);
+        if self.branch_indexes.insert(index.0 / FAN_OUT_ARITY) {
+            let nodes = sign_branch(&tree, index, &key)?;
+            let wrap_node =
+                |node| Broadcast::new(Class::Routine, node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
+            self.broadcasts.extend(nodes.map(wrap_node));
+        }
+        let claim = sign_claim(&tree, index, &key)?;
+        self.broadcasts
+            .push(Broadcast::new(Class::Routine, claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
+        Some(())
     }
 
     pub fn into_broadcasts(self) -> Vec<Broadcast> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tovana_client::api::WithdrawalState;
-use tovana_protocol::{Address, BaseHeight, OperationId};
+use tovana_protocol::{Address, BaseHeight, OperationId, VaultIndex};
 
 use super::deposits::find_confirmation_height;
 use super::model::Account;
@@ -22,6 +22,8 @@ pub(super) struct FinalState {
     pub failures: BTreeMap<(u64, u64), &'static str>,
     /// The fees that each account paid into the fee account.
     pub paid_fees: HashMap<Address, u64>,
+    /// The indexes of the registered vaults.
+    pub vault_indexes: HashSet<VaultIndex>,
     /// The operators that were slashed for conflicting votes.
     pub equivocators: HashSet<Address>,
 }
@@ -50,6 +52,14 @@ pub(super) fn check_balances(
 ) {
     let changes = compute_changes(run, state, executed);
     let members: HashSet<_> = run.ledger.members.iter().map(|member| member.address).collect();
+    let audited_fees =
+        state.accounts.iter().filter_map(|(address, _)| state.paid_fees.get(address));
+    let fee_total: u64 = state.paid_fees.values().sum();
+    report.add_measurement("side_fee_total", fee_total);
+    report.add_measurement(
+        "unrecorded_sender_fee_total",
+        fee_total.saturating_sub(audited_fees.sum()),
+    );
     for (address, account) in &state.accounts {
         // Only the replay knows a member's fees, rewards and redemptions.
         if members.contains(address) {

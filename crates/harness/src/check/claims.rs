@@ -62,6 +62,7 @@ pub fn list_claims(chain: &Chain) -> Vec<Claim> {
 /// Returns the false claims.
 pub(super) fn check_claims(
     run: &AuditedRun,
+    vault_indexes: &HashSet<VaultIndex>,
     true_txids: &HashSet<Txid>,
     report: &mut Report,
 ) -> Vec<Claim> {
@@ -70,7 +71,12 @@ pub(super) fn check_claims(
     let is_repaid = |claim: &&Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
-    measure_false_claims(run.chain, &false_claims, run.get_parameters().claim_timeout, report);
+    // A Claim on an index with no vault can release nothing, so it needs no Reject.
+    let (vaultless, others): (Vec<Claim>, Vec<Claim>) = false_claims.iter().partition(|claim| {
+        claim.outcome == ClaimOutcome::Open && !vault_indexes.contains(&claim.vault_index)
+    });
+    report.add_measurement("vaultless_claim_count", vaultless.len());
+    measure_false_claims(run.chain, &others, run.get_parameters().claim_timeout, report);
     false_claims
 }
 

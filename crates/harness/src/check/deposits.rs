@@ -15,6 +15,10 @@ pub(super) fn measure_deposits(evidence: &Evidence, report: &mut Report) {
     report.deposit_count = Some(deposits.len());
     report.deposits_credited =
         Some(deposits.iter().filter(|deposit| deposit.credited_tip.is_some()).count());
+    let delays_us = deposits.iter().filter_map(|it| it.certified_us?.checked_sub(it.scheduled_us));
+    if let Some(delay_us) = delays_us.max() {
+        report.add_measurement("certification_max_ms", delay_us / 1_000);
+    }
     if let Some(network) = &evidence.network {
         let certified = || deposits.iter().filter(|deposit| !deposit.vaults.is_empty());
         let dropouts = (network.genesis.members.iter())

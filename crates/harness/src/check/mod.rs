@@ -95,7 +95,12 @@ fn check_run(run: &AuditedRun, report: &mut Report) -> anyhow::Result<()> {
     } else {
         balances::check_balances(run, &state, executed, report.start_check(Check::HistoryBalances));
     }
-    let false_claims = claims::check_claims(run, &true_claims, report.start_check(Check::Claims));
+    let false_claims = claims::check_claims(
+        run,
+        &state.vault_indexes,
+        &true_claims,
+        report.start_check(Check::Claims),
+    );
     stakes::check_stakes(run, &log, &state, &false_claims, report.start_check(Check::Stakes));
     disputes::check_games(run, &false_claims, report.start_check(Check::Games))
 }

@@ -148,6 +148,7 @@ fn build_final_state(evidence: &Evidence, model: Model, fork_index: Option<u64>)
         accounts: accounts.collect(),
         withdrawals: BTreeMap::from_iter(withdrawals),
         segment_count: fork_index.unwrap_or(model.segment_count),
+        vault_indexes: model.get_vault_indexes().clone(),
         failures: model.failures,
         paid_fees: model.paid_fees,
         equivocators: model.equivocators,

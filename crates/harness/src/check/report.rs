@@ -149,6 +149,10 @@ impl Report {
         self.extra.insert(name.to_owned(), value.into());
     }
 
+    pub fn get_measurement(&self, name: &str) -> Option<u64> {
+        self.extra.get(name)?.as_u64()
+    }
+
     pub fn save(&self, directory: &Path) -> anyhow::Result<()> {
         let path = directory.join(REPORT_FILE_NAME);
         std::fs::write(&path, format!("{self}\n"))

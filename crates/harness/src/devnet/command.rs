@@ -1,5 +1,6 @@
 //! The command line of each process of a devnet.
 
+use std::ffi::OsStr;
 use std::process::Command;
 
 use tovana_node::genesis::BASE_GENESIS_FILE_NAME;
@@ -51,9 +52,16 @@ impl DevnetConfig {
         }
     }
 
+    fn build_limited_command(&self, program: impl AsRef<OsStr>) -> Command {
+        let Some(limit) = self.open_file_limit else { return Command::new(program) };
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!(r#"ulimit -n {limit} && exec "$0" "$@""#)]).arg(program);
+        command
+    }
+
     /// Returns the executable, set up for the node's share of a machine that runs every node.
     fn configure_executable(&self, node: NodeId) -> Command {
-        let mut command = Command::new(&self.executable);
+        let mut command = self.build_limited_command(&self.executable);
         if self.hosts.is_some() || node == NodeId::Base {
             return command;
         }
@@ -65,7 +73,7 @@ impl DevnetConfig {
             thread_count = MAX_NODE_THREADS;
         } else if member_count > core_count.max(MAX_UNPRIORITIZED_MEMBERS) {
             // In a real network, operators cannot take CPU time from a watcher or the base ledger.
-            command = Command::new("nice");
+            command = self.build_limited_command("nice");
             command.args(["-n", "10"]).arg(&self.executable);
         }
         for name in ["TOKIO_WORKER_THREADS", "RAYON_NUM_THREADS"] {

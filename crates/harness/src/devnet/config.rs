@@ -47,6 +47,8 @@ pub struct DevnetConfig {
     pub misbehaviours: BTreeMap<NodeId, String>,
     /// Without them only watchers challenge, and operators open no channels.
     pub has_challenging_operators: bool,
+    /// The hard limit of each process.
+    pub open_file_limit: Option<u64>,
     /// Spreads the nodes over several machines. By default, all are on loopback.
     pub hosts: Option<super::Hosts>,
 }
@@ -72,6 +74,7 @@ impl DevnetConfig {
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),
             has_challenging_operators: true,
+            open_file_limit: None,
             hosts: None,
         }
     }

@@ -12,7 +12,8 @@ use tovana_client::api::{VaultState, route};
 use tovana_guard::dispute::build_claimant_service;
 use tovana_guard::repayment::ClaimBatch;
 use tovana_node::{Context, Node, Service};
-use tovana_protocol::{BaseHeight, Vault};
+use tovana_protocol::graph::VAULT_INDEX_COUNT;
+use tovana_protocol::{BaseHeight, Member, Vault, VaultIndex};
 use tovana_transport::peer::{self, PeerRequest};
 
 use super::delayed::{Delayed, Pace};
@@ -24,6 +25,16 @@ pub struct FileFalseClaims(pub Vec<Vault>);
 impl PeerRequest for FileFalseClaims {
     const NAME: &str = "file-false-claims";
     const MAX_BYTES: usize = 4 << 20;
+    const ALLOWS_STRANGERS: bool = true;
+    type Response = ();
+}
+
+/// Claims this many of the last indexes of the claim tree, which have no vault.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FileVaultlessClaims(pub u32);
+
+impl PeerRequest for FileVaultlessClaims {
+    const NAME: &str = "file-vaultless-claims";
     const ALLOWS_STRANGERS: bool = true;
     type Response = ();
 }
@@ -90,15 +101,36 @@ fn add_liar(
             Ok(())
         });
     node.add_service(Service::from_routes("false-claims", routes));
+    let routes =
+        peer::route(node.get_context(), async |context: Context, _, FileVaultlessClaims(count)| {
+            let broadcasts =
+                tokio::task::block_in_place(|| build_vaultless_claims(&context, count))?;
+            context.broadcaster.submit(broadcasts).await;
+            Ok(())
+        });
+    node.add_service(Service::from_routes("vaultless-claims", routes));
     Ok(node)
 }
 
 fn build_broadcasts(context: &Context, vaults: &[Vault]) -> anyhow::Result<Vec<Broadcast>> {
-    let address = context.keys.get_address();
-    let member = context.replica.get_head().get_member(&address).context("not a member")?.member;
+    let member = find_own_member(context)?;
     let mut batch = ClaimBatch::new(context, &member);
     for vault in vaults {
         batch.add_claim(vault)?.with_context(|| format!("vault {} has no graph", vault.index))?;
     }
     Ok(batch.into_broadcasts())
+}
+
+fn build_vaultless_claims(context: &Context, count: u32) -> anyhow::Result<Vec<Broadcast>> {
+    let member = find_own_member(context)?;
+    let mut batch = ClaimBatch::new(context, &member);
+    for index in (VAULT_INDEX_COUNT.saturating_sub(count)..VAULT_INDEX_COUNT).map(VaultIndex) {
+        batch.add_bare_claim(index).with_context(|| format!("cannot claim index {index}"))?;
+    }
+    Ok(batch.into_broadcasts())
+}
+
+fn find_own_member(context: &Context) -> anyhow::Result<Member> {
+    let record = context.replica.get_head().get_member(&context.keys.get_address());
+    Ok(record.context("not a member")?.member)
 }

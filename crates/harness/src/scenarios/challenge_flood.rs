@@ -6,6 +6,7 @@
 //! The honest operators challenge too only if the options say so.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 
 use futures::future::try_join_all;
 use rand::seq::IndexedRandom as _;
@@ -21,7 +22,7 @@ use super::eviction::Evictor;
 use super::fee_reserve::FeeReserve;
 use super::{Options, Run};
 use crate::check::{Report, list_games};
-use crate::devnet::NodeId;
+use crate::devnet::{DevnetConfig, NodeId};
 use crate::load::{BridgeWorkload, Load, LoadOptions, Request, Workload};
 
 const WATCHER_LAG_BLOCKS: u32 = 180;
@@ -36,7 +37,27 @@ const WITHDRAWAL_COUNT: usize = 1_000;
 const MIN_MARGIN_BLOCKS: i64 = 20;
 const MIN_FULL_BLOCK_FRACTION: f64 = 0.95;
 
-struct Flood {
+/// What else happens from the first false claim until the last is resolved.
+pub(super) trait Interference {
+    /// Runs before the blocks are full.
+    async fn prepare(&mut self, _run: &Run) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    /// Runs until it fails or is dropped.
+    async fn run(&self, _run: &Run) -> anyhow::Result<Infallible> {
+        std::future::pending().await
+    }
+
+    /// The operators other than the flood's that file false Claims.
+    fn count_accomplices(&self) -> usize {
+        0
+    }
+}
+
+impl Interference for () {}
+
+pub(super) struct Flood {
     cheaters: Vec<NodeId>,
     claims_per_cheater: usize,
     vault_count: usize,
@@ -51,17 +72,10 @@ struct Measurements {
     fee_reserve: FeeReserve,
 }
 
-/// One operator and 800 claims.
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    let claim_count = options.scale_count(800);
-    let cheaters = vec![NodeId::Operator(0)];
-    let flood = Flood {
-        cheaters,
-        claims_per_cheater: claim_count,
-        vault_count: claim_count,
-        evicts_rejects: false,
-    };
-    let mut report = flood.run(options).await?;
+    let flood = Flood::new(options);
+    let claim_count = flood.count_claims();
+    let mut report = flood.run(options, options.build_bridge_config(), &mut ()).await?;
     // The game's own transactions do not shrink with the scale.
     let limit = match flood.list_challengers(options).len() {
         1 => (claim_count * 13 / 10 + 160).min(1_200 * claim_count.div_ceil(800)),
@@ -80,14 +94,26 @@ pub async fn run_scattered_scenario(options: &Options) -> anyhow::Result<Report>
     let cheaters: Vec<_> = (0..options.get_fault_count()).map(NodeId::Operator).collect();
     let claims_per_cheater = options.scale_count(8_000).div_ceil(cheaters.len().max(1));
     let vault_count = options.scale_count(5_000).max(claims_per_cheater);
-    Flood { cheaters, claims_per_cheater, vault_count, evicts_rejects: true }.run(options).await
+    Flood { cheaters, claims_per_cheater, vault_count, evicts_rejects: true }
+        .run(options, options.build_bridge_config(), &mut ())
+        .await
 }
 
 impl Flood {
-    async fn run(&self, options: &Options) -> anyhow::Result<Report> {
+    /// One operator and 800 claims.
+    pub fn new(options: &Options) -> Self {
+        let (cheaters, count) = (vec![NodeId::Operator(0)], options.scale_count(800));
+        Self { cheaters, claims_per_cheater: count, vault_count: count, evicts_rejects: false }
+    }
+
+    pub async fn run(
+        &self,
+        options: &Options,
+        mut config: DevnetConfig,
+        interference: &mut impl Interference,
+    ) -> anyhow::Result<Report> {
         // The slowest pace at which a cheater still reaches the last stage before `game_timeout`.
         let period_blocks = options.parameters.game_timeout / (MAX_STAGE_COUNT + 2);
-        let mut config = options.build_bridge_config();
         config.has_challenging_operators = options.has_challenging_operators;
         for cheater in &self.cheaters {
             config.misbehaviours.insert(*cheater, format!("false-claims:{period_blocks}"));
@@ -102,7 +128,8 @@ impl Flood {
                     wait_for_channel(run, *challenger, *cheater, false).await?;
                 }
             }
-            self.run_flood(run, &signed_vaults, &mut measurements).await?;
+            interference.prepare(run).await?;
+            self.run_flood(run, &signed_vaults, interference, &mut measurements).await?;
             // One won game rejects every claim, and others may still be in play.
             run.wait_for_chain("every game has ended", options.parameters.game_timeout, |chain| {
                 list_games(chain).iter().all(|game| game.transcript.outcome.is_some())
@@ -110,7 +137,8 @@ impl Flood {
             .await
         })
         .await?;
-        require_defeat(&mut report, self.count_claims(), self.cheaters.len() * challengers.len());
+        let cheater_count = self.cheaters.len() + interference.count_accomplices();
+        require_defeat(&mut report, self.count_claims(), cheater_count * challengers.len());
         self.check_goals(&measurements, &mut report);
         Ok(report)
     }
@@ -176,16 +204,33 @@ impl Flood {
         &self,
         run: &Run,
         signed_vaults: &[Vec<Vault>],
+        interference: &impl Interference,
         measurements: &mut Measurements,
     ) -> anyhow::Result<()> {
         let parameters = run.get_parameters();
         let lag_blocks = WATCHER_LAG_BLOCKS.min(parameters.challenge_window * 3 / 8);
         let requests = build_requests(&run.options, lag_blocks)?;
-        let mut evictor = Evictor::fund(run, &self.cheaters).await?;
+        let evictor = Evictor::fund(run, &self.cheaters).await?;
         let load = Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?;
         run.devnet.base_admin.set_congestion(Some(CONGESTION)).await?;
         run.devnet.kill_nodes(&[WATCHER]);
+        tokio::select! {
+            result = self.contest_claims(run, signed_vaults, lag_blocks, evictor, measurements) => result?,
+            Err(error) = interference.run(run) => return Err(error),
+        }
+        run.devnet.base_admin.set_congestion(None).await?;
+        load.stop().await
+    }
 
+    /// Files the claims, starts the watcher `lag_blocks` later, and waits until all are resolved.
+    async fn contest_claims(
+        &self,
+        run: &Run,
+        signed_vaults: &[Vec<Vault>],
+        lag_blocks: u32,
+        mut evictor: Evictor,
+        measurements: &mut Measurements,
+    ) -> anyhow::Result<()> {
         let mut rng = run.options.build_rng();
         let filings = self.cheaters.iter().zip(signed_vaults).map(|(cheater, vaults)| {
             file_false_claims(
@@ -203,7 +248,7 @@ impl Flood {
         run.devnet.start_node(WATCHER)?;
         let Measurements { eviction_count, watcher_lag_blocks, fee_reserve } = measurements;
         *watcher_lag_blocks = start_height.count_blocks_since(first_height);
-        let game_end = start_height.add_blocks(parameters.game_timeout);
+        let game_end = start_height.add_blocks(run.get_parameters().game_timeout);
 
         let count = self.count_claims();
         let claims =
@@ -213,8 +258,7 @@ impl Flood {
             result = evictor.evict_rejects(run, &claims, eviction_count), if self.evicts_rejects => result?,
             Err(error) = fee_reserve.record_reports(run, game_end) => return Err(error),
         }
-        run.devnet.base_admin.set_congestion(None).await?;
-        load.stop().await
+        Ok(())
     }
 }
 

@@ -15,6 +15,7 @@ mod options;
 mod presign_dropout;
 mod quorum_loss;
 mod remittance;
+mod resource_exhaustion;
 mod rotation;
 mod run;
 mod withdrawal_surge;
@@ -52,6 +53,7 @@ scenarios! {
     "false-claim" => false_claim::run_scenario,
     "colluding-quorum" => colluding_quorum::run_scenario,
     "frivolous-challenge" => frivolous_challenge::run_scenario,
+    "resource-exhaustion" => resource_exhaustion::run_scenario,
     "challenge-flood" => challenge_flood::run_scenario,
     "challenge-flood-scattered" => challenge_flood::run_scattered_scenario,
 }

@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use tovana_protocol::{Address, Digest, Header, decode, encode};
 
+use super::Interceptor;
 use super::convert::to_address;
 use super::inbox::Inbox;
 use super::leaders::Leaders;
@@ -82,7 +83,12 @@ impl Message {
     }
 }
 
-pub async fn send_operations(chain: &Chain, schedule: &Leaders, mut sender: Sender) -> ! {
+pub async fn send_operations(
+    chain: &Chain,
+    schedule: &Leaders,
+    interceptor: &dyn Interceptor,
+    mut sender: Sender,
+) -> ! {
     let mut insertions = chain.mempool.watch_insertions();
     let mut current_view = schedule.current_view.subscribe();
     let mut meter = RateMeter {
@@ -100,10 +106,15 @@ pub async fn send_operations(chain: &Chain, schedule: &Leaders, mut sender: Send
         if is_spreading {
             spread_operations(chain, schedule, &mut sender, &unsent);
         } else if !old.is_empty() {
-            forward_operations(&mut sender, &unsent, &old);
+            forward_operations(&mut sender, interceptor, &unsent, &old);
         }
         if !new.is_empty() {
-            forward_operations(&mut sender, &chain.mempool.list_undelivered(RESEND_AGE), &new);
+            forward_operations(
+                &mut sender,
+                interceptor,
+                &chain.mempool.list_undelivered(RESEND_AGE),
+                &new,
+            );
         }
         informed = leaders;
         tokio::time::sleep(if is_spreading { SPREAD_INTERVAL } else { SEND_INTERVAL }).await;
@@ -114,9 +125,16 @@ pub async fn send_operations(chain: &Chain, schedule: &Leaders, mut sender: Send
     }
 }
 
-fn forward_operations(sender: &mut Sender, operations: &[Arc<Pending>], leaders: &[PublicKey]) {
+fn forward_operations(
+    sender: &mut Sender,
+    interceptor: &dyn Interceptor,
+    operations: &[Arc<Pending>],
+    leaders: &[PublicKey],
+) {
     for batch in split_batches(operations) {
-        sender.send(Recipients::Some(leaders.to_vec()), encode(&Message::new(batch, false)), false);
+        let mut message = Message::new(batch, false);
+        message.operations = interceptor.edit_forwarded(message.operations);
+        sender.send(Recipients::Some(leaders.to_vec()), encode(&message), false);
     }
 }
 

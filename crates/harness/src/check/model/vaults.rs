@@ -66,6 +66,10 @@ impl VaultRecord {
 }
 
 impl Model<'_> {
+    pub fn get_vault_indexes(&self) -> &HashSet<VaultIndex> {
+        &self.vaults.used_indexes
+    }
+
     pub(super) fn register_vault(&mut self, certificate: &VaultCertificate) -> RuleResult {
         let vault = certificate.vault.clone();
         let min_amount = if self.is_open { self.fees.min_vault_amount } else { Amount::ZERO };
