@@ -80,11 +80,13 @@ pub(super) fn check_claims(
     false_claims
 }
 
-/// Every output that a deposit tag marks as a vault.
+/// Every output that the tag of a deposit or a sweep marks as a vault.
 fn list_vaults(chain: &Chain) -> HashMap<OutPoint, VaultOutput> {
     let mut vaults = HashMap::new();
     for ChainTransaction { txid, height, transaction, tag } in chain.list_transactions() {
-        let Some(Tag::Deposit { vault_count, .. }) = tag else { continue };
+        let Some(Tag::Deposit { vault_count, .. } | Tag::Sweep { vault_count, .. }) = tag else {
+            continue;
+        };
         for (vout, output) in (0..u32::from(*vault_count)).zip(&transaction.output) {
             let vault = VaultOutput { amount: Amount(output.value.to_sat()), height: *height };
             vaults.insert(OutPoint::new(*txid, vout), vault);
@@ -93,17 +95,32 @@ fn list_vaults(chain: &Chain) -> HashMap<OutPoint, VaultOutput> {
     vaults
 }
 
+/// Whether `entry` spends a commit's connector, and moves the whole value of its inputs into vaults.
+fn is_complete_sweep(chain: &Chain, entry: &ChainTransaction) -> bool {
+    let Some(Tag::Sweep { vault_count, .. }) = entry.tag else { return false };
+    let bitcoin::Transaction { input, output, .. } = &entry.transaction;
+    let parent = input.first().and_then(|it| chain.get_transaction(&it.previous_output.txid));
+    parent.is_some_and(|parent| matches!(parent.tag, Some(Tag::Commit(_))))
+        && chain.compute_fee(&entry.transaction) == Amount::ZERO
+        && output.get(vault_count.into()..).is_some_and(|others| sum_values(others) == 0)
+}
+
 pub(super) fn check_vault_spends(run: &AuditedRun, report: &mut Report) {
-    let (chain, claim_timeout) = (run.chain, run.get_parameters().claim_timeout);
+    let (chain, genesis) = (run.chain, &run.network.genesis);
+    let original_timeout = genesis.to_original().parameters.claim_timeout;
     let claims: HashMap<_, _> =
         list_claims(chain).into_iter().map(|claim| (claim.txid, claim)).collect();
     for (outpoint, vault) in &list_vaults(chain) {
-        let Some(ChainTransaction { txid, height, transaction, .. }) = chain.get_spender(outpoint)
+        let Some(ChainTransaction { txid, height, transaction, .. }) =
+            chain.get_spender(outpoint).filter(|spender| !is_complete_sweep(chain, spender))
         else {
             continue;
         };
         let claim =
             transaction.input.iter().find_map(|input| claims.get(&input.previous_output.txid));
+        let is_old = claim.is_some_and(|claim| claim.vault_index < genesis.get_first_vault_index());
+        let claim_timeout =
+            if is_old { original_timeout } else { genesis.parameters.claim_timeout };
         report.require(
             claim.is_some_and(|claim| height.count_blocks_since(claim.height) >= claim_timeout),
             format_args!(

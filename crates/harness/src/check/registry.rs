@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tovana_chain::ToProtocol;
 use tovana_protocol::registry::{Change, RegistryTag, Renewal, SignedChange, WatcherKind};
-use tovana_protocol::{Address, BaseHeight, Digest, Genesis, NetworkId, Parameters, Role};
+use tovana_protocol::{Address, BaseHeight, Digest, Fees, Genesis, NetworkId, Parameters, Role};
 
 use super::ChainTransaction;
 
@@ -44,26 +44,30 @@ impl Watcher {
 }
 
 impl Registry {
-    /// After an upgrade from era 1, it ignores every tag up to the commit.
     pub fn new(genesis: &Genesis) -> Self {
-        let (start_height, addresses, committee) =
-            match genesis.get_era_start().and_then(|start| start.registry_origin.clone()) {
-                Some(origin) => (origin.height, origin.watchers, origin.settled.committee),
-                None => (
-                    BaseHeight(0),
-                    genesis.list_members(Role::CosigningWatcher).map(|it| it.address).collect(),
-                    genesis.get_committee().compute_digest(),
-                ),
-            };
-        let watcher = Watcher::new(WatcherKind::Cosigning, start_height, committee);
-        Self {
+        let mut registry = Self {
             network_id: genesis.compute_network_id(),
             parameters: genesis.parameters.clone(),
             fee_per_block: genesis.era_2.map_or(0, |era| era.fees.standing_fee_per_block.0),
-            start_height,
+            start_height: BaseHeight(0),
             revision: 0,
-            watchers: addresses.into_iter().map(|address| (address, watcher)).collect(),
-        }
+            watchers: BTreeMap::new(),
+        };
+        let watchers: Vec<_> =
+            genesis.list_members(Role::CosigningWatcher).map(|it| it.address).collect();
+        registry.pin_watchers(BaseHeight(0), &watchers, genesis.get_committee().compute_digest());
+        registry
+    }
+
+    /// Pins the first cosigning watchers: at genesis, and at the commit that ends era 1.
+    pub fn pin_watchers(&mut self, height: BaseHeight, addresses: &[Address], committee: Digest) {
+        let watcher = Watcher::new(WatcherKind::Cosigning, height, committee);
+        self.watchers = addresses.iter().map(|address| (*address, watcher)).collect();
+        self.start_height = height;
+    }
+
+    pub fn set_rules(&mut self, parameters: &Parameters, fees: Fees) {
+        (self.parameters, self.fee_per_block) = (parameters.clone(), fees.standing_fee_per_block.0);
     }
 
     pub fn has_live_lease(&self, address: &Address, kind: WatcherKind, height: BaseHeight) -> bool {

@@ -8,11 +8,10 @@ use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
 use tovana_protocol::{Digest, Segment};
 
-use super::cost::compute_import_cost;
 use super::log::{SIDE_LOG_FILE_NAME, VerifiedLog, read_commits};
 use super::model::Model;
 use super::schedule::{Grant, Limits, SEGMENT_WEIGHT_BYTES};
-use super::{AuditedRun, Chain, Prefixes};
+use super::{AuditedRun, Prefixes};
 
 /// Returns a range of the segments of the log with this root, which the certified log lacks.
 pub(super) type ForkSource<'a> =
@@ -20,7 +19,6 @@ pub(super) type ForkSource<'a> =
 
 pub(super) struct Settlement<'a> {
     pub model: Model<'a>,
-    chain: &'a Chain,
     log: &'a VerifiedLog,
     certified_segments: Box<dyn Iterator<Item = anyhow::Result<Segment>>>,
     fork_source: ForkSource<'a>,
@@ -50,7 +48,6 @@ impl<'a> Settlement<'a> {
         });
         Ok(Self {
             model: Model::new(&run.network.genesis, &run.initial_balances, run.chain),
-            chain: run.chain,
             log,
             certified_segments: Box::new(segments),
             fork_source,
@@ -131,7 +128,7 @@ impl<'a> Settlement<'a> {
                 break;
             }
             if self.model.height == next_height {
-                self.used_import_cost += compute_import_cost(self.chain.get_block(next_height));
+                self.used_import_cost += self.model.schedule.get_import_cost(next_height);
             }
         }
         if max_cost.is_none() {

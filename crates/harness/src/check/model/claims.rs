@@ -61,11 +61,19 @@ impl Model<'_> {
         let connector = spender.inputs.get(CONNECTOR_INPUT_INDEX)?.previous_output;
         let &(claimant, index, _) = self.claims.open.get(&connector)?;
         let payout_key = self.members.claimants[&claimant].member.payout_key;
-        let repay = build_repay(vault, connector.txid, payout_key, self.parameters.claim_timeout);
+        let timeout = match self.is_of_earlier_era(vault.index) {
+            true => spender.inputs[CONNECTOR_INPUT_INDEX].sequence,
+            false => self.parameters.claim_timeout,
+        };
+        let repay = build_repay(vault, connector.txid, payout_key, timeout);
         (index == vault.index && spender == repay).then(|| {
             self.claims.open.remove(&connector);
             claimant
         })
+    }
+
+    pub(super) fn close_swept_claim(&mut self, claimant: Address, index: VaultIndex) {
+        self.claims.open.retain(|_, claim| (claim.0, claim.1) != (claimant, index));
     }
 
     pub(super) fn reject_claim(&mut self, connector: OutPoint) {

@@ -16,6 +16,7 @@ mod rewards;
 mod seats;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 mod vaults;
 mod withdrawals;
 
@@ -90,6 +91,7 @@ pub(super) struct Model<'a> {
     members: members::Members,
     seats: seats::Seats,
     registry: Registry,
+    upgrades: upgrades::Upgrades,
     vaults: vaults::Vaults,
     claims: claims::Claims,
     withdrawals: withdrawals::Withdrawals,
@@ -104,6 +106,7 @@ impl<'a> Model<'a> {
         initial_balances: &'a HashMap<Address, Amount>,
         chain: &'a Chain,
     ) -> Self {
+        let genesis = &genesis.to_original();
         let mut model = Self {
             network_id: genesis.compute_network_id(),
             era: get_first_era(genesis),
@@ -127,6 +130,7 @@ impl<'a> Model<'a> {
             members: members::Members::new(genesis),
             seats: seats::Seats::new(genesis),
             registry: Registry::new(genesis),
+            upgrades: upgrades::Upgrades::default(),
             vaults: vaults::Vaults::default(),
             claims: claims::Claims::default(),
             withdrawals: withdrawals::Withdrawals::default(),
@@ -199,7 +203,11 @@ impl<'a> Model<'a> {
 
     /// Ends the schedule's current height.
     pub fn scan_block(&mut self) {
-        self.schedule.scan_block(self.chain.get_block(self.schedule.height));
+        let block = self.chain.get_block(self.schedule.height);
+        self.schedule.scan_block(block);
+        if let Some(commit) = block.iter().skip(1).find_map(|it| self.authenticate_commit(it)) {
+            self.schedule.start_era(commit);
+        }
     }
 
     pub fn force_imports(&mut self, last_height: BaseHeight) {
@@ -220,6 +228,7 @@ impl<'a> Model<'a> {
         }
         self.proofs = proofs::Proofs::default();
         for entry in self.chain.get_block(self.height).iter().skip(1) {
+            self.import_sweep(entry);
             for (index, input) in entry.transaction.input.iter().enumerate() {
                 let outpoint = input.previous_output.to_protocol();
                 self.spend_vault(outpoint, entry);
@@ -231,6 +240,7 @@ impl<'a> Model<'a> {
         }
         self.run_due_tasks();
         self.update_seats();
+        self.start_committed_era();
     }
 
     /// Completing a height counts as a task too.

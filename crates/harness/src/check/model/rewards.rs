@@ -17,7 +17,7 @@ pub(super) struct Rewards {
     /// By verdict output.
     games: HashMap<bitcoin::OutPoint, Game>,
     /// The claimants whose current challenger has won.
-    losers: HashSet<Address>,
+    pub losers: HashSet<Address>,
 }
 
 struct Game {

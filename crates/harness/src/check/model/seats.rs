@@ -18,7 +18,7 @@ pub(super) struct Seats {
 pub(super) struct Roster {
     quorum: usize,
     operators: Vec<Address>,
-    watchers: Vec<Address>,
+    pub watchers: Vec<Address>,
     live_watchers: Vec<Address>,
 }
 

@@ -75,7 +75,7 @@ impl Generator {
         let (actor, other) =
             (*self.actors.choose(&mut self.rng)?, *self.actors.choose(&mut self.rng)?);
         let amount = Amount(self.rng.random_range(0..10) * 1_000_000);
-        if self.network.genesis.era_2.is_some() && self.rng.random_bool(0.3) {
+        if self.network.config.rules.get_era() > Era::One && self.rng.random_bool(0.3) {
             self.generate_watcher_tags(actor, other);
         }
         match self.rng.random_range(0..42) {
@@ -139,13 +139,14 @@ impl Generator {
                 let mut approvers = self.network.list_seated_actors();
                 approvers.retain(|it| *it != other);
                 if !matches!(actor, Actor::Watcher(_)) {
-                    let max_count = if self.network.genesis.era_2.is_some() { 8 } else { 0 };
+                    let max_count =
+                        if self.network.config.rules.get_era() > Era::One { 8 } else { 0 };
                     approvers.truncate(self.rng.random_range(0..=max_count));
                 }
                 self.submit_action(actor, self.network.build_join(actor, &approvers));
             }
             25 => {
-                if self.network.genesis.era_2.is_some() && self.rng.random() {
+                if self.network.config.rules.get_era() > Era::One && self.rng.random() {
                     self.network.mine_renewal(actor);
                 }
                 self.submit_action(actor, Action::BondWatcher { endpoint: actor.build_endpoint() })
@@ -322,6 +323,31 @@ impl Generator {
         self.network.mine_block(checkpoints.into());
     }
 
+    /// Mines a commit that may lack a signer. If it is valid, sweeps all vaults some steps later,
+    /// and one that is funded only after the commit.
+    fn generate_upgrade(&mut self) {
+        let (recipient, mut signers) =
+            (Actor::User(0).get_address(), self.network.list_seated_actors());
+        let (vault, deposit) =
+            self.network.build_deposit(recipient, Amount(50_000), DepositPurpose::Balance);
+        self.submit_operation(self.network.certify_vault(
+            &vault,
+            &signers,
+            self.network.get_height(),
+        ));
+        signers.retain(|_| self.rng.random_bool(0.95));
+        let commit = self.network.build_commit(self.network.build_upgrade_terms(), &signers);
+        let height = self.mine_transaction(commit.clone()).height;
+        self.mine_transaction(deposit);
+        if schedule::get_era_start(&self.network.state).is_some_and(|it| it.height == height) {
+            (0..20).for_each(|_| _ = self.generate_step());
+            let (sweep, _) = self.network.build_sweep(&commit, &[vault]);
+            self.mine_transaction(sweep);
+            self.network.mine_sweeps(&commit);
+            self.vaults = self.network.state.list_free_vaults().map(|it| it.vault).collect();
+        }
+    }
+
     /// Demands the oldest pending checkpoint, and posts its data half of the time.
     fn generate_demand(&mut self) -> Option<()> {
         self.network.post_checkpoint();
@@ -360,10 +386,13 @@ impl Generator {
 }
 
 /// Returns the names of the ledger's events.
-fn compare_history(era: Era, seed: u64) -> BTreeSet<String> {
+fn compare_history(era: Era, has_upgrades: bool, seed: u64) -> BTreeSet<String> {
     let mut generator = Generator::new(era, seed);
     let generate_state = |_| {
         generator.generate_step();
+        if has_upgrades && generator.rng.random_ratio(1, 100) {
+            generator.generate_upgrade();
+        }
         (generator.network.quorum.segments.len(), generator.network.state.clone())
     };
     let states: Vec<_> = (0..STEP_COUNT).map(generate_state).collect();
@@ -431,17 +460,22 @@ fn compare_history(era: Era, seed: u64) -> BTreeSet<String> {
 
 #[test]
 fn model_agrees_with_the_ledger_of_era_1() {
-    compare_histories(Era::One);
+    compare_histories(Era::One, false);
 }
 
 #[test]
 fn model_agrees_with_the_ledger_of_era_2() {
-    compare_histories(Era::Two);
+    compare_histories(Era::Two, false);
 }
 
-fn compare_histories(era: Era) {
+#[test]
+fn model_agrees_with_the_ledger_across_upgrades() {
+    compare_histories(Era::One, true);
+}
+
+fn compare_histories(era: Era, has_upgrades: bool) {
     let events: BTreeSet<_> =
-        (0..24).into_par_iter().flat_map(|seed| compare_history(era, seed)).collect();
+        (0..24).into_par_iter().flat_map(|seed| compare_history(era, has_upgrades, seed)).collect();
     assert_eq!(events.contains("ChannelBondForfeited"), era == Era::One);
     for name in [
         "AssignmentRestored",

@@ -50,6 +50,14 @@ impl Vaults {
         self.live.values().filter(|it| condition(it)).map(|record| record.vault.amount.0).sum()
     }
 
+    /// Does nothing if the vault's index is taken.
+    pub fn insert_free_vault(&mut self, vault: Vault, signers: Arc<[Address]>) {
+        if self.used_indexes.insert(vault.index) {
+            self.live_indexes.insert(vault.outpoint, vault.index);
+            self.live.insert(vault.index, VaultRecord { vault, signers, assignment: None });
+        }
+    }
+
     fn take_assignment(&mut self, index: VaultIndex) -> Option<Assignment> {
         let assignment = self.live.get_mut(&index)?.assignment.take()?;
         if let Some(locks) = assignment.lock_end.and_then(|it| self.assignment_locks.get_mut(&it)) {
@@ -76,6 +84,7 @@ impl Model<'_> {
         let amounts = min_amount.max(Amount(1))..=self.parameters.max_vault_amount;
         require(amounts.contains(&vault.amount), "vault_amount_out_of_range")?;
         require(vault.index.0 < VAULT_INDEX_COUNT, "vault_index_out_of_range")?;
+        require(!self.is_of_earlier_era(vault.index), "vault_of_earlier_era")?;
         require(!self.vaults.used_indexes.contains(&vault.index), "vault_registered")?;
         let needs_open_ledger = self.era == Era::One && vault.purpose == DepositPurpose::Balance;
         require(self.is_open || !needs_open_ledger, "not_open")?;
@@ -137,6 +146,7 @@ impl Model<'_> {
             let (outpoint, output) =
                 (OutPoint { txid: deposit.txid.to_protocol(), vout }, output.to_protocol());
             match self.vaults.unfunded.get(&outpoint) {
+                Some(record) if self.is_of_earlier_era(record.vault.index) => {}
                 Some(record) if funds_vault(&output, &record.vault) => self.credit_vault(outpoint),
                 None if output.get_key().is_some() => {
                     self.vaults.unregistered.insert(outpoint, output);
@@ -222,7 +232,11 @@ impl Model<'_> {
     }
 
     pub(super) fn is_stake_locked(&self, signer: &Address) -> bool {
-        let unfunded = self.vaults.unfunded.values().filter(|_| self.era > Era::One);
+        let unfunded = self
+            .vaults
+            .unfunded
+            .values()
+            .filter(|it| self.era > Era::One && it.vault.index >= self.upgrades.era_1_end);
         (self.vaults.live.values().chain(unfunded))
             .filter(|record| record.assignment.is_none_or(|it| !it.is_lock_expired))
             .any(|record| record.signers.contains(signer))
@@ -237,6 +251,18 @@ impl Model<'_> {
             self.vaults.take_assignment(index);
             self.credit_account(claimant, amount);
         }
+    }
+
+    /// Returns whether the vault had been credited.
+    pub(super) fn remove_swept_vault(&mut self, outpoint: OutPoint) -> bool {
+        self.vaults.unregistered.remove(&outpoint);
+        self.vaults.unfunded.remove(&outpoint);
+        let Some(index) = self.vaults.live_indexes.remove(&outpoint) else { return false };
+        if let Some(assignee) = self.vaults.live[&index].get_assignee() {
+            self.close_swept_claim(assignee, index);
+            self.cancel_assignment(index, assignee);
+        }
+        self.vaults.live.remove(&index).is_some()
     }
 
     pub(super) fn spend_vault(&mut self, outpoint: OutPoint, spender: &ChainTransaction) {

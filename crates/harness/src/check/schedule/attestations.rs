@@ -8,7 +8,7 @@ use tovana_protocol::{Address, BaseHeight, Genesis};
 use super::{Mode, Schedule};
 
 pub(super) struct Attestations {
-    early_window: u32,
+    pub early_window: u32,
     /// The last checkpoint index to which each watcher attested.
     last_indexes: HashMap<Address, u64>,
     /// By checkpoint index: the height from which every active watcher has attested to it.

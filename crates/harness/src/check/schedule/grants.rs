@@ -56,12 +56,16 @@ impl Checkpoint {
 
 impl Schedule {
     pub(super) fn meter_block(&mut self, block: &[ChainTransaction]) {
-        let cost = compute_import_cost(block);
+        let cost = if self.era == Era::One { 0 } else { compute_import_cost(block) };
         self.meter.import_costs.insert(self.height, cost);
-        if self.era > Era::One && cost * u64::from(MAX_FORCED_IMPORTS_PER_HEIGHT) > MAX_HEIGHT_COST
-        {
+        if cost * u64::from(MAX_FORCED_IMPORTS_PER_HEIGHT) > MAX_HEIGHT_COST {
             self.urgent_heights.insert(self.height);
         }
+    }
+
+    /// The block at `height` must have been scanned.
+    pub fn get_import_cost(&self, height: BaseHeight) -> u64 {
+        self.meter.import_costs[&height]
     }
 
     /// Returns the cost of the imports up to `last_height` that nothing has paid for yet.
@@ -96,7 +100,7 @@ impl Schedule {
     ) -> (BaseHeight, Vec<Grant>) {
         let mut budget = MAX_HEIGHT_COST;
         while self.step.forced_height < max_forced_height
-            && let cost = self.meter.import_costs[&self.step.forced_height.next()]
+            && let cost = self.get_import_cost(self.step.forced_height.next())
             // The first import may exceed the budget.
             && (cost <= budget || budget == MAX_HEIGHT_COST)
         {

@@ -8,6 +8,7 @@ mod attestations;
 mod demands;
 mod grants;
 mod takeover;
+mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -17,6 +18,7 @@ use tovana_protocol::{Address, BaseHeight, Committee, Era, Genesis, NetworkId, P
 use self::admission::{Checkpoint, LogEnd};
 pub(super) use self::demands::SEGMENT_WEIGHT_BYTES;
 pub(super) use self::grants::{Grant, Limits};
+pub(super) use self::upgrades::ValidCommit;
 use super::registry::Registry;
 use super::{ChainTransaction, get_first_era};
 
@@ -27,10 +29,12 @@ const IDLE_TIMEOUT_FACTOR: u32 = 4;
 pub(super) struct Schedule {
     network_id: NetworkId,
     era: Era,
-    parameters: Parameters,
+    pub parameters: Parameters,
     pub height: BaseHeight,
     /// By base height.
     pub steps: Vec<Step>,
+    /// By base height, each with the registry after its block.
+    pub commits: BTreeMap<BaseHeight, (ValidCommit, Registry)>,
     step: Step,
     mode: Mode,
     /// The last base block that a settled checkpoint or forced progress imports.
@@ -79,6 +83,7 @@ impl Schedule {
             parameters: genesis.parameters.clone(),
             height: BaseHeight(0),
             steps: vec![Step::default()],
+            commits: BTreeMap::new(),
             step: Step::default(),
             mode: Mode::Normal,
             covered_height: BaseHeight(0),

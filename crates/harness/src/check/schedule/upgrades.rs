@@ -1,0 +1,32 @@
+//! The change of rules after the block of a commit.
+
+use std::sync::Arc;
+
+use tovana_protocol::{Address, Era, UpgradeTerms};
+
+use super::Schedule;
+
+#[derive(Clone)]
+pub(in crate::check) struct ValidCommit {
+    pub txid: bitcoin::Txid,
+    pub terms: UpgradeTerms,
+    pub signers: Arc<[Address]>,
+    /// Of the roster that certified it.
+    pub cosigning_watchers: Vec<Address>,
+}
+
+impl Schedule {
+    pub fn start_era(&mut self, commit: ValidCommit) {
+        if std::mem::replace(&mut self.era, Era::Two) == Era::One {
+            self.registry.pin_watchers(
+                self.height,
+                &commit.cosigning_watchers,
+                self.settled.next_committee,
+            );
+        }
+        self.parameters = self.parameters.clone().extend_for_era_2();
+        self.registry.set_rules(&self.parameters, commit.terms.era_parameters.fees);
+        self.attestations.early_window = commit.terms.era_parameters.early_window;
+        self.commits.insert(self.height, (commit, self.registry.clone()));
+    }
+}
