@@ -1,9 +1,9 @@
 //! Slows the heaviest senders as unsettled data nears the limit at which all receipts stop.
 //!
-//! Past half of the limit, each base block may add only a fixed share of the room that is left. So
-//! the log approaches the limit geometrically, even while nothing settles. Senders share a block's
-//! budget by dynamic thresholds, as they share a congested mempool. Usage is counted from the
-//! finalized log, so a sender gains nothing from using many nodes.
+//! The last 3/8 below the limit are a reserve. The more a sender has logged in the current base
+//! block, the smaller the part of the reserve that it may use. A block may add only a fraction of
+//! that room, so the log approaches the limit geometrically, even while nothing settles. Usage is
+//! counted from the finalized log, so a sender gains nothing from using many nodes.
 
 use std::sync::Arc;
 
@@ -14,13 +14,10 @@ use tovana_protocol::{Address, BaseHeight, Operation, Parameters};
 use crate::View;
 use crate::segment::CheckedSegment;
 
-/// The budgets of this fraction of `availability_window` add up to the room that is left. A steady
-/// load then reaches 8/9 of the rate that would stop receipts.
+/// The budgets of this fraction of `availability_window` add up to the room that is left.
 const WINDOW_DIVISOR: u32 = 8;
-/// A sender may use this fraction of what is left of the budget.
-const SENDER_DIVISOR: u64 = 16;
-/// A sender's first operation in a base block is admitted up to this multiple of the budget.
-const FIRST_OPERATION_FACTOR: u64 = 2;
+/// A sender that has logged this much in a base block may use half of the reserve.
+const HALF_RESERVE_BYTES: u64 = 256;
 
 #[derive(Clone, Copy)]
 pub struct UnsettledData {
@@ -54,10 +51,16 @@ impl UnsettledData {
         }
     }
 
-    fn compute_block_budget(&self) -> u64 {
-        let block_count = u64::from(self.window_blocks / WINDOW_DIVISOR);
-        self.limit_bytes.saturating_sub(self.unsettled_bytes)
-            / block_count.max(2 * FIRST_OPERATION_FACTOR)
+    fn get_reserve_bytes(&self) -> u64 {
+        self.limit_bytes / 8 * 3
+    }
+
+    /// Returns the growth of the log in this block past which a sender of `sender_bytes` is refused.
+    fn compute_block_budget(&self, sender_bytes: u64) -> u64 {
+        let reserve = self.get_reserve_bytes();
+        let usable = (reserve / (HALF_RESERVE_BYTES + sender_bytes)) * HALF_RESERVE_BYTES;
+        let room = (self.limit_bytes - reserve + usable).saturating_sub(self.unsettled_bytes);
+        room / u64::from(self.window_blocks / WINDOW_DIVISOR).max(2)
     }
 }
 
@@ -69,16 +72,15 @@ impl Pressure {
         actions: impl Iterator<Item = (Address, usize)>,
     ) {
         if self.0.as_ref().is_none_or(|budget| budget.start.base_height != data.base_height) {
-            self.0 = (data.unsettled_bytes > data.limit_bytes / 2).then(|| BlockBudget {
-                start: data,
-                used_bytes: 0,
-                sender_bytes: HashMap::default(),
-            });
+            self.0 =
+                (data.unsettled_bytes > data.limit_bytes - data.get_reserve_bytes()).then(|| {
+                    BlockBudget { start: data, used_bytes: 0, sender_bytes: HashMap::default() }
+                });
         }
         let Some(budget) = &mut self.0 else { return };
         budget.used_bytes = data.log_bytes.saturating_sub(budget.start.log_bytes);
         // Past this no action is admitted, so a faulty leader cannot grow the map further.
-        if budget.used_bytes >= FIRST_OPERATION_FACTOR * budget.start.compute_block_budget() {
+        if budget.used_bytes >= budget.start.compute_block_budget(0) {
             return;
         }
         for (sender, byte_count) in actions {
@@ -89,11 +91,8 @@ impl Pressure {
     /// Whether `sender` may add an action behind `waiting_bytes` of its own.
     pub fn admits_action(&self, sender: &Address, waiting_bytes: u64) -> bool {
         let Some(budget) = &self.0 else { return true };
-        let total_bytes = budget.start.compute_block_budget();
-        match waiting_bytes + budget.sender_bytes.get(sender).unwrap_or(&0) {
-            0 => budget.used_bytes < FIRST_OPERATION_FACTOR * total_bytes,
-            bytes => bytes < total_bytes.saturating_sub(budget.used_bytes) / SENDER_DIVISOR,
-        }
+        let sender_bytes = waiting_bytes + budget.sender_bytes.get(sender).unwrap_or(&0);
+        budget.used_bytes < budget.start.compute_block_budget(sender_bytes)
     }
 }
 
@@ -163,7 +162,7 @@ mod tests {
     }
 
     #[test]
-    fn heavy_senders_get_most_of_the_capacity_and_displace_no_light_one() {
+    fn heavy_senders_get_half_of_the_capacity_and_displace_no_light_one() {
         let (mut log, mut heavy_count) = (Log::new(), 0);
         for _ in 0..4 * WINDOW_BLOCKS {
             log.import_block(WINDOW_BLOCKS);
@@ -171,7 +170,7 @@ mod tests {
             assert_eq!(log.submit_actions((100..200).chain(100..200)), 200);
         }
         let rate = heavy_count / u64::from(4 * WINDOW_BLOCKS);
-        assert!(rate > MAX_RATE * 2 / 3, "the heavy senders got {rate} actions a block");
+        assert!(rate > MAX_RATE / 2, "the heavy senders got {rate} actions a block");
     }
 
     #[test]
