@@ -3,8 +3,8 @@
 use std::marker::PhantomData;
 
 use tovana_protocol::{
-    Address, Amount, CertifiedHeader, Connector, Equivocation, Genesis, Operation, Receipt,
-    SideHeight, SignedAction,
+    Address, Amount, CertifiedHeader, Connector, Equivocation, EraStart, Genesis, Operation,
+    Receipt, SideHeight, SignedAction,
 };
 
 use super::*;
@@ -72,6 +72,8 @@ routes! {
     GET_SETTLEMENT: Get "/v1/settlement" (()) -> SettlementStatus;
     /// Returns the genesis, whose digest is the network identifier.
     GET_GENESIS: Get "/v1/genesis" (()) -> Genesis;
+    /// Returns the start of the current era, or null if the network has never upgraded.
+    GET_ERA: Get "/v1/era" (()) -> Option<EraStart>;
     /// Submits an operation, and answers once it is final. Submitting an executed operation
     /// again returns its receipt.
     SUBMIT_OPERATION: Post "/v1/operations" (Operation) -> Receipt;

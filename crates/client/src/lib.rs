@@ -7,6 +7,7 @@ mod account;
 mod base_ledger;
 mod client;
 mod directory;
+mod era;
 mod error;
 mod node;
 mod payments;

@@ -140,9 +140,33 @@ impl Watchers {
         // A signature on the certificate shows as much as a renewal at its height.
         let lease_blocks = client.get_parameters().cosigner_lease;
         let is_recent = tip <= certificate.statement.base_height.add_blocks(lease_blocks);
+        let has_signed =
+            |watcher: &Address| certificate.signatures.iter().any(|(it, _)| it == watcher);
+        self.require_live_watchers(client, tip, is_recent, has_signed).await
+    }
+
+    /// Applies the rule for a vault's signers as of `height`, which may be long ago.
+    pub async fn check_past_signers(
+        client: &Client,
+        height: BaseHeight,
+        has_signed: impl Fn(&Address) -> bool,
+    ) -> Result<(), ClientError> {
+        let mut watchers = Self::new(client.get_network());
+        watchers.refresh_roster(client).await;
+
+        watchers.require_live_watchers(client, height, false, has_signed).await
+    }
+
+    async fn require_live_watchers(
+        &mut self,
+        client: &Client,
+        tip: BaseHeight,
+        is_recent: bool,
+        has_signed: impl Fn(&Address) -> bool,
+    ) -> Result<(), ClientError> {
         let mut has_live_signer = false;
         for watcher in &self.established | &self.listed {
-            if certificate.signatures.iter().any(|(signer, _)| *signer == watcher) {
+            if has_signed(&watcher) {
                 has_live_signer = has_live_signer
                     || self.established.contains(&watcher)
                         && (is_recent || self.has_live_lease(client, watcher, tip).await?);

@@ -8,7 +8,7 @@ use tovana_api::{self as api, ApiError, ErrorCode, route};
 use tovana_guard::lease::get_lease_end;
 use tovana_guard::run_public_read;
 use tovana_ledger::{Queries, VaultStatus, WithdrawalId, WithdrawalState};
-use tovana_protocol::{Address, VaultIndex};
+use tovana_protocol::{Address, EraStart, VaultIndex};
 use tovana_replica::{LedgerSource, build_ledger_router};
 use tovana_state::Tree;
 
@@ -43,6 +43,7 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     };
     let routes = Router::new()
         .route(route::GET_BASE_STATUS.path, get(get_base_status))
+        .route(route::GET_ERA.path, get(get_era))
         .route(route::GET_ACCOUNT_PROOF.path, get(refuse_proof))
         .with_state(context.clone())
         .merge(build_ledger_router(source.clone()))
@@ -154,4 +155,8 @@ fn list_claims(ledger: &Tree) -> Vec<api::ClaimStatus> {
 async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus> {
     let heights = context.base.get_heights();
     Json(api::BaseStatus { tip: heights.tip, finalized_height: heights.finalized })
+}
+
+async fn get_era(State(context): State<Context>) -> Json<Option<EraStart>> {
+    Json(context.genesis.get_era_start().cloned())
 }

@@ -70,6 +70,7 @@ pub enum Domain {
     IdempotencyKey = 104,
     StatementPage = 105,
     UpgradeTerms = 160,
+    UpgradeWatchers = 161,
     /// Reserves the first byte of the prefix that the `tls` crate hashes.
     TlsKey = b't',
 }

@@ -32,6 +32,8 @@ pub struct UpgradeTerms {
     pub era_parameters: EraParameters,
     /// The settled height whose roster certifies the commit.
     pub roster_height: BaseHeight,
+    /// The digest of that roster's cosigning watchers, from which a wallet starts the registry.
+    pub watcher_set: Digest,
     /// The new era's vaults start here. No earlier channel has a Reject signature from here on.
     pub first_vault_index: VaultIndex,
 }
@@ -72,6 +74,10 @@ pub struct Upgrade {
 }
 
 impl UpgradeTerms {
+    pub fn hash_watchers(watchers: &[Address]) -> Digest {
+        Digest::hash_value(Domain::UpgradeWatchers, watchers)
+    }
+
     /// The signatures are public before the commit is signed. They cover its `coins`, so that no
     /// other transaction can carry them without each participant's consent.
     pub fn compute_signed_digest(&self, network_id: &NetworkId, coins: &[OutPoint]) -> Digest {

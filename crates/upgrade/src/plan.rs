@@ -7,7 +7,7 @@ use tovana_bridge::MAX_DEPOSIT_INPUTS;
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::{OutPoint, OutputKey};
 use tovana_protocol::{
-    Address, Amount, BaseHeight, EraParameters, Member, Parameters, UpgradeTerms,
+    Address, Amount, BaseHeight, Digest, EraParameters, Member, Parameters, UpgradeTerms,
 };
 
 use crate::UpgradeError::{self, InvalidRequest};
@@ -69,7 +69,7 @@ impl Plan {
         coins: BTreeMap<Address, Coin>,
     ) -> Result<Self, UpgradeError> {
         let roster_height = schedule::get_progress(view.records).forced_height;
-        let signers = list_signers(view, roster_height, &coins)?;
+        let (signers, watcher_set) = read_roster(view, roster_height, &coins)?;
         inventory.check_sweep_count()?;
         let group_length = inventory.get_group_length();
         let mut free_vaults: Vec<_> = inventory.free_vaults.into_values().collect();
@@ -84,6 +84,7 @@ impl Plan {
             terms: UpgradeTerms {
                 era_parameters,
                 roster_height,
+                watcher_set,
                 first_vault_index: inventory.unused_index,
             },
             signers,
@@ -116,7 +117,7 @@ impl Plan {
             UpgradeError::ExpiringRoster(roster_height),
         )?;
         require(
-            self.signers == list_signers(view, roster_height, &self.coins)?,
+            self.signers == read_roster(view, roster_height, &self.coins)?.0,
             InvalidRequest("signers are not the seated participants"),
         )?;
         self.verify_sweeps(&parameters, inventory)
@@ -147,17 +148,18 @@ impl Plan {
     }
 }
 
-/// A participant without a seat signs only the sweeps of its old vaults.
-fn list_signers(
+/// Returns the seated participants and the `watcher_set`. The others sign only their old vaults.
+fn read_roster(
     view: View,
     roster_height: BaseHeight,
     coins: &BTreeMap<Address, Coin>,
-) -> Result<Vec<Member>, UpgradeError> {
+) -> Result<(Vec<Member>, Digest), UpgradeError> {
     let roster =
         view.ledger.get_roster(roster_height).ok_or(UpgradeError::ExpiringRoster(roster_height))?;
     let is_seated =
         |it: &Address| roster.operators.contains(it) || roster.cosigning_watchers.contains(it);
     let signers: Vec<_> = coins.keys().copied().filter(is_seated).collect();
     roster.check_signers(&signers)?;
-    Ok(signers.iter().filter_map(|it| Some(view.ledger.get_member(it)?.member)).collect())
+    let members = signers.iter().filter_map(|it| Some(view.ledger.get_member(it)?.member));
+    Ok((members.collect(), UpgradeTerms::hash_watchers(&roster.cosigning_watchers)))
 }

@@ -174,6 +174,12 @@ impl Guard {
 }
 
 fn check_era_parameters(genesis: &Genesis, era_parameters: EraParameters) -> anyhow::Result<()> {
+    // Wallets follow only the upgrade from era 1.
+    let EraParameters { program_root, .. } = era_parameters;
+    ensure!(
+        genesis.era_2.is_none_or(|it| EraParameters { program_root, ..it } == era_parameters),
+        "an upgrade from era 2 can change only program_root"
+    );
     let parameters = genesis.parameters.clone().extend_for_era_2();
     let upgraded = Genesis { parameters, era_2: Some(era_parameters), ..genesis.clone() };
     upgraded.validate().context("the network's parameters do not suit the new era")?;

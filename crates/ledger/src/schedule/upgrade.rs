@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::registry::{Registry, RegistryOrigin};
-use tovana_protocol::{Address, BaseHeight, Commit, EraStart, Signature};
+use tovana_protocol::{Address, BaseHeight, Commit, EraStart, Signature, UpgradeTerms};
 use tovana_state::{ReadStore, Store};
 
 use super::get_settled_committee;
@@ -50,6 +50,7 @@ pub fn authenticate_commit(
     let roster = ledger.get_roster(terms.roster_height).filter(|_| is_usable)?;
     let signers: Vec<_> = signatures.iter().map(|(signer, _)| *signer).collect();
     roster.check_signers(&signers).ok()?;
+    (terms.watcher_set == UpgradeTerms::hash_watchers(&roster.cosigning_watchers)).then_some(())?;
 
     let coins: Vec<_> = transaction.inputs.iter().map(|input| input.previous_output).collect();
     let digest = terms.compute_signed_digest(&config.network_id, &coins);

@@ -14,9 +14,12 @@ const VAULT_KEY: OutputKey = OutputKey([8; 32]);
 impl TestNetwork {
     /// Returns terms with the default fees and the newest settled roster.
     pub fn build_upgrade_terms(&self) -> UpgradeTerms {
+        let roster_height = schedule::get_progress(&self.state).forced_height;
+        let watchers = self.state.get_roster(roster_height).map(|roster| roster.cosigning_watchers);
         UpgradeTerms {
             era_parameters: EraParameters::new(Digest::ZERO),
-            roster_height: schedule::get_progress(&self.state).forced_height,
+            roster_height,
+            watcher_set: UpgradeTerms::hash_watchers(&watchers.unwrap_or_default()),
             first_vault_index: VaultIndex(self.sequence),
         }
     }

@@ -50,6 +50,17 @@ pub struct RegistryOrigin {
     pub settled: SettledCommittee,
 }
 
+impl RegistryOrigin {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let committee = genesis.get_committee().compute_digest();
+        Self {
+            height: BaseHeight(0),
+            watchers: genesis.list_members(Role::CosigningWatcher).map(|it| it.address).collect(),
+            settled: SettledCommittee { side_height: SideHeight(0), committee },
+        }
+    }
+}
+
 impl Registry {
     pub fn from_origin(&RegistryOrigin { height, ref watchers, settled }: &RegistryOrigin) -> Self {
         let lease = Lease { height, settled, is_terminated: false };
@@ -63,15 +74,8 @@ impl Registry {
 
     /// Returns the first state, which follows the commit if the network upgraded from era 1.
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        if let Some(origin) = genesis.get_era_start().and_then(|it| it.registry_origin.as_ref()) {
-            return Self::from_origin(origin);
-        }
-        let committee = genesis.get_committee().compute_digest();
-        Self::from_origin(&RegistryOrigin {
-            height: BaseHeight(0),
-            watchers: genesis.list_members(Role::CosigningWatcher).map(|it| it.address).collect(),
-            settled: SettledCommittee { side_height: SideHeight(0), committee },
-        })
+        let origin = genesis.get_era_start().and_then(|start| start.registry_origin.clone());
+        Self::from_origin(&origin.unwrap_or_else(|| RegistryOrigin::from_genesis(genesis)))
     }
 
     pub fn get_start_height(&self) -> BaseHeight {

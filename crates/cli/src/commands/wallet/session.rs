@@ -14,6 +14,7 @@ use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::Options;
 use super::console::Console;
+use super::era::apply_stored_era;
 use super::hints::Hints;
 use super::key_file::KeyFile;
 use super::registry::{refresh_registry, restore_registry};
@@ -65,7 +66,7 @@ impl Session {
     pub fn find_network(&self) -> anyhow::Result<Option<Network>> {
         let stored_path = Some(self.directory.join(NETWORK_FILE_NAME)).filter(|path| path.exists());
         let path = self.options.network.as_deref().or(stored_path.as_deref());
-        Ok(path.map(Network::load).transpose()?)
+        Ok(path.map(Network::load).transpose()?.map(|it| apply_stored_era(self, it)))
     }
 
     pub fn load_network(&self) -> anyhow::Result<Network> {

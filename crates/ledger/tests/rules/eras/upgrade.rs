@@ -64,6 +64,10 @@ fn commit_needs_the_signatures_of_a_settled_roster_over_its_own_coins() {
     let invalid_commits = vec![
         copy,
         network.build_commit(unsettled, &members),
+        network.build_commit(
+            UpgradeTerms { watcher_set: UpgradeTerms::hash_watchers(&[]), ..terms },
+            &members,
+        ),
         network.build_commit(terms, &[0, 1, 2, 3].map(Actor::Operator)),
         network.build_commit(terms, &[Actor::Operator(0), Actor::Operator(1), Actor::Watcher(0)]),
     ];

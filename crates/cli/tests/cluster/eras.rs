@@ -1,0 +1,167 @@
+//! Upgrades to a new era. An attempt that times out is repeated, so no test depends on speed.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::future::try_join_all;
+use tokio::process::Command;
+use tovana_chain::ToBitcoin;
+use tovana_client::api::{VaultState, route};
+use tovana_client::{Client, Wallet};
+use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::base::TxOut;
+use tovana_protocol::{Amount, DepositPurpose, EraParameters, VaultIndex};
+
+use crate::support::{EXECUTABLE, Fixture};
+use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient};
+
+const ABSENT: NodeId = NodeId::Operator(3);
+const CONSENT: &str = "--accept-unaudited-era";
+const DEPOSIT_AMOUNT: u64 = 50_000;
+
+fn build_config(fixture: &Fixture, era_2: Option<EraParameters>) -> DevnetConfig {
+    DevnetConfig {
+        era_2,
+        block_interval: Some(Duration::from_millis(100)),
+        starting_balance: Amount(STARTING_BALANCE),
+        ..fixture.options.build_devnet_config()
+    }
+}
+
+/// Returns what `tovana upgrade` printed, or its error.
+async fn run_upgrade(devnet: &Devnet, node: NodeId, arguments: &[&str]) -> Result<String> {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["upgrade", "--admin", &devnet.get_listen_addresses(node).admin.to_string()]);
+    let output = tokio::time::timeout(TIMEOUT, command.args(arguments).kill_on_drop(true).output())
+        .await??;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+async fn wait_for_swept_vault(devnet: &Devnet, node: NodeId, index: VaultIndex) -> Result<()> {
+    let client = devnet.connect_node(node)?;
+    wait_until(&format!("{node} has the vault of a sweep"), TIMEOUT, async || {
+        let status = client.call(&route::GET_VAULT, &[&index], &()).await?;
+        Ok((status.vault.purpose, status.state) == (DepositPurpose::Sweep, VaultState::Credited))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let (user, client) =
+        (User::restore_funded(&devnet, "user").await, Client::new(devnet.network.clone())?);
+
+    let keys = devnet.config.get_accounts().derive_account_keys(1);
+    let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(10 * DEPOSIT_AMOUNT));
+    devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await?;
+    let wallet = Wallet::new(client.clone(), keys.clone());
+    let late_deposit = wait_for("a vault is certified", TIMEOUT, async || {
+        let (coins, fee) = (wallet.list_coins().await?, client.quote_base_fee().await?);
+        Ok(Some(
+            wallet
+                .certify_deposit(Amount(DEPOSIT_AMOUNT), fee, DepositPurpose::Balance, &coins)
+                .await?,
+        ))
+    })
+    .await?;
+
+    devnet.kill_nodes(&[ABSENT]);
+    let error = run_upgrade(&devnet, WATCHER, &[CONSENT]).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("{} signed", devnet.get_address(ABSENT))), "{error}");
+    devnet.start_node(ABSENT)?;
+    let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
+    let missing = wait_for("every member answers", TIMEOUT, check).await?;
+    assert_eq!(missing.matches("has not run `tovana upgrade`").count(), 5, "{missing}");
+    assert!(run_upgrade(&devnet, WATCHER, &[]).await.unwrap_err().to_string().contains(CONSENT));
+
+    let members = devnet.config.list_members();
+    try_join_all(members.iter().map(|node| run_upgrade(&devnet, *node, &[CONSENT]))).await?;
+    let find_network = async || Ok(client.find_upgraded_network().await?);
+    let network = wait_for("the client finds the commit", TIMEOUT, find_network).await?;
+    assert_eq!(network.genesis.compute_network_id(), *client.get_network_id());
+    assert_eq!(network.genesis.era_2, Some(build_era_2_parameters()));
+
+    // The wallet itself would refuse a certificate that a slow run has let expire.
+    let mut deposit = late_deposit.response.verify(
+        client.get_network_id(),
+        client.get_parameters(),
+        &late_deposit.terms,
+    )?;
+    keys.payout.sign_input(&mut deposit, 0, &[coin.to_bitcoin()]);
+    client.broadcast_transaction(&deposit).await?;
+    wait_until("the late deposit is credited", TIMEOUT, async || {
+        Ok(client.get_account(keys.get_address()).await?.balance
+            == Amount(STARTING_BALANCE + DEPOSIT_AMOUNT))
+    })
+    .await?;
+
+    user.run_wallet(&["faucet", "500000"]).await;
+    user.run_wallet(&["deposit", &DEPOSIT_AMOUNT.to_string()]).await;
+    user.run_wallet(&["send", &derive_recipient(1).to_string(), "1000"]).await;
+    let fees = build_era_2_parameters().fees;
+    let debit = 1_000 + fees.transfer_fee.0 + fees.record_fee.0;
+    user.wait_for_balance("balance", STARTING_BALANCE + DEPOSIT_AMOUNT - debit).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows() -> Result<()> {
+    let (fixture, era_parameters) = (Fixture::acquire().await, build_era_2_parameters());
+    drop(Devnet::start(build_config(&fixture, None)).await?);
+    let devnet = Devnet::start(build_config(&fixture, Some(era_parameters))).await?;
+    let upgraded = &devnet.network.genesis;
+    assert_eq!((upgraded.era_2, upgraded.to_original().era_2), (Some(era_parameters), None));
+
+    let renewed = devnet.upgrade_network(era_parameters).await?;
+    assert!(renewed.get_first_vault_index() > upgraded.get_first_vault_index());
+    devnet.kill_nodes(&[ABSENT]);
+    devnet.erase_data(ABSENT)?;
+    devnet.start_node(ABSENT)?;
+    let admin = devnet.connect_admin(ABSENT);
+    wait_until("the node signs in the newest era", TIMEOUT, async || {
+        let status = admin.get_node_status().await?;
+        ensure!(status.is_ready && status.is_signing, "{status:?}");
+        Ok(admin.get_network().await?.genesis == renewed)
+    })
+    .await?;
+    wait_for_swept_vault(&devnet, ABSENT, renewed.get_first_vault_index()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Result<()> {
+    let (fixture, era_parameters) = (Fixture::acquire().await, build_era_2_parameters());
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    // A file in place of the table's directory fails this member's write of its decision.
+    let [blocked, decided] = [ABSENT, NodeId::Operator(0)]
+        .map(|node| devnet.config.get_data_directory(node).join("records/upgrade-decisions"));
+    std::fs::write(&blocked, [])?;
+    for node in devnet.config.list_members() {
+        devnet.connect_admin(node).set_upgrade_consent(Some(era_parameters)).await?;
+    }
+    let admin = devnet.connect_admin(WATCHER);
+    wait_until("an attempt has failed at the commit", TIMEOUT, async || {
+        let failure = admin
+            .get_upgrade_status(era_parameters)
+            .await?
+            .last_failure
+            .context("no attempt has failed")?;
+        Ok(decided.exists()
+            && failure
+                .contains(&format!("upgrade-commit failed at {}", devnet.get_address(ABSENT))))
+    })
+    .await?;
+    assert_eq!(devnet.fetch_genesis().await?.era_2, None);
+
+    devnet.kill_nodes(&devnet.config.list_members());
+    std::fs::remove_file(blocked)?;
+    devnet.restart_nodes(&devnet.config.list_members())?;
+    let find_era = async || Ok(admin.get_network().await?.genesis.get_era_start().cloned());
+    let start = wait_for("a later attempt has succeeded", TIMEOUT, find_era).await?;
+    wait_for_swept_vault(&devnet, ABSENT, start.terms.first_vault_index).await
+}
