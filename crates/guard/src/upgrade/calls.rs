@@ -16,6 +16,7 @@ use super::environment::NextEra;
 use super::inventory::{collect_inventory, read_view};
 use super::status::{Readiness, read_readiness};
 use crate::cosign::{build_config, run_job};
+use crate::dispute::build_blocking_route;
 use crate::peer::{self, PeerRequest};
 use crate::registry::check_cosigning_allowed;
 use crate::{Guard, joint};
@@ -135,8 +136,8 @@ type Step<R, T> = fn(&Guard, &mut Participant, View, R) -> anyhow::Result<T>;
 
 pub(super) fn build_routes(guard: &Guard) -> Router {
     let routes = [
-        peer::route(guard, async |guard: Guard, _, GetReadiness { era_parameters }| {
-            run_blocking(&guard, move |guard| Ok(read_readiness(guard, era_parameters))).await
+        build_blocking_route(guard, |guard, _, GetReadiness { era_parameters }| {
+            Ok(read_readiness(guard, era_parameters))
         }),
         peer::route(guard, pause_signing),
         peer::route(guard, presign_sweeps),
@@ -176,7 +177,10 @@ async fn run_step<R: Send + 'static, T: Send + 'static>(
     step: Step<R, T>,
 ) -> anyhow::Result<T> {
     ensure!(guard.find_upgrade_coordinator() == Some(sender), "{sender} is not the coordinator");
+    let permit = guard.upgrader.step_permit.clone().acquire_owned().await?;
+    // The thread owns the permit, because it outlives a cancelled request.
     run_blocking(&guard, move |guard| {
+        let _permit = permit;
         let mut participant = guard.upgrader.participant.lock();
         read_view(guard, |view| step(guard, &mut participant, view, request))
     })

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, BaseHeight, Digest, EraParameters, EraStart, Genesis};
@@ -48,6 +49,8 @@ const ALERT_AGE_BLOCKS: u32 = RENEWAL_AGE_BLOCKS + RENEWAL_AGE_BLOCKS / 32;
 pub(crate) struct Upgrader {
     /// Calls may hold it during a write, so async code must not lock it.
     participant: Mutex<Participant>,
+    /// Lets only one call at a time take a thread to wait for `participant`.
+    step_permit: Arc<Semaphore>,
     consent: Mutex<Option<EraParameters>>,
     /// That of the participant's decision, for readers that cannot wait for its lock.
     decided_era: Mutex<Option<EraParameters>>,
@@ -78,6 +81,7 @@ impl Upgrader {
         let consent = consent.filter(|(era_height, _)| *era_height == genesis.get_era_height());
         Ok(Self {
             participant: participant.into(),
+            step_permit: Arc::new(Semaphore::new(1)),
             consent: consent.map(|(_, era_parameters)| era_parameters).into(),
             decided_era,
             coin: Mutex::default(),
