@@ -60,7 +60,7 @@ Four are equivalent:
 | `list_successors` | `<` to `<=` | It moves only `address`, which the next step removes. |
 | `Client::check_vault` | `<` to `<=` | It differs only if two clock reads are equal, and then repeats one request. |
 
-Seven are in era 2's branches of shared functions, and **have no test**:
+Seven were in era 2's branches of shared functions. Each has a test now, and was applied again to see it fail:
 
 | Function | Change |
 |---|---|

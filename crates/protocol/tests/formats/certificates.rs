@@ -118,3 +118,13 @@ fn vault_certificate_needs_its_proof_and_at_most_80_ascending_signers() {
         assert!(!certificate.is_well_formed(), "change {index}");
     }
 }
+
+#[test]
+fn honest_voter_needs_14_of_40_operators_in_common() {
+    let (Receipt { mut certified_header, .. }, committee) = build_receipt();
+    let results = [14, 13].map(|vote_count| {
+        certified_header.certificate.votes.truncate(vote_count);
+        certified_header.has_honest_voter(&committee, &committee)
+    });
+    assert_eq!(results, [true, false]);
+}
