@@ -46,7 +46,7 @@ fn guest_agrees_across_two_upgrades_and_era_1_ignores_an_invalid_commit() {
 
 #[test]
 fn operations_of_era_2_are_malformed_in_era_1() {
-    for (era, expected) in [(Era::One, &["malformed_operation"; 6][..]), (Era::Two, &[])] {
+    for (era, expected) in [(Era::One, &["malformed_operation"; 4][..]), (Era::Two, &[])] {
         let mut network = start_funded_era(era);
         assert_eq!(run_era_2_story(&mut network), expected);
         Fixture::new(&network).check_steps(BaseHeight(0), 1);
