@@ -53,7 +53,7 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
   quorum in charge. After a takeover from a slashed quorum, no wallet calls `trust_committee` yet.
 - Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
 - A posted Redeem still depends on the nonce.
-- An operator that is away for a whole game still loses repayment from its existing vaults.
+- An operator that is away for a whole game is repaid from its existing vaults only by Releases.
 - A former member's false Claim is free on a vault whose assignment no longer locks stakes ([incentives.md](incentives.md#the-search)).
 
 ## Mutants

@@ -5,8 +5,11 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use tovana_chain::ToBitcoin as _;
+use tovana_client::api::route;
 use tovana_dispute::Outcome;
 use tovana_protocol::Amount;
+use tovana_protocol::base::TxOut;
 
 use super::disputes::{
     WAITING_INTERVAL_MS, WATCHER, deposit_vaults, get_stake, is_repaid, redeem_vault,
@@ -58,7 +61,30 @@ async fn run_script(run: &Run) -> anyhow::Result<()> {
     .await?;
 
     wait_for_claims(run, "every claim is repaid", &OPERATORS, OPERATORS.len(), is_repaid).await?;
-    check_bonds(run).await
+    match run.devnet.network.genesis.era_2 {
+        Some(_) => check_root_bonds(run).await,
+        None => check_bonds(run).await,
+    }
+}
+
+/// In era 2 each Dismiss pays the bond, and the watcher keeps its stake.
+async fn check_root_bonds(run: &Run) -> anyhow::Result<()> {
+    let (watcher, parameters) = (run.devnet.connect_node(WATCHER)?, run.get_parameters());
+    let disputes = watcher.call(&route::LIST_DISPUTES, &[], &()).await?;
+    for operator in OPERATORS {
+        let keys = run.devnet.config.derive_keys(operator);
+        let mut games = disputes.iter().filter(|it| it.claimant == Some(keys.get_address()));
+        let Some(dismiss) = games.find_map(|game| game.dismiss.as_ref()) else {
+            anyhow::bail!("{operator} has no Dismiss");
+        };
+        let transaction = run.devnet.base.get_transaction(dismiss.txid.to_bitcoin()).await?;
+        let bond = TxOut::to_key(keys.payout.get_output_key(), parameters.channel_bond);
+        let is_paid = transaction.is_some_and(|it| it.output.contains(&bond.to_bitcoin()));
+        ensure!(is_paid, "Dismiss {} pays {operator} no bond", dismiss.txid);
+    }
+    let stake = get_stake(run, WATCHER).await?;
+    ensure!(stake == parameters.watcher_stake, "the watcher's stake fell to {stake}");
+    Ok(())
 }
 
 /// Each operator has redeemed its whole balance, so what it holds now is the watcher's bond.
