@@ -171,7 +171,9 @@ impl BaseClient {
 
     /// Returns a fee per slot that is in the better half of the next block, and at least 1.
     pub async fn estimate_fee_rate(&self) -> Result<u64, ClientError> {
-        Ok(self.get_fee_market().await?.compute_winning_rate(BLOCK_SLOT_COUNT / 2).max(1))
+        let market = self.get_fee_market().await?;
+        // Just after a block, the mempool lacks most of the bids for the next one.
+        Ok(market.compute_winning_rate(BLOCK_SLOT_COUNT / 2).max(market.last_median_fee).max(1))
     }
 
     /// Returns those of `txids` that are neither confirmed nor in the mempool.

@@ -15,6 +15,9 @@ pub struct FeeMarket {
     pub tip_height: u32,
     /// The next [`Self::SLOT_COUNT`] slots, in the order in which blocks would fill them.
     pub bands: Vec<FeeBand>,
+    /// The fee that more than half of the slots of the last mined block paid.
+    #[serde(default)]
+    pub last_median_fee: u64,
 }
 
 impl FeeMarket {

@@ -296,7 +296,8 @@ impl Mempool {
     }
 
     pub fn get_fee_market(&self, tip_height: u32) -> FeeMarket {
-        FeeMarket { tip_height, bands: self.fee_bands.get_or_init(|| self.compute_bands()).clone() }
+        let bands = self.fee_bands.get_or_init(|| self.compute_bands()).clone();
+        FeeMarket { tip_height, bands, ..FeeMarket::default() }
     }
 
     fn compute_bands(&self) -> Vec<FeeBand> {

@@ -167,7 +167,10 @@ impl Ledger {
     }
 
     pub fn get_fee_market(&self) -> FeeMarket {
-        self.mempool.get_fee_market(self.get_tip_height())
+        let mut fees = self.get_block_fees(&self.chain.get_tip().hash).unwrap_or_default();
+        fees.sort_unstable();
+        let last_median_fee = fees.into_iter().nth_back(crate::BLOCK_SLOT_COUNT / 2).unwrap_or(0);
+        FeeMarket { last_median_fee, ..self.mempool.get_fee_market(self.get_tip_height()) }
     }
 
     /// Returns a spendable output of a confirmed, mempool or standby transaction, spent or not.

@@ -63,6 +63,22 @@ async fn congestion_fills_every_block_with_valid_transactions() {
 }
 
 #[tokio::test]
+async fn estimate_holds_after_a_full_block_has_emptied_the_mempool() {
+    let node = BaseNode::start(BaseConfig::for_test(vec![])).await.unwrap();
+    let congestion =
+        Congestion { initial_fee_rate: 800, fee_rate_increase_per_block: 0, max_fee_rate: 800 };
+    node.get_admin().set_congestion(Some(congestion)).await.unwrap();
+    node.get_admin().mine_blocks(1).await.unwrap();
+    node.get_admin().set_congestion(None).await.unwrap();
+    let client = tovana_base_client::BaseClient::new(&node.get_url());
+    for expected in [600..=800, 1..=1] {
+        node.get_admin().mine_blocks(1).await.unwrap();
+        let rate = client.estimate_fee_rate().await.unwrap();
+        assert!(expected.contains(&rate), "the estimate is {rate}; expected {expected:?}");
+    }
+}
+
+#[tokio::test]
 async fn timer_mines_and_the_public_port_has_no_admin_route() {
     let block_interval = Some(Duration::from_millis(1));
     let node = BaseNode::start(BaseConfig { block_interval, ..BaseConfig::for_test(vec![]) })
