@@ -204,7 +204,7 @@ impl Users {
             wallet.advance_nonce(load.accounts.nonces.get_lowest(account_index));
         }
         let destination = wallet.get_keys().payout.get_output_key();
-        let fee = self.client.get_parameters().min_withdrawal_fee;
+        let fee = self.client.quote_withdrawal_fee(1).await?;
         let mut pending = wallet.prepare_withdrawal(destination, amount, fee).await?;
         if let Some(load) = load {
             pending.nonce = load.accounts.nonces.take_lowest(account_index);
