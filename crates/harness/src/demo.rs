@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context as _, bail, ensure};
+use tovana_chain::ToBitcoin as _;
 use tovana_client::api::{Dispute, route};
 use tovana_protocol::{Amount, EraParameters, Vault};
 
@@ -61,10 +62,11 @@ pub async fn run_demo(
             run.devnet.network.nodes[1].api_url
         ));
         run.set_block_interval(USER_INTERVAL_MS).await?;
-        demo.run_deposit().await?;
+        let vault = demo.run_deposit().await?;
+        demo.deposit_fees().await?;
         demo.run_transfer().await?;
         demo.run_withdrawal().await?;
-        demo.repay_operator().await?;
+        demo.repay_operator(&vault).await?;
         demo.defeat_false_claim().await
     })
     .await?;
@@ -79,7 +81,7 @@ macro_rules! print_step {
 }
 
 impl Demo<'_> {
-    async fn run_deposit(&self) -> anyhow::Result<()> {
+    async fn run_deposit(&self) -> anyhow::Result<Vault> {
         print_step!(self, "Deposit: the sender locks {AMOUNT} in a vault on the base ledger.");
         let record = self.users.deposit(SENDER_INDEX, AMOUNT).await?;
         let Some(tip) = record.credited_tip else {
@@ -92,6 +94,15 @@ impl Demo<'_> {
             record.vaults[0].index
         );
         print_step!(self, "  Credited after 6 confirmations, at base height {tip}.");
+        Ok(record.vaults[0].clone())
+    }
+
+    /// The first vault must reach an operator whole, or it could not redeem it.
+    async fn deposit_fees(&self) -> anyhow::Result<()> {
+        let Some(era) = self.run.options.era_2 else { return Ok(()) };
+        let record = self.users.deposit(SENDER_INDEX, era.fees.min_vault_amount).await?;
+        ensure!(record.credited_tip.is_some(), "the deposit failed: {:?}", record.error);
+        print_step!(self, "  A second deposit of {} covers the sender's fees.", record.amount);
         Ok(())
     }
 
@@ -123,11 +134,29 @@ impl Demo<'_> {
         Ok(())
     }
 
-    async fn repay_operator(&self) -> anyhow::Result<()> {
+    async fn repay_operator(&self, vault: &Vault) -> anyhow::Result<()> {
+        print_step!(self, "Repayment: that operator redeems its credit for the vault.");
+        if self.run.options.era_2.is_none() {
+            return self.follow_claim().await;
+        }
+        self.run.set_block_interval(GAME_INTERVAL_MS).await?;
+        let (outpoint, mut release) = (vault.outpoint.to_bitcoin(), None);
+        let max_block_count = self.run.get_parameters().inclusion_timeout;
+        self.run
+            .wait_for_chain("the vault is released", max_block_count, |chain| {
+                release = chain.get_spender(&outpoint).map(|spender| spender.txid);
+                release.is_some()
+            })
+            .await?;
+        let txid = release.context("the vault is unspent")?;
         print_step!(
             self,
-            "Repayment: that operator redeems its credit for the vault, and claims it."
+            "  Once that had settled, all signers released the vault to it, in {txid}."
         );
+        Ok(())
+    }
+
+    async fn follow_claim(&self) -> anyhow::Result<()> {
         self.run.set_block_interval(WAITING_INTERVAL_MS).await?;
         let members = self.run.devnet.config.list_members();
         let claim =
