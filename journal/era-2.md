@@ -34,7 +34,7 @@ written without a change to those digests.
 
 ## Not built
 
-The Release, and the upgrade from era 1. Era 2 has had no audit.
+The upgrade from era 1. Era 2 has had no audit.
 The upgrade must initialize settlement's `Usage.first_segment`, the ledger's `DUE_HEIGHT`, the schedule's
 copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
@@ -42,7 +42,6 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 
 | Rule | What is missing |
 |---|---|
-| Posted Redeems | The redeemer still adds fallbacks for taken vaults, which era 2 does not need. Those past the quota of their transaction do not execute, and wait for its next post. |
 | `Pay` | The explorer does not show it. |
 
 ## Known gaps in the rules
@@ -52,7 +51,6 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 - Operators that are not slashed, and are more than a third of the ledger's committee, can keep a slashed
   quorum in charge. After a takeover from a slashed quorum, no wallet calls `trust_committee` yet.
 - Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
-- A posted Redeem still depends on the nonce.
 - An operator that is away for a whole game is repaid from its existing vaults only by Releases.
 - A former member's false Claim is free on a vault whose assignment no longer locks stakes ([incentives.md](incentives.md#the-search)).
 

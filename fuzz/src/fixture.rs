@@ -6,9 +6,9 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::{Attestation, Tag, Transaction};
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
-    Action, Amount, Application, DepositConflict, DepositPurpose, Digest, Era, FormatVersion,
-    InclusionProof, Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Proposal,
-    Receipt, Segment, VaultIndex, Vote, Withdrawal, encode, merkle,
+    Action, Amount, AmountRedeem, Application, DepositConflict, DepositPurpose, Digest, Era,
+    FormatVersion, InclusionProof, Operation, Parameters, Payment, PaymentIdentity, PaymentKind,
+    Proposal, Receipt, Segment, VaultIndex, Vote, Withdrawal, encode, merkle,
 };
 
 pub struct Fixture {
@@ -89,7 +89,12 @@ fn build_era_2_fixture() -> Fixture {
         network.build_registry_change(Change::Admit(entrant.get_address()), &[WATCHER, entrant]),
         network.build_tagged(Vec::new(), &Tag::Attestation(attestation)),
     ]);
+    let (amount, vault_indexes) = (Amount(u64::MAX), vec![vault_index]);
+    let redeem =
+        AmountRedeem { counter: 0, amount, vault_indexes, min_substitute_amount: Amount(1) };
+    let redeem = redeem.sign(&network.config.network_id, &Actor::Operator(0).derive_key());
     operations.extend([
+        Operation::RedeemAmount(redeem.into()),
         Operation::CancelRegistration(conflict.into()),
         Operation::ReportEquivocation(vec![network.build_equivocation(Actor::Operator(2), votes)]),
     ]);

@@ -16,6 +16,6 @@ pub use deposit::{
     MAX_DEPOSIT_VAULTS, SignedPermit, build_permit_output, check_last_vault, round_up_last_vault,
 };
 pub use graph::{
-    REJECT_ANCHOR_VOUT, Reject, compute_claim_txid, sign_branch, sign_claim, sign_repay,
+    REJECT_ANCHOR_VOUT, Reject, Release, compute_claim_txid, sign_branch, sign_claim, sign_repay,
 };
 pub use signer_set::{SignerSet, SignerSetError};

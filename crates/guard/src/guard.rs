@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context as _, anyhow};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tovana_api::Network;
@@ -20,6 +21,7 @@ use crate::dispute::Channels;
 use crate::dispute::backup::import_backups;
 use crate::health::Health;
 use crate::payout::FrontingOffers;
+use crate::repayment::SignerPresence;
 use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{LedgerSummary, SegmentSource, SideChain};
 use crate::store::{check_separate, open_peer_store, open_store};
@@ -80,6 +82,7 @@ pub struct Shared {
     pub graphs: GraphStore,
     pub(crate) cosigner: Cosigner,
     pub(crate) upgrader: Upgrader,
+    pub(crate) signer_presence: Mutex<SignerPresence>,
     pub peers: Peers,
     pub metrics: Metrics,
     pub health: Health,
@@ -139,6 +142,7 @@ impl Guard {
             peer_store,
             cosigner: Cosigner::new()?,
             upgrader,
+            signer_presence: Mutex::default(),
             base,
             broadcaster,
             peers,

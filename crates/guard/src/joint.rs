@@ -46,7 +46,7 @@ impl<P: Policy> PeerRequest for JointCall<P> {
 
 /// Returns the signer's route.
 pub fn build_routes<P: Policy>(guard: &Guard) -> Router {
-    let signer = Arc::new(Mutex::new(Signer::new(&guard.keys)));
+    let signer = Arc::new(Mutex::new(Signer::new(guard.keys.get_address(), &guard.keys.musig)));
     let calls = Arc::new(CallLimiter::default());
     peer::route(guard, move |guard: Guard, coordinator, call: JointCall<P>| {
         let (signer, permit) = (signer.clone(), calls.try_acquire_permit(coordinator));

@@ -9,8 +9,11 @@ pub use crate::dispute::loan::{BorrowChannel, FindSpare};
 pub use crate::dispute::messages::{ConfirmChannel, OpenChannel, SignRejects};
 pub use crate::dispute::rejects::FetchRejects;
 pub use crate::dispute::relay::RelayCall;
+pub use crate::repayment::release::ProbeRelease;
 pub use crate::repayment::sharing::ShareRepays;
 pub use crate::upgrade::calls::{
     CancelAttempt, GetReadiness, InsertSweeps, JoinPlan, PauseSigning, PrepareCommit,
     PresignSweeps, SignCommit, SignSweeps,
 };
+
+pub type JointCall = crate::joint::JointCall<crate::repayment::release::ReleaseProposal>;

@@ -26,7 +26,7 @@ pub(crate) const SMALL_PROOF_COST: u64 = PROOF_COST + 16 * 1024 / PARSED_BYTES_P
 
 const PARSED_BYTES_PER_UNIT: u64 = 32;
 /// One update of a few records: an input, a deposit output, a payment or a task.
-const ITEM_COST: u64 = 48;
+pub(crate) const ITEM_COST: u64 = 48;
 /// One BIP 340 verification.
 const PROOF_COST: u64 = 384;
 /// The signatures or hashes of any tag that takes one step.

@@ -167,6 +167,16 @@ impl Rules {
         self.era_2.is_some()
     }
 
+    /// Whether a posted Redeem names an amount, and has its own counter.
+    pub fn redeems_by_amount(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether a vault's signers may pay it directly to its assignee.
+    pub fn allows_releases(&self) -> bool {
+        self.era_2.is_some()
+    }
+
     /// Whether a vault that no seated cosigning watcher signed needs a rollover.
     pub(crate) fn rolls_over_unwatched_vaults(&self) -> bool {
         self.era_2.is_some()

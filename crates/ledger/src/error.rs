@@ -3,8 +3,8 @@
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, BaseHeight, DecodeError, Digest, MAX_ENDPOINT_BYTES, MAX_REDEEM_VAULTS,
-    MAX_REFERENCE_BYTES, VaultIndex,
+    Address, Amount, BaseHeight, DecodeError, Digest, MAX_AMOUNT_REDEEM_VAULTS, MAX_ENDPOINT_BYTES,
+    MAX_REDEEM_VAULTS, MAX_REFERENCE_BYTES, VaultIndex,
 };
 
 use crate::MemberStatus;
@@ -137,6 +137,12 @@ declare_errors! {
         ("vault {0} is not registered, or is already funded"),
     "no_deposit_conflict": NoDepositConflict { vault_index: VaultIndex, input: OutPoint } =>
         ("{input} is not an input of both the deposit of vault {vault_index} and another transaction"),
+    "redeem_not_posted": RedeemNotPosted =>
+        ("redeem_amount executes only if it is posted on the base ledger"),
+    "too_many_preferred_vaults": TooManyPreferredVaults(usize) =>
+        ("vault_indexes has {0} entries; the limit is {MAX_AMOUNT_REDEEM_VAULTS}"),
+    "wrong_redeem_counter": WrongRedeemCounter { counter: u64, expected: u64 } =>
+        ("counter is {counter}; expected {expected}"),
     "vault_of_earlier_era": VaultOfEarlierEra(VaultIndex) =>
         ("vault {0} was certified before the last upgrade; request the deposit again"),
     "no_equivocation": NoEquivocation => ("the votes prove no operator with a stake guilty"),

@@ -52,7 +52,7 @@ pub struct Ledger<'a, S, H> {
     pub(crate) host: &'a mut H,
     /// The transaction of the previous import step, so that its next slice needs no parsing.
     pub(crate) current_transaction: Option<TaggedTransaction>,
-    /// The cost of the base transaction that the last operation read.
+    /// The cost of the base transaction that the last operation read, or of its search.
     pub(crate) proof_cost: u64,
     is_known_open: bool,
 }
@@ -141,6 +141,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             &Operation::ProveConnector { sender, nonce, position } => {
                 self.prove_connector(WithdrawalId { sender, nonce }, position, route)
             }
+            Operation::RedeemAmount(signed) => self.redeem_amount(signed, origin, route),
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(heartbeat),
             Operation::ReportEquivocation(evidence) => self.slash_equivocators(evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(conflict, route),

@@ -7,10 +7,11 @@ use tovana_protocol::{Address, BaseHeight, Committee, Digest, VaultIndex};
 use tovana_state::ReadStore;
 
 use crate::storage::{
-    CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES, ELECTED_COMMITTEES,
-    FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST,
-    OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS,
-    STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS, WITHDRAWALS,
+    ASSIGNMENT_LOCKS, CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES,
+    ELECTED_COMMITTEES, FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX,
+    OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, ROSTERS,
+    ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS,
+    WITHDRAWALS,
 };
 use crate::{
     Account, ClaimRecord, Config, MemberRecord, PaymentRecord, PendingWithdrawal, Roster,
@@ -143,6 +144,20 @@ pub trait Queries: ReadStore + Sized {
         self.list_assigned_vaults()
             .filter(|record| record.status.get_assignee() == Some(*claimant))
             .take(count as usize)
+    }
+
+    /// Returns the imported height at which a vault was assigned. It is known only in era 2, and
+    /// only while the assignment locks stakes.
+    fn get_assignment_height(&self, index: VaultIndex) -> Option<BaseHeight> {
+        let lock_end_height = ASSIGNMENT_LOCKS.get(self, &index)??;
+        let Config { rules, parameters, .. } = self.get_config();
+        let lock_blocks = rules.get_assignment_lock_blocks(&parameters)?;
+        Some(BaseHeight(lock_end_height.0.saturating_sub(lock_blocks)))
+    }
+
+    /// Returns the counter of the claimant's next `RedeemAmount`.
+    fn get_redeem_counter(&self, claimant: &Address) -> u64 {
+        REDEEM_COUNTERS.get(self, claimant).unwrap_or(0)
     }
 
     /// Whether a Claim for this vault under this root was imported. Each leaf is spent once.

@@ -50,6 +50,7 @@ pub enum Domain {
     RejectAttestation = 44,
     BatchGraph = 45,
     NonceSeed = 46,
+    AmountRedeem = 54,
     RegistryMarker = 55,
     RegistryLease = 56,
     RegistryChange = 57,

@@ -31,6 +31,7 @@ mod operation;
 mod parameters;
 mod payment;
 mod receipt;
+mod redeem;
 pub mod registry;
 mod segment;
 mod upgrade;
@@ -60,6 +61,7 @@ pub use parameters::{
 };
 pub use payment::{MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind, Salt};
 pub use receipt::{InclusionProof, Receipt, ReceiptError};
+pub use redeem::{AmountRedeem, MAX_AMOUNT_REDEEM_VAULTS, SignedRedeem};
 pub use segment::{
     MAX_SEGMENT_BYTES, MAX_SEGMENT_OPERATIONS, OPERATION_PREFIX_BYTES, SEGMENT_PREFIX_BYTES,
     Segment, SegmentError, SegmentSummary,

@@ -10,7 +10,7 @@ use crate::base::{LeaseRenewal, TransactionPosition};
 use crate::{
     Address, Amount, Application, DecodeError, DepositConflict, DepositPurpose, Digest, Domain,
     Endpoint, Equivocation, Era, FormatVersion, NetworkId, Payment, PaymentKind, RootProof,
-    SecretKey, Signature, VaultCertificate, VaultIndex, Withdrawal, decode,
+    SecretKey, Signature, SignedRedeem, VaultCertificate, VaultIndex, Withdrawal, decode,
 };
 
 pub const MAX_OPERATION_BYTES: usize = 16 * 1024;
@@ -43,6 +43,8 @@ pub enum Operation {
     ReportEquivocation(Vec<Equivocation>),
     /// Era 2: removes a vault that can never be funded.
     CancelRegistration(Box<DepositConflict>),
+    /// Era 2: a Redeem that executes only if it is posted on the base ledger.
+    RedeemAmount(Box<SignedRedeem>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -204,7 +206,9 @@ impl Operation {
             Self::Signed(signed) => signed.action.get_first_era(),
             Self::RegisterVault(it) if it.vault.purpose == DepositPurpose::Sweep => Era::Two,
             Self::RegisterVault(_) | Self::ProveConnector { .. } | Self::Heartbeat(_) => Era::One,
-            Self::ReportEquivocation(_) | Self::CancelRegistration(_) => Era::Two,
+            Self::ReportEquivocation(_) | Self::CancelRegistration(_) | Self::RedeemAmount(_) => {
+                Era::Two
+            }
         }
     }
 

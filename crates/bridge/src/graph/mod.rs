@@ -4,11 +4,13 @@
 
 mod claim;
 mod reject;
+mod release;
 mod repay;
 mod tree;
 
 pub use claim::{compute_claim_txid, sign_claim};
 pub use reject::{REJECT_ANCHOR_VOUT, Reject};
+pub use release::Release;
 pub(crate) use repay::Repay;
 pub use repay::sign_repay;
 use tovana_keys::ToBitcoin;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use secp256k1::Keypair;
-use tovana_keys::Keys;
+use tovana_keys::BaseKey;
 use tovana_protocol::{Address, Digest, Domain};
 
 use super::{Group, MAX_SESSION_SIGHASHES, Request, Response};
@@ -25,9 +25,8 @@ struct Session {
 }
 
 impl Signer {
-    pub fn new(keys: &Keys) -> Self {
-        let key = convert_key(&keys.musig);
-        Self { address: keys.get_address(), key, sessions: BTreeMap::new() }
+    pub fn new(address: Address, musig_key: &BaseKey) -> Self {
+        Self { address, key: convert_key(musig_key), sessions: BTreeMap::new() }
     }
 
     /// `groups` is what the caller's policy allows `coordinator` to have signed at this moment.

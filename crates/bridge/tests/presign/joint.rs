@@ -40,7 +40,9 @@ fn build_group(signer_indexes: &[usize], sighash_count: usize) -> Group {
 impl Fixture {
     /// Groups and sighashes repeat, so only the entropy makes the nonces differ.
     fn new() -> Self {
-        let create_signer = |index| (get_address(index), Signer::new(&derive_keys(index)));
+        let create_signer = |index| {
+            (get_address(index), Signer::new(get_address(index), &derive_keys(index).musig))
+        };
         let groups = [(&[0, 1, 2][..], 2), (&[0, 4], 0), (&[1, 2, 3], 3), (&[0, 1, 2], 2)];
         Self {
             signers: (0..4).map(create_signer).collect(),
@@ -134,7 +136,7 @@ fn no_nonce_signs_twice_across_replays_and_restarts() {
         };
         assert!(nonces.into_iter().flatten().all(|nonce| seen_nonces.insert(nonce)));
         if restarts {
-            fixture.signers.insert(signer, Signer::new(&derive_keys(1)));
+            fixture.signers.insert(signer, Signer::new(signer, &derive_keys(1).musig));
         } else {
             let response = fixture.send_request(signer, sign_request.clone());
             assert!(matches!(response, Response::Partials(_)));

@@ -43,6 +43,21 @@ fn reported_liquidity_can_be_paid_at_once_and_grows_as_coins_merge() {
 }
 
 #[test]
+fn wallet_of_one_coin_keeps_up_with_128_payouts_in_each_full_block() {
+    let (mut world, mut ids) = (World::new(1, 1_000), Vec::new());
+    let backlogs = [(); 16].map(|()| {
+        for _ in 0..128 {
+            let payout = world.build_payout(CAPITAL / 4_096);
+            ids.push(world.node.submit_post(payout));
+        }
+        world.run_blocks(1);
+        ids.iter().filter(|id| !world.node.is_confirmed(**id)).count()
+    });
+    // The coins double in each block, until 270 Payouts confirm in one.
+    assert_eq!(backlogs[14..], [0; 2], "backlogs is {backlogs:?}");
+}
+
+#[test]
 fn move_takes_the_only_coin_from_a_payout_that_then_confirms_once() {
     let mut world = World::new(1, 1_000);
     let payout = world.build_payout(CAPITAL / 2);

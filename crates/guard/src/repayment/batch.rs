@@ -1,9 +1,9 @@
-//! The signed transactions of several claims, with the claim tree branches that they share.
+//! The signed transactions of several claims or a Release, with the claim tree branches that they share.
 
 use std::collections::HashSet;
 
 use anyhow::Context as _;
-use bitcoin::Transaction;
+use bitcoin::{Transaction, Txid};
 use tovana_bridge::{sign_branch, sign_claim, sign_repay};
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_protocol::graph::{CLAIM_ANCHOR_VOUT, FAN_OUT_ANCHOR_VOUT, FAN_OUT_ARITY, repay};
@@ -45,16 +45,36 @@ impl<'a> ClaimBatch<'a> {
     /// Adds a Claim without its Repay. Returns `None` if `index` is outside the claim tree.
     pub fn add_bare_claim(&mut self, index: VaultIndex) -> Option<()> {
         let (tree, key) = (self.member.get_claim_tree(), self.guard.keys.claim);
-        if self.branch_indexes.insert(index.0 / FAN_OUT_ARITY) {
-            let nodes = sign_branch(&tree, index, &key)?;
-            let wrap_node =
-                |node| Broadcast::new(Class::Routine, node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
-            self.broadcasts.extend(nodes.map(wrap_node));
-        }
+        self.add_branch(index, Class::Routine).ok()?;
         let claim = sign_claim(&tree, index, &key)?;
         self.broadcasts
             .push(Broadcast::new(Class::Routine, claim).with_anchor(CLAIM_ANCHOR_VOUT, key));
         Some(())
+    }
+
+    /// `release` is signed, and spends the vaults of `vault_indexes`.
+    pub(super) fn add_release(
+        &mut self,
+        release: Transaction,
+        vault_indexes: &[VaultIndex],
+    ) -> anyhow::Result<Txid> {
+        vault_indexes.iter().try_for_each(|index| self.add_branch(*index, Class::Exit))?;
+        let (txid, anchor_vout) = (release.compute_txid(), vault_indexes.len() as u32);
+        let broadcast = Broadcast::new(Class::Exit, release);
+        self.broadcasts.push(broadcast.with_anchor(anchor_vout, self.guard.keys.claim));
+        Ok(txid)
+    }
+
+    fn add_branch(&mut self, index: VaultIndex, class: Class) -> anyhow::Result<()> {
+        if self.branch_indexes.insert(index.0 / FAN_OUT_ARITY) {
+            let key = self.guard.keys.claim;
+            let nodes = sign_branch(&self.member.get_claim_tree(), index, &key)
+                .with_context(|| format!("vault index {index} is outside the claim tree"))?;
+            let wrap_node =
+                |node| Broadcast::new(class, node).with_anchor(FAN_OUT_ANCHOR_VOUT, key);
+            self.broadcasts.extend(nodes.map(wrap_node));
+        }
+        Ok(())
     }
 
     pub fn into_broadcasts(self) -> Vec<Broadcast> {

@@ -1,4 +1,4 @@
-//! Claims each vault that the settled ledger has assigned to this node.
+//! Claims each vault that the settled ledger has assigned to this node, unless it is released.
 //!
 //! Only the settled ledger counts: a Claim against any other is false, and forfeits the stake.
 //! The broadcaster gets the Claim and its Repay together, and holds the Repay until `claim_timeout`.
@@ -7,16 +7,20 @@ use std::collections::{HashSet, VecDeque};
 
 use anyhow::ensure;
 use tokio::task::block_in_place;
-use tovana_ledger::Queries;
+use tovana_ledger::{MemberRecord, Queries};
 use tovana_protocol::{Address, BaseHeight, Member, Vault, VaultIndex};
 
 use super::AssignedVaults;
 use super::batch::ClaimBatch;
+use super::release::Releaser;
 use super::sharing::{SharedRepay, share_repays};
 use crate::Guard;
 use crate::health::Duty;
 
-pub(super) async fn claim_vaults(guard: Guard) -> anyhow::Result<()> {
+pub(super) async fn collect_vaults(
+    guard: Guard,
+    mut releaser: Option<Releaser>,
+) -> anyhow::Result<()> {
     let (mut views, address) = (guard.settlement.watch_view(), guard.keys.get_address());
     // A restart repeats the submissions, which are idempotent.
     let (mut assigned, mut unclaimed) = (AssignedVaults::new(address), Vec::<Vault>::new());
@@ -26,14 +30,24 @@ pub(super) async fn claim_vaults(guard: Guard) -> anyhow::Result<()> {
     loop {
         guard.base.wait_until_synced().await;
         let view = views.borrow_and_update().clone();
+        let Some(MemberRecord { member, .. }) = view.ledger.get_member(&address) else {
+            drop(view);
+            views.changed().await?;
+            continue;
+        };
         block_in_place(|| {
             unclaimed.retain(|vault| is_assigned(&view.ledger, address, vault.index));
-            unclaimed.extend(assigned.update(&view.ledger, view.progress));
+            let mut settled_vaults = assigned.update(&view.ledger, view.progress);
             // The sweep of an earlier era's vault returns its amount.
-            unclaimed.retain(|vault| vault.index >= guard.genesis.get_first_vault_index());
-        });
-        if let Some(record) = view.ledger.get_member(&address).filter(|_| !unclaimed.is_empty()) {
-            let repays = submit_claims(&guard, &record.member, &unclaimed).await?;
+            settled_vaults.retain(|vault| vault.index >= guard.genesis.get_first_vault_index());
+            unclaimed.extend(match &mut releaser {
+                Some(releaser) => releaser.plan_step(&view, &member, settled_vaults)?,
+                None => settled_vaults,
+            });
+            anyhow::Ok(())
+        })?;
+        if !unclaimed.is_empty() {
+            let repays = submit_claims(&guard, &member, &unclaimed).await?;
             let claimed: HashSet<_> = repays.iter().map(|repay| repay.vault_index).collect();
             unclaimed.retain(|vault| !claimed.contains(&vault.index));
             let due_height = guard.base.get_tip_height().add_blocks(max_delay_blocks);
@@ -43,10 +57,20 @@ pub(super) async fn claim_vaults(guard: Guard) -> anyhow::Result<()> {
                 tokio::spawn(share_repays(guard.clone(), repays));
             }
         }
-        let result =
-            check_all_claimed(&unclaimed).and(check_delay(&mut due_heights, &view.ledger, address));
-        drop(view);
+        let result = check_all_claimed(&unclaimed)
+            .and(check_delay(&mut due_heights, &view.ledger, address))
+            .and(
+                releaser
+                    .iter_mut()
+                    .try_for_each(|it| check_delay(&mut it.due_heights, &view.ledger, address)),
+            );
         guard.health.report(Duty::Repayment, result);
+        if let Some(releaser) = &mut releaser
+            && releaser.run_session(&view, &member).await?
+        {
+            continue;
+        }
+        drop(view);
         views.changed().await?;
     }
 }

@@ -1,11 +1,13 @@
 //! An incremental index of a ledger's free vaults, from which one claimant selects by amount.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::{Bound, RangeInclusive};
 
 use tovana_ledger::{MemberStatus, Queries, VaultRecord, VaultStatus};
 use tovana_protocol::{Address, Amount, Digest, Parameters, Role, Vault, VaultIndex};
+
+use super::DrainPlan;
 
 /// A Claim, a Repay, and their shares of the fee children and of the claim tree.
 const SLOTS_PER_VAULT: u64 = 3;
@@ -19,10 +21,12 @@ enum Priority {
     /// A former member's stake stays locked until it is spent.
     DepartedSigner,
     Ordinary,
+    /// A signer is unavailable, so it needs a Claim. Only a [`DrainPlan`] ranks it higher.
+    Unreleasable,
 }
 
-const PRIORITIES: [Priority; 3] =
-    [Priority::Rollover, Priority::DepartedSigner, Priority::Ordinary];
+const PRIORITIES: [Priority; 4] =
+    [Priority::Rollover, Priority::DepartedSigner, Priority::Ordinary, Priority::Unreleasable];
 
 /// The greatest is the oldest of the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +48,9 @@ pub struct FreeVaults {
     claimant: Address,
     /// The seated members and the quorum, which decide the priorities.
     seats: (Vec<Address>, u32),
+    drain_plan: DrainPlan,
+    /// The claimant's assigned vaults that are unreleasable, nearly in order of repayment.
+    draining: VecDeque<FreeVault>,
     /// `None` for a signer set without the claimant.
     priorities: HashMap<Digest, Option<Priority>>,
     vaults: HashMap<VaultIndex, (Amount, Option<Priority>)>,
@@ -63,9 +70,13 @@ impl FreeVault {
 }
 
 impl Criteria<'_> {
-    fn get_min_amount(&self, priority: Priority) -> Amount {
+    pub(super) fn get_min_vault_amount(&self) -> Amount {
         let cost = Amount(self.base_fee.0.saturating_mul(SLOTS_PER_VAULT * MIN_COST_MULTIPLE));
-        let minimum = cost.max(self.parameters.min_withdrawal_fee);
+        cost.max(self.parameters.min_withdrawal_fee)
+    }
+
+    fn get_min_amount(&self, priority: Priority) -> Amount {
+        let minimum = self.get_min_vault_amount();
         match priority {
             Priority::Rollover => minimum.saturating_sub(self.parameters.rollover_fee),
             _ => minimum,
@@ -75,21 +86,41 @@ impl Criteria<'_> {
 
 impl FreeVaults {
     pub fn new(claimant: Address) -> Self {
-        let (seats, priorities, vaults, by_priority, total) = Default::default();
-        Self { claimant, seats, priorities, vaults, by_priority, total }
+        let (seats, drain_plan, draining, priorities, vaults, by_priority, total) =
+            Default::default();
+        Self { claimant, seats, drain_plan, draining, priorities, vaults, by_priority, total }
+    }
+
+    /// Takes effect at the next [`Self::update`].
+    pub fn set_drain_plan(&mut self, drain_plan: DrainPlan) {
+        if drain_plan.unavailable_signers != self.drain_plan.unavailable_signers {
+            *self = Self::new(self.claimant);
+        }
+        self.drain_plan = drain_plan;
     }
 
     /// Reads the vaults that were credited, assigned or freed since the last call. Only a change
-    /// of seats, a lost vault or a rollback makes it read all of them.
+    /// of seats or available signers, a lost vault or a rollback makes it read all of them.
     pub fn update(&mut self, ledger: &impl Queries) {
         let roster = ledger.get_roster(ledger.get_imported_height());
         let seats = roster.map_or_else(Default::default, |roster| {
             ([roster.operators, roster.cosigning_watchers].concat(), roster.quorum)
         });
         if seats != self.seats || !self.apply_changes(ledger) {
-            *self = Self { seats, ..Self::new(self.claimant) };
+            let (claimant, drain_plan) = (self.claimant, self.drain_plan.clone());
+            *self = Self { seats, drain_plan, ..Self::new(claimant) };
             self.insert_until_known(ledger, ledger.list_free_vaults());
+            if !self.drain_plan.unavailable_signers.is_empty() {
+                ledger
+                    .list_assignments(&claimant)
+                    .for_each(|it| self.record_assignment(ledger, &it));
+            }
         }
+        let is_resolved = |vault: &mut FreeVault| {
+            let record = ledger.get_vault(vault.get_index());
+            record.and_then(|record| record.status.get_assignee()) != Some(self.claimant)
+        };
+        while self.draining.pop_front_if(is_resolved).is_some() {}
     }
 
     /// Selects up to `max_count` vaults that `balance` covers: by priority, then largest first, so
@@ -101,17 +132,35 @@ impl FreeVaults {
         mut balance: Amount,
         max_count: usize,
     ) -> Vec<FreeVault> {
-        let (is_redeemable, mut selected) = (self.build_filter(ledger, criteria), Vec::new());
-        for priority in PRIORITIES {
-            let mut bound = Bound::Included(FreeVault::from_max_amount(balance));
+        let unlimited = Amount(u64::MAX);
+        // The winner of a game that the claimant missed can reject its Claims below this index.
+        let (floor, no_floor) = (ledger.get_claim_floor(&self.claimant), VaultIndex(0));
+        let passes = [
+            (Priority::Rollover, unlimited, floor),
+            (Priority::Unreleasable, self.compute_drain_budget(balance), floor),
+            (Priority::DepartedSigner, unlimited, no_floor),
+            (Priority::Ordinary, unlimited, no_floor),
+            (Priority::Unreleasable, unlimited, floor),
+            (Priority::Rollover, unlimited, no_floor),
+            (Priority::Unreleasable, unlimited, no_floor),
+        ];
+        let is_redeemable = self.build_filter(ledger, criteria);
+        let (mut selected, mut selected_indexes) = (Vec::new(), HashSet::new());
+        for (priority, budget, min_index) in passes {
+            let mut budget = budget.min(balance);
+            let mut bound = Bound::Included(FreeVault::from_max_amount(budget));
             while selected.len() < max_count
-                && let Some(vault) = self.list_below(criteria, priority, bound).find(&is_redeemable)
+                && let Some(vault) = self.list_below(criteria, priority, bound).find(|vault| {
+                    let index = vault.get_index();
+                    index >= min_index && !selected_indexes.contains(&index) && is_redeemable(vault)
+                })
             {
                 selected.push(vault);
-                balance = balance.saturating_sub(vault.amount);
-                bound = match vault.amount <= balance {
+                selected_indexes.insert(vault.get_index());
+                [balance, budget] = [balance, budget].map(|it| it.saturating_sub(vault.amount));
+                bound = match vault.amount <= budget {
                     true => Bound::Excluded(vault),
-                    false => Bound::Included(FreeVault::from_max_amount(balance)),
+                    false => Bound::Included(FreeVault::from_max_amount(budget)),
                 };
             }
         }
@@ -143,6 +192,29 @@ impl FreeVaults {
         let bound = Bound::Included(FreeVault::from_max_amount(max_amount));
         self.list_below(criteria, Priority::Rollover, bound)
             .filter(self.build_filter(ledger, criteria))
+    }
+
+    /// Lists the unreleasable vaults that the drain budget covers, largest first.
+    pub fn list_drainable(
+        &self,
+        ledger: &impl Queries,
+        criteria: &Criteria,
+        is_eligible: impl Fn(&FreeVault) -> bool,
+    ) -> impl Iterator<Item = FreeVault> {
+        let mut budget = self.compute_drain_budget(ledger.get_account(&self.claimant).balance);
+        let (is_redeemable, floor) =
+            (self.build_filter(ledger, criteria), ledger.get_claim_floor(&self.claimant));
+        let bound = Bound::Included(FreeVault::from_max_amount(budget));
+        self.list_below(criteria, Priority::Unreleasable, bound).filter(move |vault| {
+            let is_listed = vault.amount <= budget
+                && vault.get_index() >= floor
+                && is_eligible(vault)
+                && is_redeemable(vault);
+            if is_listed {
+                budget = budget.saturating_sub(vault.amount);
+            }
+            is_listed
+        })
     }
 
     fn list_below(
@@ -181,7 +253,9 @@ impl FreeVaults {
         while self.total > expected_total
             && let Some(record) = assigned.next()
         {
-            self.remove_vault(record.vault.index);
+            if self.remove_vault(record.vault.index) {
+                self.record_assignment(ledger, &record);
+            }
         }
         self.total == expected_total
     }
@@ -195,8 +269,7 @@ impl FreeVaults {
             if self.vaults.contains_key(&index) {
                 break;
             }
-            let priority = *(self.priorities.entry(signer_set))
-                .or_insert_with(|| compute_priority(ledger, &signer_set, self.claimant));
+            let priority = self.find_priority(ledger, signer_set);
             self.vaults.insert(index, (amount, priority));
             self.total = self.total.saturating_add(amount);
             if let Some(priority) = priority {
@@ -206,13 +279,40 @@ impl FreeVaults {
         }
     }
 
-    fn remove_vault(&mut self, index: VaultIndex) {
-        let Some((amount, priority)) = self.vaults.remove(&index) else { return };
+    fn find_priority(&mut self, ledger: &impl Queries, signer_set: Digest) -> Option<Priority> {
+        *self.priorities.entry(signer_set).or_insert_with(|| {
+            compute_priority(
+                ledger,
+                &signer_set,
+                self.claimant,
+                &self.drain_plan.unavailable_signers,
+            )
+        })
+    }
+
+    fn record_assignment(&mut self, ledger: &impl Queries, record: &VaultRecord) {
+        if record.status.get_assignee() == Some(self.claimant)
+            && self.find_priority(ledger, record.signer_set) == Some(Priority::Unreleasable)
+        {
+            let Vault { index, amount, .. } = record.vault;
+            self.draining.push_back(FreeVault { amount, index: Reverse(index) });
+        }
+    }
+
+    fn compute_drain_budget(&self, balance: Amount) -> Amount {
+        let amounts = self.draining.iter().map(|vault| vault.amount);
+        self.drain_plan.compute_budget(balance, amounts.fold(Amount::ZERO, Amount::saturating_add))
+    }
+
+    /// Returns whether the vault was indexed.
+    fn remove_vault(&mut self, index: VaultIndex) -> bool {
+        let Some((amount, priority)) = self.vaults.remove(&index) else { return false };
         self.total = self.total.saturating_sub(amount);
         if let Some(priority) = priority {
             self.by_priority[priority as usize]
                 .remove(&FreeVault { amount, index: Reverse(index) });
         }
+        true
     }
 }
 
@@ -221,6 +321,7 @@ fn compute_priority(
     ledger: &impl Queries,
     signer_set: &Digest,
     claimant: Address,
+    unavailable_signers: &[Address],
 ) -> Option<Priority> {
     let signers = ledger.get_signers(signer_set);
     let records: Vec<_> = signers.iter().filter_map(|signer| ledger.get_member(signer)).collect();
@@ -232,6 +333,8 @@ fn compute_priority(
         records.iter().any(|it| it.has_seat() && it.member.role == Role::CosigningWatcher);
     Some(if !has_watcher || ledger.needs_rollover(signer_set) {
         Priority::Rollover
+    } else if signers.iter().any(|signer| unavailable_signers.contains(signer)) {
+        Priority::Unreleasable
     } else if records.iter().all(|record| record.has_seat()) {
         Priority::Ordinary
     } else {

@@ -4,12 +4,10 @@ use anyhow::ensure;
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{
-    Action, Amount, MAX_REDEEM_VAULTS, Operation, SignedAction, VaultIndex, encode,
-};
+use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, VaultIndex, encode};
 
 use super::Criteria;
-use super::redeemer::{Redeem, Redeemer};
+use super::redeemer::Redeemer;
 use crate::{Guard, NodeKind};
 
 /// Redeems on the base ledger whatever the settled ledger leaves unredeemed.
@@ -24,13 +22,14 @@ pub(super) async fn redeem_vaults(guard: Guard) -> anyhow::Result<()> {
         guard.base.wait_until_synced().await;
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
         let next_height = view.height.next();
-        let operations: Vec<_> = block_in_place(|| {
-            let redeems =
-                redeemer.process_ledger(&view.ledger, view.progress, &build_criteria(&guard));
-            redeems.into_iter().map(|redeem| encode(&sign_redeem(&guard, redeem))).collect()
+        let operations = block_in_place(|| {
+            redeemer.set_drain_plan(guard.get_drain_plan());
+            let post =
+                redeemer.process_ledger(&view.ledger, view.progress, &build_criteria(&guard))?;
+            Some(post.sign(&guard.network_id, &guard.keys.identity).iter().map(encode).collect())
         });
         drop(view);
-        if !operations.is_empty() {
+        if let Some(operations) = operations {
             // The deadline puts it ahead of a backlog of Repays.
             let deadline = next_height.add_blocks(guard.genesis.parameters.availability_window);
             let post = Post::from_tag(Class::Exit, &Tag::Operations(operations));
@@ -67,9 +66,4 @@ pub(crate) fn build_criteria(guard: &Guard) -> Criteria<'_> {
 pub fn has_repay(guard: &Guard, index: VaultIndex) -> bool {
     index >= guard.genesis.get_first_vault_index()
         && matches!(guard.graphs.get_repay_signature(&guard.keys.get_address(), index), Ok(Some(_)))
-}
-
-fn sign_redeem(guard: &Guard, Redeem { nonce, vault_indexes }: Redeem) -> Operation {
-    let action = Action::Redeem { vault_indexes };
-    SignedAction::sign(&guard.network_id, &guard.keys.identity, nonce, action).into()
 }

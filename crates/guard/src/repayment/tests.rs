@@ -11,7 +11,7 @@ use tovana_protocol::{
 };
 use tovana_state::{Key, ReadStore, Tree};
 
-use super::redeemer::{Redeem, Redeemer};
+use super::redeemer::{Redeem, RedeemPost, Redeemer};
 use super::{Criteria, FreeVault, FreeVaults, IncomingRepayments};
 
 const WATCHER: Actor = Actor::Watcher(0);
@@ -27,11 +27,11 @@ impl ReadStore for CountingStore<'_> {
     }
 }
 
-fn build_criteria(parameters: &Parameters, base_fee: u64) -> Criteria<'_> {
+pub(super) fn build_criteria(parameters: &Parameters, base_fee: u64) -> Criteria<'_> {
     Criteria { parameters, base_fee: Amount(base_fee), has_repay: Box::new(|_| true) }
 }
 
-fn deposit_vaults(
+pub(super) fn deposit_vaults(
     network: &mut TestNetwork,
     recipient: Actor,
     amounts: impl IntoIterator<Item = u64>,
@@ -59,7 +59,7 @@ fn deposit_equal_vaults(
     deposit_vaults(network, recipient, vec![VAULT_AMOUNT; count], &signers)
 }
 
-fn select_indexes(
+pub(super) fn select_indexes(
     vaults: &mut FreeVaults,
     ledger: &impl Queries,
     balance: u64,
@@ -74,11 +74,12 @@ fn select_indexes(
 
 fn plan_redeems(redeemer: &mut Redeemer, network: &TestNetwork, mode: Mode) -> Vec<Redeem> {
     let progress = Progress { height: network.get_height(), mode, ..Progress::default() };
-    redeemer.process_ledger(
-        &network.state,
-        progress,
-        &build_criteria(&network.config.parameters, 0),
-    )
+    let criteria = build_criteria(&network.config.parameters, 0);
+    match redeemer.process_ledger(&network.state, progress, &criteria) {
+        None => Vec::new(),
+        Some(RedeemPost::Alternatives(redeems)) => redeems,
+        Some(RedeemPost::Amounts(_)) => panic!("era 1 cannot decode a Redeem by amount"),
+    }
 }
 
 fn post_redeems(redeemer: &mut Redeemer, network: &mut TestNetwork, redeems: Vec<Redeem>) {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use bitcoin::{OutPoint, Txid};
+use tovana_chain::ToProtocol;
 use tovana_protocol::base::{self, MAX_BLOCK_TRANSACTIONS, Tag};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, BaseHeight, VaultIndex};
@@ -32,6 +33,16 @@ pub struct Claim {
     pub outcome: ClaimOutcome,
 }
 
+/// One vault of a Repay or a Release.
+pub struct VaultPayment {
+    pub vault: OutPoint,
+    pub height: BaseHeight,
+    /// These two describe the output at the index of the vault's input.
+    pub payee: Option<base::OutputKey>,
+    pub amount: Amount,
+    pub is_release: bool,
+}
+
 struct VaultOutput {
     amount: Amount,
     height: BaseHeight,
@@ -57,6 +68,28 @@ pub fn list_claims(chain: &Chain) -> Vec<Claim> {
         Some(Claim { txid, height, claim_root, vault_index, outcome })
     };
     chain.list_transactions().iter().filter_map(build_claim).collect()
+}
+
+/// In chain order.
+pub fn list_vault_payments(chain: &Chain) -> Vec<VaultPayment> {
+    let (vaults, mut payments) = (list_vaults(chain), Vec::new());
+    for entry in chain.list_transactions().iter().filter(|entry| entry.tag.is_none()) {
+        let outpoints = entry.transaction.input.iter().map(|input| input.previous_output);
+        let mut parents = outpoints.clone().filter_map(|it| chain.get_transaction(&it.txid));
+        let is_release = !parents.any(|parent| matches!(parent.tag, Some(Tag::Claim { .. })));
+        let pairs = outpoints.zip(&entry.transaction.output);
+        payments.extend(pairs.filter(|(it, _)| vaults.contains_key(it)).map(|(vault, output)| {
+            let (height, output) = (entry.height, output.to_protocol());
+            VaultPayment {
+                vault,
+                height,
+                payee: output.get_key(),
+                amount: output.amount,
+                is_release,
+            }
+        }));
+    }
+    payments
 }
 
 /// Returns the false claims.
@@ -110,7 +143,15 @@ pub(super) fn check_vault_spends(run: &AuditedRun, report: &mut Report) {
     let original_timeout = genesis.to_original().parameters.claim_timeout;
     let claims: HashMap<_, _> =
         list_claims(chain).into_iter().map(|claim| (claim.txid, claim)).collect();
+    // The replay checks the payee of a Release.
+    let releases: HashSet<_> = (list_vault_payments(chain).into_iter())
+        .filter(|payment| payment.is_release && run.network.genesis.era_2.is_some())
+        .map(|payment| (payment.vault, payment.amount))
+        .collect();
     for (outpoint, vault) in &list_vaults(chain) {
+        if releases.contains(&(*outpoint, vault.amount)) {
+            continue;
+        }
         let Some(ChainTransaction { txid, height, transaction, .. }) =
             chain.get_spender(outpoint).filter(|spender| !is_complete_sweep(chain, spender))
         else {

@@ -30,7 +30,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 pub use chain::{BASE_BLOCKS_FILE_NAME, Chain, ChainTransaction};
-pub use claims::{Claim, ClaimOutcome, list_claims};
+pub use claims::{Claim, ClaimOutcome, VaultPayment, list_claims, list_vault_payments};
 pub use disputes::{Game, list_games};
 use evidence::AuditedRun;
 pub use evidence::{Evidence, mark_unaudited};
@@ -39,6 +39,7 @@ use log::VerifiedLog;
 pub use log::{Commit, SIDE_LOG_FILE_NAME, read_commits};
 pub use replay::SETTLED_FORK_FILE_NAME;
 pub(crate) use replay::save_settled_fork;
+pub(crate) use report::get_percentile;
 pub use report::{Check, REPORT_FILE_NAME, Report};
 use tovana_protocol::{Era, Genesis, Role};
 

@@ -4,7 +4,7 @@
 //! judges Claims. The head is the settled one as of the last resumption, plus the rest of the
 //! certified log. A node answers from the head while a quorum extends it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::path::Path;
 
@@ -17,7 +17,7 @@ use super::log::{SIDE_LOG_FILE_NAME, VerifiedLog};
 use super::model::Model;
 use super::readings::Readings;
 use super::settlement::Settlement;
-use super::{AuditedRun, Evidence, Report};
+use super::{AuditedRun, Evidence, Report, get_percentile, list_vault_payments};
 
 /// The settled segments after the last checkpoint that the certified log contains, if there are any.
 pub const SETTLED_FORK_FILE_NAME: &str = "settled-fork.bin";
@@ -55,17 +55,29 @@ pub(super) fn replay_ledger(
     let mut readings = Readings::collect(run);
 
     let (mut settled, mut true_claims) = (start_settlement(run, log)?, HashSet::new());
+    let mut releases = VecDeque::from(list_vault_payments(run.chain));
+    releases.retain(|payment| payment.is_release);
+    report.released_vault_count = Some(releases.len());
     for height in (1..=run.chain.get_tip_height().0).map(BaseHeight) {
         settled.settle_next_height()?;
         let (model, block) = (&settled.model, run.chain.get_block(height));
         let claims = block.iter().filter(|it| matches!(it.tag, Some(Tag::Claim { .. })));
         true_claims.extend(claims.filter(|it| model.is_true_claim(it)).map(|claim| claim.txid));
+        while let Some(release) = releases.pop_front_if(|release| release.height == height) {
+            report.require(
+                model.is_release_owed(&release),
+                format_args!(
+                    "P3: vault {} was released without a settled Redeem by its payee",
+                    release.vault
+                ),
+            );
+        }
         if !is_head_audited && model.height >= imported_height {
             readings.remove_matches(model);
         }
     }
     let fork_index = settled.find_fork_index();
-    let audited = if is_head_audited {
+    let mut audited = if is_head_audited {
         let imported_steps =
             &settled.model.schedule.steps[..=log.get_head().base_height.0 as usize];
         let resumption = imported_steps.iter().rposition(|step| step.is_resumption);
@@ -79,6 +91,8 @@ pub(super) fn replay_ledger(
         settled.model
     };
     readings.report_mismatches(&audited, report);
+    audited.repayment_blocks.sort_unstable();
+    report.repayment_p99_blocks = get_percentile(&audited.repayment_blocks, 99);
     Ok((build_final_state(run.evidence, audited, fork_index), true_claims))
 }
 

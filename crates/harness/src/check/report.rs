@@ -39,7 +39,7 @@ checks! {
     DepositConfirmations,
     /// P4: each withdrawal is paid once and in time, or rightly refunded.
     Withdrawals,
-    /// P3: a vault is spent for its amount, after a Claim's timeout.
+    /// P3: a vault is spent for its amount, after a Claim's timeout or by a Release.
     VaultSpends,
     /// P3: what the side ledger owes equals the unspent vaults.
     Solvency,
@@ -84,6 +84,8 @@ pub struct Report {
 
     pub withdrawal_count: Option<usize>,
     pub withdrawals_paid: Option<usize>,
+    /// Within `fronting_timeout`.
+    pub withdrawals_paid_promptly: Option<usize>,
     pub fronting_p99_blocks: Option<u32>,
     pub fronting_max_blocks: Option<u32>,
     pub forced_exit_max_blocks: Option<u32>,
@@ -92,6 +94,8 @@ pub struct Report {
     pub true_claims_repaid: Option<usize>,
     pub false_claim_count: Option<usize>,
     pub false_claims_defeated: Option<usize>,
+    pub released_vault_count: Option<usize>,
+    pub repayment_p99_blocks: Option<u32>,
 
     pub dispute_transaction_count: Option<usize>,
     pub watcher_fee_total: Option<u64>,
@@ -177,6 +181,6 @@ impl fmt::Display for Report {
 }
 
 /// Returns the nearest-rank percentile of `sorted_values`.
-pub(super) fn get_percentile<T: Copy>(sorted_values: &[T], percent: usize) -> Option<T> {
+pub(crate) fn get_percentile<T: Copy>(sorted_values: &[T], percent: usize) -> Option<T> {
     sorted_values.get((sorted_values.len() * percent).div_ceil(100).saturating_sub(1)).copied()
 }

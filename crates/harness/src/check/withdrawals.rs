@@ -49,6 +49,9 @@ pub(super) fn check_withdrawals(run: &AuditedRun, report: &mut Report) {
     }
     fronting_blocks.sort_unstable();
     report.withdrawals_paid = Some(fronting_blocks.len() + forced_blocks.len());
+    let is_prompt = |blocks: &&u32| **blocks <= run.get_parameters().fronting_timeout;
+    report.withdrawals_paid_promptly =
+        Some(fronting_blocks.iter().chain(&forced_blocks).filter(is_prompt).count());
     report.fronting_p99_blocks = get_percentile(&fronting_blocks, 99);
     report.fronting_max_blocks = fronting_blocks.last().copied();
     report.add_measurement("forced_exit_count", forced_blocks.len());

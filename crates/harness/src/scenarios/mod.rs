@@ -1,5 +1,6 @@
 //! Named runs on real processes. Each records a history, and checks it against the promises.
 
+mod bank_run;
 mod challenge_flood;
 mod chaos;
 mod checkpoint_tracker;
@@ -50,6 +51,7 @@ scenarios! {
     "presign-dropout" => presign_dropout::run_scenario,
     "forced-exit" => forced_exit::run_scenario,
     "withdrawal-surge" => withdrawal_surge::run_scenario,
+    "bank-run" => bank_run::run_scenario,
     "false-claim" => false_claim::run_scenario,
     "colluding-quorum" => colluding_quorum::run_scenario,
     "frivolous-challenge" => frivolous_challenge::run_scenario,

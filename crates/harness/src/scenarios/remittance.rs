@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::Context as _;
 use rand::RngExt as _;
 use tovana_client::api::route;
-use tovana_protocol::Amount;
+use tovana_protocol::{Amount, Parameters};
 
-use super::disputes::is_resolved;
+use super::disputes::{deposit_signed_vaults, is_resolved, redeem_vault};
 use super::{Options, Run};
 use crate::check::{Report, list_claims};
+use crate::devnet::NodeId;
 use crate::load::{Load, LoadOptions, Request, RequestKind, Workload};
 
 const TRANSFER_RATE: usize = 3_000;
@@ -20,9 +21,18 @@ const WITHDRAWAL_COUNT: usize = 500;
 const LOAD_BLOCK_INTERVAL_MS: u64 = 1_000;
 const WAITING_BLOCK_INTERVAL_MS: u64 = 40;
 const MAX_OPERATOR_MEMORY_MIB: u64 = 1_024;
+/// In era 2, it is repaid through Claims, beside the Releases of the others.
+const CLAIMING_OPERATOR: NodeId = NodeId::Operator(1);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    let mut report = Run::execute(options, options.build_devnet_config(), async |run| {
+    let mut config = options.build_devnet_config();
+    if options.era_2.is_some() {
+        config.misbehaviours.insert(CLAIMING_OPERATOR, "claims-only".into());
+    }
+    let mut report = Run::execute(options, config, async |run| {
+        if options.era_2.is_some() {
+            assign_claimed_vault(run).await?;
+        }
         run.set_block_interval(LOAD_BLOCK_INTERVAL_MS).await?;
         let requests = build_requests(options)?.into_iter();
         Load::start(&run.client, &run.history, requests, LoadOptions::default())
@@ -30,11 +40,23 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
             .wait()
             .await?;
         run.set_block_interval(WAITING_BLOCK_INTERVAL_MS).await?;
-        wait_for_repayments(run).await
+        let has_claim = |chain: &_| !list_claims(chain).is_empty();
+        run.wait_for_chain("an operator claims", get_claim_blocks(run.get_parameters()), has_claim)
+            .await?;
+        wait_until_repaid(run).await
     })
     .await?;
     check_goals(options, &mut report);
     Ok(report)
+}
+
+/// The other operators might redeem all vaults of a small run.
+async fn assign_claimed_vault(run: &Run) -> anyhow::Result<()> {
+    run.set_block_interval(LOAD_BLOCK_INTERVAL_MS / 5).await?;
+    let (account, amount) = (run.options.account_count - 1, run.devnet.config.starting_balance);
+    let plan_deposits = |_| vec![(account, amount)];
+    let vaults = deposit_signed_vaults(run, &[CLAIMING_OPERATOR], 1, plan_deposits).await?;
+    redeem_vault(run, account, CLAIMING_OPERATOR, &vaults[0][0]).await
 }
 
 /// Skewed transfers among the first half of the accounts. In the second half, users deposit and
@@ -81,12 +103,14 @@ fn build_requests(options: &Options) -> anyhow::Result<Vec<Request>> {
     Ok(requests)
 }
 
-/// Waits until every redeemed vault is claimed and repaid, and the ledger has imported that.
-async fn wait_for_repayments(run: &Run) -> anyhow::Result<()> {
+fn get_claim_blocks(parameters: &Parameters) -> u32 {
+    2 * parameters.availability_window + parameters.challenge_window
+}
+
+/// Waits until every redeemed vault is repaid, and the ledger has imported that.
+pub(super) async fn wait_until_repaid(run: &Run) -> anyhow::Result<()> {
     let parameters = run.get_parameters();
-    let claim_blocks = 2 * parameters.availability_window + parameters.challenge_window;
-    run.wait_for_chain("an operator claims", claim_blocks, |chain| !list_claims(chain).is_empty())
-        .await?;
+    let claim_blocks = get_claim_blocks(parameters);
     let node = run.client.get_nodes().first().context("the network has no node")?;
     let deadline =
         run.base.get_tip_height().await?.add_blocks(claim_blocks + parameters.claim_timeout);
@@ -112,7 +136,11 @@ fn check_goals(options: &Options, report: &mut Report) {
         measured.extra.get("operator_peak_memory_mib").and_then(|value| value.as_u64());
     report.require(measured.timeout_count == Some(0), "transfers timed out");
     report.require(measured.refused_count == Some(0), "valid transfers were refused");
-    report.require(measured.deposits_credited == Some(deposit_count), "a deposit was not credited");
+    report.require(
+        measured.deposits_credited >= Some(deposit_count)
+            && measured.deposits_credited == measured.deposit_count,
+        "a deposit was not credited",
+    );
     report
         .require(measured.withdrawals_paid == Some(withdrawal_count), "a withdrawal was not paid");
     report.require(

@@ -1,6 +1,7 @@
 //! The rules, one topic a file. Each extends [`Ledger`](crate::Ledger).
 
 mod admission;
+mod amount_redeem;
 mod challenge;
 mod claim;
 mod data_posts;

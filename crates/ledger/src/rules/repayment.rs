@@ -2,7 +2,8 @@
 
 use alloc::vec::Vec;
 
-use tovana_protocol::base::{OutPoint, Transaction};
+use tovana_protocol::base::Transaction;
+use tovana_protocol::graph::release::build_payment;
 use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, build_repay};
 use tovana_protocol::{Address, Amount, MAX_REDEEM_VAULTS, Member, Vault, VaultIndex};
 use tovana_state::Store;
@@ -22,12 +23,26 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         vault_indexes: &[VaultIndex],
         origin: Origin,
     ) -> Result<(), LedgerError> {
+        let member = self.get_redeeming_member(claimant)?;
+        let vaults = self.collect_redeemable_vaults(&member, vault_indexes)?;
+        self.assign_vaults(&member, vaults, origin)
+    }
+
+    pub(super) fn get_redeeming_member(&self, claimant: Address) -> Result<Member, LedgerError> {
         let record = self.store.get_member(&claimant).ok_or(LedgerError::NotAMember(claimant))?;
         if record.status == MemberStatus::Slashed {
             return Err(LedgerError::WrongStatus(record.status));
         }
-        let member = &record.member;
-        let vaults = self.collect_redeemable_vaults(member, vault_indexes)?;
+        Ok(record.member)
+    }
+
+    pub(super) fn assign_vaults(
+        &mut self,
+        member: &Member,
+        vaults: Vec<VaultRecord>,
+        origin: Origin,
+    ) -> Result<(), LedgerError> {
+        let claimant = member.address;
         let total = Amount::checked_sum(vaults.iter().map(|record| record.vault.amount));
         let total = total.ok_or(LedgerError::AmountOverflow)?;
         self.debit_account(&claimant, total, Pool::AssignedVaults, EntryKind::Redeem)?;
@@ -57,17 +72,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             return Err(LedgerError::RedeemCountOutOfRange(vault_indexes.len()));
         }
         let check_vault = |(position, &index): (usize, &VaultIndex)| {
-            let record = (self.store.get_vault(index))
-                .filter(|record| record.status == VaultStatus::Free)
-                .filter(|_| !vault_indexes[..position].contains(&index))
-                .ok_or(LedgerError::VaultNotFree(index))?;
-            if !self.store.get_signers(&record.signer_set).contains(&member.address) {
-                return Err(LedgerError::NotASigner(index));
+            if vault_indexes[..position].contains(&index) {
+                return Err(LedgerError::VaultNotFree(index));
             }
-            if self.store.has_claimed(&member.claim_root, index) {
-                return Err(LedgerError::AlreadyClaimed(index));
-            }
-            Ok(record)
+            self.get_redeemable_vault(member, index)
         };
         let results = vault_indexes.iter().enumerate().map(check_vault);
         // Others can take a vault between the posting of a Redeem and its import.
@@ -79,8 +87,26 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         (!vaults.is_empty()).then_some(vaults).ok_or(LedgerError::VaultNotFree(vault_indexes[0]))
     }
 
-    /// Returns `false` if `outpoint` is not a deposit.
-    pub(crate) fn handle_vault_spend(&mut self, outpoint: OutPoint, spender: &Transaction) -> bool {
+    pub(super) fn get_redeemable_vault(
+        &self,
+        member: &Member,
+        index: VaultIndex,
+    ) -> Result<VaultRecord, LedgerError> {
+        let record = (self.store.get_vault(index))
+            .filter(|record| record.status == VaultStatus::Free)
+            .ok_or(LedgerError::VaultNotFree(index))?;
+        if !self.store.get_signers(&record.signer_set).contains(&member.address) {
+            return Err(LedgerError::NotASigner(index));
+        }
+        if self.store.has_claimed(&member.claim_root, index) {
+            return Err(LedgerError::AlreadyClaimed(index));
+        }
+        Ok(record)
+    }
+
+    /// Returns `false` if the input does not spend a deposit.
+    pub(crate) fn handle_vault_spend(&mut self, spender: &Transaction, input_index: usize) -> bool {
+        let outpoint = spender.inputs[input_index].previous_output;
         let record = match VAULT_OUTPUTS.get(self.store, &outpoint) {
             None | Some(VaultOutput::Registered(_)) => return false,
             Some(VaultOutput::Deposited { .. }) => None,
@@ -100,8 +126,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 }
             }
             None => {
-                self.slash_members(&self.store.get_signers(&record.signer_set));
-                self.write_off_vault(record);
+                if let Some(assignee) = self.authenticate_release(&record, spender, input_index) {
+                    self.complete_repayment(record, assignee);
+                } else {
+                    self.slash_members(&self.store.get_signers(&record.signer_set));
+                    self.write_off_vault(record);
+                }
             }
         }
         self.count_live_vault(&signer_set, -1);
@@ -120,6 +150,23 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         };
         let repay = build_repay(vault, claim_txid, payout_key, claim_timeout);
         (claim.vault_index == vault.index && *spender == repay).then_some(claim)
+    }
+
+    /// Returns the assignee, if the output at `input_index` pays it the whole vault.
+    ///
+    /// A signed Release may confirm at any later time, and any other verdict slashes its honest
+    /// signers. So this reads no other vault, and nothing of the schedule. The [`Assignment`] stays,
+    /// so that settlement and the ledger agree on a Claim even if the leaf is unspent.
+    fn authenticate_release(
+        &self,
+        record: &VaultRecord,
+        spender: &Transaction,
+        input_index: usize,
+    ) -> Option<Address> {
+        let assignee =
+            record.status.get_assignee().filter(|_| self.config.rules.allows_releases())?;
+        let payment = build_payment(&record.vault, &self.store.get_member(&assignee)?.member);
+        (*spender.outputs.get(input_index)? == payment).then_some(assignee)
     }
 
     fn complete_repayment(&mut self, mut record: VaultRecord, claimant: Address) {
@@ -176,6 +223,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if record.status.get_assignee().is_some() {
             self.reset_assignment_lock(record);
         }
+        self.update_size_class(record, status);
         record.status = status;
         VAULTS.set(self.store, &index, record);
     }

@@ -12,11 +12,10 @@ use crate::import::TaggedTransaction;
 use crate::statement::EntryKind;
 use crate::storage::{
     DUE_HEIGHT, ERA_1_VAULT_END, NEXT_VAULT_INDEX, SIGNER_SETS, SWEEP_SIGNER_SET, TOTALS,
-    VAULT_LISTS, VAULT_OUTPUTS, VAULTS,
+    VAULT_OUTPUTS, VAULTS,
 };
 use crate::{
-    Event, Host, Ledger, Pool, Queries, SignerSet, VaultList, VaultOutput, VaultRecord,
-    VaultStatus, schedule,
+    Event, Host, Ledger, Pool, Queries, SignerSet, VaultOutput, VaultRecord, VaultStatus, schedule,
 };
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
@@ -148,12 +147,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             return;
         }
         VAULT_OUTPUTS.set(self.store, &vault.outpoint, &VaultOutput::Credited(index));
-        VAULTS.set(
-            self.store,
-            &index,
-            &VaultRecord { vault, signer_set, status: VaultStatus::Free },
-        );
-        VAULT_LISTS.push_back(self.store, VaultList::Free, index);
+        let mut record = VaultRecord { vault, signer_set, status: VaultStatus::Registered };
+        self.set_vault_status(&mut record, VaultStatus::Free);
         let next_index = VaultIndex(index.0.saturating_add(1));
         NEXT_VAULT_INDEX.update(self.store, |next| *next = next_index.max(*next));
         self.count_live_vault(&signer_set, 1);

@@ -56,6 +56,8 @@ pub(crate) enum Prefix {
     DeferredSpendList,
     AssignmentLock,
     AssignmentByLockEnd,
+    FreeVaultBySize,
+    RedeemCounter,
     Game,
     GameWinner,
     ClaimFloor,
@@ -134,6 +136,9 @@ pub(crate) const ASSIGNMENT_LOCKS: Table<VaultIndex, Option<BaseHeight>> =
     Table::new(Prefix::AssignmentLock);
 pub(crate) const ASSIGNMENTS_BY_LOCK_END: Lists<BaseHeight, VaultIndex> =
     Lists::new(Prefix::AssignmentByLockEnd);
+/// By the base 2 logarithm of the amount, in the order in which they became free.
+pub(crate) const FREE_VAULTS_BY_SIZE: Lists<u32, VaultIndex> = Lists::new(Prefix::FreeVaultBySize);
+pub(crate) const REDEEM_COUNTERS: Table<Address, u64> = Table::new(Prefix::RedeemCounter);
 /// By the txid of the Challenge.
 pub(crate) const GAMES: Table<Txid, Game> = Table::new(Prefix::Game);
 /// By claimant and challenger.

@@ -10,6 +10,7 @@ use tovana_protocol::base::{
     Txid,
 };
 use tovana_protocol::graph::VERDICT_VOUT;
+use tovana_protocol::graph::release::build_release;
 use tovana_protocol::graph::repay::build_repay;
 use tovana_protocol::{
     Action, Address, Amount, Application, BaseHeight, BatchStatement, Connector, DepositPurpose,
@@ -124,6 +125,10 @@ impl TestNetwork {
         let claim_txid = self.build_claim(claimant, vault.index).compute_txid();
         let payout_key = self.get_keys(claimant).payout_key;
         build_repay(vault, claim_txid, payout_key, self.config.parameters.claim_timeout)
+    }
+
+    pub fn build_release(&self, assignee: Actor, vaults: &[Vault]) -> Transaction {
+        build_release(vaults, &assignee.build_member()).expect("an index is out of range")
     }
 
     /// Returns a spend of the claim connector other than Repay.

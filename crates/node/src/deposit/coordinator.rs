@@ -79,9 +79,10 @@ impl Driver {
 
     async fn run_rounds(
         &self,
-        roster: Roster,
+        mut roster: Roster,
         deposits: Vec<DepositTerms>,
     ) -> anyhow::Result<Option<Vec<DepositResponse>>> {
+        self.context.exclude_unavailable_operators(&mut roster);
         let deposit_count = deposits.len();
         let start =
             self.run_step(move |machine, now| machine.start_attempt(&roster, deposits, now));

@@ -24,6 +24,7 @@ pub(crate) async fn offer_vaults(context: ReplicaContext) -> anyhow::Result<()> 
         let (account, ..) = *previous_inputs.insert(read_inputs(&view, &address));
         refused.retain(|_, retry_height| *retry_height > view.header.base_height);
         let indexes: Vec<_> = block_in_place(|| {
+            vaults.set_drain_plan(context.guard_status.borrow().drain_plan.clone());
             vaults.update(&view.state);
             let criteria = Criteria {
                 parameters: &context.genesis.parameters,

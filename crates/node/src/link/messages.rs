@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_api::{ApiError, Network};
 use tovana_guard::payout::FrontingOffer;
+use tovana_guard::repayment::DrainPlan;
 use tovana_guard::settlement::ProvedSegment;
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
 use tovana_ledger::WithdrawalId;
@@ -62,7 +63,8 @@ define_requests! {
     ProveCheckpoint { start: LogPosition, poster_key: OutputKey } -> Checkpoint;
     /// Returns the evidence of each view, with the operators that it would slash.
     TakeEquivocationReports {} -> Vec<(Vec<Equivocation>, Vec<Address>)>;
-    ListRollovers { turn: u32, spare_capital: Amount, base_fee: Amount } -> Rollovers;
+    ListRollovers { turn: u32, spare_capital: Amount, base_fee: Amount, drain_plan: DrainPlan }
+        -> Rollovers;
 }
 
 // The replica calls the guard.
@@ -121,6 +123,7 @@ pub(crate) struct GuardStatus {
     pub precedence: SettledPrecedence,
     pub peers: Vec<Peer>,
     pub base_fee: Amount,
+    pub drain_plan: DrainPlan,
 }
 
 /// When the settled ledger is the network's current state, because no quorum extends the log.

@@ -85,6 +85,7 @@ fn read_status(context: &Context) -> GuardStatus {
         },
         peers: context.peers.watch_directory().borrow().clone(),
         base_fee: Amount(context.broadcaster.get_status().fee_rate),
+        drain_plan: context.get_drain_plan(),
     }
 }
 

@@ -1,17 +1,18 @@
-//! Moves the value of vaults that are short of claimants under the current signers.
+//! Moves the value of vaults that are short of claimants, or cannot be released, under the current
+//! signers.
 //!
 //! A survivor deposits the amount from its own coins. The redeemer, which prefers such vaults,
 //! then spends the new balance on them. Survivors take turns so that they do not all deposit for
 //! the same vault; if two do, the second only redeems another vault.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
-use tovana_chain::ToProtocol;
 use tovana_guard::repayment::{Criteria, FreeVault, FreeVaults, has_repay};
-use tovana_ledger::Queries;
+use tovana_ledger::{Queries, Rules};
 use tovana_protocol::{Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, VaultIndex};
 use tovana_state::Tree;
 
@@ -48,7 +49,8 @@ pub(super) async fn roll_over_vaults(context: Context) -> anyhow::Result<()> {
         let turn = get_turn(&context.replica.wait_for_status(is_new_turn).await);
         previous_turn = Some(turn);
         let base_fee = Amount(context.broadcaster.get_status().fee_rate);
-        let request = ListRollovers { turn, spare_capital: get_spare_capital(&context), base_fee };
+        let (spare_capital, drain_plan) = (get_max_deposit(&context), context.get_drain_plan());
+        let request = ListRollovers { turn, spare_capital, base_fee, drain_plan };
         let compute_deposit =
             |rollovers: Rollovers| rollovers.compute_deposit(&context, request.spare_capital);
         let rollovers = context.replica.call(&request).await?;
@@ -74,7 +76,10 @@ impl Rollovers {
     fn compute_deposit(&self, context: &Context, spare_capital: Amount) -> Amount {
         let limit = self.balance.saturating_add(spare_capital);
         let vaults = self.vaults.iter().filter(|(index, _)| has_repay(context, *index));
-        let total = vaults.take(MAX_REDEEM_VAULTS).fold(Amount::ZERO, |total, (_, amount)| {
+        // A Claim takes base slots for each vault, and a Release one for hundreds.
+        let allows_releases = Rules::from_genesis(&context.genesis).allows_releases();
+        let max_count = if allows_releases { MAX_LISTED_VAULTS } else { MAX_REDEEM_VAULTS };
+        let total = vaults.take(max_count).fold(Amount::ZERO, |total, (_, amount)| {
             total.checked_add(*amount).filter(|sum| *sum <= limit).unwrap_or(total)
         });
         total.saturating_sub(self.balance)
@@ -87,7 +92,8 @@ impl RolloverIndex {
     }
 
     pub fn list_rollovers(&self, ledger: &Tree, request: &ListRollovers) -> Rollovers {
-        let (address, &ListRollovers { turn, spare_capital, base_fee }) = (self.address, request);
+        let (address, &ListRollovers { turn, spare_capital, base_fee, .. }) =
+            (self.address, request);
         if !ledger.get_member(&address).is_some_and(|record| record.has_seat()) {
             return Rollovers::default();
         }
@@ -96,9 +102,10 @@ impl RolloverIndex {
             // Slashing has left nobody who could sign the deposit.
             return Rollovers::default();
         }
-        let mut survivors = HashMap::new();
+        let survivors = RefCell::new(HashMap::new());
         let is_own_turn = |vault: &FreeVault| {
             let Some(record) = ledger.get_vault(vault.get_index()) else { return false };
+            let mut survivors = survivors.borrow_mut();
             let survivors = (survivors.entry(record.signer_set))
                 .or_insert_with(|| list_survivors(ledger, &record.signer_set));
             let position =
@@ -109,10 +116,14 @@ impl RolloverIndex {
             (ledger.get_account(&address).balance, &ledger.get_config().parameters);
         let criteria = Criteria { parameters, base_fee, has_repay: Box::new(|_| true) };
         let mut vaults = self.vaults.lock();
+        vaults.set_drain_plan(request.drain_plan.clone());
         vaults.update(ledger);
         let rollovers =
             vaults.list_rollovers(ledger, &criteria, balance.saturating_add(spare_capital));
-        let rollovers = rollovers.filter(is_own_turn).take(MAX_LISTED_VAULTS);
+        let rollovers = rollovers.filter(is_own_turn);
+        let rollovers = rollovers
+            .chain(vaults.list_drainable(ledger, &criteria, is_own_turn))
+            .take(MAX_LISTED_VAULTS);
         Rollovers {
             balance,
             vaults: rollovers.map(|vault| (vault.get_index(), vault.amount)).collect(),
@@ -126,10 +137,7 @@ fn list_survivors(ledger: &Tree, signer_set: &Digest) -> Vec<Address> {
     signers
 }
 
-/// Leaves the fee reserve, and the `max_vault_amount` that paying withdrawals needs.
-fn get_spare_capital(context: &Context) -> Amount {
+fn get_max_deposit(context: &Context) -> Amount {
     let vault_amount = context.genesis.parameters.max_vault_amount;
-    let spare =
-        context.broadcaster.get_status().liquidity.to_protocol().saturating_sub(vault_amount);
-    spare.min(Amount(vault_amount.0.saturating_mul(MAX_DEPOSIT_VAULTS)))
+    context.get_spare_capital().min(Amount(vault_amount.0.saturating_mul(MAX_DEPOSIT_VAULTS)))
 }

@@ -11,6 +11,7 @@ mod claim;
 mod fan_out;
 #[cfg(feature = "std")]
 mod leaf_cache;
+pub mod release;
 pub mod repay;
 
 pub use claim::{CLAIM_ANCHOR_VOUT, CLAIM_CONNECTOR_VOUT, ClaimTree};

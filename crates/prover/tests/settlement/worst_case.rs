@@ -11,8 +11,9 @@ use tovana_protocol::base::{
 use tovana_protocol::game::abi::MAX_STEP_INSTRUCTIONS;
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, DepositPurpose, Era, MAX_OPERATORS, MAX_REDEEM_VAULTS,
-    MAX_VAULT_SIGNERS, Operation, Parameters, Segment, VaultIndex, encode,
+    Action, Amount, AmountRedeem, BaseHeight, DepositPurpose, Era, MAX_AMOUNT_REDEEM_VAULTS,
+    MAX_OPERATORS, MAX_REDEEM_VAULTS, MAX_VAULT_SIGNERS, Operation, Parameters, Segment,
+    VaultIndex, encode,
 };
 use tovana_prover::Archive;
 
@@ -260,4 +261,32 @@ fn steps_that_touch_every_member_or_the_most_vaults() {
     );
     network.settle_log();
     check_bound("an epoch boundary, a full Redeem and 80 slashings", &network, start, 1);
+}
+
+/// The search skips two vaults in each size class, and then selects all that it may.
+#[test]
+fn longest_search_of_a_posted_redeem_and_a_release() {
+    let mut network = start_funded_era(Era::Two);
+    let mut signers = network.list_seated_actors();
+    signers.retain(|signer| *signer != HONEST);
+    for amount in (14..34).flat_map(|class| [Amount(1 << class); 2]) {
+        let (vault, deposit) =
+            network.build_deposit(HONEST.get_address(), amount, DepositPurpose::Balance);
+        network
+            .execute_operation(&network.certify_vault(&vault, &signers, network.get_height()))
+            .unwrap();
+        network.mine_block(vec![deposit]);
+    }
+    let vaults = [(); MAX_AMOUNT_REDEEM_VAULTS].map(|()| network.deposit(HONEST, Amount(10_000)));
+    network.settle_log();
+    let (counter, vault_indexes, min_substitute_amount) = Default::default();
+    let redeem =
+        AmountRedeem { counter, amount: Amount(u64::MAX), vault_indexes, min_substitute_amount };
+    let redeem = redeem.sign(&network.config.network_id, &HONEST.derive_key());
+    let posted = network.build_posted(&[Operation::RedeemAmount(redeem.into())]);
+    let block = [posted, network.build_release(HONEST, &vaults[..2])].map(pad_transaction);
+    let start = network.mine_block(block.into()).height;
+    assert_eq!(network.get_member(HONEST).assignment_count as usize, vaults.len() - 2);
+    network.settle_log();
+    check_bound("the longest search for vaults, and a Release", &network, start, 1);
 }

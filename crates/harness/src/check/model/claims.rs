@@ -6,7 +6,7 @@ use tovana_chain::ToProtocol;
 use tovana_protocol::base::{OutPoint, OutputKey};
 use tovana_protocol::graph::repay::{CONNECTOR_INPUT_INDEX, build_repay};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
-use tovana_protocol::{Address, Vault, VaultIndex};
+use tovana_protocol::{Address, BaseHeight, Vault, VaultIndex};
 
 use super::{ChainTransaction, Model, Origin};
 
@@ -26,15 +26,23 @@ pub(super) struct Claims {
 impl Model<'_> {
     /// Whether `claim` is a Claim whose Redeem has executed, and had settled at its height.
     pub fn is_true_claim(&self, claim: &ChainTransaction) -> bool {
-        let step = self.schedule.steps[claim.height.0 as usize];
+        authenticate_claim(claim)
+            .is_some_and(|(tree, index)| self.is_entitled(tree, index, claim.height))
+    }
+
+    pub(super) fn is_entitled(
+        &self,
+        tree: ClaimTree,
+        index: VaultIndex,
+        height: BaseHeight,
+    ) -> bool {
+        let step = self.schedule.steps[height.0 as usize];
         let is_settled = |origin| match origin {
             Origin::Segment(index) => index < step.segment_count,
             Origin::ForcedImport(height) => height <= step.forced_height,
         };
-        authenticate_claim(claim).is_some_and(|(tree, index)| {
-            let entitlement = self.claims.entitlements.get(&(tree.root, index));
-            entitlement.is_some_and(|&(key, origin)| key == tree.key && is_settled(origin))
-        })
+        let entitlement = self.claims.entitlements.get(&(tree.root, index));
+        entitlement.is_some_and(|&(key, origin)| key == tree.key && is_settled(origin))
     }
 
     pub(super) fn import_claim(&mut self, claim: &ChainTransaction) {

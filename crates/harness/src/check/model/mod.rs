@@ -12,6 +12,7 @@ mod equivocations;
 mod members;
 mod payments;
 mod proofs;
+mod releases;
 mod rewards;
 mod seats;
 #[cfg(test)]
@@ -78,6 +79,8 @@ pub(super) struct Model<'a> {
     /// What each account has paid into the fee account.
     pub paid_fees: HashMap<Address, u64>,
     pub equivocators: HashSet<Address>,
+    /// From each Redeem to its Release or Repay.
+    pub repayment_blocks: Vec<u32>,
     /// Of the operation that is executing.
     origin: Origin,
     route: Route,
@@ -119,6 +122,7 @@ impl<'a> Model<'a> {
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
             equivocators: HashSet::new(),
+            repayment_blocks: Vec::new(),
             origin: Origin::Segment(0),
             route: Route::Logged,
             due_height: BaseHeight(0),
@@ -306,6 +310,7 @@ impl<'a> Model<'a> {
             Operation::ProveConnector { sender, nonce, position } => {
                 self.prove_connector((sender, nonce), position)
             }
+            Operation::RedeemAmount(signed) => self.redeem_amount(&signed),
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(&heartbeat),
             Operation::ReportEquivocation(evidence) => self.slash_equivocators(&evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(&conflict),

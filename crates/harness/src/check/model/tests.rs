@@ -12,9 +12,9 @@ use tovana_ledger::{Queries as _, schedule};
 use tovana_protocol::base::{Tag, Transaction, TransactionPosition, TxOut, WatcherDemand};
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Era, Operation,
-    Parameters, Payment, PaymentIdentity, PaymentKind, Proposal, Salt, Segment, SignedAction,
-    Vault, Vote, Withdrawal, encode,
+    Action, Amount, AmountRedeem, BaseHeight, DepositConflict, DepositPurpose, Digest, Era,
+    Operation, Parameters, Payment, PaymentIdentity, PaymentKind, Proposal, Salt, Segment,
+    SignedAction, Vault, Vote, Withdrawal, encode,
 };
 
 use super::{Chain, Model};
@@ -106,6 +106,13 @@ impl Generator {
                     self.redemptions.push((actor, vault));
                 }
             }
+            14..16
+                if self.network.config.rules.get_era() > Era::One && self.rng.random_bool(0.3) =>
+            {
+                let (assignee, vault) = self.redemptions.pop()?;
+                let payee = if self.rng.random_bool(0.97) { assignee } else { other };
+                self.mine_transaction(self.network.build_release(payee, &[vault]));
+            }
             14..16 => {
                 let (claimant, vault) = self.redemptions.pop()?;
                 self.network.post_checkpoint();
@@ -180,6 +187,9 @@ impl Generator {
                     ));
                 }
             }
+            41 if self.network.config.rules.get_era() > Era::One => {
+                self.generate_amount_redeems(actor)?
+            }
             36..38 => self.generate_checkpoints(),
             _ => self.network.mine_blocks(self.rng.random_range(1..60)),
         }
@@ -214,6 +224,25 @@ impl Generator {
             _ => vec![network.build_renewal(actor)],
         };
         network.mine_block(block);
+    }
+
+    /// Posts up to more Redeems than one transaction may hold.
+    fn generate_amount_redeems(&mut self, claimant: Actor) -> Option<()> {
+        let first_counter = self.network.state.get_redeem_counter(&claimant.get_address());
+        let (count, mut operations) = (*[1, 1, 100].choose(&mut self.rng)?, Vec::new());
+        for counter in (first_counter..).take(count) {
+            let redeem = AmountRedeem {
+                counter,
+                amount: Amount(self.rng.random_range(0..1_000_000 + 15_000_000 / count as u64)),
+                vault_indexes: vec![self.vaults.choose(&mut self.rng)?.index],
+                min_substitute_amount: Amount(self.rng.random_range(0..3) * 1_500_000),
+            };
+            let signed = redeem.sign(&self.network.config.network_id, &claimant.derive_key());
+            operations.push(Operation::RedeemAmount(signed.into()));
+        }
+        let posted = self.network.build_posted(&operations);
+        self.mine_transaction(posted);
+        Some(())
     }
 
     fn generate_deposit(&mut self, recipient: Actor, absent_signer: Actor, amount: Amount) {

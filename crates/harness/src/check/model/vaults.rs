@@ -13,13 +13,13 @@ use tovana_protocol::{
 
 use super::members::{StakeLevel, Status};
 use super::proofs::find_input;
-use super::{ChainTransaction, Model, RuleResult, require, verify_signatures};
+use super::{ChainTransaction, Model, Route, RuleResult, require, verify_signatures};
 
 #[derive(Default)]
 pub(super) struct Vaults {
     /// Credited and unspent.
     pub live: HashMap<VaultIndex, VaultRecord>,
-    live_indexes: HashMap<OutPoint, VaultIndex>,
+    pub live_indexes: HashMap<OutPoint, VaultIndex>,
     unfunded: HashMap<OutPoint, VaultRecord>,
     /// Unspent deposit outputs that no certificate has named yet.
     unregistered: HashMap<OutPoint, TxOut>,
@@ -28,10 +28,14 @@ pub(super) struct Vaults {
     batch_signers: HashMap<Digest, Arc<[Address]>>,
     /// By `lock_end`, in the order of assignment.
     assignment_locks: HashMap<BaseHeight, VecDeque<VaultIndex>>,
+    /// The order in which the vaults last became free in era 2.
+    pub free_sequences: HashMap<VaultIndex, u64>,
+    free_count: u64,
+    pub redeem_counters: HashMap<Address, u64>,
 }
 
 pub(super) struct VaultRecord {
-    vault: Vault,
+    pub vault: Vault,
     pub signers: Arc<[Address]>,
     pub assignment: Option<Assignment>,
 }
@@ -40,6 +44,8 @@ pub(super) struct VaultRecord {
 pub(super) struct Assignment {
     claimant: Address,
     is_rollover: bool,
+    /// The lowest base tip at which its Redeem can have been logged or posted.
+    height: BaseHeight,
     /// When the vault stops locking its signers' stakes. Era 1 has no such timeout.
     lock_end: Option<BaseHeight>,
     is_lock_expired: bool,
@@ -54,8 +60,14 @@ impl Vaults {
     pub fn insert_free_vault(&mut self, vault: Vault, signers: Arc<[Address]>) {
         if self.used_indexes.insert(vault.index) {
             self.live_indexes.insert(vault.outpoint, vault.index);
+            self.record_free_vault(vault.index);
             self.live.insert(vault.index, VaultRecord { vault, signers, assignment: None });
         }
+    }
+
+    fn record_free_vault(&mut self, index: VaultIndex) {
+        self.free_count += 1;
+        self.free_sequences.insert(index, self.free_count);
     }
 
     fn take_assignment(&mut self, index: VaultIndex) -> Option<Assignment> {
@@ -172,6 +184,9 @@ impl Model<'_> {
         self.credit_account(recipient, excess);
         self.vaults.live_indexes.insert(outpoint, index);
         self.vaults.live.insert(index, record);
+        if self.era > Era::One {
+            self.vaults.record_free_vault(index);
+        }
         self.open_if_funded();
     }
 
@@ -206,10 +221,18 @@ impl Model<'_> {
         if let Some(height) = lock_end {
             self.vaults.assignment_locks.entry(height).or_default().extend(&free_indexes);
         }
+        let lag_blocks =
+            if self.route == Route::Logged { self.parameters.get_finality_depth() } else { 0 };
+        let height = self.height.add_blocks(lag_blocks);
         for index in free_indexes {
             let is_rollover = self.needs_rollover(&self.vaults.live[&index].signers);
-            let assignment =
-                Some(Assignment { claimant, is_rollover, lock_end, is_lock_expired: false });
+            let assignment = Some(Assignment {
+                claimant,
+                is_rollover,
+                height,
+                lock_end,
+                is_lock_expired: false,
+            });
             self.vaults.live.entry(index).and_modify(|record| record.assignment = assignment);
             self.claims.entitlements.insert((claim_root, index), (claim_key, self.origin));
         }
@@ -249,6 +272,9 @@ impl Model<'_> {
         {
             let amount = record.vault.amount.0;
             self.vaults.take_assignment(index);
+            if self.era > Era::One {
+                self.vaults.record_free_vault(index);
+            }
             self.credit_account(claimant, amount);
         }
     }
@@ -270,14 +296,17 @@ impl Model<'_> {
         let index = self.vaults.live_indexes.remove(&outpoint);
         let assignment = index.and_then(|index| self.vaults.take_assignment(index));
         let Some(record) = index.and_then(|index| self.vaults.live.remove(&index)) else { return };
-        let recipient = self.close_repaid_claim(&record.vault, spender);
+        let recipient = self.close_repaid_claim(&record.vault, spender).or_else(|| {
+            Some(assignment?.claimant).filter(|it| self.is_release(&record.vault, it, spender))
+        });
         if recipient.is_none() {
             record.signers.iter().for_each(|signer| self.slash_member(*signer));
         }
-        let Some(Assignment { claimant, is_rollover, .. }) = assignment else { return };
+        let Some(Assignment { claimant, is_rollover, height, .. }) = assignment else { return };
         if recipient != Some(claimant) {
             return self.credit_account(claimant, record.vault.amount.0);
         }
+        self.repayment_blocks.push(self.height.count_blocks_since(height));
         let mut leavers = record.signers.to_vec();
         leavers.retain(|signer| matches!(self.members.claimants[signer].status, Status::Left(_)));
         if is_rollover && !leavers.contains(&claimant) {

@@ -4,6 +4,7 @@
 mod data_posts;
 mod equivocations;
 mod payments;
+mod releases;
 mod rewards;
 mod seats;
 mod takeover;

@@ -1,0 +1,84 @@
+//! Releases between real guards, and the Claim that replaces one.
+
+use anyhow::{Result, bail};
+use tovana_chain::ToBitcoin as _;
+use tovana_client::api::route;
+use tovana_harness::devnet::NodeId;
+use tovana_harness::scenarios::Run;
+use tovana_harness::scenarios::disputes::{deposit_signed_vaults, redeem_vault};
+use tovana_harness::wait::wait_until;
+use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::{Amount, Parameters, Vault};
+
+use crate::dispute_steps::{TIMEOUT, get_member};
+use crate::support::{Fixture, assert_passed};
+
+const ASSIGNEE: NodeId = NodeId::Operator(0);
+const VANISHING: NodeId = NodeId::Operator(3);
+
+async fn deposit_vault(run: &Run, account: u64, signers: &[NodeId]) -> Result<Vault> {
+    // The assignee takes the largest vault that it can afford.
+    let plan_deposits = |_| vec![(account, Amount(100_000 * (account + 1)))];
+    loop {
+        let mut vaults = deposit_signed_vaults(run, signers, 1, plan_deposits).await?;
+        if vaults.iter().all(|signed| *signed == vaults[0]) {
+            return Ok(vaults.remove(0).remove(0));
+        }
+    }
+}
+
+/// Mines one block, and waits until every running guard and replica has executed what became final.
+async fn mine_block(run: &Run) -> Result<()> {
+    let finalized =
+        run.devnet.base_admin.mine_blocks(1).await? - run.get_parameters().get_finality_depth();
+    for node in run.devnet.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base) {
+        let node = run.devnet.connect_node(node)?;
+        wait_until("a node executes the block", TIMEOUT, async || {
+            Ok(node.call(&route::GET_SETTLEMENT, &[], &()).await?.height.0 >= finalized
+                && node.call(&route::GET_TOTALS, &[], &()).await?.base_height.0 >= finalized)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+/// Redeems `vault`, and mines until its leaf is spent. Returns whether that was by a Release.
+async fn collect_vault(run: &Run, account: u64, vault: &Vault) -> Result<bool> {
+    redeem_vault(run, account, ASSIGNEE, vault).await?;
+    let tree = get_member(&run.devnet, ASSIGNEE)?.get_claim_tree();
+    let leaf = tree.compute_leaf(vault.index).unwrap().to_bitcoin();
+    for _ in 0..2 * run.get_parameters().availability_window {
+        mine_block(run).await?;
+        if run.base.get_spend(leaf).await?.is_some() {
+            return Ok(run.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_some());
+        }
+    }
+    bail!("vault {} was neither released nor claimed", vault.index)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.era_2 = Some(build_era_2_parameters());
+    fixture.options.parameters =
+        Parameters { availability_window: 120, ..fixture.options.parameters.clone() };
+    let mut config = fixture.options.build_devnet_config();
+    config.has_challenging_operators = false;
+    // With no spare capital, the operators drain no vault by themselves.
+    let capital = config.parameters.max_vault_amount;
+    config
+        .capital
+        .extend((0..config.operator_count).map(|index| (NodeId::Operator(index), capital)));
+    let report = Run::execute(&fixture.options, config, async |run| {
+        run.set_block_interval(200).await?;
+        let old_vault = deposit_vault(run, 1, &[ASSIGNEE, VANISHING]).await?;
+        run.devnet.kill_nodes(&[VANISHING]);
+        let new_vault = deposit_vault(run, 0, &[ASSIGNEE]).await?;
+        run.devnet.base_admin.set_block_interval(None).await?;
+        assert!(collect_vault(run, 0, &new_vault).await?);
+        assert!(!collect_vault(run, 1, &old_vault).await?);
+        mine_block(run).await
+    });
+    let report = assert_passed(report.await.unwrap());
+    assert_eq!([report.released_vault_count, report.true_claim_count], [Some(1); 2]);
+}

@@ -1,0 +1,122 @@
+//! Which signers this guard has itself seen to be unavailable for Releases. It does no I/O.
+
+use std::collections::BTreeMap;
+
+use tovana_bridge::presign::Roster;
+use tovana_protocol::{Address, BaseHeight};
+
+/// A shorter absence is probably a restart.
+const LASTING_ABSENCE_BLOCKS: u32 = 30;
+/// A restart between the rounds of a session explains one refusal, but not this many in a row.
+const MAX_REFUSAL_COUNT: u32 = 3;
+const EXCLUSION_BLOCKS: u32 = 1_440;
+
+/// The worst is the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Availability {
+    Ready,
+    /// It failed its last probe, and may return.
+    Absent,
+    /// It answers probes, but fails sessions.
+    Refusing,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct SignerPresence(BTreeMap<Address, Record>);
+
+#[derive(Clone, Default)]
+struct Record {
+    absence_height: Option<BaseHeight>,
+    refusal_count: u32,
+    exclusion_end_height: BaseHeight,
+}
+
+impl SignerPresence {
+    pub(super) fn record_probe(&mut self, signer: Address, is_ready: bool, tip: BaseHeight) {
+        let height = &mut self.0.entry(signer).or_default().absence_height;
+        *height = (!is_ready).then(|| height.unwrap_or(tip));
+    }
+
+    /// `signer` failed a session, and then answered a probe.
+    pub(super) fn record_refusal(&mut self, signer: Address, tip: BaseHeight) {
+        let record = self.0.entry(signer).or_default();
+        record.refusal_count += 1;
+        if record.refusal_count >= MAX_REFUSAL_COUNT {
+            record.exclusion_end_height = tip.add_blocks(EXCLUSION_BLOCKS);
+        }
+    }
+
+    pub(super) fn record_signature(&mut self, signer: &Address) {
+        self.0.remove(signer);
+    }
+
+    pub(super) fn get_availability(&self, signer: &Address, tip: BaseHeight) -> Availability {
+        match self.0.get(signer) {
+            Some(record) if tip < record.exclusion_end_height => Availability::Refusing,
+            Some(Record { absence_height: Some(_), .. }) => Availability::Absent,
+            _ => Availability::Ready,
+        }
+    }
+
+    /// In ascending order.
+    pub fn list_unavailable(&self, tip: BaseHeight) -> Vec<Address> {
+        let signers = self.0.keys().copied();
+        signers.filter(|signer| self.get_availability(signer, tip) != Availability::Ready).collect()
+    }
+
+    pub fn has_lasting_fault(&self, signer: &Address, tip: BaseHeight) -> bool {
+        let is_lasting = |height| tip.count_blocks_since(height) >= LASTING_ABSENCE_BLOCKS;
+        self.0.get(signer).is_some_and(|record| {
+            tip < record.exclusion_end_height || record.absence_height.is_some_and(is_lasting)
+        })
+    }
+
+    /// Leaves the operators with a lasting fault out of new vaults, as far as a quorum remains.
+    pub fn exclude_operators(&self, roster: &mut Roster, tip: BaseHeight) {
+        let spare_count = roster.operators.len().saturating_sub(roster.quorum);
+        let excluded =
+            roster.operators.extract_if(.., |it| self.has_lasting_fault(&it.address, tip));
+        excluded.take(spare_count).for_each(drop);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::Actor::Operator;
+
+    use super::*;
+
+    fn list_signing_operators(presence: &SignerPresence, tip: u32) -> Vec<u32> {
+        let operators = (0..4).map(|index| Operator(index).build_member()).collect();
+        let (base_height, watchers) = Default::default();
+        let mut roster = Roster { base_height, operators, quorum: 3, watchers };
+        presence.exclude_operators(&mut roster, BaseHeight(tip));
+        roster.operators.iter().map(|member| member.claim_root.vout).collect()
+    }
+
+    #[test]
+    fn operator_that_refuses_three_sessions_in_a_row_is_left_out_for_a_day() {
+        let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());
+        (0..2).for_each(|_| presence.record_refusal(signer, BaseHeight(0)));
+        presence.record_signature(&signer);
+        for _ in 0..3 {
+            assert_eq!(list_signing_operators(&presence, 0), [0, 1, 2, 3]);
+            presence.record_refusal(signer, BaseHeight(0));
+            presence.record_probe(signer, true, BaseHeight(0));
+        }
+        assert_eq!(list_signing_operators(&presence, 1_439), [0, 2, 3]);
+        assert_eq!(list_signing_operators(&presence, 1_440), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn absent_operators_are_left_out_until_they_return_but_a_quorum_remains() {
+        let mut presence = SignerPresence::default();
+        for (index, height) in [(1, 0), (2, 0), (1, 20)] {
+            presence.record_probe(Operator(index).get_address(), false, BaseHeight(height));
+        }
+        assert_eq!(list_signing_operators(&presence, 29), [0, 1, 2, 3]);
+        assert_eq!(list_signing_operators(&presence, 30), [0, 2, 3]);
+        presence.record_probe(Operator(1).get_address(), true, BaseHeight(30));
+        assert_eq!(list_signing_operators(&presence, 30), [0, 1, 3]);
+    }
+}
