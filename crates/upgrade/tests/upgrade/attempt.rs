@@ -190,8 +190,12 @@ fn sign_groups(nodes: &[Node], groups: &[Group]) -> Vec<Vec<Signature>> {
         Group { signers: Arc::new(SignerSet::new(members).unwrap()), ..group.clone() }
     };
     let groups: Vec<_> = groups.iter().map(rename_group).collect();
-    let mut signers: BTreeMap<_, _> =
-        nodes.iter().map(|it| (it.keys.get_address(), joint::Signer::new(&it.keys))).collect();
+    let mut signers: BTreeMap<_, _> = nodes
+        .iter()
+        .map(|it| {
+            (it.keys.get_address(), joint::Signer::new(it.keys.get_address(), &it.keys.musig))
+        })
+        .collect();
     let mut coordinator = joint::Coordinator::new(groups.clone());
     loop {
         let responses = coordinator.get_requests().iter().map(|(address, request)| {
