@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 import tomllib
+import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -27,6 +28,14 @@ class Devnet:
 
     def list_nodes(self, role: str) -> list[dict[str, str]]:
         return [node for node in self.network["nodes"] if node["role"] == role]
+
+    def mine_blocks(self, block_count: int) -> None:
+        url, headers = (
+            f"{self.network['base_admin_url']}/mine",
+            {"Content-Type": "application/json"},
+        )
+        request = urllib.request.Request(url, str(block_count).encode(), headers)
+        urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS).close()
 
     def build_wallet_command(self, *arguments: str) -> list[str]:
         options = ["--wallet", str(self.directory / "wallet"), "--json"]

@@ -1,18 +1,18 @@
 """The explorer page in headless Chromium. CHROMIUM overrides the browser on PATH."""
 
-import json
 import os
+import re
 import shutil
-import urllib.request
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
-import jsonschema
 import pytest
-from conftest import TARGET_DIRECTORY, Devnet
+from conftest import TARGET_DIRECTORY, Devnet, start_devnet
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 PHONE_WIDTH = 375
+GAME_TIMEOUT_MS = 300_000
 MARKUP = '<img src="x" onerror="alert(1)">'
 
 
@@ -48,17 +48,6 @@ def check_fits_a_phone(page: Page) -> None:
     assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_WIDTH
 
 
-def replace_response(page: Page, path: str, body: Any) -> None:
-    """Makes a route answer with `body`, which must match the route's schema."""
-    with urllib.request.urlopen(f"{page.url}v1/openapi.json") as response:
-        document = json.load(response)
-    content = document["paths"][path]["get"]["responses"]["200"]["content"]
-    jsonschema.validate(
-        body, content["application/json"]["schema"] | {"components": document["components"]}
-    )
-    page.route(f"**{path}", lambda route: route.fulfill(json=body))
-
-
 def test_overview_shows_backing_and_members(page: Page) -> None:
     expect(page.locator("#connection")).to_have_text("Live")
     expect(page.locator("#funds")).to_contain_text("Fully backed")
@@ -76,70 +65,90 @@ def test_search_finds_a_payment_its_sender_and_a_withdrawal(
     submit_search(page, f" {activity['payment']['id']} ")
     expect(result).to_contain_text("Payment final")
     expect(result).to_contain_text("1,234")
+    expect(result).to_contain_text(re.compile(r"Time.* (UTC|GMT|[A-Z]{2,4}T).*Side block"))
+    result.get_by_text("1,234", exact=True).select_text()
+    expect(page.locator("#activity")).not_to_have_text(page.text_content("#activity") or "")
+    assert page.evaluate("getSelection().toString()") == "1,234"
     result.get_by_role("link", name=activity["address"]).click()
     expect(result).to_contain_text(f"{devnet.run_wallet('balance')['balance']:,}")
     check_fits_a_phone(page)
     submit_search(page, activity["withdrawal"]["id"])
     expect(result).to_contain_text("Withdrawal paid")
+    base_address = devnet.run_wallet("address")["base_address"]
+    expect(result).to_contain_text(base_address)
+    result.get_by_role("link", name=activity["withdrawal"]["txid"]).click()
+    expect(result).to_contain_text(re.compile(f"reimbursement.*{base_address}56,780"))
+    check_fits_a_phone(page)
+
+
+def test_search_finds_every_txid_that_the_wallet_prints(page: Page, devnet: Devnet) -> None:
+    for arguments, expected in [
+        ("faucet 500000", "500,000"),
+        ("deposit 123000", "deposit"),
+        ("exit 45000", "45,000"),
+    ]:
+        txid = devnet.run_wallet(*arguments.split())["txid"]
+        submit_search(page, txid)
+        expect(page.locator("#result")).to_contain_text(re.compile(f"{txid}.*{expected}"))
+
+
+def test_history_has_older_pages(page: Page, devnet: Devnet) -> None:
+    recipient = devnet.list_nodes("operator")[1]["address"]
+    for amount in range(701, 722):
+        devnet.run_wallet("send", recipient, str(amount))
+    submit_search(page, recipient)
+    page.get_by_role("link", name="Older operations").click()
+    expect(page.locator("#result")).to_contain_text("+701")
+    expect(page.locator("#result")).not_to_contain_text("+721")
 
 
 def test_bad_queries_are_explained_as_text(page: Page) -> None:
     for query, message in [
         (MARKUP, MARKUP),
         ("0" * 64, "No operation"),
-        (f"tov1{MARKUP}", "invalid address"),
+        (f"tov1{MARKUP}", "Check the spelling"),
+        ("f" * 200, "is neither"),
     ]:
         submit_search(page, query)
         expect(page.locator("#result")).to_contain_text(message)
+        check_fits_a_phone(page)
 
 
-def test_claims_count_down_and_a_dispute_is_drawn_to_its_gate(page: Page, devnet: Devnet) -> None:
-    def build_move(height: int) -> dict[str, Any]:
-        return {"txid": f"{height:064x}", "height": height}
+def test_false_claim_is_followed_to_its_reject(page: Page, tmp_path: Path) -> None:
+    options = "--short-windows --block-interval 300ms --misbehave operator-0=false-claim-at:60"
+    with start_devnet(tmp_path, options) as devnet:
+        page.goto(devnet.list_nodes("cosigning_watcher")[0]["api_url"])
+        result, disputes = page.locator("#result"), page.locator("#disputes")
+        expect(page.locator("#claims")).to_contain_text("blocks left", timeout=GAME_TIMEOUT_MS)
+        page.locator("#claims a").first.click()
+        expect(result).to_contain_text("tovana challenge")
+        expect(page.locator("#members")).to_contain_text("Slashed")
+        expect(disputes).to_contain_text("Disprove: one gate is wrong", timeout=GAME_TIMEOUT_MS)
+        expect(disputes).to_contain_text("Forfeit in")
+        check_fits_a_phone(page)
+        devnet.mine_blocks(devnet.network["genesis"]["parameters"]["game_timeout"])
+        expect(result).to_contain_text("Claim rejected", timeout=GAME_TIMEOUT_MS)
+        result.get_by_role("link").last.click()
+        expect(result).to_contain_text("Base transaction")
 
-    claimant = devnet.list_nodes("operator")[0]["address"]
-    rounds = [
-        {
-            "stage_index": index,
-            "stage_name": name,
-            "assert": build_move(120 + 12 * index),
-            "select": None,
-            "dismiss_height": 200,
-        }
-        for index, name in enumerate(["4096 heights", MARKUP, "SHA-256 round"])
-    ]
-    dispute = {
-        "challenger": devnet.list_nodes("cosigning_watcher")[0]["address"],
-        "claimant": claimant,
-        "claim_root": {"txid": "0" * 64, "vout": 0},
-        "challenge": build_move(110),
-        "rounds": rounds,
-        "disprove": build_move(160),
-        "forfeit_height": 1_910,
-    }
-    claim = {
-        "txid": "c1" * 32,
-        "claimant": claimant,
-        "vault_index": 7,
-        "height": 100,
-        "repay_height": 3_340,
-        "is_true": False,
-    }
-    replace_response(page, "/v1/base-status", {"tip": 1_000, "finalized_height": 995})
-    replace_response(page, "/v1/disputes", [{"dismiss": None, "forfeit": None} | dispute])
-    replace_response(page, "/v1/claims", [claim])
-    expect(page.locator("#claims")).to_contain_text("2,340 blocks left")
-    titles = ["4,096", MARKUP, "SHA-256 round", "Disprove: one gate is wrong", "Waiting"]
-    expect(page.locator(".stages strong")).to_have_text(titles)
-    expect(page.locator("#disputes")).to_contain_text("Forfeit in 910 blocks")
-    page.get_by_title("c1" * 32).click()
-    expect(page.locator("#result")).to_contain_text(f"tovana challenge {'c1' * 32}")
-    check_fits_a_phone(page)
+
+def test_badge_reports_a_ledger_that_stops(page: Page) -> None:
+    expect(page.locator("#connection")).to_have_text("Live")
+    status = page.request.get(f"{page.url}v1/status").json()
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#connection")).to_have_text("Side ledger stalled")
+    base = page.request.get(f"{page.url}v1/base-status").json() | {"tip_age_seconds": 301}
+    page.route("**/v1/base-status", lambda route: route.fulfill(json=base))
+    expect(page.locator("#connection")).to_have_text("Base ledger stalled")
 
 
 def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
     page.emulate_media(color_scheme="dark")
     expect(page.locator("#members")).to_contain_text("Operators")
     check_fits_a_phone(page)
+    page.locator("#members a").first.click()
+    expect(page.locator("#result")).to_contain_text("Balance")
     page.route("**/v1/**", lambda route: route.abort())
+    page.locator("#members a").last.click()
+    expect(page.locator("#result")).not_to_contain_text("Balance")
     expect(page.locator("#connection")).to_have_text("Node unreachable")

@@ -43,6 +43,8 @@ pub struct MemberStatus {
     pub stake: Amount,
     /// Whether the member holds a seat.
     pub is_active: bool,
+    #[serde(default)]
+    pub is_slashed: bool,
     /// The last base height of a cosigning watcher's lease.
     pub lease_end: Option<BaseHeight>,
     /// The URL that the member last announced. One that has announced none is in the network file.

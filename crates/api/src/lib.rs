@@ -3,6 +3,7 @@
 //! Bodies are JSON, with binary values as hex, except on the [`batch`] route.
 
 mod account;
+mod base_transaction;
 pub mod batch;
 mod body;
 mod deposit;
@@ -21,6 +22,7 @@ mod statement;
 mod status;
 
 pub use account::*;
+pub use base_transaction::*;
 pub use body::{BodyError, read_body};
 pub use deposit::*;
 pub use dispute::*;

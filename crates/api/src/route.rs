@@ -68,6 +68,10 @@ routes! {
     GET_STATUS: Get "/v1/status" (()) -> Status;
     /// Returns the node's view of the base ledger.
     GET_BASE_STATUS: Get "/v1/base-status" (()) -> BaseStatus;
+    /// Returns a confirmed base transaction, and a Claim's outcome.
+    GET_BASE_TRANSACTION: Get "/v1/base-transactions/{txid}" (OutputQuery) -> BaseTransaction;
+    /// Returns the base ledger address of an output key.
+    GET_BASE_ADDRESS: Get "/v1/base-addresses/{key}" (()) -> String;
     /// Returns what has settled on the base ledger, and the pending checkpoints.
     GET_SETTLEMENT: Get "/v1/settlement" (()) -> SettlementStatus;
     /// Returns the genesis, whose digest is the network identifier.
@@ -145,6 +149,8 @@ routes! {
     GET_VAULT: Get "/v1/vaults/{vault_index}" (()) -> VaultStatus;
     /// Lists operators and cosigning watchers.
     LIST_MEMBERS: Get "/v1/members" (()) -> Vec<MemberStatus>;
+    /// Lists the watchers that joined by bond.
+    LIST_STANDING_WATCHERS: Get "/v1/standing-watchers" (()) -> Vec<tovana_ledger::StandingWatcher>;
     /// Returns the terms of the ledger's invariant.
     GET_TOTALS: Get "/v1/totals" (()) -> Totals;
     /// Lists the oldest 32,768 unresolved claims.

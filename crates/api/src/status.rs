@@ -25,4 +25,10 @@ pub struct Status {
 pub struct BaseStatus {
     pub tip: BaseHeight,
     pub finalized_height: BaseHeight,
+    /// Whether the node is behind the base ledger, or cannot reach it.
+    #[serde(default)]
+    pub is_stale: bool,
+    /// The time since `tip` changed, or since the node started.
+    #[serde(default)]
+    pub tip_age_seconds: u64,
 }

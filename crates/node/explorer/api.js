@@ -9,6 +9,9 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 
+/** The node refused a parameter. */
+export class InputError extends Error {}
+
 /**
  * Keeps an integer beyond 2^53 exact, as a BigInt. Only amounts are that large, so they are
  * converted with `BigInt` before any exact arithmetic.
@@ -40,6 +43,7 @@ export async function findResource(path, parameters = {}) {
   const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (response.status === 404) return null;
   const body = JSON.parse(await response.text(), reviveInteger);
+  if (body?.code === "malformed_request") throw new InputError(body.message);
   if (!response.ok) throw new Error(body.message);
   return body;
 }

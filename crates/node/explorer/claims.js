@@ -1,4 +1,4 @@
-// Open repayment claims, with their countdowns.
+// Repayment claims, with their countdowns or outcomes.
 
 /** @import { Schemas } from "./api.js" */
 /** @import { Field } from "./dom.js" */
@@ -14,6 +14,13 @@ import {
 
 const MAX_LISTED_CLAIMS = 20;
 const HEADINGS = ["Vault", "Claimant", "Verdict", "Base block", "Claim timeout"];
+const OUTCOMES = /** @type {const} */ ({
+  open: ["warning", "not judged yet"],
+  rejected: ["muted", "rejected"],
+  unjudged: ["warning", "took its vault, and is not judged yet"],
+  repaid: ["good", "repaid"],
+  stolen: ["bad", "stole its vault"],
+});
 
 /**
  * @param {Schemas["ClaimStatus"]} claim
@@ -68,6 +75,24 @@ export function renderClaim(claim, tip) {
       ["Txid", createElement("code", claim.txid)],
       ...HEADINGS.map((heading, index) => /** @type {Field} */ ([heading, cells[index]])),
       ["To challenge it", !claim.is_true && createElement("code", command)],
+    ]),
+  ];
+}
+
+/**
+ * @param {Schemas["BaseTransaction"]} transaction
+ * @param {Schemas["ClaimOutcome"]} claim
+ */
+export function renderClaimOutcome({ txid, height }, { claimant, vault_index, state, spender }) {
+  const [tone, text] = OUTCOMES[state];
+  return [
+    createElement("h2", "Claim ", createBadge(tone, text)),
+    createDefinitions("fields", [
+      ["Txid", createElement("code", txid)],
+      ["Vault", formatNumber(vault_index)],
+      ["Claimant", createLink(claimant)],
+      ["Base block", formatNumber(height)],
+      ["Ended by", spender && createLink(spender)],
     ]),
   ];
 }

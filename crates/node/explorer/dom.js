@@ -46,6 +46,11 @@ export function formatCount(count, noun) {
   return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** @param {number} timestampMs */
+export function formatTime(timestampMs) {
+  return new Date(timestampMs).toLocaleString(undefined, { timeZoneName: "short" });
+}
+
 /**
  * @param {Tone} tone
  * @param {string} text
@@ -62,6 +67,16 @@ export function createLink(identifier, isShort = true) {
   const text = isShort ? `${identifier.slice(0, 10)}…${identifier.slice(-6)}` : identifier;
   const link = createElement("a", createElement("code", text));
   return Object.assign(link, { href: `#${encodeURIComponent(identifier)}`, title: identifier });
+}
+
+/**
+ * @param {string} text
+ * @param {string} identifier
+ * @param {number} cursor
+ */
+export function createPageLink(text, identifier, cursor) {
+  const href = `#${identifier}&cursor=${cursor}`;
+  return createElement("p", Object.assign(createElement("a", text), { href }));
 }
 
 /**
@@ -98,11 +113,32 @@ export function createDefinitions(style, fields) {
 }
 
 /**
- * Leaves an unchanged element alone, so that a refresh keeps the selection and the focus.
+ * Replaces only the nodes that differ, so that a refresh keeps the selection, the focus and a click.
+ * @param {ChildNode} current
+ * @param {ChildNode} next
+ */
+function updateNode(current, next) {
+  if (!current.cloneNode().isEqualNode(next.cloneNode())) return current.replaceWith(next);
+  updateChildren(current, [...next.childNodes]);
+}
+
+/**
+ * @param {Node} parent
+ * @param {ChildNode[]} children
+ */
+function updateChildren(parent, children) {
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+  for (const [index, child] of children.entries()) {
+    const current = parent.childNodes[index];
+    if (current) updateNode(current, child);
+    else parent.appendChild(child);
+  }
+}
+
+/**
  * @param {string} id
  * @param {Content} children
  */
 export function replaceContent(id, children) {
-  const [element, content] = [getElement(id), createElement("div", children)];
-  if (!element.firstChild?.isEqualNode(content)) element.replaceChildren(content);
+  updateChildren(getElement(id), [createElement("div", children)]);
 }

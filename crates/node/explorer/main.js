@@ -1,8 +1,9 @@
 // Refreshes each section on its own, so that one failing route does not stop the others.
 
 /** @import { Content } from "./dom.js" */
-import { fetchResource, findResource } from "./api.js";
+import { fetchResource, findResource, InputError } from "./api.js";
 import { renderClaims } from "./claims.js";
+import { renderConnection } from "./connection.js";
 import { renderDisputes } from "./disputes.js";
 import { createBadge, createElement, getElement, replaceContent } from "./dom.js";
 import { renderMembers } from "./members.js";
@@ -17,12 +18,18 @@ const SECTIONS = {
   settlement: async (tip) => renderSettlement(await fetchResource("/v1/settlement"), tip),
   disputes: async (tip) => renderDisputes((await findResource("/v1/disputes")) ?? [], tip),
   claims: async (tip) => renderClaims(await fetchResource("/v1/claims"), tip),
-  members: async (tip) => renderMembers(await fetchResource("/v1/members"), tip),
+  members: async (tip) =>
+    renderMembers(
+      await fetchResource("/v1/members"),
+      await fetchResource("/v1/standing-watchers"),
+      tip,
+    ),
 };
 
-function getQuery() {
+/** @param {"query" | "cursor"} name */
+function getParameter(name) {
   // Unlike `decodeURIComponent`, this accepts any text.
-  return new URLSearchParams(`query=${location.hash.slice(1)}`).get("query")?.trim() ?? "";
+  return new URLSearchParams(`query=${location.hash.slice(1)}`).get(name)?.trim() ?? "";
 }
 
 /**
@@ -31,18 +38,24 @@ function getQuery() {
  */
 function explainFailure(id, content) {
   return content.catch((error) =>
-    createElement("p.bad", `Cannot load the ${id}: ${error.message}`),
+    error instanceof InputError
+      ? createElement("p.warning", `Check the spelling: ${error.message}`)
+      : createElement("p.bad", `Cannot load the ${id}: ${error.message}`),
   );
 }
 
 /** @param {number} tip */
 async function refreshResult(tip) {
-  const query = getQuery();
-  const content = query && (await explainFailure("result", renderSearchResult(query, tip)));
+  const [hash, query, cursor] = [location.hash, getParameter("query"), getParameter("cursor")];
+  const content = query && (await explainFailure("result", renderSearchResult(query, cursor, tip)));
   // A slow answer must not replace the result of a later search.
-  if (query !== getQuery()) return;
+  if (hash === location.hash) showResult(content);
+}
+
+/** @param {Content} content */
+function showResult(content) {
   replaceContent("result", content);
-  getElement("result").hidden = !query;
+  getElement("result").hidden = !getParameter("query");
 }
 
 async function refreshPage() {
@@ -50,12 +63,10 @@ async function refreshPage() {
   const [status, base] = await requests.catch(() => []);
   if (!status || !base) {
     replaceContent("connection", createBadge("bad", "Node unreachable"));
+    showResult(createElement("p.bad", "Cannot load the result: the node does not answer."));
     return;
   }
-  replaceContent(
-    "connection",
-    status.is_synced ? createBadge("good", "Live") : createBadge("warning", "Catching up"),
-  );
+  replaceContent("connection", renderConnection(status, base));
   replaceContent("activity", renderActivity(status, base.tip));
   const sections = Object.entries(SECTIONS).map(async ([id, render]) => {
     replaceContent(id, await explainFailure(id, render(base.tip)));
@@ -64,13 +75,14 @@ async function refreshPage() {
 }
 
 const queryInput = /** @type {HTMLInputElement} */ (getElement("query"));
-queryInput.value = getQuery();
+queryInput.value = getParameter("query");
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = encodeURIComponent(queryInput.value.trim());
 });
 addEventListener("hashchange", () => {
-  queryInput.value = getQuery();
+  queryInput.value = getParameter("query");
+  showResult(createElement("p.muted", "Searching…"));
   scrollTo(0, 0);
   refreshPage();
 });

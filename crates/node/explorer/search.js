@@ -1,18 +1,21 @@
-// An account, an operation, a dispute or an open claim, found by its identifier.
+// An account, an operation, a dispute or a base transaction, found by its identifier.
 
 /** @import { Schemas } from "./api.js" */
 /** @import { Content, Tone } from "./dom.js" */
 import { fetchResource, findResource } from "./api.js";
-import { renderClaim } from "./claims.js";
+import { renderClaim, renderClaimOutcome } from "./claims.js";
 import { renderDispute } from "./disputes.js";
 import {
   createBadge,
   createDefinitions,
   createElement,
   createLink,
+  createPageLink,
   createTable,
   formatNumber,
+  formatTime,
 } from "./dom.js";
+import { renderTransaction } from "./transactions.js";
 
 /**
  * An operation's kind, and its parties and amount where it has them.
@@ -25,9 +28,13 @@ import {
  * @property {number} [amount]
  * @property {number} [fee]
  * @property {number} [index] A deposit's vault index.
+ * @property {Schemas["OutPoint"]} [outpoint] A deposit's vault.
+ * @property {Schemas["Connector"]} [connector]
+ * @property {string} [reference]
  */
 
 const MAX_HISTORY_ROWS = 20;
+const POSITIONS_PER_SEGMENT = 256;
 /** @type {Record<string, Tone>} */
 const STATE_TONES = { pending: "warning", registered: "warning", refunded: "bad" };
 
@@ -40,8 +47,10 @@ function summarizeOperation(operation) {
   if (!("signed" in operation)) return { kind: "Bridge operation" };
   const { sender, nonce, action } = operation.signed;
   if (typeof action === "object") {
-    if ("transfer" in action) return { kind: "Payment", sender, nonce, ...action.transfer };
-    if ("withdraw" in action) return { kind: "Withdrawal", sender, nonce, ...action.withdraw };
+    const { kind, reference = "" } = "pay" in action ? action.pay : { kind: action };
+    const signed = { sender, nonce, reference };
+    if ("transfer" in kind) return { kind: "Payment", ...signed, ...kind.transfer };
+    if ("withdraw" in kind) return { kind: "Withdrawal", ...signed, ...kind.withdraw };
   }
   return { kind: "Bridge operation", sender, nonce };
 }
@@ -59,26 +68,56 @@ async function fetchState({ kind, sender: address = "", nonce = 0, index = 0 }) 
 }
 
 /**
+ * A receipt's own header is a recent one, so the block comes from the account's history.
+ * @param {Summary} summary
+ * @param {Schemas["InclusionProof"]} proof
+ */
+async function findHistoryEntry({ sender, recipient }, { segment_proof, operation_proof }) {
+  const address = sender ?? recipient;
+  if (!address) return undefined;
+  const position = POSITIONS_PER_SEGMENT * segment_proof.leaf_index + operation_proof.leaf_index;
+  const parameters = { address, before: position + 1, limit: 1 };
+  const { entries } = await fetchResource("/v1/accounts/{address}/history", parameters);
+  return entries.find((entry) => entry.position === position);
+}
+
+/** @param {Schemas["OutPoint"]} outpoint */
+async function findSpender({ txid, vout }) {
+  const transaction = await findResource("/v1/base-transactions/{txid}", {
+    txid,
+    first_vout: vout,
+  });
+  return transaction?.outputs[0]?.spender;
+}
+
+/**
  * @param {string} id
  * @param {Schemas["Receipt"]} receipt
  */
 async function renderOperation(id, receipt) {
   const summary = summarizeOperation(receipt.operation);
-  const { kind, sender, recipient, destination, amount, fee, nonce } = summary;
-  const state = (await fetchState(summary)) ?? "final";
-  const { header, certificate } = receipt.certified_header;
-  const [voteCount, height] = [certificate.votes.length, formatNumber(header.height)];
+  const { kind, sender, recipient, destination, amount, fee, nonce, connector, outpoint } = summary;
+  const [state = "final", entry, baseAddress] = await Promise.all([
+    fetchState(summary),
+    findHistoryEntry(summary, receipt.proof),
+    destination && fetchResource("/v1/base-addresses/{key}", { key: destination }),
+  ]);
+  const payoutTxid = state === "paid" && connector && (await findSpender(connector.outpoint));
   return [
     createElement("h2", `${kind} `, createBadge(STATE_TONES[state] ?? "good", state)),
     createDefinitions("fields", [
       ["Id", createElement("code", id)],
       ["From", sender && createLink(sender, false)],
       ["To", recipient && createLink(recipient, false)],
-      ["To base key", destination && createElement("code", destination)],
+      ["To", baseAddress && createElement("code", baseAddress)],
       ["Amount", amount !== undefined && formatNumber(amount)],
       ["Fee", fee !== undefined && formatNumber(fee)],
       ["Nonce", nonce?.toString()],
-      ["Receipt", `${voteCount} operators certify it, as of side block ${height}`],
+      ["Reference", summary.reference],
+      ["Time", entry && formatTime(entry.timestamp_ms)],
+      ["Side block", entry && formatNumber(entry.height)],
+      ["Base transaction", outpoint && createLink(outpoint.txid, false)],
+      ["Payout", payoutTxid && createLink(payoutTxid, false)],
     ]),
   ];
 }
@@ -91,24 +130,34 @@ function createHistoryRow(entry, address) {
   const { kind, sender, recipient, amount } = summarizeOperation(entry.operation);
   const isSent = sender === address;
   const counterparty = isSent ? recipient : sender;
+  const sign = sender === recipient ? "±" : isSent ? "−" : "+";
   return [
-    new Date(entry.timestamp_ms).toLocaleString(),
+    formatTime(entry.timestamp_ms),
     kind,
-    amount !== undefined && `${isSent ? "−" : "+"}${formatNumber(amount)}`,
+    amount !== undefined && `${sign}${formatNumber(amount)}`,
     counterparty && createLink(counterparty),
     createLink(entry.id),
   ];
 }
 
-/** @param {string} address */
-async function renderAccount(address) {
-  const [account, history] = await Promise.all([
+/**
+ * @param {string} address
+ * @param {string} before
+ */
+async function renderAccount(address, before) {
+  const [account, history, members] = await Promise.all([
     fetchResource("/v1/accounts/{address}", { address }),
-    fetchResource("/v1/accounts/{address}/history", { address, limit: MAX_HISTORY_ROWS }),
+    fetchResource("/v1/accounts/{address}/history", {
+      address,
+      limit: MAX_HISTORY_ROWS,
+      ...(before && { before }),
+    }),
+    fetchResource("/v1/members"),
   ]);
+  const isSlashed = members.some((it) => it.member.address === account.address && it.is_slashed);
   const rows = history.entries.map((entry) => createHistoryRow(entry, account.address));
   return [
-    createElement("h2", "Account"),
+    createElement("h2", "Account ", isSlashed && createBadge("bad", "slashed")),
     createDefinitions("fields", [
       ["Address", createElement("code", account.address)],
       ["Balance", formatNumber(account.balance)],
@@ -116,28 +165,34 @@ async function renderAccount(address) {
     ]),
     rows.length > 0 && createTable(["Time", "Operation", "Amount", "Counterparty", "Id"], rows),
     typeof history.next_before === "number" &&
-      createElement("p.muted", `The newest ${rows.length} operations are shown.`),
+      createPageLink("Older operations", account.address, history.next_before),
   ];
 }
 
 /**
  * @param {string} query
+ * @param {string} cursor Selects a page of the result, unless it is empty.
  * @param {number} tip
  * @returns {Promise<Content>}
  */
-export async function renderSearchResult(query, tip) {
-  if (/^tov1/i.test(query)) return renderAccount(query);
+export async function renderSearchResult(query, cursor, tip) {
+  if (/^tov1/i.test(query)) return renderAccount(query, cursor);
   if (!/^[0-9a-f]{64}$/i.test(query)) {
     const message = `“${query}” is neither an address (tov1…) nor an identifier of 64 hex digits.`;
-    return createElement("p.bad", message);
+    return createElement("p.warning", message);
   }
   const receipt = await findResource("/v1/operations/{id}", { id: query });
   if (receipt) return renderOperation(query, receipt);
   const dispute = await findResource("/v1/disputes/{challenge_txid}", { challenge_txid: query });
   if (dispute) return renderDispute(dispute, tip);
-  const claim = (await fetchResource("/v1/claims")).find(
-    ({ txid }) => txid === query.toLowerCase(),
-  );
-  if (claim) return renderClaim(claim, tip);
-  return createElement("p", "No operation, Challenge or open Claim has this identifier.");
+  const firstVout = Number(cursor);
+  const transaction = await findResource("/v1/base-transactions/{txid}", {
+    txid: query,
+    first_vout: firstVout,
+  });
+  if (!transaction)
+    return createElement("p", "No operation or confirmed base transaction has this identifier.");
+  if (!transaction.claim) return renderTransaction(transaction, firstVout);
+  const open = (await fetchResource("/v1/claims")).find(({ txid }) => txid === transaction.txid);
+  return open ? renderClaim(open, tip) : renderClaimOutcome(transaction, transaction.claim);
 }

@@ -20,6 +20,8 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/explorer/members.js", JAVASCRIPT, include_str!("../explorer/members.js")),
     ("/explorer/api.js", JAVASCRIPT, include_str!("../explorer/api.js")),
     ("/explorer/disputes.js", JAVASCRIPT, include_str!("../explorer/disputes.js")),
+    ("/explorer/connection.js", JAVASCRIPT, include_str!("../explorer/connection.js")),
+    ("/explorer/transactions.js", JAVASCRIPT, include_str!("../explorer/transactions.js")),
     ("/explorer/search.js", JAVASCRIPT, include_str!("../explorer/search.js")),
 ];
 

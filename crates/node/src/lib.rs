@@ -6,6 +6,7 @@
 //! persists, then dispatches.
 
 mod admin;
+mod base_query;
 mod budget;
 mod checkpoint;
 mod config;

@@ -7,7 +7,9 @@ use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{self as api, ApiError, ErrorCode, route};
 use tovana_guard::lease::get_lease_end;
 use tovana_guard::run_public_read;
-use tovana_ledger::{Queries, VaultStatus, WithdrawalId, WithdrawalState};
+use tovana_ledger::{
+    MemberStatus, Queries, StandingWatcher, VaultStatus, WithdrawalId, WithdrawalState,
+};
 use tovana_protocol::{Address, EraStart, VaultIndex};
 use tovana_replica::{LedgerSource, build_ledger_router};
 use tovana_state::Tree;
@@ -18,7 +20,7 @@ use crate::{Context, Service};
 const MAX_LISTED_CLAIMS: usize = 32_768;
 
 /// The routes that the guard answers from its settled ledger while no quorum extends the log.
-pub(crate) const LEDGER_PATHS: [&str; 11] = [
+pub(crate) const LEDGER_PATHS: [&str; 12] = [
     route::GET_ACCOUNT.path,
     route::GET_ACCOUNT_PROOF.path,
     route::LIST_ACCOUNTS.path,
@@ -28,6 +30,7 @@ pub(crate) const LEDGER_PATHS: [&str; 11] = [
     route::GET_PAYMENT_RECORD.path,
     route::GET_VAULT.path,
     route::LIST_MEMBERS.path,
+    route::LIST_STANDING_WATCHERS.path,
     route::GET_TOTALS.path,
     route::LIST_CLAIMS.path,
 ];
@@ -59,6 +62,7 @@ pub(crate) fn build_routes(source: LedgerSource) -> Router {
             route::LIST_MEMBERS.path,
             get(async |State(source)| scan_ledger(&source, list_members).await),
         )
+        .route(route::LIST_STANDING_WATCHERS.path, get(list_standing_watchers))
         .route(route::GET_TOTALS.path, get(get_totals))
         .route(
             route::LIST_CLAIMS.path,
@@ -117,11 +121,18 @@ fn list_members(ledger: &Tree) -> Vec<api::MemberStatus> {
     let members = ledger.list_members().map(|record| api::MemberStatus {
         stake: record.stake,
         is_active: record.has_seat(),
+        is_slashed: record.status == MemberStatus::Slashed,
         lease_end: get_lease_end(&record, &parameters),
         api_url: record.endpoint.map(|endpoint| endpoint.url),
         member: record.member,
     });
     members.collect()
+}
+
+async fn list_standing_watchers(
+    State(source): State<LedgerSource>,
+) -> ApiResult<Vec<StandingWatcher>> {
+    Ok(Json(source.get_ledger()?.0.list_standing_watchers()))
 }
 
 async fn get_totals(State(source): State<LedgerSource>) -> ApiResult<api::Totals> {
@@ -153,8 +164,13 @@ fn list_claims(ledger: &Tree) -> Vec<api::ClaimStatus> {
 }
 
 async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus> {
-    let heights = context.base.get_heights();
-    Json(api::BaseStatus { tip: heights.tip, finalized_height: heights.finalized })
+    let (heights, status) = (context.base.get_heights(), context.base.get_status());
+    Json(api::BaseStatus {
+        tip: heights.tip,
+        finalized_height: heights.finalized,
+        is_stale: !status.is_synced,
+        tip_age_seconds: status.tip_age.as_secs(),
+    })
 }
 
 async fn get_era(State(context): State<Context>) -> Json<Option<EraStart>> {

@@ -447,6 +447,7 @@ async fn list_members(State(node): State<Node>) -> Json<Vec<MemberStatus>> {
         member,
         stake: Amount::ZERO,
         is_active: true,
+        is_slashed: false,
         lease_end: None,
         api_url: None,
     };

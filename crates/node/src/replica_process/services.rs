@@ -10,7 +10,7 @@ use tovana_replica::LedgerSource;
 use super::{ReplicaContext, ReplicaService, stake_release};
 use crate::fronting::{handover, proofs, vaults, withdrawals};
 use crate::link::messages::SettledPrecedence;
-use crate::{NodeKind, explorer, query};
+use crate::{NodeKind, base_query, explorer, query};
 
 type BuildService = fn(&'static str, &ReplicaContext) -> ReplicaService;
 
@@ -20,6 +20,9 @@ const SERVICES: &[(&str, BuildService)] = &[
     }),
     ("guard-status", |name, _| ReplicaService::from_task(name, ReplicaContext::follow_guard)),
     ("explorer", |name, _| ReplicaService::from_routes(name, explorer::build_routes())),
+    ("base-query", |name, context| {
+        ReplicaService::from_routes(name, base_query::build_routes(context))
+    }),
     ("handover", |name, context| {
         ReplicaService::from_routes(name, handover::build_routes(context))
     }),
