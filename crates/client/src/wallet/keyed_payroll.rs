@@ -18,6 +18,8 @@ use crate::{Client, ClientError};
 /// A row that loses its nonce to another device fails the rest of its submission. So submissions
 /// then start again from one row, and grow by this factor.
 const GROWTH_FACTOR: usize = 4;
+/// After this many used nonces in a row, the account is read again.
+const MAX_NONCE_ATTEMPTS: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentOutcome {
@@ -80,8 +82,7 @@ impl Wallet {
             while let Some(indexes @ [_, ..]) =
                 remaining.split_off(..batch_length.min(remaining.len()))
             {
-                let operations = self.sign_chain(key, &mut previous, entries, indexes).await?;
-                receipt = match self.submit_chain(operations, entries, indexes).await {
+                receipt = match self.pay_chain(key, &mut previous, entries, indexes).await {
                     Err(error)
                         if is_conflict(&error)
                             && progress.1.elapsed() < self.client.get_timeout() =>
@@ -96,6 +97,30 @@ impl Wallet {
                 on_progress(entries.len() - remaining.len());
             }
             return Ok(receipt);
+        }
+    }
+
+    /// A single entry that loses its nonce takes the next at once, because a proof of the changed
+    /// account would wait for another block. Its key makes that safe.
+    async fn pay_chain(
+        &mut self,
+        key: IdempotencyKey,
+        previous: &mut Digest,
+        entries: &mut [PayrollEntry],
+        indexes: &[usize],
+    ) -> Result<Option<Receipt>, ClientError> {
+        let (start, mut attempt_count) = (*previous, 1);
+        loop {
+            let actions = self.sign_chain(key, previous, entries, indexes).await?;
+            let (nonce, may_retry) =
+                (actions[0].nonce, indexes.len() == 1 && attempt_count < MAX_NONCE_ATTEMPTS);
+            match self.submit_chain(actions, entries, indexes).await {
+                Err(error) if may_retry && error.get_code() == Some(ErrorCode::NonceUsed) => {
+                    self.advance_nonce(nonce.saturating_add(1));
+                    (*previous, attempt_count) = (start, attempt_count + 1);
+                }
+                result => return result,
+            }
         }
     }
 

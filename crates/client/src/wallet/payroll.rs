@@ -80,11 +80,11 @@ impl Wallet {
         self.check_unsigned_entries(entries)?;
         let mut last_receipt = None;
         while entries.iter().any(|entry| entry.id.is_none()) {
-            let account = match account.take() {
+            let current = match account.take() {
                 Some(account) => account,
                 None => self.refresh_account().await?,
             };
-            self.assign_nonces(&account, entries).await?;
+            self.assign_nonces(&current, entries).await?;
             save(entries).map_err(ClientError::Save)?;
             let mut unpaid: Vec<_> =
                 (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
@@ -102,6 +102,14 @@ impl Wallet {
             }
             save(entries).map_err(ClientError::Save)?;
             last_receipt = result?;
+            // A salted transfer is distinct at any nonce, so it need not wait for a new proof.
+            if let [PayrollEntry { salt: Some(_), nonce: None, .. }] = entries {
+                let latest = self.client.get_agreed_account(current.address).await?;
+                account = Some(Account {
+                    nonce: latest.nonce.max(self.get_next_nonce().await?),
+                    ..latest
+                });
+            }
         }
         Ok(last_receipt)
     }
