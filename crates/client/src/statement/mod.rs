@@ -88,7 +88,7 @@ impl Client {
         self.build_page_poll(self.get_honest_threshold()).run(self, ask, |_, _| true).await?;
         // A receipt that this client has seen is covered, even if the nodes that answered lag.
         if let Some(newest) = self.get_verifier().get_newest_header()
-            && before_ms.is_none_or(|before_ms| newest.header.timestamp_ms < before_ms)
+            && before_ms.is_none()
         {
             segment_count.fetch_max(newest.header.segment_count, Ordering::Relaxed);
         }

@@ -7,6 +7,7 @@ mod mock;
 mod payouts;
 mod refusals;
 mod registry;
+mod statements;
 mod watchers;
 mod withdrawals;
 

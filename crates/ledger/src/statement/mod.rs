@@ -130,6 +130,10 @@ impl SegmentEntries {
         self.0.push(Record::Other(Box::new(Entry { change, cause })));
     }
 
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
+    }
+
     /// Lists the entries that are not those of a transfer in the segment.
     pub fn list_other_entries(&self) -> impl Iterator<Item = &Entry> {
         self.0.iter().filter_map(|record| match record {

@@ -77,16 +77,18 @@ async fn read_at_cursor<T: Send + 'static>(
     cursor: u64,
     read: impl FnOnce(&Chain, &View) -> Result<T, StoreError> + Send + 'static,
 ) -> ApiResult<T> {
+    let segment_count = cursor.div_ceil(CURSORS_PER_SEGMENT);
     let wait_for_entries = async {
-        let segment_count = cursor.div_ceil(CURSORS_PER_SEGMENT);
         let view = chain.wait_for_view(|view| view.header.segment_count >= segment_count).await;
         chain.statements.wait_for_count(view.header.segment_count).await;
         view
     };
     let view = timeout(WAIT_TIMEOUT, wait_for_entries).await.map_err(|_| {
         let (count, total) = (chain.statements.get_count(), chain.get_view().header.segment_count);
-        let message =
-            format!("this node has built the statements of {count} of its {total} segments");
+        let message = format!(
+            "cursor {cursor} needs {segment_count} segments; this node has {total}, and the \
+             statements of {count}"
+        );
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
     let permit = timeout(WAIT_TIMEOUT, READ_PERMITS.acquire()).await.map_err(|_| {

@@ -1,5 +1,5 @@
-//! The entries for the end of forced progress, when the replica adopts settlement's order of
-//! execution. Earlier entries stay, and each account whose balance changes gets one more.
+//! The entries for a takeover or the end of forced progress, when the replica adopts the settled
+//! ledger. Earlier entries stay, and each account whose balance changes gets one more.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,21 +12,21 @@ use tovana_state::{Overlay, Tree};
 
 use crate::StoreError;
 use crate::chain::Chain;
+use crate::segment::{CheckedSegment, HashedSegment};
 
 /// State keys are hashes, so the accounts to compare come from what executed in another order.
+#[derive(Default)]
 struct Accounts(BTreeSet<Address>);
 
 /// `run` holds the entries from the end of `unsettled` up to the import that ends forced progress.
-pub fn append_adjustments(
+pub fn record_resumption(
     chain: &Chain,
     unsettled: Range<u64>,
     run: &mut [SegmentEntries],
     logged: &Overlay,
     resumed: &Tree,
 ) -> Result<(), StoreError> {
-    let mut accounts = Accounts([FEE_ACCOUNT].into());
-    accounts.insert_creditors(logged);
-    accounts.insert_creditors(resumed);
+    let mut accounts = Accounts::default();
     for index in unsettled.start..unsettled.end + run.len() as u64 {
         match index.checked_sub(unsettled.end) {
             Some(offset) => accounts.insert_entries(&run[offset as usize]),
@@ -37,21 +37,54 @@ pub fn append_adjustments(
             Segment::Import(height) => accounts.insert_block(chain, height)?,
         }
     }
-    let Some(entries) = run.last_mut() else { return Ok(()) };
-    for account in accounts.0 {
-        let (old, new) =
-            (logged.get_account(&account).balance, resumed.get_account(&account).balance);
-        if old != new {
-            let change = BalanceChange::new(account, EntryKind::Adjustment, new);
-            let (credit, debit) = (new.saturating_sub(old), old.saturating_sub(new));
-            entries.push(BalanceChange { credit, debit, ..change }, Cause::default());
-        }
+    if let Some(entries) = run.last_mut() {
+        entries.append(accounts.compare_balances(logged, resumed));
     }
     Ok(())
 }
 
+/// Returns the entries of the base blocks that settlement has imported beyond the log.
+pub fn record_takeover(
+    chain: &Chain,
+    segment_index: u64,
+    logged: Tree,
+    settled: &Tree,
+) -> Result<SegmentEntries, StoreError> {
+    let (mut accounts, mut entries) = (Accounts::default(), SegmentEntries::default());
+    let heights = logged.get_imported_height().next().0..=settled.get_imported_height().0;
+    let mut overlay = Overlay::new(logged);
+    for height in heights.map(BaseHeight) {
+        let import = CheckedSegment {
+            hashed: HashedSegment::new(Segment::Import(height)),
+            operations: Vec::new(),
+        };
+        entries.append(chain.executor.record_segment(&mut overlay, segment_index, &import)?);
+        accounts.insert_block(chain, height)?;
+    }
+    accounts.insert_entries(&entries);
+    entries.append(accounts.compare_balances(&overlay, settled));
+    Ok(entries)
+}
+
 impl Accounts {
+    fn compare_balances(&mut self, logged: &Overlay, adopted: &Tree) -> SegmentEntries {
+        self.insert_creditors(logged);
+        self.insert_creditors(adopted);
+        let mut entries = SegmentEntries::default();
+        for account in &self.0 {
+            let (old, new) =
+                (logged.get_account(account).balance, adopted.get_account(account).balance);
+            if old != new {
+                let change = BalanceChange::new(*account, EntryKind::Adjustment, new);
+                let (credit, debit) = (new.saturating_sub(old), old.saturating_sub(new));
+                entries.push(BalanceChange { credit, debit, ..change }, Cause::default());
+            }
+        }
+        entries
+    }
+
     fn insert_creditors(&mut self, ledger: &impl Queries) {
+        self.0.insert(FEE_ACCOUNT);
         self.0.extend(ledger.list_members().map(|record| record.member.address));
         self.0.extend(ledger.list_members().filter_map(|record| record.challenger));
         self.0.extend(ledger.list_pending_withdrawals().map(|pending| pending.id.sender));

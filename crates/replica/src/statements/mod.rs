@@ -13,10 +13,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tovana_ledger::statement::SegmentEntries;
-use tovana_ledger::{list_transfer_keys, schedule};
+use tovana_ledger::{Queries as _, list_transfer_keys, schedule};
 use tovana_protocol::Segment;
 use tovana_state::{Overlay, ReadStore as _};
 
+use self::adjustments::{record_resumption, record_takeover};
 pub use self::reader::{find_header, read_balance, read_page};
 use crate::chain::Chain;
 use crate::execution::{ChainState, LogState};
@@ -30,8 +31,16 @@ const RUN_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Statements {
     /// The number of segments whose entries are stored.
     count: watch::Sender<u64>,
-    /// Where the replay starts. `None` stands for genesis.
-    start_state: Mutex<Option<ChainState>>,
+    start: Mutex<Start>,
+}
+
+/// Where the replay continues when its task starts.
+#[derive(Default)]
+enum Start {
+    #[default]
+    Genesis,
+    Recovered(ChainState),
+    Replayed(ChainState),
 }
 
 /// The result of executing consecutive segments.
@@ -45,7 +54,7 @@ struct Run {
 
 impl Statements {
     pub fn new(count: u64) -> Self {
-        Self { count: watch::Sender::new(count), start_state: Mutex::default() }
+        Self { count: watch::Sender::new(count), start: Mutex::default() }
     }
 
     pub fn get_count(&self) -> u64 {
@@ -59,14 +68,14 @@ impl Statements {
     /// Starts the replay from `state`, unless entries before it are missing.
     pub fn offer_state(&self, state: &ChainState) {
         if state.log.get_segment_count() <= self.get_count() {
-            *self.start_state.lock() = Some(state.clone());
+            *self.start.lock() = Start::Recovered(state.clone());
         }
     }
 
     /// For an index that has been cleared.
     pub fn reset_progress(&self) {
         self.count.send_replace(0);
-        *self.start_state.lock() = None;
+        *self.start.lock() = Start::Genesis;
     }
 }
 
@@ -77,53 +86,85 @@ pub async fn build_statements(chain: Arc<Chain>) -> StoreError {
 }
 
 async fn follow_log(chain: &Arc<Chain>) -> Result<std::convert::Infallible, StoreError> {
-    let start_state = chain.statements.start_state.lock().take();
-    let mut state = match start_state {
-        Some(state) => state,
-        None => {
-            tracing::info!("replaying the log from genesis to build the statements");
-            let load = Arc::clone(&chain.load_genesis_state);
-            ChainState { tree: run_blocking(move || load()).await?, log: LogState::default() }
-        }
-    };
+    let mut state = load_start_state(chain).await?;
     loop {
+        *chain.statements.start.lock() = Start::Replayed(state.clone());
         let start = state.log.get_segment_count();
-        chain.log.wait_for_extent(|extent| extent.count_contiguous() > start).await;
-        let view = chain.wait_for_view(|view| view.header.segment_count > start).await;
-        let head_count = view.header.segment_count;
-        let end = head_count.min(chain.log.get_extent().count_contiguous());
-        let segments =
-            chain.executor.load_segments(start..end.min(start + MAX_SEGMENTS_PER_RUN)).await?;
-        let (start_state, run_segments) = (state.clone(), segments.clone());
-        let Run { overlay, log, mut entries, settled_count } =
-            chain.run_write(move |chain| record_run(chain, start_state, &run_segments)).await?;
-        state = if let Some(settled_count) = settled_count {
-            let resumed = chain.executor.execute(state, &segments[..entries.len()]).await?.state;
-            let tree = resumed.tree.clone();
-            entries = chain
-                .run_write(move |chain| {
-                    adjustments::append_adjustments(
-                        chain,
-                        settled_count..start,
-                        &mut entries,
-                        &overlay,
-                        &tree,
-                    )?;
-                    Ok(entries)
-                })
-                .await?;
-            resumed
-        } else if log.get_segment_count() == head_count {
-            view.get_chain_state()
-        } else {
-            ChainState { tree: run_blocking(|| overlay.into_tree()).await, log }
-        };
-        chain.run_write(move |chain| chain.index.insert_statements(start, &entries)).await?;
-        let new_count = state.log.get_segment_count();
-        chain.statements.count.send_modify(|count| *count = new_count.max(*count));
-        if new_count == head_count {
+        let entries;
+        (state, entries) = replay_segments(chain, state).await?;
+        let (stored_count, end) = (chain.statements.get_count(), state.log.get_segment_count());
+        if end > stored_count {
+            let write = move |chain: &Chain| {
+                chain
+                    .index
+                    .insert_statements(stored_count, &entries[(stored_count - start) as usize..])
+            };
+            chain.run_write(write).await?;
+            chain.statements.count.send_replace(end);
+        }
+        if end == chain.get_view().header.segment_count {
             tokio::time::sleep(RUN_INTERVAL).await;
         }
+    }
+}
+
+async fn load_start_state(chain: &Chain) -> Result<ChainState, StoreError> {
+    let (count, takeovers) = (chain.statements.get_count(), chain.log.list_takeovers()?);
+    let is_takeover_next = takeovers.iter().any(|it| it.log.get_segment_count() == count);
+    let start = std::mem::take(&mut *chain.statements.start.lock());
+    match start {
+        Start::Replayed(state) => Ok(state),
+        // Recovery has already applied a takeover at the end of its state.
+        Start::Recovered(state) if !is_takeover_next || state.log.get_segment_count() < count => {
+            Ok(state)
+        }
+        Start::Genesis | Start::Recovered(_) => {
+            tracing::info!("replaying the log from genesis to build the statements");
+            let load = Arc::clone(&chain.load_genesis_state);
+            Ok(ChainState { tree: run_blocking(move || load()).await?, log: LogState::default() })
+        }
+    }
+}
+
+/// Waits for segments after `state`, and returns the state after some of them, with their entries.
+/// The entries of a takeover begin those of the segment after it.
+async fn replay_segments(
+    chain: &Arc<Chain>,
+    mut state: ChainState,
+) -> Result<(ChainState, Vec<SegmentEntries>), StoreError> {
+    let start = state.log.get_segment_count();
+    chain.log.wait_for_extent(|extent| extent.count_contiguous() > start).await;
+    let view = chain.wait_for_view(|view| view.header.segment_count > start).await;
+    let takeovers = chain.log.list_takeovers()?;
+    let mut first_entries = SegmentEntries::default();
+    if let Some(takeover) = takeovers.iter().rfind(|it| it.log.get_segment_count() == start) {
+        let settled = chain.executor.load_settled_ledger(takeover.height, start).await?;
+        chain.executor.base.wait_for_finalized_block(settled.get_imported_height()).await?;
+        let logged = std::mem::replace(&mut state.tree, settled.clone());
+        first_entries =
+            chain.run_write(move |chain| record_takeover(chain, start, logged, &settled)).await?;
+    }
+    let next_takeover =
+        takeovers.iter().map(|it| it.log.get_segment_count()).find(|count| *count > start);
+    let limits = [view.header.segment_count, chain.log.get_extent().count_contiguous()];
+    let end = limits.into_iter().chain(next_takeover).fold(start + MAX_SEGMENTS_PER_RUN, u64::min);
+    let segments = chain.executor.load_segments(start..end).await?;
+    let (start_state, run_segments) = (state.clone(), segments.clone());
+    let Run { overlay, log, mut entries, settled_count } =
+        chain.run_write(move |chain| record_run(chain, start_state, &run_segments)).await?;
+    first_entries.append(std::mem::take(&mut entries[0]));
+    entries[0] = first_entries;
+    if let Some(settled_count) = settled_count {
+        let resumed = chain.executor.execute(state, &segments[..entries.len()]).await?.state;
+        let adjust = move |chain: &Chain| {
+            record_resumption(chain, settled_count..start, &mut entries, &overlay, &resumed.tree)?;
+            Ok((resumed, entries))
+        };
+        chain.run_write(adjust).await
+    } else if end == view.header.segment_count && next_takeover != Some(end) {
+        Ok((view.get_chain_state(), entries))
+    } else {
+        Ok((ChainState { tree: run_blocking(|| overlay.into_tree()).await, log }, entries))
     }
 }
 

@@ -109,6 +109,8 @@ fn read_entries(
 }
 
 fn read_covering_header(chain: &Chain, index: u64) -> Result<CertifiedHeader, StoreError> {
-    let record = chain.log.list_headers(index).next();
+    // The header of a takeover has no time.
+    let record =
+        chain.log.list_headers(index).filter_ok(|it| it.certified.header.timestamp_ms > 0).next();
     Ok(record.ok_or(StoreError::Missing { kind: "header of segment", index })??.certified)
 }

@@ -212,6 +212,10 @@ impl Log {
         self.metadata.range(keys).next_back().map(decode_entry).transpose()
     }
 
+    pub fn list_takeovers(&self) -> Result<Vec<TakeoverStart>, StoreError> {
+        self.metadata.prefix(TAKEOVER_PREFIX).map(decode_entry).collect()
+    }
+
     pub fn list_committee_changes(&self) -> Result<Vec<CommitteeChange>, StoreError> {
         self.epochs.iter().map(decode_entry).collect()
     }

@@ -3,11 +3,12 @@
 use std::future::ready;
 use std::sync::Arc;
 
+use tovana_client::api::{EntryKind, StatementQuery, route};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{TakeoverRecord, build_takeover_state};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Takeover;
-use tovana_protocol::{Action, Header, Parameters, Segment, SideHeight, encode, merkle};
+use tovana_protocol::{Action, Amount, Header, Parameters, Segment, SideHeight, encode, merkle};
 
 use crate::cluster::{Cluster, wait_for};
 
@@ -29,6 +30,12 @@ async fn replicas_leave_their_own_log_for_the_settled_one_and_keep_it_across_res
     log.push(Segment::Operations(forged.iter().map(encode).collect()));
     let mut settled = cluster.ledger.clone();
     log.iter().for_each(|segment| drop(settled.log_segment(segment.clone())));
+    // As after forced imports, the settled ledger has changes that the log lacks.
+    let transfer =
+        Action::Transfer { recipient: Actor::User(1).get_address(), amount: Amount(1_010) };
+    settled.execute_action(Actor::User(2), transfer).unwrap();
+    let (withdrawal, _) = settled.build_withdrawal(Actor::User(1), Amount(1));
+    settled.execute_action(Actor::User(1), Action::Withdraw(withdrawal.into())).unwrap();
     let tree: merkle::Tree = log.iter().map(Segment::compute_digest).collect();
     let (log_root, segment_count) = (tree.compute_root(), tree.get_leaf_count());
     let header = Header {
@@ -61,7 +68,23 @@ async fn replicas_leave_their_own_log_for_the_settled_one_and_keep_it_across_res
             let replica = cluster.get_replica(index);
             let view = wait_for(replica.wait_for_view(|view| view.header.height >= height)).await;
             let balance = view.state.get_account(&Actor::User(1).get_address()).balance;
-            assert_eq!(balance.0, STARTING_BALANCE.0 + 500 + receipts.len() as u64);
+            assert_eq!(balance.0, STARTING_BALANCE.0 + 500 + 9 + receipts.len() as u64);
+            let query = StatementQuery {
+                account: Some(Actor::User(1).get_address()),
+                ..Default::default()
+            };
+            let node = cluster.build_client([index]).get_nodes()[0].clone();
+            let page = wait_for(async {
+                loop {
+                    if let Ok(page) = node.call(&route::LIST_STATEMENT_ENTRIES, &[], &query).await {
+                        break page;
+                    }
+                }
+            })
+            .await;
+            let credits: u64 = page.entries.iter().map(|entry| entry.change.credit.0).sum();
+            assert_eq!(balance.0, STARTING_BALANCE.0 + credits);
+            assert!(page.entries.iter().any(|entry| entry.change.kind == EntryKind::Adjustment));
             for receipt in receipts.iter().chain([&abandoned]) {
                 let stored = replica.get_receipt(receipt.operation.compute_id()).await.unwrap();
                 assert_eq!(stored.is_some(), *receipt != abandoned);

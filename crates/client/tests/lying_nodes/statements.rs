@@ -1,0 +1,48 @@
+//! A node that hides entries, shortens the statement or invents the opening balance.
+
+use axum::routing::get;
+use axum::{Json, Router};
+use tovana_client::api::{BalanceChange, Cause, EntryKind, StatementEntry, StatementPage, route};
+use tovana_client::{Client, StatementFilter, Wallet};
+use tovana_protocol::{Amount, CertifiedHeader};
+
+use crate::mock::{Behaviour, derive_keys, start_network};
+
+/// A liar gives the right digest, so that only the comparison with its page exposes it.
+async fn start_node(header: &CertifiedHeader, page: &StatementPage, is_honest: bool) -> String {
+    let (header, digest) = (is_honest.then(|| header.clone()), page.compute_digest());
+    let (page, balance) = if is_honest { (page.clone(), 0) } else { (StatementPage::default(), 9) };
+    let router = Router::new()
+        .route(route::FIND_HEADER.path, get(async || Json(header)))
+        .route(route::GET_PAST_BALANCE.path, get(async move || Json(balance)))
+        .route(route::GET_STATEMENT_DIGEST.path, get(async || Json(digest)))
+        .route(route::LIST_STATEMENT_ENTRIES.path, get(async || Json(page)));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(tovana_transport::serve_router(listener, router, Default::default()));
+    url
+}
+
+#[tokio::test]
+async fn one_liar_cannot_change_a_statement() {
+    let (client, _chain) = start_network(&[Behaviour::Honest; 5]).await;
+    let account = derive_keys(51).get_address();
+    let receipt =
+        Wallet::new(client.clone(), derive_keys(50)).transfer(account, Amount(5)).await.unwrap();
+    let change = BalanceChange {
+        credit: Amount(5),
+        ..BalanceChange::new(account, EntryKind::Transfer, Amount(5))
+    };
+    let entry = StatementEntry { cursor: 1, timestamp_ms: 1, change, cause: Cause::default() };
+    let page = StatementPage { entries: vec![entry], next_start: None };
+    let mut network = client.get_network().clone();
+    for (index, node) in network.nodes.iter_mut().enumerate() {
+        node.api_url = start_node(&receipt.certified_header, &page, index > 0).await;
+    }
+    let client = Client::new(network).unwrap();
+    client.prefer_operator(&client.get_network().nodes[0].address);
+    let filter = StatementFilter { account: Some(account), ..Default::default() };
+    let mut statement = client.open_statement(filter).await.unwrap();
+    assert_eq!(statement.read_page().await.unwrap(), Some(page.entries));
+    assert_eq!(statement.get_balance(), Some(Amount(5)));
+}
