@@ -64,9 +64,10 @@ impl BatchProgress {
         let (view, parameters) = (guard.settlement.get_view(), &guard.genesis.parameters);
         let (mut to_submit, mut to_post) = (Vec::new(), Vec::new());
         let (mut is_finished, mut result) = (true, Ok(()));
+        let first_era_index = guard.genesis.get_first_vault_index();
         for deposit in deposits {
             let spend = guard.base.get_spend(&deposit.permit.to_bitcoin())?;
-            let step = deposit.decide_step(&view.ledger, parameters, spend, tip);
+            let step = deposit.decide_step(&view.ledger, parameters, first_era_index, spend, tip);
             is_finished &= step == RegistrationStep::Finished;
             match step {
                 RegistrationStep::Submit if !self.submitted.contains(&deposit.first_index) => {

@@ -79,19 +79,22 @@ impl SignedDeposit {
     }
 
     /// `spend` is that of the permit. An unfunded deposit is revoked before its post is due, so
-    /// strangers cannot make the watcher pay for one.
+    /// strangers cannot make the watcher pay for one. A vault below `first_era_index` needs no
+    /// registration, because an upgrade's sweep credits it.
     pub fn decide_step(
         &self,
         settled: &impl Queries,
         parameters: &Parameters,
+        first_era_index: VaultIndex,
         spend: Option<Confirmation>,
         tip: BaseHeight,
     ) -> RegistrationStep {
-        let is_registered = (self.first_index.0..).take(self.vault_count as usize).all(|index| {
-            settled
-                .get_vault(VaultIndex(index))
-                .is_some_and(|it| it.vault.outpoint.txid == self.txid)
-        });
+        let is_registered = self.first_index < first_era_index
+            || (self.first_index.0..).take(self.vault_count as usize).all(|index| {
+                settled
+                    .get_vault(VaultIndex(index))
+                    .is_some_and(|it| it.vault.outpoint.txid == self.txid)
+            });
         let funding = spend.filter(|spend| spend.txid.to_protocol() == self.txid);
         let (imported, deadline) = (settled.get_imported_height(), self.get_deadline(parameters));
         let is_censored = funding.is_some_and(|funding| {

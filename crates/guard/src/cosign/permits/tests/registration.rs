@@ -7,6 +7,7 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
     Amount, BaseHeight, DepositPurpose, Era, Operation, PERMIT_LIFETIME_BLOCKS, Parameters, Vault,
+    VaultIndex,
 };
 
 use crate::cosign::permits::cancellation::{CancellationPlanner, MAX_CANCELLATIONS_PER_BLOCK};
@@ -64,7 +65,13 @@ fn decide_step(
     record: SignedDeposit,
     spend: Option<Confirmation>,
 ) -> RegistrationStep {
-    record.decide_step(&network.state, &network.config.parameters, spend, network.get_height())
+    record.decide_step(
+        &network.state,
+        &network.config.parameters,
+        record.first_index,
+        spend,
+        network.get_height(),
+    )
 }
 
 #[test]
@@ -124,7 +131,9 @@ fn fundable_vault_is_posted_before_its_certificate_expires_however_settlement_la
     for (spend, expected) in
         [(None, [Wait, Post]), (reversible, [Wait, Post]), (revoked, [Finished; 2])]
     {
-        let decide = |tip| record.decide_step(&network.state, parameters, spend, BaseHeight(tip));
+        let decide = |tip| {
+            record.decide_step(&network.state, parameters, VaultIndex(0), spend, BaseHeight(tip))
+        };
         assert_eq!([due_height - 1, due_height].map(decide), expected);
     }
 }
@@ -194,4 +203,15 @@ fn censored_cancellations_are_posted_one_full_transaction_at_a_time() {
     assert_eq!(posts.len(), 5);
     network.mine_block(posts);
     assert_eq!(network.state.list_registered_vaults().count(), 0);
+}
+
+#[test]
+fn vault_of_an_earlier_era_is_not_registered() {
+    let mut network = start_network();
+    let Deposit { transaction, record, .. } = certify_deposit(&mut network);
+    let spend = mine_final(&mut network, transaction);
+    let (parameters, index) = (&network.config.parameters, VaultIndex(record.first_index.0 + 1));
+    let tip = record.get_deadline(parameters);
+    let decide = |spend| record.decide_step(&network.state, parameters, index, spend, tip);
+    assert_eq!([None, spend].map(decide), [Wait, Finished]);
 }
