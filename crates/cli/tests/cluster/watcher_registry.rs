@@ -17,6 +17,7 @@ use tovana_protocol::{Amount, BaseHeight, Segment};
 use crate::dispute_steps::{BLOCK_INTERVAL, TIMEOUT, deposit_vault};
 use crate::membership::{run_member, wait_for_output};
 use crate::support::{EXECUTABLE, Fixture};
+use crate::wallet_user::User;
 
 const WATCHER: NodeId = NodeId::Watcher(0);
 const FORGER: NodeId = NodeId::Operator(0);
@@ -119,7 +120,16 @@ async fn watchers_join_and_leave_through_the_registry() -> anyhow::Result<()> {
         Ok(wait_for_settlement(&devnet, successor).await?.imported_height >= snapshot.height)
     })
     .await?;
-    deposit_vault(&devnet).await.map(drop)
+    deposit_vault(&devnet).await?;
+
+    let user = User::restore_funded(&devnet, "wallet").await;
+    wait_until("the command-line wallet has a copy of the registry", TIMEOUT, async || {
+        user.run_wallet(&["balance"]).await;
+        Ok(user.find_store_directory().join("account/watcher-registry.json").exists())
+    })
+    .await?;
+    user.run_wallet(&["send", &devnet.get_address(OPERATOR).to_string(), "1"]).await;
+    Ok(())
 }
 
 /// Mines until a checkpoint above `height` is final, and returns its index.

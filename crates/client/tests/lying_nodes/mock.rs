@@ -298,7 +298,7 @@ impl Chain {
 
     pub fn sign_header(&self, header: Header) -> CertifiedHeader {
         let mut certificate =
-            FinalityCertificate { epoch: 0, view: 0, parent_view: 0, votes: Vec::new() };
+            FinalityCertificate { epoch: 0, view: 1, parent_view: 0, votes: Vec::new() };
         let message = certificate
             .build_vote_message(&self.genesis.compute_network_id(), &header.compute_digest());
         certificate.votes =
