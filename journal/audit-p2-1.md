@@ -45,8 +45,6 @@ The first attempt at the mailbox flood sent too slowly to show anything. The sec
 
 All of these come from reading. None was reproduced.
 
-- A leader that withholds a block from the watcher, or streams a false body, strands the later receipts if all operators then vanish before
-  the watcher has followed. Voters would have to offer the blocks that the watcher lacks.
 - A node that is far behind, or has just started, still waits 10 s or more for each slow peer.
 - One commit above 256 MiB, from many full blocks that become final at once, cannot be downloaded.
 - A sender can leave a failing operation at the leaders, and submit another with that nonce to a third of the operators. Those

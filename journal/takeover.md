@@ -51,3 +51,9 @@ evidence is still published. Replicas report only the pairs that they receive, a
 | The demanding watcher's stake | A quorum withholds, posts late, and collects from the honest watcher. |
 | The fee account, for every demand | A post is priced at four times the fees of its transfers, so a watcher and one operator would take all fees. |
 | **The fee account, up to half of a burned price** | Chosen. A free demand stays unpaid, at the market rate. |
+
+## Measured
+
+`tovana scenario quorum-loss --small --seed 1`, one run of a debug build on a loaded machine: 3 of 7 operators were killed, and
+receipts resumed after 605 blocks with an `inclusion_timeout` of 480. The checker found all 574 receipts. The default windows
+give about 3,080 blocks by arithmetic; 40 operators were not run.

@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-use tokio::time::timeout;
+use std::time::Duration;
 
 use crate::chain::Chain;
+use crate::runtime::{self, Instant};
 use crate::{StoreError, run_blocking};
 
 /// The index waits for this many segments, or for a reader, because large sorted runs are cheap.
@@ -47,10 +46,10 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
             [MIN_SEGMENTS_PER_INDEX_RUN, MAX_SEGMENTS_PER_INDEX_RUN].map(|count| start + count);
         let wait_for_end = |end| chain.log.wait_for_extent(move |it| it.count_contiguous() >= end);
         let wait_for_run = async {
-            timeout(INDEX_RUN_DELAY, wait_for_end(max_end)).await.ok();
+            runtime::timeout(INDEX_RUN_DELAY, wait_for_end(max_end)).await.ok();
             wait_for_end(min_end).await;
         };
-        tokio::select! {
+        runtime::select! {
             () = wait_for_run => {}
             _ = requests.wait_for(|count| *count > start) => {}
         }
@@ -78,5 +77,5 @@ pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
 }
 
 pub async fn pause_after_sync(start: Instant) {
-    tokio::time::sleep(MIN_SYNC_INTERVAL.max(SYNC_INTERVAL_PER_DURATION * start.elapsed())).await;
+    runtime::sleep(MIN_SYNC_INTERVAL.max(SYNC_INTERVAL_PER_DURATION * start.elapsed())).await;
 }

@@ -18,6 +18,7 @@ use tovana_protocol::{
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::mempool::Submission;
+use crate::runtime;
 use crate::sync::Peers;
 use crate::tasks::{FailureSignal, Tasks};
 use crate::{
@@ -62,7 +63,7 @@ impl Replica {
             consensus: config.consensus,
             journal_directory: config.data_directory.join("consensus"),
         };
-        replica.tasks.spawn(tasks.supervise(replica.cancellation.clone()));
+        runtime::spawn(replica.tasks.track_future(tasks.supervise(replica.cancellation.clone())));
         Ok(replica)
     }
 
@@ -79,9 +80,9 @@ impl Replica {
         // A write that waits for a failed compaction never returns.
         let give_up = async {
             self.failure.wait().await;
-            tokio::time::sleep(FAILED_STOP_TIMEOUT).await;
+            runtime::sleep(FAILED_STOP_TIMEOUT).await;
         };
-        tokio::select! {
+        runtime::select! {
             () = finish => {}
             () = give_up => {}
         }

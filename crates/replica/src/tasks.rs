@@ -15,6 +15,7 @@ use tovana_protocol::SideHeight;
 use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{Participation, run_operator};
 use crate::proposals::collect_proposals;
+use crate::runtime;
 use crate::sync::{self, Peers};
 use crate::{ConsensusConfig, Failure, StoreError, maintenance, mempool, statements};
 
@@ -99,7 +100,7 @@ impl Tasks {
     }
 
     async fn wait_for_interruption(&self) -> Result<Interruption, StoreError> {
-        Ok(tokio::select! {
+        Ok(runtime::select! {
             height = sync::wait_for_fork(&self.chain, &self.peers) => {
                 Interruption::Fork { settled_height: height? }
             }
@@ -123,9 +124,10 @@ impl Tasks {
             let shared = (chain(), peers(), participation());
             let (directory, failure) = (self.journal_directory.clone(), self.failure.clone());
             let cancellation = tasks.cancellation.clone();
-            tasks.spawn_thread("consensus", || {
-                run_operator(config, directory, shared, failure, cancellation);
-            });
+            tasks.spawn_thread(
+                "consensus",
+                run_operator(config, directory, shared, failure, cancellation),
+            );
         } else {
             tasks.spawn("proposals", collect_proposals(chain(), peers()));
         }
@@ -135,19 +137,19 @@ impl Tasks {
 impl Generation {
     fn spawn(&self, name: &'static str, task: impl Future<Output = StoreError> + Send + 'static) {
         let (failure, cancellation) = (self.failure.clone(), self.cancellation.clone());
-        self.tracker
-            .spawn(async move { failure.run_task::<()>(name, &cancellation, task.map(Err)).await });
+        let run = async move { failure.run_task::<()>(name, &cancellation, task.map(Err)).await };
+        runtime::spawn(self.tracker.track_future(run));
     }
 
-    fn spawn_thread(&self, name: &'static str, work: impl FnOnce() + Send + 'static) {
+    fn spawn_thread(&self, name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
         let (failure, token) = (self.failure.clone(), self.tracker.token());
-        let run = move || {
-            if std::panic::catch_unwind(AssertUnwindSafe(work)).is_err() {
+        let run = async move {
+            if AssertUnwindSafe(task).catch_unwind().await.is_err() {
                 failure.report_panic(name);
             }
             drop(token);
         };
-        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(run);
+        let thread = runtime::spawn_thread(name, run);
         self.failure.check(thread.map_err(StoreError::from));
     }
 

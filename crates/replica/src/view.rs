@@ -1,6 +1,6 @@
 //! An immutable view of the finalized chain, cheap to share.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tovana_ledger::Queries;
 use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, StateCommitment};
@@ -8,6 +8,7 @@ use tovana_state::Tree;
 
 use crate::execution::{ChainState, HeadState, LogState};
 use crate::get_unix_time_ms;
+use crate::runtime::Instant;
 use crate::segment::Position;
 use crate::store::{Cursor, HeaderRecord};
 

@@ -9,7 +9,6 @@ mod takeover;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
@@ -27,6 +26,7 @@ use crate::execution::{Executor, HeadState};
 use crate::mempool::{Mempool, UnsettledData, list_action_sizes};
 use crate::metrics::Metrics;
 use crate::proposals::{ProposalFeed, ProposalPool};
+use crate::runtime::Instant;
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};

@@ -3,13 +3,13 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use tovana_protocol::SideHeight;
 
 use super::snapshots::Snapshots;
 use super::{Chain, get_next_epoch};
 use crate::execution::{ChainState, Executor, LogState};
+use crate::runtime::Instant;
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{HeaderRecord, Log, TakeoverStart};

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -10,6 +10,7 @@ use tovana_ledger::Queries;
 
 use super::Chain;
 use crate::execution::LogState;
+use crate::runtime::{self, Instant};
 use crate::store::HeaderRecord;
 use crate::store::snapshot::Snapshot;
 use crate::{StoreError, View};
@@ -100,7 +101,7 @@ pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
         let Some(snapshot) = chain.snapshots.pending.send_replace(None) else { continue };
         // With statements that end before the snapshot, a restart replays them from genesis.
         let statements = chain.statements.wait_for_count(snapshot.state.log.get_segment_count());
-        tokio::time::timeout(STATEMENT_TIMEOUT, statements).await.ok();
+        runtime::timeout(STATEMENT_TIMEOUT, statements).await.ok();
         let start = Instant::now();
         let write = move |chain: &Chain| {
             // A snapshot that is ahead of the log would be useless after a power loss.

@@ -12,6 +12,7 @@ use tovana_protocol::{Header, SideHeight};
 
 use super::Chain;
 use crate::execution::{ChainState, LogState};
+use crate::runtime;
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::store::{HeaderRecord, LogBatch, TakeoverStart};
 use crate::{StoreError, run_blocking};
@@ -37,7 +38,7 @@ impl Chain {
             };
             let progress = self.wait_for_view(|view| view.header.segment_count > segment_count);
             if segment_count >= record.takeover.certified_header.header.segment_count
-                || tokio::time::timeout(CATCH_UP_TIMEOUT, progress).await.is_err()
+                || runtime::timeout(CATCH_UP_TIMEOUT, progress).await.is_err()
             {
                 return record;
             }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use commonware_consensus::{Epochable, Viewable};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use tovana_chain::FinalBlock;
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::{BaseHeight, Digest, Header, Segment};
@@ -19,6 +18,7 @@ use super::{Block, Interceptor};
 use crate::chain::Chain;
 use crate::execution::ChainState;
 use crate::mempool::{Candidates, select_operations};
+use crate::runtime::{self, Instant};
 use crate::segment::{CheckedSegment, HashedSegment};
 use crate::{StoreError, get_unix_time_ms};
 
@@ -94,9 +94,9 @@ impl Application {
         let idle_deadline = get_deadline(tuning.idle_interval_ms);
         if parent.header.view == 0 {
             // Peers drop the messages of an epoch until they have entered it.
-            tokio::time::sleep_until(start + Duration::from_millis(tuning.idle_interval_ms)).await;
+            runtime::sleep_until(start + Duration::from_millis(tuning.idle_interval_ms)).await;
         }
-        tokio::time::sleep_until(operation_deadline).await;
+        runtime::sleep_until(operation_deadline).await;
 
         let mut insertions = self.chain.mempool.watch_insertions();
         let mut base_heights = self.chain.executor.base.subscribe();
@@ -111,9 +111,9 @@ impl Application {
             if has_operations || has_backlog {
                 return Ok((timestamp_ms, (state, segments)));
             }
-            tokio::select! {
+            runtime::select! {
                 biased;
-                () = tokio::time::sleep_until(deadline) => return Ok((get_unix_time_ms(), (state, segments))),
+                () = runtime::sleep_until(deadline) => return Ok((get_unix_time_ms(), (state, segments))),
                 Ok(()) = insertions.changed() => {}
                 Ok(()) = base_heights.changed(), if segments.is_empty() => {}
             }
@@ -215,12 +215,18 @@ impl Application {
             self.chain.metrics.refused_blocks.inc();
         } else {
             self.speculation.publish_ancestry(id).await;
-            // One long sleep would outlast a correction of this node's own clock.
-            while block.header.timestamp_ms > get_unix_time_ms() + MAX_CLOCK_SKEW_MS {
-                tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
-            }
+            wait_for_timestamp(&block).await;
         }
         Ok(Some(self.interceptor.edit_verdict(&block, verdict.is_ok()).await))
+    }
+}
+
+/// Both votes wait for this. If a block from the future were notarized, an operator with a fast clock
+/// would vote to finalize it, and could then not vote to skip it, even after its clock is corrected.
+pub async fn wait_for_timestamp(block: &Block) {
+    // One long sleep would outlast a correction of this node's own clock.
+    while block.header.timestamp_ms > get_unix_time_ms() + MAX_CLOCK_SKEW_MS {
+        runtime::sleep(CLOCK_POLL_INTERVAL).await;
     }
 }
 

@@ -5,7 +5,6 @@
 //! decides the finalize vote.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
@@ -16,13 +15,14 @@ use commonware_cryptography::sha256;
 use commonware_utils::channel::oneshot;
 use futures::FutureExt;
 
-use super::application::Application;
+use super::application::{Application, wait_for_timestamp};
 use super::block::ConsensusContext;
 use super::blocks::{BlockId, BlockStore};
 use super::broadcast::Broadcaster;
 use super::convert::to_consensus_digest;
 use super::duplicates::DuplicateDetector;
 use super::leaders::Leaders;
+use crate::runtime::{self, Instant};
 use crate::tasks::FailureSignal;
 
 #[derive(Clone)]
@@ -43,8 +43,8 @@ fn spawn_reply<T: Send + 'static>(
     compute: impl Future<Output = Option<T>> + Send + 'static,
 ) -> oneshot::Receiver<T> {
     let (mut sender, receiver) = oneshot::channel();
-    tokio::spawn(async move {
-        tokio::select! {
+    runtime::spawn(async move {
+        runtime::select! {
             () = sender.closed() => {}
             Some(reply) = compute => drop(sender.send(reply)),
         }
@@ -61,7 +61,7 @@ impl Automaton {
         let id = BlockId { view, digest: block.get_digest() };
         self.duplicates.record_proposal(id);
         self.blocks.insert_block(view, Arc::new(block));
-        tokio::spawn(async move { self.application.speculation.publish_ancestry(id).await });
+        runtime::spawn(async move { self.application.speculation.publish_ancestry(id).await });
         Some(digest)
     }
 
@@ -80,6 +80,7 @@ impl Automaton {
 
     async fn check_proposal(self, context: ConsensusContext, id: BlockId) -> Option<bool> {
         let block = self.blocks.receive_block(id).await;
+        wait_for_timestamp(&block).await;
         if !self.application.is_fresh(&block) {
             return None;
         }
@@ -87,7 +88,7 @@ impl Automaton {
         tracing::debug!(view = id.view, is_valid, "received a block");
         if is_valid {
             let start = Instant::now();
-            tokio::spawn(async move {
+            runtime::spawn(async move {
                 let executed = self.application.speculation.execute_ancestry(id).await;
                 if self.failure.check(executed).flatten().is_some() {
                     self.application.pacer.record_execution(start.elapsed());

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -26,6 +26,7 @@ use super::inbox::Inbox;
 use super::journal::{Journal, Record, RecordKind};
 use super::network::Sender;
 use crate::run_blocking;
+use crate::runtime::{self, Instant};
 
 /// The broadcast is usually just about to arrive.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(40);
@@ -130,7 +131,7 @@ impl BlockStore {
     /// Waits for a block without requesting it, because its leader may have sent it to nobody.
     pub async fn receive_block(&self, id: BlockId) -> Arc<Block> {
         let entry = self.get_entry(id);
-        tokio::select! {
+        runtime::select! {
             biased;
             block = entry.block.wait() => Arc::clone(block),
             block = self.broadcaster.wait_for_block(id.digest) => {
@@ -142,7 +143,7 @@ impl BlockStore {
 
     /// Waits for a block that some honest operator is known to hold.
     pub async fn fetch_block(&self, id: BlockId) -> Arc<Block> {
-        tokio::select! {
+        runtime::select! {
             biased;
             block = self.receive_block(id) => block,
             never = self.send_requests(id) => never,
@@ -176,9 +177,9 @@ impl BlockStore {
         let _requester = entry.requester.lock().await;
         let (mut peers, mut delay) = (self.peers.clone(), FIRST_REQUEST_DELAY);
         loop {
-            tokio::time::sleep(delay).await;
+            runtime::sleep(delay).await;
             delay = MAX_REQUEST_INTERVAL.min(2 * delay);
-            peers.shuffle(&mut rand::rng());
+            peers.shuffle(&mut runtime::get_rng());
             let recipients = peers.iter().take(PEERS_PER_REQUEST).cloned().collect();
             tracing::debug!(view = id.view, "requesting a block");
             let request = encode(&Message::Request(id));

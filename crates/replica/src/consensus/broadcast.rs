@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeExt, Encode, EncodeSize};
@@ -23,7 +23,6 @@ use commonware_p2p::{Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::task::spawn_blocking;
 use tovana_protocol::{Digest, decode, encode};
 
 use super::Block;
@@ -35,6 +34,7 @@ use super::network::Sender;
 use super::shards::{Coding, Commitment, ShardSets};
 use crate::chain::Chain;
 use crate::run_blocking;
+use crate::runtime::{self, Instant};
 
 /// A leader may propose this far ahead of the view that this node is in.
 const MAX_VIEWS_AHEAD: u64 = 32;
@@ -130,10 +130,12 @@ impl Broadcaster {
         let this = self.clone();
         match content {
             Content::Block(encoded) if self.is_leader(&peer, view) => {
-                spawn_blocking(move || this.insert_block(view, Block::decode(encoded).ok()));
+                runtime::spawn_blocking(move || {
+                    this.insert_block(view, Block::decode(encoded).ok())
+                });
             }
             Content::Manifest(manifest) if self.is_leader(&peer, view) => {
-                tokio::spawn(this.accept_manifest(peer, view, *manifest));
+                runtime::spawn(this.accept_manifest(peer, view, *manifest));
             }
             Content::Shard(commitment, shard) => {
                 self.accept_shard(&peer, view, commitment, shard);
@@ -177,7 +179,7 @@ impl Broadcaster {
 
     async fn accept_manifest(self, leader: PublicKey, view: u64, manifest: Manifest) {
         let batches = self.chain.mempool.batches.wait_for_batches(&manifest.batch_digests);
-        let Ok(batches) = tokio::time::timeout(BATCH_TIMEOUT, batches).await else {
+        let Ok(batches) = runtime::timeout(BATCH_TIMEOUT, batches).await else {
             self.chain.metrics.fetched_proposals.inc();
             self.send_content(Recipients::One(leader.clone()), view, Content::Request);
             return self.report_missing(leader, view, &manifest.batch_digests).await;
@@ -186,7 +188,7 @@ impl Broadcaster {
     }
 
     async fn report_missing(&self, leader: PublicKey, view: u64, digests: &[Digest]) {
-        tokio::time::sleep(REPORT_DELAY).await;
+        runtime::sleep(REPORT_DELAY).await;
         let mut missing = self.chain.mempool.batches.list_missing(digests);
         missing.truncate(MAX_REPORTED_BATCHES);
         if !missing.is_empty() {
@@ -235,7 +237,7 @@ impl Broadcaster {
         let shards =
             self.views.lock().get_mut(&view)?.shards.insert(coding, commitment, checked)?;
         let this = self.clone();
-        spawn_blocking(move || {
+        runtime::spawn_blocking(move || {
             let encoded = coding.join_shards(commitment, &shards);
             this.insert_block(view, encoded.and_then(|encoded| Block::decode(encoded).ok()));
         });
@@ -259,7 +261,7 @@ impl Broadcaster {
             return self.send_content(Recipients::All, view, Content::Block(block.encode().into()));
         };
         let this = self.clone();
-        spawn_blocking(move || {
+        runtime::spawn_blocking(move || {
             let Some((commitment, shards)) = coding.split_block(&block.encode()) else { return };
             for (recipient, shard) in this.leaders.scheme.participants().iter().zip(shards) {
                 let recipients = Recipients::One(recipient.clone());

@@ -17,10 +17,10 @@ use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use super::Scheme;
 use super::activity::Certificate;
+use crate::runtime::{self, Instant};
 
 pub const MAX_QUEUED_CERTIFICATES: usize = 256;
 /// Longer than the time between two finalizations under load.
@@ -45,7 +45,7 @@ impl HeldCertificates {
     }
 
     async fn wait_for_due(&mut self) -> Option<IoBuf> {
-        tokio::time::sleep_until(self.queue.front()?.0).await;
+        runtime::sleep_until(self.queue.front()?.0).await;
         self.queue.pop_front().map(|(.., message)| message)
     }
 }
@@ -60,13 +60,13 @@ pub async fn relay_certificates(
     let mut held = HeldCertificates::default();
     let mut last_message = None;
     loop {
-        let message = tokio::select! {
+        let message = runtime::select! {
             message = messages.recv() => message,
             Some(due) = held.wait_for_due() => {
                 sender.send(Recipients::All, due, true);
                 continue;
             }
-            () = tokio::time::sleep(REPEAT_INTERVAL) => {
+            () = runtime::sleep(REPEAT_INTERVAL) => {
                 if let Some(last) = &last_message {
                     sender.send(Recipients::All, IoBuf::clone(last), true);
                 }
@@ -78,8 +78,10 @@ pub async fn relay_certificates(
         match Certificate::decode_cfg(message.clone(), &scheme.certificate_codec_config()) {
             Ok(Certificate::Notarization(notarization)) => held.hold(notarization.view(), message),
             Ok(Certificate::Finalization(finalization)) => {
-                let few =
-                    peers.sample(&mut rand::rng(), IMMEDIATE_RECIPIENT_COUNT).cloned().collect();
+                let few = peers
+                    .sample(&mut runtime::get_rng(), IMMEDIATE_RECIPIENT_COUNT)
+                    .cloned()
+                    .collect();
                 sender.send(Recipients::Some(few), message.clone(), true);
                 held.record_finalization(finalization.view());
                 held.hold(finalization.view().next(), message);

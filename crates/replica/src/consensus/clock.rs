@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tokio::sync::watch;
-use tokio::time::Instant;
+
+use crate::runtime::{self, Instant};
 
 #[derive(Clone, Copy)]
 struct Setting {
@@ -30,7 +31,7 @@ impl Setting {
 
 impl Default for EngineClock {
     fn default() -> Self {
-        let start = (Instant::now(), SystemTime::now());
+        let start = (Instant::now(), runtime::read_system_time());
         Self(Arc::new(watch::Sender::new(Setting { start, slowdown: 1, is_expired: false })))
     }
 }
@@ -67,7 +68,7 @@ impl EngineClock {
             let remaining = deadline.duration_since(setting.read_time(Instant::now()));
             let Some(remaining) = remaining.ok().filter(|value| !value.is_zero()) else { return };
             let duration = remaining.saturating_mul(setting.slowdown);
-            tokio::time::timeout(duration, settings.changed()).await.ok();
+            runtime::timeout(duration, settings.changed()).await.ok();
         }
     }
 }

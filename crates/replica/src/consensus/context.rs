@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
-use commonware_runtime::tokio::Context;
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
     StreamOf, Supervisor, signal,
@@ -19,25 +18,42 @@ use rand::{TryCryptoRng, TryRng};
 
 use super::clock::EngineClock;
 use super::journal::{Section, Sections};
+use crate::runtime;
 
 pub type EngineContext = MonotonicContext<Arc<Sections>>;
-pub type NetworkContext = MonotonicContext<()>;
+pub type Context = MonotonicContext<()>;
 
 /// The runtime's context, except for its clock and its storage.
 pub struct MonotonicContext<S> {
-    inner: Context,
+    inner: runtime::Context,
     clock: EngineClock,
     /// What the voter gets. The engine's other actors keep real time, because they judge peers by it.
     voter_clock: EngineClock,
     storage: S,
 }
 
-impl<S> MonotonicContext<S> {
-    pub fn new(inner: Context, voter_clock: EngineClock, storage: S) -> Self {
-        Self { inner, clock: EngineClock::default(), voter_clock, storage }
+impl Context {
+    pub fn new(inner: runtime::Context) -> Self {
+        let clock = EngineClock::default();
+        Self { inner, voter_clock: clock.clone(), clock, storage: () }
     }
 
-    fn map_inner(self, map: impl FnOnce(Context) -> Context) -> Self {
+    /// Starts the clock again from the system time.
+    pub fn reset_clock(self) -> Self {
+        Self::new(self.inner)
+    }
+
+    pub fn into_engine_context(
+        self,
+        voter_clock: EngineClock,
+        storage: Arc<Sections>,
+    ) -> EngineContext {
+        EngineContext { inner: self.inner, clock: EngineClock::default(), voter_clock, storage }
+    }
+}
+
+impl<S> MonotonicContext<S> {
+    fn map_inner(self, map: impl FnOnce(runtime::Context) -> runtime::Context) -> Self {
         Self { inner: map(self.inner), ..self }
     }
 }
@@ -105,7 +121,7 @@ impl<S: Clone + Send + Sync + 'static> Spawner for MonotonicContext<S> {
         T: Send + 'static,
     {
         let Self { inner, clock, voter_clock, storage } = self;
-        inner.spawn(move |inner| run(Self { inner, clock, voter_clock, storage }))
+        runtime::spawn_actor(inner, move |inner| run(Self { inner, clock, voter_clock, storage }))
     }
 
     fn stop(
@@ -158,19 +174,19 @@ impl Storage for EngineContext {
     }
 }
 
-impl Network for NetworkContext {
-    type Listener = <Context as Network>::Listener;
+impl Network for Context {
+    type Listener = runtime::Listener;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await
+        runtime::bind(&self.inner, socket).await
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.inner.dial(socket).await
+        runtime::dial(&self.inner, socket).await
     }
 }
 
-impl Resolver for NetworkContext {
+impl Resolver for Context {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         self.inner.resolve(host).await
     }
@@ -180,15 +196,15 @@ impl<S> TryRng for MonotonicContext<S> {
     type Error = Infallible;
 
     fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        rand::rng().try_next_u32()
+        runtime::get_rng().try_next_u32()
     }
 
     fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        rand::rng().try_next_u64()
+        runtime::get_rng().try_next_u64()
     }
 
     fn try_fill_bytes(&mut self, destination: &mut [u8]) -> Result<(), Infallible> {
-        rand::rng().try_fill_bytes(destination)
+        runtime::get_rng().try_fill_bytes(destination)
     }
 }
 

@@ -5,14 +5,13 @@
 //! Each node repeats its objections at a fixed interval, so that message is also its heartbeat.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use commonware_consensus::types::View;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver, Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
-use tokio::time::{MissedTickBehavior, interval};
 use tovana_protocol::{decode, encode};
 
 use super::Operator;
@@ -22,6 +21,7 @@ use super::pacemaker::{HEARTBEAT_INTERVAL, MAX_LISTED_OBJECTIONS};
 use super::speculation::Speculation;
 use crate::chain::Chain;
 use crate::mempool::has_executable;
+use crate::runtime::{self, Instant};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Firing the timeout again repeats the nullify vote. The engine's own retries slow down with its
@@ -37,16 +37,18 @@ pub async fn enforce_deadlines(
     (mut sender, mut receiver): Channel,
 ) -> ! {
     let mut views = leaders.current_view.subscribe();
-    let [mut check_timer, mut heartbeat_timer] = [CHECK_INTERVAL, HEARTBEAT_INTERVAL].map(interval);
-    check_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let [mut check_time, mut heartbeat_time] = [Instant::now(); 2];
     let (mut sent_terms, mut last_expiry) = (None, None);
     loop {
-        tokio::select! {
+        runtime::select! {
             Ok((peer, bytes)) = receiver.recv() => drop(record_objections(leaders, &peer, bytes.as_ref())),
             Ok(()) = views.changed() => {}
-            _ = check_timer.tick() => check_leader(chain, leaders, speculation),
-            _ = heartbeat_timer.tick() => {
+            () = runtime::sleep_until(check_time) => {
+                check_time = Instant::now() + CHECK_INTERVAL;
+                check_leader(chain, leaders, speculation);
+            }
+            () = runtime::sleep_until(heartbeat_time) => {
+                heartbeat_time = Instant::now() + HEARTBEAT_INTERVAL;
                 sent_terms = None;
                 leaders.set_sync_duration(participation.get_sync_duration());
                 chain.metrics.is_voting.set(participation.is_voting(chain).into());

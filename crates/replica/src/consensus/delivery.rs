@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use commonware_consensus::Viewable;
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::Instant;
 use tovana_protocol::CertifiedHeader;
 
 use super::Operator;
@@ -18,6 +17,7 @@ use super::journal::Journal;
 use super::speculation::{Ancestry, Executed, Speculation};
 use crate::StoreError;
 use crate::execution::HeadState;
+use crate::runtime::{self, Instant};
 use crate::store::{Commit, HeaderRecord};
 
 /// The views below the head whose blocks are kept for peers that are slightly behind.
@@ -60,7 +60,7 @@ impl Delivery {
     async fn deliver_finalization(&self, finalization: &Finalization) -> Result<(), StoreError> {
         let id = BlockId::new(finalization.view(), finalization.proposal.payload);
         while let Some(ancestry) = self.speculation.fetch_ancestry(id).await {
-            let executions = tokio::select! {
+            let executions = runtime::select! {
                 biased;
                 executions = self.execute_blocks(&ancestry) => executions?,
                 () = self.speculation.wait_for_head(id.view) => break,

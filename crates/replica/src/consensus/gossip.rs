@@ -16,7 +16,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Recipients, Sender as _};
 use futures::FutureExt;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Semaphore;
 use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use tovana_protocol::{Address, Digest, Header, decode, encode};
 
@@ -27,7 +27,7 @@ use super::leaders::Leaders;
 use super::network::Sender;
 use crate::chain::Chain;
 use crate::mempool::{Batch, Pending, admit_forwarded, split_batches};
-use crate::run_blocking;
+use crate::runtime::{self, Instant};
 use crate::segment::BatchPosition;
 
 /// Bounds the message rate, and lets the leader verify in batches.
@@ -117,8 +117,8 @@ pub async fn send_operations(
             );
         }
         informed = leaders;
-        tokio::time::sleep(if is_spreading { SPREAD_INTERVAL } else { SEND_INTERVAL }).await;
-        tokio::select! {
+        runtime::sleep(if is_spreading { SPREAD_INTERVAL } else { SEND_INTERVAL }).await;
+        runtime::select! {
             Ok(()) = insertions.changed() => {}
             Ok(()) = current_view.changed() => {}
         }
@@ -146,7 +146,7 @@ fn spread_operations(
 ) {
     for batch in split_batches(operations) {
         let message = Message::new(batch, true);
-        let (encoded, now) = (encode(&message), Instant::now().into_std());
+        let (encoded, now) = (encode(&message), Instant::now());
         let batch_digest =
             chain.mempool.batches.insert(None, &encoded, message.operations.into(), now);
         for (index, pending) in (0..).zip(batch) {
@@ -158,20 +158,17 @@ fn spread_operations(
 }
 
 pub async fn receive_operations(chain: Arc<Chain>, receiver: lookup::Receiver<PublicKey>) {
-    let mut jobs = tokio::task::JoinSet::new();
+    let jobs = Arc::new(Semaphore::new(MAX_ADMISSION_JOBS));
     let mut inbox = Inbox::new(receiver);
     while let Some((peer, bytes)) = inbox.receive_message().await {
         let Some(first) = accept_message(&chain, &peer, bytes.as_ref()) else { continue };
         let arrival = Instant::now();
         let deadline = first.2.map(|_| arrival + COLLECTION_TIME);
-        while jobs.try_join_next().is_some() {}
-        if jobs.len() == MAX_ADMISSION_JOBS {
-            inbox.buffer_until(jobs.join_next()).await;
-        }
+        let permit = inbox.buffer_until(Arc::clone(&jobs).acquire_owned()).await;
         let (mut operation_count, mut messages) = (first.1.len(), vec![first]);
         while operation_count < OPERATIONS_PER_JOB {
             let next = match deadline {
-                Some(deadline) => timeout_at(deadline, inbox.receive_message()).await.ok(),
+                Some(deadline) => runtime::timeout_at(deadline, inbox.receive_message()).await.ok(),
                 None => inbox.receive_message().now_or_never(),
             };
             let Some(Some((peer, bytes))) = next else { break };
@@ -180,15 +177,16 @@ pub async fn receive_operations(chain: Arc<Chain>, receiver: lookup::Receiver<Pu
             messages.extend(message);
         }
         let chain = Arc::clone(&chain);
-        jobs.spawn(run_blocking(move || {
-            admit_forwarded(&chain, messages.iter().flat_map(list_operations), arrival.into_std());
-        }));
+        runtime::spawn_blocking(move || {
+            let _permit = permit;
+            admit_forwarded(&chain, messages.iter().flat_map(list_operations), arrival);
+        });
     }
 }
 
 /// A spread batch enters the cache before it is verified, because a proposal may already name it.
 fn accept_message(chain: &Chain, peer: &PublicKey, bytes: &[u8]) -> Option<Received> {
-    let (peer, now) = (to_address(peer), Instant::now().into_std());
+    let (peer, now) = (to_address(peer), Instant::now());
     if bytes.len() > size_of::<bool>() + MAX_BATCH_BYTES
         || chain.mempool.budgets.is_ignored(&peer, now)
     {

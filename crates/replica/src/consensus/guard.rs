@@ -21,16 +21,15 @@ use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_parallel::Sequential;
 use commonware_runtime::Supervisor;
-use commonware_runtime::tokio::Context;
-use tokio::time::Instant;
 
 use super::activity::{Certificate, Vote};
 use super::clock::EngineClock;
-use super::context::EngineContext;
+use super::context::Context;
 use super::journal::{JournalEntry, Sections};
 use super::session::TERM_LENGTH;
 use super::storage::{Storage, describe_failure};
 use super::{Operator, Participation, Scheme};
+use crate::runtime::{self, Instant};
 use crate::{Failure, View};
 
 /// One term for a certificate that the quorum voted for but has not seen, one for the term that
@@ -71,7 +70,7 @@ pub async fn wait_until_safe(
     storage: &Storage,
 ) -> Result<(), Failure> {
     let sections = Arc::clone(&storage.sections);
-    let context = EngineContext::new(context.child("guard"), EngineClock::default(), sections);
+    let context = context.child("guard").into_engine_context(EngineClock::default(), sections);
     let journal = Sections::read_entries(context, scheme).await.map_err(describe_failure)?;
     let evidence = collect_evidence(operator, view, scheme).await;
     if evidence.highest_view.is_zero() && evidence.is_known_to(&journal, 0) {
@@ -84,7 +83,7 @@ pub async fn wait_until_safe(
     let journal_view = journal.iter().map(Viewable::view).max().unwrap_or_default();
     let mut progress = (get_final_view(operator), Instant::now());
     while progress.0 <= safe_view {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        runtime::sleep(POLL_INTERVAL).await;
         let final_view = get_final_view(operator);
         let is_behind = journal_view.get() + TERM_LENGTH.get() < evidence.highest_view.get();
         let timeout = if is_behind { BEHIND_STALL_TIMEOUT } else { STALL_TIMEOUT };
@@ -117,7 +116,7 @@ async fn collect_evidence(operator: &Operator, view: &View, scheme: &Scheme) -> 
         // A peer in a later epoch has forgotten this one. The chain will follow it there.
         reports.retain(|report| report.epoch <= view.epoch);
         if reports.len() + 1 < view.committee.get_quorum() {
-            tokio::time::sleep(POLL_INTERVAL).await;
+            runtime::sleep(POLL_INTERVAL).await;
             continue;
         }
         let certificates = reports.iter().filter_map(|report| report.highest_certificate.as_ref());
@@ -152,13 +151,13 @@ impl Evidence {
 pub fn verify_certificate(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<ConsensusView> {
     let certificate =
         Certificate::decode_cfg(bytes.to_vec(), &scheme.certificate_codec_config()).ok()?;
-    let is_valid = certificate.verify(&mut rand::rng(), scheme, &Sequential);
+    let is_valid = certificate.verify(&mut runtime::get_rng(), scheme, &Sequential);
     (is_valid && certificate.epoch().get() == epoch).then(|| certificate.view())
 }
 
 pub fn verify_own_vote(scheme: &Scheme, epoch: u64, bytes: &[u8]) -> Option<Vote> {
     let vote = Vote::decode(bytes.to_vec()).ok()?;
-    let rng = &mut rand::rng();
+    let rng = &mut runtime::get_rng();
     let (signer, is_valid) = match &vote {
         Vote::Notarize(vote) => (vote.signer(), vote.verify(rng, scheme, &Sequential)),
         Vote::Nullify(vote) => (

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use commonware_cryptography::transcript::Transcript;
-use commonware_runtime::tokio::Context;
 use commonware_runtime::{Clock, Sink, Stream, Supervisor};
 use commonware_stream::Handshake;
 use rand::CryptoRng;
+
+use super::context::Context;
 
 #[derive(Clone)]
 pub struct SystemClockHandshake<H> {
@@ -30,7 +31,7 @@ impl<H: Handshake> Handshake for SystemClockHandshake<H> {
         stream: &mut I,
         sink: &mut O,
     ) -> impl Future<Output = Result<Transcript, H::Error>> + Send {
-        self.inner.dial(self.context.child("dial"), namespace, peer, stream, sink)
+        self.inner.dial(self.context.child("dial").reset_clock(), namespace, peer, stream, sink)
     }
 
     fn listen<E, I, O, B, F>(
@@ -48,6 +49,12 @@ impl<H: Handshake> Handshake for SystemClockHandshake<H> {
         B: FnOnce(H::PublicKey) -> F + Send,
         F: Future<Output = bool> + Send,
     {
-        self.inner.listen(self.context.child("listen"), namespace, bouncer, stream, sink)
+        self.inner.listen(
+            self.context.child("listen").reset_clock(),
+            namespace,
+            bouncer,
+            stream,
+            sink,
+        )
     }
 }

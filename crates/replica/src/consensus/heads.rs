@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use super::activity::Certificate;
 use super::convert::to_finalization;
 use crate::View;
+use crate::runtime;
 
 /// The certificates of peers, and that of each head as a message from this operator.
 pub struct CertificateReceiver {
@@ -39,7 +40,7 @@ impl Receiver for CertificateReceiver {
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
         loop {
-            tokio::select! {
+            runtime::select! {
                 message = self.peers.recv() => return message,
                 Ok(()) = self.heads.changed() => {}
             }

@@ -11,6 +11,7 @@ use commonware_runtime::IoBuf;
 use futures::FutureExt as _;
 
 use super::MAX_BLOCK_BYTES;
+use crate::runtime;
 
 /// Further messages of the peer are dropped. It has room for a whole mempool of transfers.
 const MAX_BYTES_PER_PEER: u64 = 3 * MAX_BLOCK_BYTES as u64;
@@ -57,7 +58,7 @@ impl<R: Receiver<PublicKey = PublicKey>> Inbox<R> {
     pub async fn buffer_until<T>(&mut self, work: impl Future<Output = T>) -> T {
         let mut work = std::pin::pin!(work);
         loop {
-            tokio::select! {
+            runtime::select! {
                 biased;
                 output = &mut work => return output,
                 Ok(message) = self.receiver.recv() => self.queue.push(message),

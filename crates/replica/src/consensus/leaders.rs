@@ -1,7 +1,7 @@
 //! Tracks who leads, and tells the [`Pacemaker`] what the engine does.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::elector::{Elector, RoundRobinElector};
@@ -20,6 +20,7 @@ use super::blocks::{BlockId, BlockStore};
 use super::clock::EngineClock;
 use super::pacemaker::Pacemaker;
 use super::session::TERM_LENGTH;
+use crate::runtime::Instant;
 
 pub struct Leaders {
     pub epoch: Epoch,

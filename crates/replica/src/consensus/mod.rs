@@ -36,6 +36,8 @@ mod pacing;
 mod participation;
 mod session;
 mod shards;
+#[cfg(test)]
+mod simulation;
 mod speculation;
 mod storage;
 
@@ -43,12 +45,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use commonware_consensus::simplex;
-use commonware_runtime::tokio::{Config as RuntimeConfig, Context, Runner};
-use commonware_runtime::{Runner as _, Supervisor};
+use commonware_runtime::Supervisor;
 use tokio_util::sync::CancellationToken;
 use tovana_protocol::{Address, Committee, NetworkId, SecretKey, get_consensus_namespace};
 
 pub use self::block::{Block, MAX_BLOCK_BYTES};
+use self::context::Context;
 use self::convert::{to_private_key, to_public_key};
 pub use self::equivocations::EquivocationLog;
 pub use self::interceptor::Interceptor;
@@ -58,6 +60,7 @@ pub use self::participation::Participation;
 pub use self::shards::{Coding, Commitment, ShardSets};
 use self::storage::{Storage, describe_failure};
 use crate::chain::Chain;
+use crate::runtime;
 use crate::sync::Peers;
 use crate::tasks::FailureSignal;
 use crate::{ConsensusConfig, Failure};
@@ -75,8 +78,8 @@ pub struct Operator {
     interceptor: Arc<dyn Interceptor>,
 }
 
-/// Runs until `cancellation`. Blocks the thread.
-pub fn run_operator(
+/// Runs until `cancellation`. It needs a thread of its own.
+pub async fn run_operator(
     config: ConsensusConfig,
     directory: PathBuf,
     (chain, peers, participation): (Arc<Chain>, Peers, Arc<Participation>),
@@ -84,19 +87,12 @@ pub fn run_operator(
     cancellation: CancellationToken,
 ) {
     let ConsensusConfig { key, listen_address, interceptor } = config;
-    // The runtime syncs the whole file system of its storage directory when it starts, which can
-    // take minutes. Nothing uses that storage, so it gets a directory in memory.
-    let placeholder = tempfile::tempdir_in("/dev/shm").ok();
-    let runtime_config = RuntimeConfig::new()
-        .with_worker_threads(chain.tuning.consensus_threads.get())
-        .with_tcp_nodelay(Some(true))
-        .with_read_write_timeout(network::CONNECTION_TIMEOUT)
-        .with_storage_directory(placeholder.as_ref().map_or(&*directory, |dir| dir.path()));
+    let (thread_count, fallback_directory) = (chain.tuning.consensus_threads, directory.clone());
     let interceptor = interceptor.unwrap_or_else(|| Arc::new(interceptor::Honest));
     let address = key.get_address();
     let operator = Operator { chain, peers, participation, failure, key, address, interceptor };
-    Runner::new(runtime_config).start(async move |context| {
-        drop(placeholder);
+    let run_in_context = move |context| async move {
+        let context = Context::new(context);
         let operator = Arc::new(operator);
         let run = async {
             // The journal may hold a fork, which the engine would commit again.
@@ -108,7 +104,8 @@ pub fn run_operator(
             operator.failure.report(failure);
         }
         operator.set_engine_running(false);
-    });
+    };
+    runtime::run_with_context(thread_count, &fallback_directory, run_in_context).await;
 }
 
 impl Operator {
@@ -142,7 +139,7 @@ impl Operator {
                 self.set_engine_running(true);
                 session::run_session(&context, self, &mut network, view, scheme, storage).await
             };
-            tokio::select! {
+            runtime::select! {
                 biased;
                 _ = epoch_end => self.set_engine_running(false),
                 result = participate => result?,

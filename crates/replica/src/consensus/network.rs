@@ -9,7 +9,6 @@ use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::AddressableManager;
 use commonware_p2p::authenticated::lookup::{self, Oracle};
 use commonware_p2p::utils::mux::{self, MuxHandle, Muxer, SubReceiver, SubSender};
-use commonware_runtime::tokio::Context;
 use commonware_runtime::{Quota, Spawner, Supervisor};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
@@ -18,23 +17,19 @@ use commonware_utils::{NZU32, NZUsize};
 use tovana_protocol::{MAX_OPERATORS, get_consensus_namespace};
 
 use super::block::MAX_BLOCK_BYTES;
-use super::clock::EngineClock;
-use super::context::NetworkContext;
+use super::context::Context;
 use super::convert::{to_private_key, to_public_key};
 use super::handshake::SystemClockHandshake;
 use super::{Operator, gossip};
 use crate::Failure;
+use crate::runtime;
 
 /// The committee, and candidates that connect ahead of their epoch.
 const MAX_PEERS: usize = MAX_OPERATORS + 16;
 /// A block and its framing.
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 4_096;
 
-/// A silent connection is replaced after this time, because TCP's retransmissions back off for as
-/// long again as a partition lasted.
-pub const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub type Sender = lookup::Sender<PublicKey, NetworkContext>;
+pub type Sender = lookup::Sender<PublicKey, Context>;
 pub type Channel = (SubSender<Sender>, SubReceiver<PublicKey>);
 
 pub struct Network {
@@ -56,7 +51,6 @@ pub struct Channels {
 impl Network {
     pub fn start(context: Context, operator: &Arc<Operator>, listen_address: SocketAddr) -> Self {
         let config = build_config(context.child("handshake"), operator, listen_address);
-        let context = NetworkContext::new(context, EngineClock::default(), ());
         let (mut network, oracle) = lookup::Network::new(context.child("network"), config);
         // Each mailbox holds one burst from every peer, so the burst size sets the memory use.
         let quota = Quota::per_second(NZU32!(512)).allow_burst(NZU32!(64));
@@ -150,7 +144,7 @@ async fn track_peers(operator: &Operator, mut oracle: Oracle<PublicKey>) {
         oracle.track(index, Map::from_iter_dedup(own.into_iter().chain(addresses).take(MAX_PEERS)));
         let epoch = view.epoch;
         drop(view);
-        tokio::select! {
+        runtime::select! {
             Ok(()) = directory.changed() => {}
             _ = operator.chain.wait_for_view(|next| next.epoch > epoch) => {}
         }

@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use super::activity::VoteLog;
 use crate::Tuning;
 use crate::chain::Chain;
+use crate::runtime::{self, Instant};
 
 /// How long the next block or vote may take on top of the idle interval, with clock skew.
 const FRESHNESS_MARGIN: Duration = Duration::from_millis(1_500);
@@ -85,7 +85,7 @@ impl Participation {
     pub async fn wait_for_stall(&self, timeout: Duration) {
         let get_deadline = || self.last_delivery.lock().map(|delivery| delivery + timeout);
         while let Some(deadline) = get_deadline().filter(|deadline| *deadline > Instant::now()) {
-            tokio::time::sleep_until(deadline).await;
+            runtime::sleep_until(deadline).await;
         }
     }
 }

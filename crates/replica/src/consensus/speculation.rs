@@ -17,6 +17,7 @@ use super::Block;
 use super::blocks::{BlockId, BlockStore};
 use crate::chain::Chain;
 use crate::execution::{ChainState, Violation};
+use crate::runtime;
 use crate::segment::{CheckedSegment, MIN_SEGMENTS_PER_JOB};
 use crate::{StoreError, View, run_blocking};
 
@@ -155,7 +156,7 @@ impl Speculation {
                 blocks.reverse();
                 return (next == head_id).then_some(Ancestry { head, blocks });
             }
-            tokio::select! {
+            runtime::select! {
                 _ = self.blocks.fetch_block(next) => {}
                 () = self.wait_for_head(next.view) => {}
             }
@@ -174,7 +175,7 @@ impl Speculation {
             if ancestry.blocks.is_empty() {
                 return Ok(Some(Ok(self.get_head(&ancestry.head))));
             }
-            tokio::select! {
+            runtime::select! {
                 biased;
                 executions = self.execute_blocks(&ancestry) => {
                     return Ok(executions?.map(|mut executions| executions.pop()).transpose());
@@ -365,7 +366,7 @@ pub fn has_operations(block: &Block) -> bool {
 fn share(executed: Executed) -> Arc<Executed> {
     let executed = Arc::new(executed);
     let background = Arc::clone(&executed);
-    tokio::spawn(async move {
+    runtime::spawn(async move {
         background.get_commitment().await;
     });
     executed

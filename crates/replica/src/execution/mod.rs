@@ -6,7 +6,6 @@
 mod host;
 mod resumption;
 mod state;
-mod thread;
 
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -24,7 +23,7 @@ use tovana_state::{Overlay, Store, Tree};
 
 use self::host::{Host, SignatureCache};
 pub use self::state::{ChainState, HeadState, LogState};
-use self::thread::ExecutionThread;
+use crate::runtime::ExecutionThread;
 use crate::segment::CheckedSegment;
 use crate::store::Log;
 use crate::{SettledLedger, StoreError, run_blocking};

@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tovana_ledger::{Account, LedgerError, Queries, schedule};
@@ -13,6 +12,7 @@ use tovana_state::Overlay;
 
 use super::{Outcome, Pending, Waiter};
 use crate::chain::Chain;
+use crate::runtime::Instant;
 use crate::segment::BatchPosition;
 use crate::{SubmitError, View};
 

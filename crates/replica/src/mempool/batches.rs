@@ -7,13 +7,14 @@
 use std::collections::hash_map::Entry::Vacant;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tovana_protocol::{Address, Digest, Domain};
 
 use super::queues::Source;
+use crate::runtime::Instant;
 
 /// Longer than an operation waits for a block under overload.
 const RETENTION: Duration = Duration::from_secs(3);

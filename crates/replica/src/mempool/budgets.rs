@@ -4,10 +4,12 @@
 //! nodes' states differ by a block or two.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tovana_protocol::Address;
+
+use crate::runtime::Instant;
 
 const FORGERY_PENALTY: Duration = Duration::from_secs(10);
 const WINDOW: Duration = Duration::from_secs(1);

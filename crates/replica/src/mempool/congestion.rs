@@ -11,7 +11,9 @@
 //! left, the fewer operations one sender may queue. So the busiest senders are refused first.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::runtime::Instant;
 
 const TARGET_DELAY: Duration = Duration::from_millis(700);
 /// The backlog of one failed leader drains sooner than this.

@@ -1,7 +1,7 @@
 //! Decides what leaves the mempool without a block.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tovana_ledger::{LedgerError, Queries};
 use tovana_protocol::{Action, Address, Operation, PaymentIdentity};
@@ -9,6 +9,7 @@ use tovana_protocol::{Action, Address, Operation, PaymentIdentity};
 use super::admission::check_operation;
 use super::{Mempool, Pending};
 use crate::chain::Chain;
+use crate::runtime::{self, Instant};
 use crate::{StoreError, SubmitError, View, run_blocking};
 
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
@@ -24,7 +25,7 @@ const OWNED_LIFETIME: Duration = Duration::from_secs(30);
 pub async fn evict_stale_operations(chain: Arc<Chain>) -> StoreError {
     let mut next_expiry = Instant::now();
     loop {
-        tokio::time::sleep(EVICTION_INTERVAL).await;
+        runtime::sleep(EVICTION_INTERVAL).await;
         let (chain, now) = (Arc::clone(&chain), Instant::now());
         let is_expiry_due = now >= next_expiry;
         if is_expiry_due {

@@ -1,7 +1,6 @@
 //! Gives operations room in the mempool: once before they are verified, and once after.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use tovana_protocol::{Address, Operation};
 
@@ -11,6 +10,7 @@ use super::queues::Queues;
 use super::stripes::{STRIPE_COUNT, Weights};
 use super::{Mempool, Pending, Slot, Waiter};
 use crate::SubmitError;
+use crate::runtime::Instant;
 
 /// Forwarded copies from all peers together.
 const MAX_FORWARDED_WEIGHT: usize = 262_144;

@@ -22,7 +22,7 @@ mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rayon::slice::ParallelSliceMut;
@@ -45,6 +45,7 @@ use self::stripes::Stripes;
 use self::submission::RequestLimits;
 pub use self::submission::Submission;
 use crate::SubmitError;
+use crate::runtime::Instant;
 use crate::segment::{CheckedSegment, Position};
 
 const MAX_WAITERS_PER_OPERATION: usize = 16;

@@ -1,13 +1,13 @@
 //! An operation in the mempool, and the clients that wait for it.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
 use tovana_protocol::{Address, DecodeError, Operation, OperationId};
 
 use crate::SubmitError;
+use crate::runtime::Instant;
 use crate::segment::{BatchPosition, Position};
 
 /// An operation counts against the limits once for each this many bytes.

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry::Occupied;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ahash::HashMap;
 use tovana_protocol::Address;
 
 use super::{Pending, Slot, Waiter};
+use crate::runtime::Instant;
 
 /// A sender's operations rank this much later for each `OPERATIONS_PER_TURN` ahead of them. So a
 /// busy sender yields to the others, but gets more of each block the longer it has waited.

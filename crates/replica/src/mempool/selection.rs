@@ -5,7 +5,7 @@
 //! One that fails is not tried again for the next block, so it costs no more than one that succeeds.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ahash::HashSet;
 use rayon::prelude::*;
@@ -17,6 +17,7 @@ use super::Pending;
 use crate::StoreError;
 use crate::chain::Chain;
 use crate::execution::ChainState;
+use crate::runtime::Instant;
 use crate::segment::{CheckedSegment, HashedSegment};
 
 /// Under load, longer blocks spread the fixed cost of votes and syncs.

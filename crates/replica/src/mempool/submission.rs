@@ -1,7 +1,6 @@
 //! One client request, from its arrival to the outcome of each operation.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use tokio::sync::{Semaphore, mpsc};
 use tovana_ledger::LedgerError;
@@ -10,6 +9,7 @@ use tovana_protocol::OperationId;
 use super::Outcome;
 use super::admission::admit_owned;
 use crate::chain::Chain;
+use crate::runtime::Instant;
 use crate::{SubmitError, run_blocking};
 
 /// About ten transfers, and less than any vault certificate of a large committee.

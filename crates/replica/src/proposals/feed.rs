@@ -10,6 +10,7 @@ use tokio::sync::broadcast;
 use tovana_protocol::{Address, Committee, StateCommitment, encode};
 
 use super::Proposal;
+use crate::runtime;
 use crate::{Block, Replica, run_unless_small};
 
 /// Eight terms. The stream of a subscriber that is further behind skips the oldest.
@@ -55,7 +56,7 @@ impl ProposalFeed {
 pub async fn stream_proposals(State(replica): State<Replica>) -> Body {
     let frames = replica.chain.proposal_feed.frames.subscribe();
     Body::from_stream(futures::stream::unfold(frames, async |mut frames| {
-        let frame = match tokio::time::timeout(KEEPALIVE_INTERVAL, frames.recv()).await {
+        let frame = match runtime::timeout(KEEPALIVE_INTERVAL, frames.recv()).await {
             Ok(Ok(frame)) => frame,
             Ok(Err(broadcast::error::RecvError::Closed)) => return None,
             Ok(Err(broadcast::error::RecvError::Lagged(_))) | Err(_) => {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -14,6 +14,7 @@ use tovana_protocol::Address;
 use super::{PROPOSALS_PATH, build_codec};
 use crate::chain::Chain;
 use crate::maintenance::pause_after_sync;
+use crate::runtime::{self, Instant};
 use crate::sync::Peers;
 use crate::{Peer, StoreError};
 
@@ -21,7 +22,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns only if the disk fails.
 pub async fn collect_proposals(chain: Arc<Chain>, peers: Peers) -> StoreError {
-    tokio::select! {
+    runtime::select! {
         never = follow_committees(&chain, &peers) => never,
         error = save_uncommitted(&chain) => error,
     }
@@ -31,7 +32,7 @@ async fn follow_committees(chain: &Chain, peers: &Peers) -> ! {
     loop {
         let committee = chain.get_view().committee.clone();
         let feeds = committee.get_operators().iter().map(|it| follow_operator(chain, peers, *it));
-        tokio::select! {
+        runtime::select! {
             _ = join_all(feeds), if !committee.get_operators().is_empty() => {}
             _ = chain.wait_for_view(|view| view.committee != committee) => {}
         }
@@ -45,7 +46,7 @@ async fn follow_operator(chain: &Chain, peers: &Peers, operator: Address) -> ! {
         {
             tracing::debug!(url = peer.url, %error, "cannot read an operator's proposals");
         }
-        tokio::time::sleep(RECONNECT_DELAY).await;
+        runtime::sleep(RECONNECT_DELAY).await;
     }
 }
 

@@ -21,6 +21,7 @@ use self::adjustments::{record_resumption, record_takeover};
 pub use self::reader::{find_header, read_balance, read_page};
 use crate::chain::Chain;
 use crate::execution::{ChainState, LogState};
+use crate::runtime;
 use crate::segment::CheckedSegment;
 use crate::{StoreError, run_blocking};
 
@@ -103,7 +104,7 @@ async fn follow_log(chain: &Arc<Chain>) -> Result<std::convert::Infallible, Stor
             chain.statements.count.send_replace(end);
         }
         if end == chain.get_view().header.segment_count {
-            tokio::time::sleep(RUN_INTERVAL).await;
+            runtime::sleep(RUN_INTERVAL).await;
         }
     }
 }

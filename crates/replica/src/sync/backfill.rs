@@ -8,6 +8,7 @@ use super::messages::{COMMITS_PATH, EncodedCommit};
 use super::prefix::{LogId, check_prefix};
 use super::{Peers, RETRY_DELAY};
 use crate::chain::Chain;
+use crate::runtime;
 use crate::store::{Gap, LogBatch};
 use crate::{Peer, StoreError};
 
@@ -25,7 +26,7 @@ pub async fn fill_gaps(chain: Arc<Chain>, peers: Peers) -> StoreError {
                 }
             }
         }
-        tokio::time::sleep(RETRY_DELAY).await;
+        runtime::sleep(RETRY_DELAY).await;
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use tovana_protocol::{CertifiedHeader, Header, SideHeight};
 use tovana_signatures::verify_certificates;
 
@@ -17,6 +16,7 @@ use super::{Peers, RETRY_DELAY, settled, snapshot};
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::execution::{ChainState, HeadState, Violation};
+use crate::runtime::{self, Instant};
 use crate::segment::CheckedSegment;
 use crate::store::{Commit, Cursor};
 use crate::{Peer, StoreError, run_blocking};
@@ -52,11 +52,11 @@ pub async fn follow_peers(
                 Err(SyncError::Store(error)) => return error,
                 Err(error) => {
                     tracing::debug!(url = peer.url, %error, "cannot follow a peer");
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    runtime::sleep(RETRY_DELAY).await;
                 }
             }
         }
-        tokio::time::sleep(RETRY_DELAY).await;
+        runtime::sleep(RETRY_DELAY).await;
     }
 }
 
@@ -102,7 +102,7 @@ async fn follow_chain(
         );
         std::future::pending().await
     };
-    tokio::select! {
+    runtime::select! {
         result = commit_responses(chain, cursor.height, executed) => result,
         never = earlier_stages => never,
     }
@@ -152,7 +152,7 @@ async fn fetch_commits(
     // The age does not grow while the system clock is behind.
     let timeout = MIN_RESPONSE_TIMEOUT.max(view.get_age()).max(view.commit_time.elapsed());
     drop(view);
-    let response = tokio::time::timeout(timeout, peers.fetch_page(peer, COMMITS_PATH, &query));
+    let response = runtime::timeout(timeout, peers.fetch_page(peer, COMMITS_PATH, &query));
     Ok(response.await.map_err(|_| SyncError::Timeout(timeout))??)
 }
 
@@ -259,7 +259,7 @@ pub(super) async fn wait_for_imports(
     let executor = &chain.executor;
     loop {
         let imports = executor.wait_for_imports(&state.tree, segments);
-        match tokio::time::timeout(PEER_ROTATION_INTERVAL, imports).await {
+        match runtime::timeout(PEER_ROTATION_INTERVAL, imports).await {
             Ok(result) => return Ok(result?),
             Err(_) if executor.base.is_synced() => return Err(SyncError::FutureImport),
             Err(_) => {}

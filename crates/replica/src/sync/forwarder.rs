@@ -8,6 +8,7 @@ use super::{Peers, RETRY_DELAY};
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::mempool::encode_batches;
+use crate::runtime;
 use crate::{Peer, StoreError};
 
 /// An operator that drops the operations delays them for this long.
@@ -29,12 +30,12 @@ pub async fn forward_operations(
         drop(view);
         for peer in operators {
             let forward = forward_to_peer(&chain, &peers, &peer, &participation);
-            if let Ok(Err(error)) = tokio::time::timeout(PEER_ROTATION_INTERVAL, forward).await {
+            if let Ok(Err(error)) = runtime::timeout(PEER_ROTATION_INTERVAL, forward).await {
                 tracing::debug!(url = peer.url, %error, "cannot forward operations");
-                tokio::time::sleep(RETRY_DELAY).await;
+                runtime::sleep(RETRY_DELAY).await;
             }
         }
-        tokio::time::sleep(RETRY_DELAY).await;
+        runtime::sleep(RETRY_DELAY).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! The HTTP client for other replicas.
 
 use std::io::{self, Read};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
@@ -12,10 +12,11 @@ use tokio::sync::{mpsc, watch};
 use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, decode};
-use tovana_transport::{MemberClients, PageError, PageReader};
+use tovana_transport::{MemberClients, PageError};
 
 use super::messages::{MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
 use crate::consensus::guard::VoteReport;
+use crate::runtime::{self, Instant};
 use crate::{Peer, run_blocking};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,7 +46,7 @@ pub enum RequestError {
 #[derive(Clone)]
 pub struct Peers {
     clients: MemberClients,
-    pages: PageReader,
+    pages: runtime::PageReader,
     directory: watch::Receiver<Vec<Peer>>,
     own_address: Address,
     is_operator: bool,
@@ -60,7 +61,7 @@ impl Peers {
         let clients = MemberClients::new(|identity| {
             identity.build_client().connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT)
         });
-        Self { clients, pages: PageReader::default(), directory, own_address, is_operator }
+        Self { clients, pages: runtime::PageReader::default(), directory, own_address, is_operator }
     }
 
     fn build_request(&self, method: Method, peer: &Peer, path: &str) -> RequestBuilder {
@@ -81,7 +82,7 @@ impl Peers {
     pub fn list_shuffled(&self) -> Vec<Peer> {
         let mut peers = self.directory.borrow().clone();
         peers.retain(|peer| peer.address != self.own_address);
-        peers.shuffle(&mut rand::rng());
+        peers.shuffle(&mut runtime::get_rng());
         peers
     }
 
@@ -106,7 +107,7 @@ impl Peers {
         read: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
     ) -> Result<T, RequestError> {
         let request = self.build_request(Method::GET, peer, path).query(query);
-        let response = request.send().await?.error_for_status()?;
+        let response = runtime::send_request(request).await?.error_for_status()?;
         let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
         let consume =
             run_blocking(move || read(&mut ChunkReader { chunks, current: Bytes::new() }));
@@ -125,7 +126,7 @@ impl Peers {
             let peer = peers.iter().find(|peer| peer.address == *address)?;
             let query = VoteQuery { committee_index };
             let request = self.build_request(Method::GET, peer, VOTES_PATH).query(&query);
-            let response = request.timeout(REPORT_TIMEOUT).send().await.ok()?;
+            let response = runtime::send_request(request.timeout(REPORT_TIMEOUT)).await.ok()?;
             decode(&read_body(response.error_for_status().ok()?, MAX_REPORT_BYTES).await.ok()?).ok()
         };
         let requests: Vec<_> = addresses.iter().map(fetch).collect();
@@ -134,13 +135,13 @@ impl Peers {
 
     /// Opens a response that does not end.
     pub async fn subscribe(&self, peer: &Peer, path: &str) -> reqwest::Result<reqwest::Response> {
-        self.build_request(Method::GET, peer, path).send().await?.error_for_status()
+        runtime::send_request(self.build_request(Method::GET, peer, path)).await?.error_for_status()
     }
 
     /// Hands operations to `peer`, without waiting for their receipts.
     pub async fn submit_batch(&self, peer: &Peer, batch: Vec<u8>) -> Result<(), RequestError> {
         let request = self.build_request(Method::POST, peer, SUBMIT_BATCH_PATH).body(batch);
-        request.send().await?.error_for_status()?;
+        runtime::send_request(request).await?.error_for_status()?;
         Ok(())
     }
 }

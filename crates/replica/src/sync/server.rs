@@ -19,6 +19,7 @@ use tovana_protocol::{Segment, encode, merkle};
 
 use super::messages::*;
 use crate::chain::Chain;
+use crate::runtime;
 use crate::store::snapshot::Preamble;
 use crate::{Replica, StoreError, run_blocking};
 
@@ -64,7 +65,7 @@ async fn list_commits(
 ) -> Result<Vec<u8>, ApiError> {
     let chain = Arc::clone(&replica.chain);
     let new_block = chain.wait_for_view(|view| view.header.height > query.height);
-    tokio::time::timeout(NEW_BLOCK_TIMEOUT, new_block).await.ok();
+    runtime::timeout(NEW_BLOCK_TIMEOUT, new_block).await.ok();
     let backlog = chain.get_view().header.segment_count.saturating_sub(query.segment_count);
     let permits = if backlog <= MAX_TIP_SEGMENTS { &TIP_PERMITS } else { &READ_PERMITS };
     read_page(permits, move || read_commits(&chain, query)).await

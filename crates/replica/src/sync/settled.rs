@@ -13,6 +13,7 @@ use super::prefix::{LogId, check_prefix, fetch_prefix};
 use crate::chain::Chain;
 use crate::consensus::MAX_BLOCK_BYTES;
 use crate::execution::ChainState;
+use crate::runtime;
 use crate::store::{Commit, Extent};
 use crate::{Peer, StoreError};
 
@@ -32,7 +33,7 @@ pub async fn wait_for_fork(chain: &Arc<Chain>, peers: &Peers) -> Result<SideHeig
                 return Ok(position.side_height);
             }
         }
-        tokio::time::sleep(PREFIX_CHECK_INTERVAL).await;
+        runtime::sleep(PREFIX_CHECK_INTERVAL).await;
     }
 }
 
@@ -51,9 +52,7 @@ async fn wait_for_conflict(chain: &Arc<Chain>, peers: &Peers) -> Result<LogPosit
             if proves_conflict(peers, &head, &position).await {
                 return Ok(position);
             }
-            tokio::time::timeout(PREFIX_CHECK_INTERVAL, chain.log.wait_for_extent(has_root))
-                .await
-                .ok();
+            runtime::timeout(PREFIX_CHECK_INTERVAL, chain.log.wait_for_extent(has_root)).await.ok();
         } else if chain.run_write(move |chain| record_settled(chain, settled)).await? {
             positions.changed().await.ok();
         } else {

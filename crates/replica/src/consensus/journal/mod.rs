@@ -11,14 +11,14 @@ mod sections;
 
 use std::path::Path;
 use std::sync::mpsc;
-use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use self::files::Files;
 pub use self::files::{Record, RecordKind};
 pub use self::gate::GatedSender;
 pub use self::sections::{BUFFER_BYTES, JournalEntry, Section, Sections, build_page_cache};
+use crate::runtime::{self, Instant};
 use crate::tasks::FailureSignal;
 
 /// Past this, callers block until the disk catches up.
@@ -47,7 +47,7 @@ enum Command {
 
 pub struct Journal {
     commands: mpsc::SyncSender<Command>,
-    writer: Option<JoinHandle<()>>,
+    writer: Option<runtime::Thread>,
 }
 
 impl Journal {
@@ -61,10 +61,10 @@ impl Journal {
         let path = directory.join(format!("{DIRECTORY_PREFIX}{epoch}-journal-v1"));
         let (files, records) = Files::open(&path)?;
         let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
-        let write = move || {
-            failure.check(execute_commands(files, &receiver, record_sync).map_err(Into::into));
+        let write = async move {
+            failure.check(execute_commands(files, receiver, record_sync).await.map_err(Into::into));
         };
-        let writer = std::thread::Builder::new().name("journal".to_owned()).spawn(write)?;
+        let writer = runtime::spawn_thread("journal", write)?;
         Ok((Self { commands, writer: Some(writer) }, records))
     }
 
@@ -91,16 +91,16 @@ impl Journal {
 impl Drop for Journal {
     fn drop(&mut self) {
         self.submit_command(Command::Close);
-        self.writer.take().map(JoinHandle::join);
+        self.writer.take().map(runtime::Thread::join);
     }
 }
 
-fn execute_commands(
+async fn execute_commands(
     mut files: Files,
-    commands: &mpsc::Receiver<Command>,
+    mut commands: mpsc::Receiver<Command>,
     record_sync: impl Fn(Duration),
 ) -> io::Result<()> {
-    while let Ok(first) = commands.recv() {
+    while let Some(first) = runtime::receive_blocking(&mut commands).await {
         let mut waiting = Vec::new();
         for command in std::iter::once(first).chain(commands.try_iter()).take(MAX_QUEUED_COMMANDS) {
             match command {
@@ -113,13 +113,13 @@ fn execute_commands(
         }
         if !waiting.is_empty() {
             let start = Instant::now();
-            files.sync()?;
+            runtime::sync_disk(|| files.sync()).await?;
             let duration = start.elapsed();
             record_sync(duration);
             waiting.into_iter().for_each(|action| action());
             if duration >= SLOW_SYNC_DURATION {
                 // The votes that answer these would just miss the next sync, and wait for two.
-                std::thread::sleep(duration / SYNC_DURATION_PER_PAUSE);
+                runtime::sleep_blocking(duration / SYNC_DURATION_PER_PAUSE).await;
             }
         }
     }
@@ -161,7 +161,7 @@ mod tests {
             commands.send(Command::Run(barrier, Box::new(observe))).unwrap();
         }
         drop(commands);
-        execute_commands(files, &receiver, drop).unwrap();
+        futures::executor::block_on(execute_commands(files, receiver, drop)).unwrap();
         assert_eq!(Vec::from_iter(observations.try_iter()), [(0, 0), (1, 1), (2, 1)]);
     }
 }

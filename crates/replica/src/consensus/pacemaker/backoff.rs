@@ -1,6 +1,8 @@
 //! Lengthens all timeouts while they are too short for the load or the network.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::runtime::Instant;
 
 /// Timed-out terms in excess of completed ones.
 const TIMEOUTS_PER_DOUBLING: u32 = 6;

@@ -1,6 +1,8 @@
 //! Which operators are offline: dead, cut off, or catching up without voting.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::runtime::Instant;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(700);

@@ -20,12 +20,13 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use self::backoff::{Backoff, MAX_SLOWDOWN};
 pub use self::heartbeats::HEARTBEAT_INTERVAL;
 use self::heartbeats::{HEARTBEAT_TIMEOUT, Heartbeats};
 use self::suspensions::Suspensions;
+use crate::runtime::Instant;
 
 /// Objections to suspended leaders go out this many terms ahead, so that skipping waits for none.
 pub const MAX_LISTED_OBJECTIONS: usize = 8;

@@ -1,0 +1,170 @@
+//! One operator's machine: its replica, and what a power loss leaves on its disk.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Clock, Handle};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::RngExt;
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tovana_ledger::testkit::Actor;
+use tovana_protocol::{Segment, merkle};
+
+use super::{FAULTY_HOST, Fixture};
+use crate::runtime::simulated::{Process, World};
+use crate::store::{HeaderRecord, Log};
+use crate::{Block, Config, ConsensusConfig, Interceptor, Peer, Replica, Tuning, runtime, sync};
+
+pub struct Host {
+    index: u16,
+    directory: TempDir,
+    max_sync_duration: Duration,
+    /// A faulty host then votes to notarize, but not to finalize.
+    pub holds_verdicts: watch::Sender<bool>,
+    pub running: Option<RunningReplica>,
+}
+
+pub struct RunningReplica {
+    pub replica: Replica,
+    pub process: Arc<Process>,
+    handle: Handle<()>,
+    /// Each head since the start, oldest first.
+    heads: Arc<Mutex<Vec<Option<HeaderRecord>>>>,
+}
+
+/// Withholds, delays or corrupts some of its proposals, and inverts some of its verdicts.
+struct FaultyOperator {
+    holds_verdicts: watch::Receiver<bool>,
+}
+
+impl Host {
+    pub fn new(index: u16, max_sync_duration: Duration) -> Self {
+        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        Self {
+            index,
+            directory,
+            max_sync_duration,
+            holds_verdicts: watch::Sender::default(),
+            running: None,
+        }
+    }
+
+    /// A host above the faulty one is its twin, which has the same key.
+    pub fn get_actor(&self) -> Actor {
+        Actor::Operator(self.index.min(FAULTY_HOST).into())
+    }
+
+    pub async fn start_replica(
+        &mut self,
+        context: &Context,
+        world: &Arc<World>,
+        fixture: &Fixture,
+    ) {
+        let describe_peer = |index: u16| Peer {
+            address: Actor::Operator(index.into()).get_address(),
+            p2p_address: Some(([127, 0, 0, 1], index).into()),
+            url: format!("http://127.0.0.1:{index}"),
+        };
+        let (state, key) = (fixture.ledger.state.clone(), self.get_actor().derive_key());
+        let config = Config {
+            genesis: fixture.ledger.genesis.clone().into(),
+            load_genesis_state: Arc::new(move || Ok(state.clone())),
+            data_directory: self.directory.path().into(),
+            own_address: key.get_address(),
+            peers: watch::channel((0..=FAULTY_HOST).map(describe_peer).collect()).1,
+            consensus: Some(ConsensusConfig {
+                key,
+                listen_address: ([127, 0, 0, 1], self.index).into(),
+                interceptor: (self.index >= FAULTY_HOST).then(|| {
+                    Arc::new(FaultyOperator { holds_verdicts: self.holds_verdicts.subscribe() })
+                        as _
+                }),
+            }),
+            tuning: Tuning {
+                idle_interval_ms: 100,
+                min_coded_block_bytes: 500,
+                ..Tuning::default()
+            },
+        };
+        let (process, handle) =
+            world.start_process(context, self.index, self.max_sync_duration).await;
+        let replica =
+            process.spawn(Replica::start(config, fixture.base.clone())).await.unwrap().unwrap();
+        process.serve_router(sync::build_sync_router().with_state(replica.clone()));
+        let (heads, mut views) = (Arc::<Mutex<Vec<_>>>::default(), replica.watch_view());
+        let recorded_heads = Arc::clone(&heads);
+        process.spawn(async move {
+            views.mark_changed();
+            while views.changed().await.is_ok() {
+                recorded_heads.lock().push(views.borrow().get_record());
+            }
+        });
+        self.running = Some(RunningReplica { replica, process, handle, heads });
+    }
+
+    /// Leaves the journal and the log as of their last syncs.
+    pub async fn lose_power(&mut self, context: &Context) {
+        let Some(RunningReplica { replica, handle, heads, .. }) = self.running.take() else {
+            return;
+        };
+        let durable_height = replica.chain.durable_header.borrow().as_ref().map(|it| it.height);
+        let (journal, log) = (self.read_journal(), Arc::downgrade(&replica.chain.log));
+        handle.abort();
+        drop(replica);
+        while log.strong_count() > 0 {
+            context.sleep(Duration::from_micros(100)).await;
+        }
+        // The dropped writer has flushed its buffer.
+        journal.into_iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        let is_durable_head = |head: &&Option<HeaderRecord>| {
+            Some(head.as_ref().map(|it| it.certified.header.height).unwrap_or_default())
+                >= durable_height
+        };
+        if let Some(head) = heads.lock().iter().find(is_durable_head) {
+            Log::open(&self.directory.path().join("log")).unwrap().truncate(head.as_ref()).unwrap();
+        }
+    }
+
+    /// Returns the durable contents of each file.
+    pub fn read_journal(&self) -> Vec<(PathBuf, Vec<u8>)> {
+        let list_paths =
+            |path| std::fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+        let paths = list_paths(self.directory.path().join("consensus")).flat_map(list_paths);
+        paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+    }
+}
+
+impl Interceptor for FaultyOperator {
+    fn edit_proposal(
+        &self,
+        block: Block,
+        log: &merkle::Accumulator,
+    ) -> BoxFuture<'static, Option<Block>> {
+        let (log, mut rng) = (log.clone(), runtime::get_rng());
+        Box::pin(async move {
+            match rng.random_range(0..24) {
+                0 => return None,
+                1 => {
+                    return Some(
+                        block.replace_segments(&log, vec![Segment::Operations(vec![vec![0]])]),
+                    );
+                }
+                2 => runtime::sleep(Duration::from_millis(rng.random_range(0..1_000))).await,
+                _ => {}
+            }
+            Some(block)
+        })
+    }
+
+    fn edit_verdict(&self, _: &Block, is_valid: bool) -> BoxFuture<'static, bool> {
+        let mut holds_verdicts = self.holds_verdicts.clone();
+        Box::pin(async move {
+            holds_verdicts.wait_for(|is_held| !is_held).await.ok();
+            is_valid ^ runtime::get_rng().random_ratio(1, 64)
+        })
+    }
+}

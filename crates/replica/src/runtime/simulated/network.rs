@@ -1,0 +1,183 @@
+//! Streams and HTTP requests between processes. No socket is opened.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::{Request, Response, StatusCode};
+use borsh::BorshDeserialize;
+use bytes::{Bytes, BytesMut};
+use commonware_runtime::deterministic::Context;
+use commonware_runtime::{Error, IoBufs};
+use rand::RngExt;
+use reqwest::RequestBuilder;
+use tokio::sync::{mpsc, oneshot};
+use tovana_transport::{PageError, decode_prefix};
+use tower::ServiceExt;
+
+use super::facade::{Instant, get_rng, sleep, sleep_until, spawn, timeout};
+use super::{Process, World};
+use crate::runtime::CONNECTION_TIMEOUT;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Each pair is a sender and a recipient.
+#[derive(Default)]
+pub struct Links {
+    pub max_latency: Duration,
+    /// These drop what is sent. A connection that has lost data is reset once it could deliver again.
+    pub cut_streams: BTreeSet<(u16, u16)>,
+    pub cut_requests: BTreeSet<(u16, u16)>,
+    /// The host that answers in place of the recipient.
+    pub redirections: BTreeMap<(u16, u16), u16>,
+}
+
+type Connection = (SocketAddr, Sink, Stream);
+type Exchange = (Request<Body>, oneshot::Sender<Response<Bytes>>);
+
+#[derive(Default)]
+pub(super) struct Sockets {
+    listeners: BTreeMap<u16, mpsc::UnboundedSender<Connection>>,
+    servers: BTreeMap<u16, mpsc::UnboundedSender<Exchange>>,
+}
+
+pub struct Listener {
+    address: SocketAddr,
+    connections: mpsc::UnboundedReceiver<Connection>,
+}
+
+pub struct Sink {
+    world: Arc<World>,
+    link: (u16, u16),
+    has_lost_data: bool,
+    packets: mpsc::UnboundedSender<(Instant, IoBufs)>,
+}
+
+pub struct Stream {
+    buffer: BytesMut,
+    packets: mpsc::UnboundedReceiver<(Instant, IoBufs)>,
+}
+
+#[derive(Clone, Default)]
+pub struct PageReader {}
+
+impl Process {
+    fn resolve_host(&self, port: u16) -> u16 {
+        self.world.links.lock().redirections.get(&(self.host, port)).copied().unwrap_or(port)
+    }
+
+    pub fn serve_router(self: &Arc<Self>, router: Router) {
+        let (sender, mut exchanges) = mpsc::unbounded_channel::<Exchange>();
+        self.world.sockets.lock().servers.insert(self.host, sender);
+        self.spawn(async move {
+            while let Some((request, sender)) = exchanges.recv().await {
+                let response = router.clone().oneshot(request);
+                spawn(async move {
+                    let (parts, body) = response.await.unwrap().into_parts();
+                    let body = to_bytes(body, usize::MAX).await.unwrap();
+                    sender.send(Response::from_parts(parts, body)).ok();
+                });
+            }
+        });
+    }
+}
+
+impl World {
+    fn draw_latency(&self) -> Duration {
+        self.links.lock().max_latency.mul_f64(get_rng().random())
+    }
+
+    fn open_pipe(self: &Arc<Self>, link: (u16, u16)) -> (Sink, Stream) {
+        let (sender, packets) = mpsc::unbounded_channel();
+        let sink = Sink { world: Arc::clone(self), link, has_lost_data: false, packets: sender };
+        (sink, Stream { buffer: BytesMut::new(), packets })
+    }
+}
+
+pub async fn bind(_: &Context, address: SocketAddr) -> Result<Listener, Error> {
+    let (process, (sender, connections)) = (Process::get_current(), mpsc::unbounded_channel());
+    process.world.sockets.lock().listeners.insert(process.host, sender);
+    Ok(Listener { address, connections })
+}
+
+pub async fn dial(_: &Context, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+    let process = Process::get_current();
+    let (world, own, peer) = (&process.world, process.host, process.resolve_host(address.port()));
+    let ((sink, peer_stream), (peer_sink, stream)) =
+        (world.open_pipe((own, peer)), world.open_pipe((peer, own)));
+    let listener = world.sockets.lock().listeners.get(&peer).cloned();
+    let connection = (SocketAddr::new(address.ip(), own), peer_sink, peer_stream);
+    listener.and_then(|it| it.send(connection).ok()).ok_or(Error::ConnectionFailed)?;
+    Ok((sink, stream))
+}
+
+/// An unreachable host answers 503.
+pub async fn send_request(request: RequestBuilder) -> reqwest::Result<reqwest::Response> {
+    let (process, request) = (Process::get_current(), request.build()?);
+    let (world, peer) = (&process.world, process.resolve_host(request.url().port().unwrap()));
+    let body = request.body().and_then(reqwest::Body::as_bytes).unwrap_or_default().to_vec();
+    let builder = Request::builder().method(request.method()).uri(request.url().as_str());
+    let (sender, receiver) = oneshot::channel();
+    sleep(world.draw_latency()).await;
+    let is_cut = world.links.lock().cut_requests.contains(&(process.host, peer));
+    let server = world.sockets.lock().servers.get(&peer).filter(|_| !is_cut).cloned();
+    server.map(|server| server.send((builder.body(body.into()).unwrap(), sender)).ok());
+    let response = timeout(REQUEST_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+    sleep(world.draw_latency()).await;
+    let failure = Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Bytes::new());
+    Ok(response.unwrap_or(failure.unwrap()).into())
+}
+
+impl PageReader {
+    pub async fn fetch_page<T: BorshDeserialize>(
+        &self,
+        request: RequestBuilder,
+        _: usize,
+    ) -> Result<Vec<T>, PageError> {
+        Ok(decode_prefix(&send_request(request).await?.error_for_status()?.bytes().await?)?)
+    }
+}
+
+impl commonware_runtime::Listener for Listener {
+    type Sink = Sink;
+    type Stream = Stream;
+
+    async fn accept(&mut self) -> Result<Connection, Error> {
+        self.connections.recv().await.ok_or(Error::Closed)
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}
+
+impl commonware_runtime::Sink for Sink {
+    async fn send(&mut self, packet: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let is_cut = self.world.links.lock().cut_streams.contains(&self.link);
+        self.has_lost_data |= is_cut;
+        if self.has_lost_data {
+            return is_cut.then_some(()).ok_or(Error::SendFailed);
+        }
+        let arrival = Instant::now() + self.world.draw_latency();
+        self.packets.send((arrival, packet.into())).map_err(|_| Error::SendFailed)
+    }
+}
+
+impl commonware_runtime::Stream for Stream {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        while self.buffer.len() < length {
+            let packet = timeout(CONNECTION_TIMEOUT, self.packets.recv()).await;
+            let (arrival, packet) = packet.map_err(|_| Error::Timeout)?.ok_or(Error::RecvFailed)?;
+            sleep_until(arrival).await;
+            self.buffer.extend_from_slice(packet.coalesce().as_ref());
+        }
+        Ok(self.buffer.split_to(length).freeze().into())
+    }
+
+    fn peek(&self, max_length: usize) -> &[u8] {
+        &self.buffer[..max_length.min(self.buffer.len())]
+    }
+}
