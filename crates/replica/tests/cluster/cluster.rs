@@ -16,7 +16,7 @@ use tovana_ledger::Queries;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{
-    Action, Amount, FormatVersion, Operation, Parameters, Receipt, Role, SignedAction,
+    Action, Amount, Era, FormatVersion, Operation, Parameters, Receipt, Role, SignedAction,
 };
 use tovana_replica::{Config, ConsensusConfig, Interceptor, Peer, Replica, Tuning, build_router};
 
@@ -76,9 +76,13 @@ impl Cluster {
 
     /// Configures the operators, and a watcher after them, without starting any.
     pub async fn configure(parameters: Parameters, operator_count: u32) -> Self {
+        Self::configure_era(Era::One, parameters, operator_count).await
+    }
+
+    pub async fn configure_era(era: Era, parameters: Parameters, operator_count: u32) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         tracing_subscriber::fmt().with_env_filter(filter).try_init().ok();
-        let mut ledger = TestNetwork::from_parameters(parameters, operator_count, 1);
+        let mut ledger = TestNetwork::from_era(era, parameters, operator_count, 1);
         ledger.fund_genesis();
         let base = BaseNode::start(BaseConfig::for_test(Vec::new())).await.unwrap();
         // The funding used a base chain in memory. The real one continues from its height.

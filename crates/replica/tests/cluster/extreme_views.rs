@@ -1,4 +1,4 @@
-//! A seated operator that signs votes for views at the limits of their type.
+//! A seated operator that signs conflicting votes, or votes for views at the limits of their type.
 
 use std::time::Duration;
 
@@ -10,7 +10,8 @@ use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{Receiver as _, Recipients, Sender as _};
-use tovana_protocol::get_consensus_namespace;
+use tovana_ledger::{MemberStatus, Queries};
+use tovana_protocol::{Era, Operation, get_consensus_namespace};
 
 use crate::cluster::{Cluster, wait_for};
 use crate::mock_operator::spawn_mock_operator;
@@ -50,12 +51,15 @@ fn sign_votes(scheme: &Scheme, view: u64, parent_view: u64) -> [Vote; 3] {
 
 /// `list_votes` gets each view in which an honest operator votes.
 async fn assert_votes_are_harmless(list_votes: fn(&Scheme, u64) -> Vec<Vote>) {
-    let mut cluster = Cluster::configure(Default::default(), 4).await;
+    cast_votes(&mut Cluster::configure(Default::default(), 4).await, list_votes).await;
+}
+
+async fn cast_votes(cluster: &mut Cluster, list_votes: fn(&Scheme, u64) -> Vec<Vote>) {
     for index in 0..FAULTY_INDEX {
         cluster.start_node(index).await;
     }
-    let (scheme, heads) = (build_scheme(&cluster), cluster.get_replica(0).watch_view());
-    let operator = spawn_mock_operator(&cluster, FAULTY_INDEX, async move |mut channels| {
+    let (scheme, heads) = (build_scheme(cluster), cluster.get_replica(0).watch_view());
+    let operator = spawn_mock_operator(cluster, FAULTY_INDEX, async move |mut channels| {
         let mut current_view = 0;
         while current_view == 0 || heads.borrow().header.view < LAST_VIEW {
             let message = channels[VOTE_CHANNEL].1.recv();
@@ -100,4 +104,22 @@ async fn proposals_with_extreme_parent_views_stop_no_operator() {
         vec![notarize]
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_reports_two_finalize_votes_and_the_ledger_slashes_their_signer() {
+    let mut cluster = Cluster::configure_era(Era::Two, Default::default(), 4).await;
+    cast_votes(&mut cluster, |scheme, view| {
+        (0..2).map(|parent_view| sign_votes(scheme, view + 2, parent_view)[1].clone()).collect()
+    })
+    .await;
+    let (replica, operator) =
+        (cluster.get_replica(0), cluster.nodes[FAULTY_INDEX].actor.get_address());
+    let [(evidence, guilty)] = replica.take_equivocation_reports().unwrap().try_into().unwrap();
+    assert_eq!(guilty, [operator]);
+    wait_for(replica.execute(Operation::ReportEquivocation(evidence))).await.unwrap();
+    assert_eq!(
+        replica.get_view().state.get_member(&operator).unwrap().status,
+        MemberStatus::Slashed
+    );
 }
