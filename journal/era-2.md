@@ -49,7 +49,7 @@ copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
 - Strangers with large, aged coins can keep out small deposits. [deposit-permits.md](deposit-permits.md) lists this
   and the other gaps of deposits.
 - Operators that are not slashed, and are more than a third of the ledger's committee, can keep a slashed
-  quorum in charge. After a takeover from a slashed quorum, no wallet calls `trust_committee` yet.
+  quorum in charge.
 - Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
 - An operator that is away for a whole game is repaid from its existing vaults only by Releases.
 - A former member's false Claim is free on a vault whose assignment no longer locks stakes ([incentives.md](incentives.md#the-search)).

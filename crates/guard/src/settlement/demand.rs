@@ -70,7 +70,7 @@ pub(super) async fn grant_free_demands(guard: Guard) -> anyhow::Result<()> {
 /// A cosigning watcher demands so early that it can be away for `challenge_window` blocks from just
 /// before, download for an eighth of the window, and still have a move's time left. It never risks
 /// the last eighth. Any other node pays, so it lets the watchers go first. Each paid demand burns
-/// the price, so it also waits for its `paid_round`, but not into the last eighth.
+/// the price, so it also waits for its `paid_round`, but leaves an eighth and a move's time.
 fn choose_demand_height(
     checkpoint_height: BaseHeight,
     first_tip: BaseHeight,
@@ -87,7 +87,9 @@ fn choose_demand_height(
         None => download_end.clamp(free_delay_blocks, count_eighths(7)),
         Some(round) => {
             let turn = count_eighths(6) + round * get_round_blocks(parameters);
-            download_end.max(turn.min(count_eighths(7)))
+            let last_turn =
+                parameters.availability_window.saturating_sub(parameters.select_timeout);
+            download_end.max(turn.min(last_turn.clamp(count_eighths(6), count_eighths(7))))
         }
     })
 }
