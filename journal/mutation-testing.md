@@ -71,8 +71,8 @@ Seven were in era 2's branches of shared functions. Each has a test now, and was
 | `admit` | The subtraction in `added_weight` to an addition |
 | `check_committee` | `operators.len() - quorum` to a division, which is equal for four operators |
 
-Fifteen of `client` change when or whom it asks, and not what it accepts. They **have no test**, because most
-would have to assert on speed:
+Fifteen of `client` change when or whom it asks, and not what it accepts. Each now has a test of a value or
+a lower bound. The mutants have **not been run again** against these tests:
 
 | Function | Count | What changes |
 |---|---|---|
@@ -89,5 +89,7 @@ would have to assert on speed:
   selected file runs, which is how several timeouts came into the selection.
 - The first test of `with_timeout` raced a loopback request against a timer. It caught its mutant in one
   run and missed it in the next. It now uses nodes that never answer.
-- Cosigning in `guard` (`has_operator_quorum`, `list_required_channels`, `get_signer`) needs a whole
-  `Guard`, so it was not mutated. Only the pure signer in `bridge` was.
+- Cosigning in `guard` (`has_operator_quorum`, `list_required_channels`, `get_signer`) needed a whole
+  `Guard`, so it was not mutated. Its checks are now pure. Of their 92 mutants, a later run had time for 75: 67 were
+  caught, 7 did not compile, and one is equivalent (`RegistrationHost::count_transactions`, which no registration
+  calls). The other 17, all in `permits/registration.rs`, have not been run, nor have those of `permits/cancellation.rs`.
