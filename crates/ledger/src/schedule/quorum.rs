@@ -41,6 +41,12 @@ impl Quorum {
         }
     }
 
+    /// Signs all later checkpoints as the committee of `keys`.
+    pub fn replace_keys(&mut self, mut keys: Vec<SecretKey>) {
+        keys.sort_by_key(SecretKey::get_address);
+        self.keys = keys;
+    }
+
     pub fn append_segment(&mut self, segment: Segment) {
         if let Segment::Import(height) = segment {
             self.header.base_height = height;

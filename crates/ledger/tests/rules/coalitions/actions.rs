@@ -61,14 +61,23 @@ impl History {
                 self.wait_for_blocks(block_count);
             }
         }
-        self.network.post_checkpoint();
+        self.post_checkpoint();
     }
 
-    /// The test kit signs only as the genesis committee, which forced progress could replace.
+    /// Names the ledger's committee, which then signs the next checkpoint.
+    fn post_checkpoint(&mut self) {
+        let committee = self.network.state.get_committee();
+        self.network.quorum.header.next_committee = committee.compute_digest();
+        self.network.post_checkpoint();
+        let keys = self.members.iter().map(|member| member.derive_key());
+        let keys = keys.filter(|key| committee.get_operators().contains(&key.get_address()));
+        self.network.quorum.replace_keys(keys.collect());
+    }
+
     fn wait_for_blocks(&mut self, block_count: u32) {
         for _ in 0..block_count.div_ceil(CHECKPOINT_INTERVAL_BLOCKS) {
             self.network.mine_blocks(block_count.min(CHECKPOINT_INTERVAL_BLOCKS));
-            self.network.post_checkpoint();
+            self.post_checkpoint();
         }
     }
 
