@@ -6,19 +6,26 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use tokio::process::Command;
-use tovana_harness::devnet::NodeId;
+use tovana_harness::devnet::{DevnetConfig, NodeId};
 use tovana_harness::load::{Load, LoadOptions, Workload};
-use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::disputes::{
     WAITING_INTERVAL_MS, deposit_vaults, file_false_claims, is_resolved, redeem_vault,
     require_defeat, set_game_schedule, wait_for_claims,
 };
+use tovana_harness::scenarios::{Run, upgrade};
 use tovana_protocol::Amount;
 
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
 const CHEATER: NodeId = NodeId::Operator(0);
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
+
+fn build_released_config(fixture: &Fixture) -> Result<DevnetConfig> {
+    let released = std::env::var("TOVANA_RELEASED_EXECUTABLE")?;
+    let executable = fixture.options.output_directory.join("tovana");
+    symlink(Path::new(&released).canonicalize()?, &executable)?;
+    Ok(DevnetConfig { executable, ..fixture.options.build_devnet_config() })
+}
 
 async fn run_wallet(run: &Run, arguments: &[&str]) -> Result<serde_json::Value> {
     let config = &run.devnet.config;
@@ -31,11 +38,13 @@ async fn run_wallet(run: &Run, arguments: &[&str]) -> Result<serde_json::Value> 
 }
 
 /// Kills every process under load, and starts it again from this build.
-async fn upgrade_under_load(run: &Run) -> Result<()> {
+async fn install_under_load(run: &Run) -> Result<()> {
     let (config, duration) = (&run.devnet.config, Duration::from_secs(8));
     let accounts = config.get_accounts();
-    let workload =
-        Workload { accounts: 1..accounts.account_count, ..Workload::new(&accounts, 300, duration) };
+    let workload = Workload {
+        accounts: 2..accounts.account_count / 2,
+        ..Workload::new(&accounts, 300, duration)
+    };
     let options =
         LoadOptions { transfer_timeout: Duration::from_secs(120), ..LoadOptions::default() };
     let mut load =
@@ -50,13 +59,11 @@ async fn upgrade_under_load(run: &Run) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
 async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> Result<()> {
-    let released = std::env::var("TOVANA_RELEASED_EXECUTABLE")?;
     let fixture = Fixture::acquire().await;
-    let mut config = fixture.options.build_devnet_config();
+    let mut config = build_released_config(&fixture)?;
     config.has_challenging_operators = false;
-    config.executable = fixture.options.output_directory.join("tovana");
+
     config.misbehaviours.insert(CHEATER, "false-claims".into());
-    symlink(Path::new(&released).canonicalize()?, &config.executable)?;
 
     let mut report = Run::execute(&fixture.options, config, async |run| {
         run.set_block_interval(200).await?;
@@ -64,7 +71,7 @@ async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> R
         let vault = vaults.first().context("the deposit has no vault")?;
         let address = run_wallet(run, &["new"]).await?["address"].clone();
 
-        upgrade_under_load(run).await?;
+        install_under_load(run).await?;
         ensure!(run_wallet(run, &["balance"]).await?["address"] == address, "the key has changed");
         let txid = format!("--txid={}", vault.outpoint.txid);
         let entry = run_wallet(run, &["statement", "--all", &txid, "--timeout=120s"]).await?;
@@ -82,5 +89,15 @@ async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> R
     require_defeat(&mut report, 1, 1);
     let report = assert_passed(report);
     assert_eq!((report.timeout_count, report.true_claims_repaid), (Some(0), Some(1)));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
+async fn released_network_with_an_open_claim_upgrades_to_era_2() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let config = build_released_config(&fixture)?;
+    let install_release = async |run: &Run| install_under_load(run).await;
+    assert_passed(upgrade::run_with_installer(&fixture.options, config, install_release).await?);
     Ok(())
 }

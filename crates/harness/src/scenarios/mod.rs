@@ -19,6 +19,7 @@ mod remittance;
 mod resource_exhaustion;
 mod rotation;
 mod run;
+pub mod upgrade;
 mod withdrawal_surge;
 
 use anyhow::bail;
@@ -48,6 +49,7 @@ scenarios! {
     "chaos-short" => chaos::run_short_scenario,
     "quorum-loss" => quorum_loss::run_scenario,
     "rotation" => rotation::run_scenario,
+    "upgrade" => upgrade::run_scenario,
     "presign-dropout" => presign_dropout::run_scenario,
     "forced-exit" => forced_exit::run_scenario,
     "withdrawal-surge" => withdrawal_surge::run_scenario,

@@ -1,14 +1,15 @@
 //! What every scenario does around its own script: start a devnet, record, audit and check.
 
 use std::ops::Deref;
+use std::sync::OnceLock;
 
 use anyhow::Context as _;
 use tokio::sync::{Mutex, MutexGuard};
 use tovana_chain::BaseClient;
 use tovana_client::api::route;
-use tovana_client::{Client, NodeClient};
+use tovana_client::{Client, Network, NodeClient};
 use tovana_node::genesis::NETWORK_FILE_NAME;
-use tovana_protocol::{BaseHeight, Parameters};
+use tovana_protocol::{BaseHeight, EraParameters, Genesis, Parameters};
 
 use super::Options;
 use crate::audit::{Auditor, CATCH_UP_TIMEOUT, ChainRecorder, Coverage};
@@ -24,6 +25,7 @@ pub struct Run {
     pub base: BaseClient,
     pub history: HistoryWriter,
     chain: Mutex<ChainRecorder>,
+    upgraded_genesis: OnceLock<Genesis>,
 }
 
 impl Run {
@@ -72,13 +74,22 @@ impl Run {
             client: Client::new(devnet.network.clone())?,
             base: devnet.base.clone(),
             chain: Mutex::new(ChainRecorder::create(directory)?),
+            upgraded_genesis: OnceLock::new(),
             devnet,
             history,
         })
     }
 
     pub fn get_parameters(&self) -> &Parameters {
-        &self.devnet.network.genesis.parameters
+        &self.upgraded_genesis.get().unwrap_or(&self.devnet.network.genesis).parameters
+    }
+
+    /// Upgrades the devnet once, and records that for the checker. `client` stays in the old era.
+    pub async fn upgrade_network(&self, era_parameters: EraParameters) -> anyhow::Result<&Genesis> {
+        let genesis = self.devnet.upgrade_network(era_parameters).await?;
+        let network = Network { genesis, ..self.devnet.network.clone() };
+        network.save(&self.options.output_directory.join(NETWORK_FILE_NAME))?;
+        Ok(self.upgraded_genesis.get_or_init(|| network.genesis))
     }
 
     /// Sets the base block interval, times the `slowdown` option.

@@ -2,7 +2,9 @@
 
 use tovana_chain::ToProtocol;
 use tovana_protocol::base::{OutPoint, Tag};
-use tovana_protocol::{COMMIT_ANCHOR_VOUT, Commit, DepositPurpose, Era, Vault, VaultIndex};
+use tovana_protocol::{
+    COMMIT_ANCHOR_VOUT, Commit, DepositPurpose, Era, UpgradeTerms, Vault, VaultIndex,
+};
 
 use super::{ChainTransaction, Model, verify_signatures};
 use crate::check::schedule::ValidCommit;
@@ -31,6 +33,9 @@ impl Model<'_> {
         let roster =
             self.seats.rosters.get(terms.roster_height.0 as usize).filter(|_| is_usable)?;
         roster.count_signing_watchers(signatures).ok().filter(|count| *count > 0)?;
+        let mut watchers = roster.watchers.clone();
+        watchers.sort_unstable();
+        (terms.watcher_set == UpgradeTerms::hash_watchers(&watchers)).then_some(())?;
         let coins: Vec<_> =
             entry.transaction.input.iter().map(|it| it.previous_output.to_protocol()).collect();
         verify_signatures(signatures, terms.compute_signed_digest(&self.network_id, &coins))

@@ -1,0 +1,150 @@
+//! The network upgrades under load, while a true Claim is open. Then a false Claim on a new vault
+//! is defeated, and a true one is repaid.
+//!
+//! From era 1 the program changes. From era 2 the upgrade is a renewal.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, ensure};
+use tovana_client::api::{VaultState, route};
+use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::base::Tag;
+use tovana_protocol::{Amount, Vault, VaultIndex};
+
+use super::disputes::{
+    WAITING_INTERVAL_MS, WATCHER, deposit_signed_vaults, file_false_claims, is_repaid, is_resolved,
+    list_vault_outpoints, redeem_vault, require_defeat, set_game_schedule, wait_for_claims,
+    wait_until_slashed,
+};
+use super::{Options, Run};
+use crate::check::{Chain, Claim, Report};
+use crate::devnet::{DevnetConfig, NodeId};
+use crate::load::{Load, LoadOptions, Workload};
+use crate::wait::wait_for;
+
+const CHEATER: NodeId = NodeId::Operator(0);
+const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
+const VAULT_COUNT: usize = 5_000;
+const MIN_VAULT_COUNT: usize = 4;
+const VAULT_AMOUNT: Amount = Amount(5_000_000);
+const TRANSFER_RATE: usize = 3_000;
+const DEPOSIT_INTERVAL_MS: u64 = 400;
+const UPGRADE_INTERVAL_MS: u64 = 1_000;
+const MAX_UPGRADE_BLOCKS: u32 = 600;
+const MAX_RECEIPT_GAP_BLOCKS: u32 = 10;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
+    run_with_installer(options, options.build_bridge_config(), async |_| Ok(())).await
+}
+
+/// `install_release` runs before the upgrade, and may use the lower half of the accounts.
+pub async fn run_with_installer(
+    options: &Options,
+    mut config: DevnetConfig,
+    install_release: impl AsyncFnOnce(&Run) -> anyhow::Result<()>,
+) -> anyhow::Result<Report> {
+    config.has_challenging_operators = false;
+    config.misbehaviours.insert(CHEATER, "false-claims".into());
+    let mut measurements = Vec::new();
+    let mut report = Run::execute(options, config, async |run| {
+        open_true_claim(run).await?;
+        install_release(run).await?;
+        let first_index = upgrade_under_load(run, &mut measurements).await?;
+        resolve_claims(run, first_index).await
+    })
+    .await?;
+    measurements.into_iter().for_each(|(name, value)| report.add_measurement(name, value));
+
+    require_defeat(&mut report, 1, 1);
+    let counts = (report.timeout_count, report.refused_count);
+    report.require(
+        counts == (Some(0), Some(0)),
+        format_args!("(timeout_count, refused_count) is {counts:?}; expected 0 of each"),
+    );
+    let max_gap = options.scale_interval(UPGRADE_INTERVAL_MS) * MAX_RECEIPT_GAP_BLOCKS;
+    let gap_ms = report.longest_receipt_gap_ms;
+    report.require(
+        gap_ms.is_some_and(|gap_ms| gap_ms <= max_gap.as_millis() as f64),
+        format_args!("longest_receipt_gap_ms is {gap_ms:?}; expected at most {max_gap:?}"),
+    );
+    Ok(report)
+}
+
+async fn open_true_claim(run: &Run) -> anyhow::Result<()> {
+    run.set_block_interval(DEPOSIT_INTERVAL_MS).await?;
+    let vault_count = run.options.scale_count(VAULT_COUNT).max(MIN_VAULT_COUNT);
+    let mut deposits = (0..).map(|account_index| (account_index, VAULT_AMOUNT));
+    let plan_deposits = |missing_count| deposits.by_ref().take(missing_count).collect();
+    let vaults = deposit_signed_vaults(run, &[HONEST_OPERATOR], vault_count, plan_deposits).await?;
+    let vault = vaults.concat().pop().context("the deposits have no vault")?;
+    run.set_block_interval(WAITING_INTERVAL_MS).await?;
+    redeem_vault(run, 0, HONEST_OPERATOR, &vault).await?;
+    // Era 2 repays with a Release instead.
+    if run.options.era_2.is_none() {
+        wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
+    }
+    run.set_block_interval(UPGRADE_INTERVAL_MS).await
+}
+
+/// Returns the index of the first new vault.
+async fn upgrade_under_load(
+    run: &Run,
+    measurements: &mut Vec<(&'static str, u64)>,
+) -> anyhow::Result<VaultIndex> {
+    let (options, accounts) = (&run.options, run.devnet.config.get_accounts());
+    let timeout = options.scale_interval(UPGRADE_INTERVAL_MS) * MAX_UPGRADE_BLOCKS;
+    let workload = Workload {
+        accounts: accounts.account_count / 2..accounts.account_count,
+        ..Workload::new(&accounts, options.get_transfer_rate(TRANSFER_RATE), 2 * timeout)
+    };
+    let requests = workload.generate_requests()?;
+    let load = Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?;
+
+    let (start_time, start_height) = (Instant::now(), run.base.get_tip_height().await?);
+    let upgrade = run.upgrade_network(options.era_2.unwrap_or_else(build_era_2_parameters));
+    let genesis = (tokio::time::timeout(timeout, upgrade).await)
+        .with_context(|| format!("the upgrade took more than {MAX_UPGRADE_BLOCKS} blocks"))??;
+    measurements.extend([
+        ("commit_blocks", genesis.get_era_height().count_blocks_since(start_height).into()),
+        ("upgrade_seconds", start_time.elapsed().as_secs()),
+    ]);
+
+    let is_swept = |chain: &Chain| {
+        list_vault_outpoints(chain).iter().all(|outpoint| chain.get_spender(outpoint).is_some())
+    };
+    run.wait_for_chain("every old vault is spent", MAX_UPGRADE_BLOCKS, is_swept).await?;
+    run.wait_for_blocks(run.get_parameters().confirmations).await?;
+    load.stop().await?;
+    let chain = run.read_final_chain().await?;
+    let sweeps =
+        chain.list_transactions().iter().filter(|it| matches!(it.tag, Some(Tag::Sweep { .. })));
+    measurements.push(("sweep_count", sweeps.count() as u64));
+    Ok(genesis.get_first_vault_index())
+}
+
+async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()> {
+    let vault = find_free_vault(run, first_index).await?;
+    set_game_schedule(run, WAITING_INTERVAL_MS, 0).await?;
+    file_false_claims(run, CHEATER, vec![vault.clone()]).await?;
+    wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
+    wait_until_slashed(run, CHEATER).await?;
+    // Without this signer there is no Release, so the presigned Repay must work.
+    run.devnet.kill_nodes(&[CHEATER]);
+    redeem_vault(run, 1, HONEST_OPERATOR, &vault).await?;
+    let is_repayment = |claim: &Claim| claim.vault_index >= first_index && is_repaid(claim);
+    wait_for_claims(run, "a new vault repays", &[HONEST_OPERATOR], 1, is_repayment).await.map(drop)
+}
+
+async fn find_free_vault(run: &Run, first_index: VaultIndex) -> anyhow::Result<Vault> {
+    let (watcher, mut index) = (run.devnet.connect_node(WATCHER)?, first_index);
+    loop {
+        let get_vault = async || Ok(Some(watcher.call(&route::GET_VAULT, &[&index], &()).await?));
+        let status = wait_for(&format!("vault {index} exists"), QUERY_TIMEOUT, get_vault).await?;
+        ensure!(status.state != VaultState::Registered, "vault {index} is not from a sweep");
+        if (status.state, status.vault.amount) == (VaultState::Credited, VAULT_AMOUNT) {
+            return Ok(status.vault);
+        }
+        index = VaultIndex(index.0 + 1);
+    }
+}
