@@ -34,9 +34,7 @@ written without a change to those digests.
 
 ## Not built
 
-The upgrade from era 1. Era 2 has had no audit.
-The upgrade must initialize settlement's `Usage.first_segment`, the ledger's `DUE_HEIGHT`, the schedule's
-copy of `Rules` and its `BlockTotals`, and the stake locks of registered vaults.
+[Parts of the upgrade](upgrades.md#not-built). Era 2 has had no audit.
 
 ## Rules that wait for nodes and wallets
 

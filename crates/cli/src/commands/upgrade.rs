@@ -30,7 +30,10 @@ pub struct Arguments {
     /// Only show what is missing.
     #[arg(long)]
     check: bool,
-    /// Withdraw the consent, and abort any attempt whose commit has not confirmed.
+    /// Redeem the vaults of former members with this node's spare coins, until it restarts.
+    #[arg(long, conflicts_with_all = ["check", "renew", "accept_unaudited_era", "cancel"])]
+    roll_over: bool,
+    /// Withdraw the consent, end --roll-over, and abort any attempt whose commit has not confirmed.
     #[arg(long, conflicts_with_all = ["check", "renew", "accept_unaudited_era"])]
     cancel: bool,
 }
@@ -39,7 +42,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = NodeAdminClient::new(arguments.admin, arguments.token_file);
     if arguments.cancel {
         client.set_upgrade_consent(None).await?;
+        client.set_full_rollover(false).await?;
         return print_result("This node no longer consents to an upgrade.");
+    }
+    if arguments.roll_over {
+        client.set_full_rollover(true).await?;
+        return print_result(
+            "This node now rolls over the vaults of former members. --check counts those that remain.",
+        );
     }
     let (current, latest) = (client.get_network().await?.genesis.era_2, build_era_2_parameters());
     let target = EraParameters { program_root: latest.program_root, ..current.unwrap_or(latest) };

@@ -12,6 +12,7 @@ use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::membership::MembershipChange;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, DepositPurpose, EraParameters, VaultIndex};
 
@@ -164,4 +165,31 @@ async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Res
     let find_era = async || Ok(admin.get_network().await?.genesis.get_era_start().cloned());
     let start = wait_for("a later attempt has succeeded", TIMEOUT, find_era).await?;
     wait_for_swept_vault(&devnet, ABSENT, start.terms.first_vault_index).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn vaults_of_an_absent_former_member_roll_over_on_command() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let mut config =
+        DevnetConfig { operator_count: 5, account_count: 10, ..build_config(&fixture, None) };
+    config.parameters.epoch_length = 20;
+    let devnet = Devnet::start(config).await?;
+    let admin = devnet.connect_admin(ABSENT);
+    admin.apply_change(&MembershipChange::Leave).await?;
+    let has_left =
+        async || Ok(admin.get_membership().await?.member.is_some_and(|it| !it.has_seat()));
+    wait_until("the member has left", TIMEOUT, has_left).await?;
+    devnet.kill_nodes(&[ABSENT]);
+    let error = run_upgrade(&devnet, WATCHER, &["--check"]).await.unwrap_err().to_string();
+    assert!(error.contains("--roll-over"), "{error}");
+
+    devnet.base_admin.set_block_interval(Some(Duration::from_millis(20))).await?;
+    for node in devnet.config.list_members().into_iter().filter(|node| *node != ABSENT) {
+        run_upgrade(&devnet, node, &["--roll-over"]).await?;
+    }
+    let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
+    wait_for("its vaults are spent", 5 * TIMEOUT, check).await?;
+    devnet.base_admin.set_block_interval(devnet.config.block_interval).await?;
+    devnet.upgrade_network(build_era_2_parameters()).await.map(drop)
 }

@@ -217,6 +217,18 @@ impl FreeVaults {
         })
     }
 
+    /// Lists the other redeemable vaults that a former member has signed, largest first.
+    pub fn list_with_departed_signer(
+        &self,
+        ledger: &impl Queries,
+        criteria: &Criteria,
+        max_amount: Amount,
+    ) -> impl Iterator<Item = FreeVault> {
+        let bound = Bound::Included(FreeVault::from_max_amount(max_amount));
+        self.list_below(criteria, Priority::DepartedSigner, bound)
+            .filter(self.build_filter(ledger, criteria))
+    }
+
     fn list_below(
         &self,
         criteria: &Criteria,

@@ -17,6 +17,7 @@ mod status;
 mod sweeper;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
@@ -58,6 +59,7 @@ pub(crate) struct Upgrader {
     coin: Mutex<Option<OutPoint>>,
     /// Why the last attempt that this node coordinated has failed.
     last_failure: Mutex<Option<String>>,
+    is_full_rollover_enabled: AtomicBool,
 }
 
 impl Upgrader {
@@ -86,6 +88,7 @@ impl Upgrader {
             decided_era,
             coin: Mutex::default(),
             last_failure: Mutex::default(),
+            is_full_rollover_enabled: AtomicBool::default(),
         })
     }
 }
@@ -118,6 +121,15 @@ impl Guard {
             participant.cancel_attempt(self.base.get_tip_height());
         }
         Ok(())
+    }
+
+    /// Makes the node roll over every vault of a former member, until it restarts.
+    pub fn set_full_rollover(&self, is_enabled: bool) {
+        self.upgrader.is_full_rollover_enabled.store(is_enabled, Ordering::Relaxed);
+    }
+
+    pub fn is_full_rollover_enabled(&self) -> bool {
+        self.upgrader.is_full_rollover_enabled.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_upgrade_consent(&self) -> Option<EraParameters> {

@@ -118,7 +118,7 @@ pub async fn fetch_status(
             }
             Err(error) => status.obstacles.push(format!(
                 "{member} signed {vault_count} live vaults, and does not answer ({}); it must run \
-                 this release, or lose its seat and have those vaults rolled over",
+                 this release, or lose its seat so that `tovana upgrade --roll-over` moves them",
                 sanitize_reason(&error.to_string())
             )),
         }

@@ -74,6 +74,11 @@ impl NodeAdminClient {
         self.send_command(upgrade::CONSENT_PATH, &consent).await
     }
 
+    /// Makes the node roll over every vault of a former member, until it restarts.
+    pub async fn set_full_rollover(&self, is_enabled: bool) -> anyhow::Result<()> {
+        self.send_command(upgrade::ROLLOVER_PATH, &is_enabled).await
+    }
+
     async fn send_query<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
         self.send_request(self.http.get(self.build_url(path))).await
     }

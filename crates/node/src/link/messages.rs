@@ -63,8 +63,9 @@ define_requests! {
     ProveCheckpoint { start: LogPosition, poster_key: OutputKey } -> Checkpoint;
     /// Returns the evidence of each view, with the operators that it would slash.
     TakeEquivocationReports {} -> Vec<(Vec<Equivocation>, Vec<Address>)>;
-    ListRollovers { turn: u32, spare_capital: Amount, base_fee: Amount, drain_plan: DrainPlan }
-        -> Rollovers;
+    ListRollovers {
+        turn: u32, spare_capital: Amount, base_fee: Amount, drain_plan: DrainPlan, is_full: bool
+    } -> Rollovers;
 }
 
 // The replica calls the guard.

@@ -50,7 +50,8 @@ pub(super) async fn roll_over_vaults(context: Context) -> anyhow::Result<()> {
         previous_turn = Some(turn);
         let base_fee = Amount(context.broadcaster.get_status().fee_rate);
         let (spare_capital, drain_plan) = (get_max_deposit(&context), context.get_drain_plan());
-        let request = ListRollovers { turn, spare_capital, base_fee, drain_plan };
+        let is_full = context.is_full_rollover_enabled();
+        let request = ListRollovers { turn, spare_capital, base_fee, drain_plan, is_full };
         let compute_deposit =
             |rollovers: Rollovers| rollovers.compute_deposit(&context, request.spare_capital);
         let rollovers = context.replica.call(&request).await?;
@@ -118,8 +119,13 @@ impl RolloverIndex {
         let mut vaults = self.vaults.lock();
         vaults.set_drain_plan(request.drain_plan.clone());
         vaults.update(ledger);
-        let rollovers =
-            vaults.list_rollovers(ledger, &criteria, balance.saturating_add(spare_capital));
+        let max_amount = balance.saturating_add(spare_capital);
+        let others = request
+            .is_full
+            .then(|| vaults.list_with_departed_signer(ledger, &criteria, max_amount));
+        let rollovers = vaults
+            .list_rollovers(ledger, &criteria, max_amount)
+            .chain(others.into_iter().flatten());
         let rollovers = rollovers.filter(is_own_turn);
         let rollovers = rollovers
             .chain(vaults.list_drainable(ledger, &criteria, is_own_turn))
