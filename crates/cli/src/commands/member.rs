@@ -36,7 +36,7 @@ enum Command {
     Join {
         #[command(flatten)]
         endpoint: EndpointArguments,
-        /// Files from `approve`. Cosigning watchers only.
+        /// Files from `approve`. For a cosigning watcher, and in era 2 for an operator.
         #[arg(long, value_name = "FILE", num_args = 1..)]
         approvals: Vec<PathBuf>,
     },
@@ -50,7 +50,7 @@ enum Command {
         #[arg(long, short)]
         yes: bool,
     },
-    /// Print a watcher's application to cosign, for the members to approve.
+    /// Print this node's application, for the members to approve.
     Apply,
     /// Print this member's approval of an application.
     Approve {

@@ -53,6 +53,9 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     config.has_challenging_operators = false;
     config.spare_operator_count = options.operator_count;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
+    if options.era_2.is_some() {
+        config.misbehaviours.insert(LEAVER, "claims-only".into());
+    }
     // The first newcomers must be seated while the watcher is behind.
     let epoch_count = count_first_leavers(options).div_ceil(options.get_fault_count()) as u32;
     let epoch_length = &mut config.parameters.epoch_length;

@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::future::try_join_all;
 use tovana_node::NodeAdminClient;
-use tovana_node::membership::MembershipChange;
+use tovana_node::membership::{Approval, MembershipChange};
 use tovana_protocol::Endpoint;
 
 use super::{CHEATER, LEAVER};
 use crate::devnet::NodeId;
 use crate::scenarios::Run;
-use crate::wait::wait_until;
+use crate::wait::{wait_for, wait_until};
 
 /// Covers a newcomer's start and its replay of the side chain.
 pub(super) const CHANGE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -45,9 +45,31 @@ pub(super) async fn queue_newcomers(run: &Run, seats: Range<usize>) -> anyhow::R
             url: format!("http://{}", addresses.api),
             consensus_address: Some(addresses.p2p.to_string()),
         };
-        apply_change(run, node, MembershipChange::Join { endpoint, approvals: Vec::new() }).await
+        let approvals = wait_for(&format!("{node} is approved"), CHANGE_TIMEOUT, async || {
+            collect_approvals(run, node).await.map(Some)
+        })
+        .await?;
+        apply_change(run, node, MembershipChange::Join { endpoint, approvals }).await
     });
     try_join_all(joins).await.map(drop)
+}
+
+/// Asks the honest operators that have a seat. Era 1 takes no approvals.
+async fn collect_approvals(run: &Run, applicant: NodeId) -> anyhow::Result<Vec<Approval>> {
+    if run.options.era_2.is_none() {
+        return Ok(Vec::new());
+    }
+    let (member, mut approvals) =
+        (connect_admin(run, applicant).prepare_application().await?, Vec::new());
+    let is_honest_operator =
+        |node: &NodeId| matches!(node, NodeId::Operator(_)) && *node != CHEATER;
+    for node in run.devnet.list_running_nodes().into_iter().filter(is_honest_operator) {
+        let client = connect_admin(run, node);
+        if client.get_membership().await?.member.is_some_and(|record| record.has_seat()) {
+            approvals.push(client.approve_watcher(&member).await?);
+        }
+    }
+    Ok(approvals)
 }
 
 pub(super) async fn give_notice(run: &Run, seats: Range<usize>) -> anyhow::Result<()> {

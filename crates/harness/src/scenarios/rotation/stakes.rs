@@ -16,8 +16,9 @@ use crate::wait::wait_for;
 /// Fails if a stake shrinks while the chain shows an open claim of its owner, unless that is the
 /// cheater and the stake is forfeited.
 pub(super) async fn watch_stakes(run: &Run) -> anyhow::Result<Infallible> {
-    // A release takes at least half. Rollover fees take far less than a quarter.
-    let minimum = Amount(run.get_parameters().operator_stake.0 / 4 * 3);
+    // Releasing what a claim locks leaves at most half. Era 2 lets a leaver take a quarter
+    // before that, and rollover fees take less than an eighth.
+    let minimum = Amount(run.get_parameters().operator_stake.0 / 8 * 5);
     let operators = run.devnet.list_operators().into_iter();
     let mut locked: Vec<_> = operators.map(|node| (node, run.devnet.get_address(node))).collect();
     // The watcher is paused at times, so this asks the leaver's own node, which is honest.
