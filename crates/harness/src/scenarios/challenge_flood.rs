@@ -255,7 +255,7 @@ impl Flood {
             wait_for_claims(run, "every claim is final", &self.cheaters, count, |_| true).await?;
         tokio::select! {
             result = wait_for_claims(run, "every claim is resolved", &self.cheaters, count, is_resolved) => result.map(drop)?,
-            result = evictor.evict_rejects(run, &claims, eviction_count), if self.evicts_rejects => result?,
+            result = evictor.evict_rejects(run, &claims, game_end, eviction_count), if self.evicts_rejects => result?,
             Err(error) = fee_reserve.record_reports(run, game_end) => return Err(error),
         }
         Ok(())

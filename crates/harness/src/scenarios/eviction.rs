@@ -12,12 +12,11 @@ use std::cell::Cell;
 use bitcoin::{Amount, OutPoint, Transaction, TxIn, TxOut, absolute, transaction};
 use futures::future::try_join_all;
 use tovana_chain::{BaseKey, Coin};
-use tovana_dispute::Outcome;
-use tovana_protocol::base;
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
+use tovana_protocol::{BaseHeight, base};
 
 use super::Run;
-use crate::check::{Claim, list_games};
+use crate::check::Claim;
 use crate::devnet::NodeId;
 
 const COIN_AMOUNT: Amount = Amount::from_sat(1_000_000_000_000);
@@ -66,14 +65,12 @@ impl Evictor {
         &mut self,
         run: &Run,
         claims: &[Claim],
+        first_forfeit_height: BaseHeight,
         eviction_count: &Cell<usize>,
     ) -> anyhow::Result<()> {
-        run.wait_for_chain("a cheater forfeits", run.get_parameters().claim_timeout, |chain| {
-            list_games(chain)
-                .iter()
-                .any(|game| matches!(game.transcript.outcome, Some(Outcome::Forfeited(_))))
-        })
-        .await?;
+        // The Rejects of a small flood would all confirm before the recorded chain shows the Forfeit.
+        let tip = run.base.get_tip_height().await?;
+        run.wait_for_blocks(first_forfeit_height.count_blocks_since(tip)).await?;
         let loops = self
             .cheaters
             .iter_mut()
