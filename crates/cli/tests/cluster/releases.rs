@@ -1,11 +1,15 @@
 //! Releases between real guards, and the Claim that replaces one.
 
-use anyhow::{Result, bail};
-use tovana_chain::ToBitcoin as _;
+use anyhow::Result;
+use tovana_bridge::SignerSet;
+use tovana_chain::{ToBitcoin as _, ToProtocol as _};
 use tovana_client::api::route;
+use tovana_harness::check::list_claims;
 use tovana_harness::devnet::NodeId;
 use tovana_harness::scenarios::Run;
-use tovana_harness::scenarios::disputes::{deposit_signed_vaults, redeem_vault};
+use tovana_harness::scenarios::disputes::{
+    deposit_signed_vaults, list_vault_outpoints, redeem_vault,
+};
 use tovana_harness::wait::wait_until;
 use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::{Amount, Parameters, Vault};
@@ -14,7 +18,7 @@ use crate::dispute_steps::{TIMEOUT, get_member};
 use crate::support::{Fixture, assert_passed};
 
 const ASSIGNEE: NodeId = NodeId::Operator(0);
-const VANISHING: NodeId = NodeId::Operator(3);
+const FAULTY: NodeId = NodeId::Operator(3);
 
 async fn deposit_vault(run: &Run, account: u64, signers: &[NodeId]) -> Result<Vault> {
     // The assignee takes the largest vault that it can afford.
@@ -47,13 +51,12 @@ async fn collect_vault(run: &Run, account: u64, vault: &Vault) -> Result<bool> {
     redeem_vault(run, account, ASSIGNEE, vault).await?;
     let tree = get_member(&run.devnet, ASSIGNEE)?.get_claim_tree();
     let leaf = tree.compute_leaf(vault.index).unwrap().to_bitcoin();
-    for _ in 0..2 * run.get_parameters().availability_window {
+    wait_until("the vault is released or claimed", TIMEOUT, async || {
         mine_block(run).await?;
-        if run.base.get_spend(leaf).await?.is_some() {
-            return Ok(run.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_some());
-        }
-    }
-    bail!("vault {} was neither released nor claimed", vault.index)
+        Ok(run.base.get_spend(leaf).await?.is_some())
+    })
+    .await?;
+    Ok(run.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_some())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -71,8 +74,8 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
         .extend((0..config.operator_count).map(|index| (NodeId::Operator(index), capital)));
     let report = Run::execute(&fixture.options, config, async |run| {
         run.set_block_interval(200).await?;
-        let old_vault = deposit_vault(run, 1, &[ASSIGNEE, VANISHING]).await?;
-        run.devnet.kill_nodes(&[VANISHING]);
+        let old_vault = deposit_vault(run, 1, &[ASSIGNEE, FAULTY]).await?;
+        run.devnet.kill_nodes(&[FAULTY]);
         let new_vault = deposit_vault(run, 0, &[ASSIGNEE]).await?;
         run.devnet.base_admin.set_block_interval(None).await?;
         assert!(collect_vault(run, 0, &new_vault).await?);
@@ -81,4 +84,36 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
     });
     let report = assert_passed(report.await.unwrap());
     assert_eq!([report.released_vault_count, report.true_claim_count], [Some(1); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.era_2 = Some(build_era_2_parameters());
+    fixture.options.parameters = Parameters::default();
+    let mut config = fixture.options.build_devnet_config();
+    config.has_challenging_operators = false;
+    config.misbehaviours.insert(FAULTY, "without:release-signer".into());
+    let report = Run::execute(&fixture.options, config, async |run| {
+        run.set_block_interval(200).await?;
+        let vault = deposit_vault(run, 0, &[ASSIGNEE, FAULTY]).await?;
+        run.devnet.base_admin.set_block_interval(None).await?;
+        assert!(!collect_vault(run, 0, &vault).await?);
+        wait_until("the assignee claims a vault with its spare capital", TIMEOUT, async || {
+            mine_block(run).await?;
+            Ok(list_claims(&*run.read_final_chain().await?).len() > 1)
+        })
+        .await?;
+        let chain = run.read_final_chain().await?;
+        let replacement = chain.get_output(list_vault_outpoints(&chain).last().unwrap()).unwrap();
+        let mut signers = run.devnet.network.genesis.members.clone();
+        signers.retain(|member| member.address != run.devnet.get_address(FAULTY));
+        signers.sort_by_key(|member| member.address);
+        assert_eq!(
+            replacement.to_protocol().get_key(),
+            Some(SignerSet::new(signers)?.get_vault_key())
+        );
+        Ok(())
+    });
+    assert_eq!(assert_passed(report.await.unwrap()).released_vault_count, Some(0));
 }

@@ -69,7 +69,7 @@ fn can_sign_without(roster: &Roster, signers: &[Address]) -> bool {
 mod tests {
     use tovana_ledger::Queries;
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{Action, VaultIndex};
+    use tovana_protocol::{Action, Era, Parameters, VaultIndex};
 
     use super::*;
     use crate::repayment::FreeVaults;
@@ -130,5 +130,23 @@ mod tests {
             network.build_repay(CLAIMANT, &vault),
         ]);
         assert_eq!(select_indexes(&mut vaults, &network.state, 20_000, 0), old[1..2]);
+    }
+
+    #[test]
+    fn vault_whose_claim_a_challenger_can_reject_comes_last_unless_it_is_releasable() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        network.fund_genesis();
+        let signers = network.list_seated_actors();
+        let old = deposit_vaults(&mut network, CLAIMANT, [20_000; 2], &signers);
+        network.execute_action(CLAIMANT, Action::Redeem { vault_indexes: vec![old[0]] }).unwrap();
+        network.settle_log();
+        let block =
+            vec![network.build_claim(CLAIMANT, old[0]), network.build_reject(CLAIMANT, old[0])];
+        network.mine_block(block);
+        let new = deposit_vaults(&mut network, CLAIMANT, [15_000], &signers);
+        let mut vaults = build_index(0);
+        assert_eq!(select_indexes(&mut vaults, &network.state, 20_000, 0), new);
+        vaults.set_drain_plan(DrainPlan::default());
+        assert_eq!(select_indexes(&mut vaults, &network.state, 20_000, 0), old[1..]);
     }
 }

@@ -118,8 +118,8 @@ impl Releaser {
         for (fault, is_ready) in faults.iter().zip(results) {
             tracing::warn!("a Release failed: {fault}");
             self.planner.record_fault(&fault.signer, tip);
-            if is_ready && is_valid {
-                guard.signer_presence.lock().record_refusal(fault.signer, tip);
+            if is_valid {
+                guard.signer_presence.lock().record_failure(fault.signer, is_ready, tip);
             }
         }
         Ok(())

@@ -9,6 +9,9 @@ use tovana_protocol::{Address, BaseHeight};
 const LASTING_ABSENCE_BLOCKS: u32 = 30;
 /// A restart between the rounds of a session explains one refusal, but not this many in a row.
 const MAX_REFUSAL_COUNT: u32 = 3;
+/// A signer that lags fails one session in each block until it catches up, or counts as absent.
+/// Without this limit, one that fails just the probe after each session would never be excluded.
+const MAX_FAILURE_COUNT: u32 = 40;
 const EXCLUSION_BLOCKS: u32 = 1_440;
 
 /// The worst is the greatest.
@@ -27,6 +30,7 @@ pub(crate) struct SignerPresence(BTreeMap<Address, Record>);
 #[derive(Clone, Default)]
 struct Record {
     absence_height: Option<BaseHeight>,
+    failure_count: u32,
     refusal_count: u32,
     exclusion_end_height: BaseHeight,
 }
@@ -37,11 +41,12 @@ impl SignerPresence {
         *height = (!is_ready).then(|| height.unwrap_or(tip));
     }
 
-    /// `signer` failed a session, and then answered a probe.
-    pub(super) fn record_refusal(&mut self, signer: Address, tip: BaseHeight) {
+    /// `signer` failed a session. That is a refusal if it then answered a probe.
+    pub(super) fn record_failure(&mut self, signer: Address, is_refusal: bool, tip: BaseHeight) {
         let record = self.0.entry(signer).or_default();
-        record.refusal_count += 1;
-        if record.refusal_count >= MAX_REFUSAL_COUNT {
+        record.failure_count += 1;
+        record.refusal_count += u32::from(is_refusal);
+        if record.refusal_count >= MAX_REFUSAL_COUNT || record.failure_count >= MAX_FAILURE_COUNT {
             record.exclusion_end_height = tip.add_blocks(EXCLUSION_BLOCKS);
         }
     }
@@ -97,15 +102,27 @@ mod tests {
     #[test]
     fn operator_that_refuses_three_sessions_in_a_row_is_left_out_for_a_day() {
         let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());
-        (0..2).for_each(|_| presence.record_refusal(signer, BaseHeight(0)));
+        (0..2).for_each(|_| presence.record_failure(signer, true, BaseHeight(0)));
         presence.record_signature(&signer);
         for _ in 0..3 {
             assert_eq!(list_signing_operators(&presence, 0), [0, 1, 2, 3]);
-            presence.record_refusal(signer, BaseHeight(0));
+            presence.record_failure(signer, true, BaseHeight(0));
             presence.record_probe(signer, true, BaseHeight(0));
         }
         assert_eq!(list_signing_operators(&presence, 1_439), [0, 2, 3]);
         assert_eq!(list_signing_operators(&presence, 1_440), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn operator_that_feigns_a_restart_in_each_session_is_left_out() {
+        let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());
+        for tip in (0..MAX_FAILURE_COUNT).map(BaseHeight) {
+            assert_eq!(presence.get_availability(&signer, tip), Availability::Ready);
+            presence.record_probe(signer, false, tip);
+            presence.record_failure(signer, false, tip);
+            presence.record_probe(signer, true, tip);
+        }
+        assert_eq!(list_signing_operators(&presence, MAX_FAILURE_COUNT), [0, 2, 3]);
     }
 
     #[test]
