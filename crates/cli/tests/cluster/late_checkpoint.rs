@@ -60,17 +60,6 @@ impl Cluster {
         Ok(())
     }
 
-    async fn post_operation(&self, operation: &Operation) -> anyhow::Result<()> {
-        let (key, amount) = (Keys::from_seed([1; 32]).payout, bitcoin::Amount::from_sat(10_000));
-        let output = bitcoin::TxOut { value: amount, script_pubkey: key.build_script() };
-        let txid = self.devnet.base_admin.request_coins(vec![output]).await?;
-        let coin = Coin { outpoint: bitcoin::OutPoint::new(txid, 0), amount, height: None };
-        let tag = Tag::Operations(vec![encode(operation)]).to_output().to_bitcoin();
-        let funded = fund_transaction(&key, &[coin], vec![tag], amount / 2)?;
-        self.devnet.base.broadcast(&funded.transaction).await?;
-        Ok(())
-    }
-
     async fn wait_for_settlement(
         &self,
         description: &str,
@@ -117,6 +106,16 @@ impl Cluster {
     }
 }
 
+pub async fn broadcast_tag(devnet: &Devnet, tag: &Tag) -> anyhow::Result<()> {
+    let (key, amount) = (Keys::from_seed([1; 32]).payout, bitcoin::Amount::from_sat(10_000));
+    let output = bitcoin::TxOut { value: amount, script_pubkey: key.build_script() };
+    let txid = devnet.base_admin.request_coins(vec![output]).await?;
+    let coin = Coin { outpoint: bitcoin::OutPoint::new(txid, 0), amount, height: None };
+    let funded = fund_transaction(&key, &[coin], vec![tag.to_output().to_bitcoin()], amount / 2)?;
+    devnet.base.broadcast(&funded.transaction).await?;
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<()> {
     let fixture = Fixture::acquire().await;
@@ -139,9 +138,18 @@ async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<
         (INDEPENDENT_PAYER, LAST_PAYEE, 10),
     ] {
         cluster.client.submit(&cluster.sign_transfer(sender, 0, recipient, amount)).await?;
+        // Two nodes that lack this transfer would refuse the one that depends on it.
+        for node in &members {
+            let (node, address) =
+                (cluster.devnet.connect_node(*node)?, cluster.get_address(sender));
+            let is_executed =
+                async || Ok(node.call(&route::GET_ACCOUNT, &[&address], &()).await?.nonce == 1);
+            wait_until("the node has executed the transfer", TIMEOUT, is_executed).await?;
+        }
     }
     cluster.devnet.kill_nodes(&cluster.devnet.list_operators());
-    cluster.post_operation(&cluster.sign_transfer(PAYER, 0, BASE_PAYEE, BALANCE)).await?;
+    let posted = encode(&cluster.sign_transfer(PAYER, 0, BASE_PAYEE, BALANCE));
+    broadcast_tag(&cluster.devnet, &Tag::Operations(vec![posted])).await?;
     let block_count = cluster.devnet.network.genesis.parameters.inclusion_timeout + 20;
     cluster.devnet.base_admin.mine_blocks(block_count).await?;
     cluster.wait_for_settlement("forced progress begins", |status| status.is_forced).await?;

@@ -7,12 +7,13 @@ use futures::future::try_join_all;
 use tovana_client::Client;
 use tovana_client::api::{SettlementStatus, route};
 use tovana_harness::devnet::{Devnet, NodeId};
-use tovana_harness::misbehaviour::spurious_demands::DemandAllCheckpoints;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::base::{Tag, WatcherDemand};
 use tovana_protocol::{Action, Amount, BaseHeight, Receipt, SignedAction};
 
+use crate::late_checkpoint::broadcast_tag;
 use crate::support::Fixture;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
@@ -87,14 +88,11 @@ async fn four_of_seven_operators_resume_and_keep_the_last_receipt() -> Result<()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_posts_an_honest_checkpoint_that_is_demanded_with_no_operator_left() -> Result<()> {
-    const DEMANDER: NodeId = NodeId::Watcher(1);
     let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_bridge_config();
-    (config.watcher_count, config.block_interval, config.has_challenging_operators) =
-        (2, None, false);
-    // Leaves a slow demander and a slow poster many blocks.
+    (config.block_interval, config.has_challenging_operators) = (None, false);
+    // Leaves a slow poster many blocks.
     (config.parameters.availability_window, config.parameters.max_availability_delay) = (100, 180);
-    config.misbehaviours.insert(DEMANDER, "spurious-demands".into());
     let devnet = Devnet::start(config).await?;
     let receipt = execute_transfer(&devnet, &Client::new(devnet.network.clone())?, 0).await?;
     let index = receipt.proof.segment_proof.leaf_index;
@@ -114,9 +112,11 @@ async fn watcher_posts_an_honest_checkpoint_that_is_demanded_with_no_operator_le
     let is_demanded = |status: &SettlementStatus| {
         status.pending_checkpoints.iter().any(|it| it.missing_segment_count.is_some())
     };
-    let demand = devnet.call_node(DEMANDER, &DemandAllCheckpoints, TIMEOUT);
-    tokio::try_join!(demand, mine_until(&devnet, is_demanded))?;
-    devnet.kill_nodes(&[DEMANDER]);
+    let (network_id, keys) =
+        (devnet.network.genesis.compute_network_id(), devnet.config.derive_keys(WATCHER));
+    let demand = WatcherDemand::sign(&network_id, &keys.identity, 0, u64::MAX);
+    broadcast_tag(&devnet, &Tag::WatcherDemand(demand)).await?;
+    mine_until(&devnet, is_demanded).await?;
     mine_until(&devnet, |it| it.segment_count > index || it.pending_checkpoints.is_empty()).await?;
     assert!(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count > index);
     Ok(())
