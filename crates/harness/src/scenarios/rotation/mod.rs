@@ -28,6 +28,7 @@ use super::{Options, Run};
 use crate::check::{Claim, Report, list_claims};
 use crate::devnet::NodeId;
 use crate::load::{Load, LoadOptions, Workload};
+use crate::misbehaviour::CHALLENGER_SERVICES;
 
 const LEAVER: NodeId = NodeId::Operator(0);
 const CHEATER: NodeId = NodeId::Operator(1);
@@ -54,7 +55,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     config.spare_operator_count = options.operator_count;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     if options.era_2.is_some() {
-        config.misbehaviours.insert(LEAVER, "claims-only".into());
+        config.misbehaviours.insert(LEAVER, format!("claims-only:{CHALLENGER_SERVICES}"));
     }
     // The first newcomers must be seated while the watcher is behind.
     let epoch_count = count_first_leavers(options).div_ceil(options.get_fault_count()) as u32;
