@@ -20,6 +20,30 @@ for a compaction. The dust outputs made it fatal, because the broadcaster looks 
 | Pin all filters | Memory grows with the chain |
 | Partition filters and indexes | Chosen. A keyspace keeps its first options, so the rows of an old one are copied once. |
 
+## Later runs
+
+The same command and machine, one run each. Neither met every goal, and no full-size run has been made.
+
+| | Load average 110 to 290 | Load average 300 to 630 |
+|---|---|---|
+| False Claims defeated; least margin | 16 of 16; 25 blocks | 16 of 16; 16 blocks |
+| Transfers that timed out | 0 of 19,493 | 486 of 24,048 |
+| p99, and the baseline's | 843 ms, 349 ms | 10 s; the baseline was stopped |
+| Slowest certificate; slowest withdrawal | 2.8 s; 42 blocks | 28 s; 11 blocks |
+| A node's peak memory | 1,950 MiB | 2,133 MiB |
+| Cost to the senders, and to the nodes | 6.6 and 8.2 million | |
+
+The first of them showed three things:
+
+- The load paid the minimum withdrawal fee at any base fee. It now pays the quote.
+- A deposit outlived its permit, in the baseline too. 34 of 300 readings of the fee market found the mempool just emptied by a
+  block, which makes a quote far too low. The estimate now includes the last block.
+- 244 of the 283 transfers over 700 ms came before the forging operator left the committee, and a few senders had far more than
+  their share. Its peers ignore what it forwards, so these are probably its own clients. That is not confirmed, and not fixed.
+
+In the second, the base ledger itself took about twice its block interval for minutes, so it measures the machine.
+The budget for free requests was 710 million, so the rule on costs is far from binding.
+
 ## Pressure on unsettled data
 
 | Option | Verdict |

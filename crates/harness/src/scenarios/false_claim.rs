@@ -16,9 +16,8 @@ use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, Vault};
 
 use super::disputes::{
-    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_repaid, is_resolved,
-    redeem_vault, require_defeat, set_game_schedule, wait_for_channel, wait_for_claims,
-    wait_until_slashed,
+    WAITING_INTERVAL_MS, WATCHER, deposit_vaults, file_false_claims, is_resolved, redeem_vault,
+    require_defeat, set_game_schedule, wait_for_channel, wait_for_claims, wait_until_slashed,
 };
 use super::{Options, Run};
 use crate::check::{Claim, Report};
@@ -55,8 +54,14 @@ async fn run_with_watcher(options: &Options) -> anyhow::Result<Report> {
         file_claim(run, &vault).await?;
         redeem_vault(run, DEPOSITOR_INDEX, HONEST_OPERATOR, &vault).await?;
         wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
-        let is_repayment = |claim: &Claim| claim.vault_index == vault.index && is_repaid(claim);
-        wait_for_claims(run, "the same vault repays", &[HONEST_OPERATOR], 1, is_repayment).await?;
+        let repayment = build_output(&run.devnet.config.derive_keys(HONEST_OPERATOR), vault.amount);
+        let parameters = run.get_parameters();
+        let max_block_count = parameters.claim_timeout + 2 * parameters.availability_window;
+        run.wait_for_chain("the same vault repays", max_block_count, |chain| {
+            let spender = chain.get_spender(&vault.outpoint.to_bitcoin());
+            spender.is_some_and(|spender| spender.transaction.output.contains(&repayment))
+        })
+        .await?;
         wait_until_slashed(run, CHEATER).await
     })
     .await?;

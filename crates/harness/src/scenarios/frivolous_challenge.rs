@@ -60,6 +60,7 @@ async fn run_script(run: &Run) -> anyhow::Result<()> {
     })
     .await?;
 
+    run.accelerate_claim_timeout().await?;
     wait_for_claims(run, "every claim is repaid", &OPERATORS, OPERATORS.len(), is_repaid).await?;
     match run.devnet.network.genesis.era_2 {
         Some(_) => check_root_bonds(run).await,

@@ -43,6 +43,7 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
         let has_claim = |chain: &_| !list_claims(chain).is_empty();
         run.wait_for_chain("an operator claims", get_claim_blocks(run.get_parameters()), has_claim)
             .await?;
+        run.accelerate_claim_timeout().await?;
         wait_until_repaid(run).await
     })
     .await?;

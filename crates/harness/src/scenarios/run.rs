@@ -18,6 +18,11 @@ use crate::devnet::{Devnet, DevnetConfig, NodeId};
 use crate::history::HistoryWriter;
 use crate::wait::{POLL_INTERVAL, wait_until};
 
+/// Empty blocks can come this often for a few operators, and for many.
+const SMALL_IDLE_INTERVAL_MS: u64 = 12;
+const LARGE_IDLE_INTERVAL_MS: u64 = 20;
+const MAX_SMALL_OPERATOR_COUNT: usize = 7;
+
 pub struct Run {
     pub options: Options,
     pub devnet: Devnet,
@@ -96,6 +101,18 @@ impl Run {
     pub async fn set_block_interval(&self, interval_ms: u64) -> anyhow::Result<()> {
         let interval = self.options.scale_interval(interval_ms);
         Ok(self.devnet.base_admin.set_block_interval(Some(interval)).await?)
+    }
+
+    /// Speeds the clock up in era 2, whose `claim_timeout` is four times as long. No move of a game
+    /// may be left.
+    pub async fn accelerate_claim_timeout(&self) -> anyhow::Result<()> {
+        match (self.options.era_2, self.options.operator_count) {
+            (None, _) => Ok(()),
+            (_, ..=MAX_SMALL_OPERATOR_COUNT) => {
+                self.set_block_interval(SMALL_IDLE_INTERVAL_MS).await
+            }
+            _ => self.set_block_interval(LARGE_IDLE_INTERVAL_MS).await,
+        }
     }
 
     /// Returns the chain up to its last final block. Drop the guard before the next call.

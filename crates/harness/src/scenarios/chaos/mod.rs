@@ -180,6 +180,7 @@ async fn wait_for_outcomes(run: &Run) -> anyhow::Result<()> {
     run.wait_for_chain("the game is decided", parameters.game_timeout, is_decided).await?;
     run.set_block_interval(WAITING_INTERVAL_MS).await?;
     wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
+    run.accelerate_claim_timeout().await?;
     run.wait_for_chain("every claim is resolved", 2 * parameters.claim_timeout, |chain| {
         list_claims(chain).iter().all(is_resolved)
     })

@@ -117,6 +117,7 @@ async fn run_script(run: &Run, measurements: &mut Measurements) -> anyhow::Resul
         run.set_block_interval(WAITING_INTERVAL_MS).await
     };
     tokio::try_join!(game, replace_operators(run, first_leavers.end..options.operator_count))?;
+    run.accelerate_claim_timeout().await?;
     wait_for_repayments(run, &original_vaults).await?;
     check_honest_claims(run).await?;
     measurements.committee_change_count = sponsor.verify_receipt_from_genesis(run).await?;
