@@ -19,7 +19,7 @@ use super::disputes::{
 use super::{Options, Run};
 use crate::check::{Chain, Claim, Report};
 use crate::devnet::{DevnetConfig, NodeId};
-use crate::load::{Load, LoadOptions, Workload};
+use crate::load::{BridgeWorkload, Load, LoadOptions, Workload};
 use crate::wait::wait_for;
 
 const CHEATER: NodeId = NodeId::Operator(0);
@@ -62,6 +62,11 @@ pub async fn run_with_installer(
         counts == (Some(0), Some(0)),
         format_args!("(timeout_count, refused_count) is {counts:?}; expected 0 of each"),
     );
+    let counts = (report.withdrawal_count, report.withdrawals_paid);
+    report.require(
+        counts.0 == counts.1,
+        format_args!("(withdrawal_count, withdrawals_paid) is {counts:?}; expected them equal"),
+    );
     let max_gap = options.scale_interval(UPGRADE_INTERVAL_MS) * MAX_RECEIPT_GAP_BLOCKS;
     let gap_ms = report.longest_receipt_gap_ms;
     report.require(
@@ -80,10 +85,7 @@ async fn open_true_claim(run: &Run) -> anyhow::Result<()> {
     let vault = vaults.concat().pop().context("the deposits have no vault")?;
     run.set_block_interval(WAITING_INTERVAL_MS).await?;
     redeem_vault(run, 0, HONEST_OPERATOR, &vault).await?;
-    // Era 2 repays with a Release instead.
-    if run.options.era_2.is_none() {
-        wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
-    }
+    wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
     run.set_block_interval(UPGRADE_INTERVAL_MS).await
 }
 
@@ -98,7 +100,12 @@ async fn upgrade_under_load(
         accounts: accounts.account_count / 2..accounts.account_count,
         ..Workload::new(&accounts, options.get_transfer_rate(TRANSFER_RATE), 2 * timeout)
     };
-    let requests = workload.generate_requests()?;
+    // One a block. They are small, so that no payer's balance reaches a vault's amount.
+    let withdrawals = BridgeWorkload {
+        starting_balance: Amount(VAULT_AMOUNT.0 / 200),
+        ..BridgeWorkload::new(&workload, 0, 2 * MAX_UPGRADE_BLOCKS as usize)
+    };
+    let requests = withdrawals.merge_requests(workload.generate_requests()?)?;
     let load = Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?;
 
     let (start_time, start_height) = (Instant::now(), run.base.get_tip_height().await?);
@@ -129,8 +136,7 @@ async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()
     file_false_claims(run, CHEATER, vec![vault.clone()]).await?;
     wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
     wait_until_slashed(run, CHEATER).await?;
-    // Without this signer there is no Release, so the presigned Repay must work.
-    run.devnet.kill_nodes(&[CHEATER]);
+    // The cheater signs no Release, so the presigned Repay must work.
     redeem_vault(run, 1, HONEST_OPERATOR, &vault).await?;
     let is_repayment = |claim: &Claim| claim.vault_index >= first_index && is_repaid(claim);
     wait_for_claims(run, "a new vault repays", &[HONEST_OPERATOR], 1, is_repayment).await.map(drop)
