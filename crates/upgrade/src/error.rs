@@ -8,7 +8,7 @@ use crate::MAX_SWEEPS;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpgradeError {
-    #[error("the genesis deposits have not settled")]
+    #[error("the genesis deposits have not settled, which takes availability_window blocks")]
     NotOpen,
     #[error("settlement is in forced progress; a quorum of operators must resume first")]
     ForcedProgress,

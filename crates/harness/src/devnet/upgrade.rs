@@ -69,13 +69,20 @@ async fn wait_for_new_era(
     era_parameters: EraParameters,
     old_height: BaseHeight,
 ) -> anyhow::Result<()> {
+    let mut logged = Vec::new();
     wait_until("a member is ready in the new era", UPGRADE_TIMEOUT, async || {
         if client.get_network().await?.genesis.get_era_height() > old_height {
             let reason = client.get_node_status().await?.unready_reason;
             return reason.map_or(Ok(true), |reason| Err(anyhow!(reason)));
         }
         let status = client.get_upgrade_status(era_parameters).await?;
-        tracing::debug!(?status, "waiting for the upgrade");
+        let reasons = [&status.obstacles[..], &status.waiting_for].concat();
+        if reasons != logged
+            && let Some(reason) = reasons.first()
+        {
+            tracing::info!("the upgrade is waiting: {reason}");
+        }
+        logged = reasons;
         tokio::time::sleep(STATUS_INTERVAL).await;
         Err(anyhow!("{status:?}"))
     })

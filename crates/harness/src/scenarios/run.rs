@@ -86,7 +86,11 @@ impl Run {
     }
 
     pub fn get_parameters(&self) -> &Parameters {
-        &self.upgraded_genesis.get().unwrap_or(&self.devnet.network.genesis).parameters
+        &self.get_genesis().parameters
+    }
+
+    fn get_genesis(&self) -> &Genesis {
+        self.upgraded_genesis.get().unwrap_or(&self.devnet.network.genesis)
     }
 
     /// Upgrades the devnet once, and records that for the checker. `client` stays in the old era.
@@ -106,7 +110,7 @@ impl Run {
     /// Speeds the clock up in era 2, whose `claim_timeout` is four times as long. No move of a game
     /// may be left.
     pub async fn accelerate_claim_timeout(&self) -> anyhow::Result<()> {
-        match (self.options.era_2, self.options.operator_count) {
+        match (self.get_genesis().era_2, self.options.operator_count) {
             (None, _) => Ok(()),
             (_, ..=MAX_SMALL_OPERATOR_COUNT) => {
                 self.set_block_interval(SMALL_IDLE_INTERVAL_MS).await

@@ -27,6 +27,9 @@ const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
 const VAULT_COUNT: usize = 5_000;
 const MIN_VAULT_COUNT: usize = 4;
 const VAULT_AMOUNT: Amount = Amount(5_000_000);
+/// Deposited by the account that later pays for a new vault, which may merge several old ones.
+const MAX_MERGED_AMOUNT: Amount = Amount(64 * VAULT_AMOUNT.0);
+const PAYER_INDEX: u64 = 0;
 const TRANSFER_RATE: usize = 3_000;
 const DEPOSIT_INTERVAL_MS: u64 = 400;
 const UPGRADE_INTERVAL_MS: u64 = 1_000;
@@ -79,12 +82,13 @@ pub async fn run_with_installer(
 async fn open_true_claim(run: &Run) -> anyhow::Result<()> {
     run.set_block_interval(DEPOSIT_INTERVAL_MS).await?;
     let vault_count = run.options.scale_count(VAULT_COUNT).max(MIN_VAULT_COUNT);
-    let mut deposits = (0..).map(|account_index| (account_index, VAULT_AMOUNT));
+    let mut deposits = std::iter::once((PAYER_INDEX, MAX_MERGED_AMOUNT))
+        .chain((1..).map(|index| (index, VAULT_AMOUNT)));
     let plan_deposits = |missing_count| deposits.by_ref().take(missing_count).collect();
     let vaults = deposit_signed_vaults(run, &[HONEST_OPERATOR], vault_count, plan_deposits).await?;
     let vault = vaults.concat().pop().context("the deposits have no vault")?;
     run.set_block_interval(WAITING_INTERVAL_MS).await?;
-    redeem_vault(run, 0, HONEST_OPERATOR, &vault).await?;
+    redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
     wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
     run.set_block_interval(UPGRADE_INTERVAL_MS).await
 }
@@ -137,7 +141,8 @@ async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()
     wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
     wait_until_slashed(run, CHEATER).await?;
     // The cheater signs no Release, so the presigned Repay must work.
-    redeem_vault(run, 1, HONEST_OPERATOR, &vault).await?;
+    redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
+    run.accelerate_claim_timeout().await?;
     let is_repayment = |claim: &Claim| claim.vault_index >= first_index && is_repaid(claim);
     wait_for_claims(run, "a new vault repays", &[HONEST_OPERATOR], 1, is_repayment).await.map(drop)
 }
@@ -148,7 +153,9 @@ async fn find_free_vault(run: &Run, first_index: VaultIndex) -> anyhow::Result<V
         let get_vault = async || Ok(Some(watcher.call(&route::GET_VAULT, &[&index], &()).await?));
         let status = wait_for(&format!("vault {index} exists"), QUERY_TIMEOUT, get_vault).await?;
         ensure!(status.state != VaultState::Registered, "vault {index} is not from a sweep");
-        if (status.state, status.vault.amount) == (VaultState::Credited, VAULT_AMOUNT) {
+        if status.state == VaultState::Credited
+            && (VAULT_AMOUNT..MAX_MERGED_AMOUNT).contains(&status.vault.amount)
+        {
             return Ok(status.vault);
         }
         index = VaultIndex(index.0 + 1);
