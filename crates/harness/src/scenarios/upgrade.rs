@@ -89,7 +89,10 @@ async fn open_true_claim(run: &Run) -> anyhow::Result<()> {
     let vault = vaults.concat().pop().context("the deposits have no vault")?;
     run.set_block_interval(WAITING_INTERVAL_MS).await?;
     redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
-    wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
+    // Era 2 repays with a Release instead.
+    if run.options.era_2.is_none() {
+        wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
+    }
     run.set_block_interval(UPGRADE_INTERVAL_MS).await
 }
 
@@ -140,7 +143,8 @@ async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()
     file_false_claims(run, CHEATER, vec![vault.clone()]).await?;
     wait_for_claims(run, "the false claim is resolved", &[CHEATER], 1, is_resolved).await?;
     wait_until_slashed(run, CHEATER).await?;
-    // The cheater signs no Release, so the presigned Repay must work.
+    // Without this signer there is no Release, so the presigned Repay must work.
+    run.devnet.kill_nodes(&[CHEATER]);
     redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
     run.accelerate_claim_timeout().await?;
     let is_repayment = |claim: &Claim| claim.vault_index >= first_index && is_repaid(claim);
