@@ -11,7 +11,7 @@ mod plan;
 #[cfg(test)]
 mod tests;
 
-use anyhow::{Context as _, bail};
+use anyhow::{Context as _, bail, ensure};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{Queries, Rules, schedule};
@@ -73,7 +73,7 @@ async fn maintain_membership(guard: Guard) -> anyhow::Result<()> {
     loop {
         let view = wait_for_finalized_view(&guard).await;
         let Some(step) = run_planner(&guard, &view, |planner| planner.plan_membership()) else {
-            guard.health.report(Duty::Registry, anyhow::Ok(()));
+            guard.health.report(Duty::Registry, check_join(&guard, &view));
             guard.settlement.wait_for_height(view.height.next()).await;
             continue;
         };
@@ -97,6 +97,15 @@ async fn maintain_membership(guard: Guard) -> anyhow::Result<()> {
             guard.settlement.wait_for_height(height).await;
         }
     }
+}
+
+fn check_join(guard: &Guard, view: &SettledView) -> anyhow::Result<()> {
+    ensure!(
+        !run_planner(guard, view, |planner| planner.is_join_overdue()),
+        "this watcher is admitted and has no seat, which stops deposits; repeat `member join`, or \
+         stop the node"
+    );
+    Ok(())
 }
 
 fn run_planner<T>(guard: &Guard, view: &SettledView, plan: impl FnOnce(&Planner) -> T) -> T {

@@ -44,8 +44,10 @@ impl Planner<'_> {
         }
         let entry = self.registry.get_entry(&self.address)?;
         let has_duties = match entry.kind {
-            // Its live lease would stop deposits, because it can sign no vault without a seat.
-            WatcherKind::Cosigning => return None,
+            // Its live lease would stop deposits, because it can never sign a vault again.
+            WatcherKind::Cosigning if self.has_left() => return None,
+            // Otherwise a quorum could censor its Join until it is passed over.
+            WatcherKind::Cosigning => true,
             WatcherKind::Retired => self.may_have_vaults(&self.settled.get_member(&self.address)?),
             WatcherKind::Standing => match get_notice(self.settled) {
                 Some(_) => false,
@@ -69,17 +71,16 @@ impl Planner<'_> {
     }
 
     pub fn plan_membership(&self) -> Option<MembershipStep> {
-        let &Self { address, parameters, height, registry, settled } = self;
+        let &Self { address, parameters, height, registry, .. } = self;
         let own_entry = registry.get_entry(&address).filter(|entry| entry.is_cosigning())?;
         if own_entry.is_overdue(parameters, height) {
             return None;
         }
         let list_others = || registry.list_cosigning().filter(|entry| entry.address != address);
-        let has_left = settled.get_member(&address).is_some_and(|record| {
-            !matches!(record.status, MemberStatus::Queued | MemberStatus::Seated)
-        });
-        if has_left {
-            let has_successor = list_others().any(|it| it.has_live_lease(parameters, height));
+        if self.has_left() {
+            // The ledger requires a watcher's signature only once it has a seat.
+            let has_successor = list_others()
+                .any(|it| it.has_live_lease(parameters, height) && self.has_settled_seat(it));
             return has_successor.then_some(MembershipStep::Change(Change::Retire(address)));
         }
         if list_others().any(|entry| entry.is_overdue(parameters, height)) {
@@ -87,6 +88,26 @@ impl Planner<'_> {
         }
         let silent = list_announceable(list_others(), parameters, height);
         (!silent.is_empty()).then_some(MembershipStep::Announce(silent))
+    }
+
+    /// Whether the settled log lacks this watcher's Join a whole lease after its admission.
+    pub fn is_join_overdue(&self) -> bool {
+        let entry = self.registry.get_entry(&self.address).filter(|entry| entry.is_cosigning());
+        self.settled.get_member(&self.address).is_none()
+            && entry.is_some_and(|entry| {
+                self.settled.imported_height.count_blocks_since(entry.entry_height)
+                    > self.parameters.cosigner_lease
+            })
+    }
+
+    fn has_left(&self) -> bool {
+        self.settled.get_member(&self.address).is_some_and(|record| {
+            !matches!(record.status, MemberStatus::Queued | MemberStatus::Seated)
+        })
+    }
+
+    fn has_settled_seat(&self, entry: &Entry) -> bool {
+        self.settled.roster.iter().any(|roster| roster.cosigning_watchers.contains(&entry.address))
     }
 }
 

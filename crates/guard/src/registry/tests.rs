@@ -1,5 +1,5 @@
 use tovana_ledger::schedule;
-use tovana_ledger::testkit::Actor::{self, User, Watcher};
+use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{Action, Amount, Era, Parameters, VaultIndex};
@@ -13,19 +13,23 @@ fn start_network() -> TestNetwork {
     network
 }
 
-fn plan_steps(
-    settled: &TestNetwork,
-    head: &TestNetwork,
-    actor: Actor,
-) -> (Option<LeaseStep>, Option<MembershipStep>) {
-    let planner = Planner {
+fn run_planner<T>(settled: &TestNetwork, actor: Actor, plan: impl FnOnce(&Planner) -> T) -> T {
+    plan(&Planner {
         address: actor.get_address(),
         parameters: &settled.config.parameters,
         height: settled.get_height(),
         registry: &schedule::get_registry(&settled.state),
         settled: &LedgerSummary::from_ledger(&settled.state),
-    };
-    (planner.plan_lease(&LedgerSummary::from_head(&head.state)), planner.plan_membership())
+    })
+}
+
+fn plan_steps(
+    settled: &TestNetwork,
+    head: &TestNetwork,
+    actor: Actor,
+) -> (Option<LeaseStep>, Option<MembershipStep>) {
+    let head = LedgerSummary::from_head(&head.state);
+    run_planner(settled, actor, |planner| (planner.plan_lease(&head), planner.plan_membership()))
 }
 
 /// Mines the membership step that `actor` plans, and returns it.
@@ -63,7 +67,7 @@ fn leaver_retires_and_renews_for_as_long_as_it_may_have_vaults() {
     let mut network = start_network();
     network.deposit(Watcher(2), network.config.parameters.watcher_stake);
     network.mine_admission(Watcher(2));
-    assert_eq!(plan_steps(&network, &network, Watcher(2)), (None, None));
+    assert_eq!(plan_steps(&network, &network, Watcher(2)), (Some(LeaseStep::Renew), None));
     network.execute_action(Watcher(2), network.build_join(Watcher(2), &[])).unwrap();
     let steps = [2, 1, 0].map(Watcher).map(|leaver| {
         network.execute_action(leaver, Action::Leave).unwrap();
@@ -75,6 +79,53 @@ fn leaver_retires_and_renews_for_as_long_as_it_may_have_vaults() {
     network.mine_blocks(network.config.parameters.certificate_lifetime);
     network.mine_renewal(Watcher(2));
     assert_eq!(plan_leases(&network), [LeaseStep::Renew, LeaseStep::Terminate].map(Some));
+}
+
+/// Mines until a silent watcher would be overdue, with every step that two honest watchers plan.
+fn run_honest_watchers(network: &mut TestNetwork) {
+    let parameters = network.config.parameters.clone();
+    for _ in 0..parameters.get_pass_over_delay() / parameters.challenge_window + 4 {
+        for watcher in [Watcher(0), Watcher(1)] {
+            mine_planned_step(network, watcher);
+            if plan_steps(network, network, watcher).0 == Some(LeaseStep::Renew) {
+                network.mine_renewal(watcher);
+            }
+        }
+        let announcement = RegistryTag::Announcement(vec![Watcher(1).get_address()]);
+        let announcement = network.build_registry_post(announcement, Amount::ZERO);
+        network.mine_block(vec![announcement]);
+        network.mine_blocks(parameters.challenge_window);
+    }
+}
+
+fn list_cosigning(network: &TestNetwork) -> [bool; 3] {
+    let registry = schedule::get_registry(&network.state);
+    [0, 1, 2].map(|index| registry.is_cosigning(&Watcher(index).get_address()))
+}
+
+#[test]
+fn quorum_that_censors_a_join_removes_neither_the_entrant_nor_its_predecessor() {
+    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    network.fund_genesis();
+    network.deposit(Watcher(1), network.config.parameters.watcher_stake);
+    network.execute_action(Watcher(0), Action::Leave).unwrap();
+    network.mine_admission(Watcher(1));
+    let is_overdue = |network: &_| run_planner(network, Watcher(1), |it| it.is_join_overdue());
+    assert!(!is_overdue(&network));
+    run_honest_watchers(&mut network);
+    assert!(is_overdue(&network));
+
+    let signers = [Operator(0), Operator(1), Operator(2), Watcher(2)];
+    let change = Change::Admit(Watcher(2).get_address());
+    let appointment = network.build_registry_change(change, &signers);
+    network.mine_block(vec![appointment]);
+    assert_eq!(list_cosigning(&network), [true, true, false]);
+
+    network.execute_action(Watcher(1), network.build_join(Watcher(1), &[])).unwrap();
+    network.mine_blocks(1);
+    mine_planned_step(&mut network, Watcher(0));
+    assert_eq!(list_cosigning(&network), [false, true, false]);
+    assert!(!is_overdue(&network));
 }
 
 #[test]
