@@ -23,6 +23,10 @@ use crate::{Reject, SignerSet};
 pub trait Environment {
     fn get_base_height(&self) -> BaseHeight;
     fn get_member(&self, address: &Address) -> Option<Member>;
+    /// Returns the base height up to which `watcher` may have allocated indexes.
+    fn get_allocation_height(&self, _watcher: &Address) -> BaseHeight {
+        self.get_base_height()
+    }
     /// Must return `true` if the answer is unknown.
     fn is_spent(&self, outpoint: &OutPoint) -> bool;
     /// The reject trees of the verified channels against this signer.
@@ -277,6 +281,6 @@ impl Reservation {
     pub fn is_authentic(&self, config: &Config, environment: &impl Environment) -> bool {
         let allocator = environment.get_member(&self.allocator);
         allocator.is_some_and(|allocator| allocator.role == Role::CosigningWatcher)
-            && self.verify(&config.network_id, environment.get_base_height())
+            && self.verify(&config.network_id, environment.get_allocation_height(&self.allocator))
     }
 }

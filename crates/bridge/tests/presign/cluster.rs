@@ -67,6 +67,8 @@ pub struct Cluster {
     pub roster: Roster,
     pub nodes: Vec<Node>,
     pub spent: BTreeSet<OutPoint>,
+    /// For each former watcher.
+    pub allocation_heights: BTreeMap<Address, BaseHeight>,
 }
 
 impl Cluster {
@@ -110,7 +112,7 @@ impl Cluster {
         let watchers = operators.split_off(operator_count);
         let quorum = operator_count - (operator_count - 1) / 3;
         let roster = Roster { base_height: BaseHeight(10), operators, quorum, watchers };
-        Self { config, roster, nodes, spent: BTreeSet::new() }
+        Self { config, roster, nodes, spent: BTreeSet::new(), allocation_heights: BTreeMap::new() }
     }
 
     pub fn get_address(&self, index: usize) -> Address {
@@ -203,6 +205,10 @@ impl Environment for View<'_> {
     fn get_member(&self, address: &Address) -> Option<Member> {
         let mut members = self.cluster.nodes.iter().map(|node| &node.member);
         members.find(|member| member.address == *address).cloned()
+    }
+
+    fn get_allocation_height(&self, watcher: &Address) -> BaseHeight {
+        self.cluster.allocation_heights.get(watcher).copied().unwrap_or(self.get_base_height())
     }
 
     fn is_spent(&self, outpoint: &OutPoint) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tovana_bridge::presign::{
     Objection, Progress, Proposal, Refusal, Request, Reservation, Response,
 };
-use tovana_protocol::{Amount, Signature, VaultIndex};
+use tovana_protocol::{Amount, BaseHeight, Signature, VaultIndex};
 
 use crate::cluster::{Cluster, build_terms, derive_keys};
 
@@ -208,6 +208,23 @@ fn one_coordinator_cannot_use_up_the_vault_indexes() {
     };
     assert_eq!((0..300).filter(|_| is_granted(0)).count(), 16_384 / 64);
     assert!(is_granted(1));
+}
+
+#[test]
+fn a_former_watcher_cannot_use_up_the_vault_indexes() {
+    let (mut cluster, former_index) = (Cluster::new(4, 2), WATCHER + 1);
+    let (former, key) = (cluster.get_address(former_index), derive_keys(former_index).identity);
+    cluster.allocation_heights.insert(former, BaseHeight(10));
+    for height in 11..14 {
+        cluster.roster.base_height = BaseHeight(height);
+        let last_index = VaultIndex(1_310_720 + 512 * height - 1);
+        let highest = Reservation::sign(&cluster.config.network_id, &key, former, last_index, 1);
+        assert!(highest.verify(&cluster.config.network_id, BaseHeight(height)));
+        let build_request = |highest| Request::Reserve { vault_count: 1, highest };
+        cluster.deliver_request(former_index, WATCHER, build_request(Some(highest)));
+        let response = cluster.deliver_request(OPERATOR, WATCHER, build_request(None));
+        assert!(matches!(response, Response::Reserved(_)), "height {height}: {response:?}");
+    }
 }
 
 #[test]

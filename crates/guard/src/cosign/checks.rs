@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tovana_ledger::{MemberRecord, MemberStatus};
-use tovana_protocol::{Address, Member, Role};
+use tovana_protocol::{Address, BaseHeight, Member, Parameters, Role};
 
 use crate::NodeKind;
 
@@ -32,6 +32,16 @@ pub(super) fn is_claimant_excluded(claimant: &Member, records: &[Option<MemberRe
     records.any(|record| record.member != *claimant || record.status == MemberStatus::Slashed)
 }
 
+/// Returns the height at which a watcher's limit on vault indexes stops growing, unless it renews
+/// a seat. A former watcher could otherwise reserve every new index, and stop deposits for good.
+pub(super) fn compute_allocation_end(
+    records: &[Option<MemberRecord>],
+    parameters: &Parameters,
+) -> BaseHeight {
+    let last_seen = records.iter().flatten().map(|record| record.last_seen).max();
+    last_seen.unwrap_or_default().add_blocks(parameters.certificate_lifetime)
+}
+
 /// Counts each operator in `signers` once, and only with the keys that `get_record` returns.
 pub(super) fn has_operator_quorum(
     signers: &[Member],
@@ -51,7 +61,9 @@ mod tests {
     use tovana_ledger::Queries;
     use tovana_ledger::testkit::Actor::{self, Operator, Watcher};
     use tovana_ledger::testkit::TestNetwork;
+    use tovana_protocol::Era;
     use tovana_protocol::base::OutputKey;
+    use tovana_protocol::registry::Change;
 
     use super::*;
 
@@ -91,6 +103,21 @@ mod tests {
                 assert_eq!(is_claimant_excluded(&record.member, &records), expected, "{records:?}");
             }
         }
+    }
+
+    #[test]
+    fn renewal_extends_the_allocation_of_a_seated_watcher_only() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 2);
+        let change = Change::Retire(Watcher(0).get_address());
+        let retirement = network.build_registry_change(change, &[Watcher(0)]);
+        network.mine_block(vec![retirement]);
+        let extensions = [0, 1].map(Watcher).map(|watcher| {
+            network.mine_renewal(watcher);
+            let parameters = &network.config.parameters;
+            compute_allocation_end(&[Some(network.get_member(watcher)), None], parameters).0
+                - parameters.certificate_lifetime
+        });
+        assert_eq!(extensions, [0, 2]);
     }
 
     #[test]

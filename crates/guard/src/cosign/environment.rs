@@ -20,6 +20,12 @@ impl Environment for Guard {
         Some(self.list_ledgers().iter().find_map(|ledger| ledger.get_member(address))?.member)
     }
 
+    fn get_allocation_height(&self, watcher: &Address) -> BaseHeight {
+        let records = self.list_ledgers().map(|ledger| ledger.get_member(watcher));
+        checks::compute_allocation_end(&records, &self.genesis.parameters)
+            .min(self.get_base_height())
+    }
+
     fn is_spent(&self, outpoint: &OutPoint) -> bool {
         !matches!(self.base.get_spend(&outpoint.to_bitcoin()), Ok(None))
     }

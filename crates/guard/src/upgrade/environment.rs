@@ -21,6 +21,10 @@ impl Environment for NextEra<'_> {
         self.guard.get_member(address)
     }
 
+    fn get_allocation_height(&self, watcher: &Address) -> BaseHeight {
+        self.guard.get_allocation_height(watcher)
+    }
+
     fn is_spent(&self, outpoint: &OutPoint) -> bool {
         self.guard.is_spent(outpoint)
     }
