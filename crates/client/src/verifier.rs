@@ -120,7 +120,8 @@ impl Verifier {
     }
 
     /// Accepts a takeover by the committee with `digest`, whoever preceded it. That is needed after
-    /// two thirds of the operators were slashed. The digest must not come from the operators.
+    /// two thirds of the operators were slashed. Whoever supplies the digest can forge receipts,
+    /// so the watchers' statements do not.
     pub fn trust_committee(&self, digest: Digest) {
         self.trusted_committees.write().insert(digest);
     }
@@ -166,12 +167,6 @@ impl Verifier {
     }
 
     pub(crate) fn set_settled_committees(&self, statements: Vec<SettledCommittee>) {
-        // A trusted takeover needs no vote of its predecessor, so all watchers must agree on it.
-        if let [first, others @ ..] = statements.as_slice()
-            && others.iter().all(|other| other.committee == first.committee)
-        {
-            self.trust_committee(first.committee);
-        }
         *self.settled_committees.write() = statements;
         self.verified_headers
             .lock()

@@ -216,6 +216,23 @@ async fn one_node_proves_a_header_of_a_later_committee() {
     assert_eq!(*client.verify_header(&client.get_nodes()[0], &certified).await.unwrap(), certified);
 }
 
+pub fn sign_takeover(
+    client: &Client,
+    height: SideHeight,
+    mut keys: Vec<SecretKey>,
+) -> CommitteeChange {
+    keys.sort_by_key(SecretKey::get_address);
+    let committee: Committee = keys.iter().map(SecretKey::get_address).collect();
+    let (genesis, next_committee) = (&client.get_network().genesis, committee.compute_digest());
+    let header = Header { height, next_committee, ..Header::from_genesis(genesis) };
+    let takeover = Takeover::new(header, committee.clone());
+    let message = takeover.build_vote_message(client.get_network_id());
+    let mut certified_header = takeover.certified_header;
+    certified_header.certificate.votes =
+        (0..).zip(keys.iter().map(|key| key.sign_message(&message))).collect();
+    CommitteeChange { certified_header, next_committee: committee }
+}
+
 #[tokio::test]
 async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
     let (client, chain) = start_network(&[Honest; 5]).await;
@@ -225,23 +242,15 @@ async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
         [(2, 4, false, true), (1, 4, false, false), (0, 3, true, true), (3, 2, true, false)]
     {
         let strangers = (kept_count..4).map(|index| SecretKey::from_seed([200 + index as u8; 32]));
-        let mut keys: Vec<_> =
-            chain.lock().operators[..kept_count].iter().cloned().chain(strangers).collect();
-        keys.sort_by_key(SecretKey::get_address);
-        let committee: Committee = keys.iter().map(SecretKey::get_address).collect();
-        let (height, next_committee) = (SideHeight(1 << 30), committee.compute_digest());
-        let header = Header { height, next_committee, ..Header::from_genesis(genesis) };
-        let takeover = Takeover::new(header, committee.clone());
-        let message = takeover.build_vote_message(client.get_network_id());
-        let mut certified_header = takeover.certified_header;
-        certified_header.certificate.votes =
-            (0..vote_count).zip(keys.iter().map(|key| key.sign_message(&message))).collect();
+        let keys = chain.lock().operators[..kept_count].iter().cloned().chain(strangers).collect();
+        let height = SideHeight(1 << 30);
+        let mut change = sign_takeover(&client, height, keys);
+        change.certified_header.certificate.votes.truncate(vote_count);
 
-        let verifier = Verifier::new(genesis);
+        let (verifier, committee) = (Verifier::new(genesis), change.next_committee.clone());
         if is_trusted {
-            verifier.trust_committee(next_committee);
+            verifier.trust_committee(committee.compute_digest());
         }
-        let change = CommitteeChange { certified_header, next_committee: committee.clone() };
         assert_eq!(verifier.apply_change(change).is_ok(), expected);
         assert_eq!(verifier.get_committee(height.next()).1 == committee, expected);
     }

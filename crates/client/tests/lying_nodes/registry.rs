@@ -3,12 +3,13 @@
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use tovana_client::{Client, ClientError, PendingDeposit, UnsafeVault, Wallet};
+use tovana_client::{Client, ClientError, PendingDeposit, UnsafeVault, VerificationError, Wallet};
 use tovana_keys::ToBitcoin;
 use tovana_protocol::registry::*;
 use tovana_protocol::*;
 
 use crate::fixture::{Fixture, WATCHER};
+use crate::forged_proofs::sign_takeover;
 use crate::mock::Behaviour::Honest;
 use crate::mock::{derive_keys, start_network};
 
@@ -165,6 +166,17 @@ async fn one_watcher_that_signs_a_false_committee_stops_no_receipt() {
     fixture.sign_new_committee(SUCCESSOR, u64::MAX).await;
     fixture.client.read_registry().await.unwrap();
     fixture.submit_transfer(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn watchers_alone_cannot_install_a_committee() {
+    let (fixture, height) = (start_fixture(Era::Two).await, SideHeight(1 << 30));
+    fixture.sign_new_committee(GENESIS_WATCHER, height.0).await;
+    fixture.client.read_registry().await.unwrap();
+    let keys = NEW_OPERATORS.map(|index| derive_keys(index).identity).collect();
+    let takeover = sign_takeover(&fixture.client, height, keys);
+    let expected = VerificationError::UntrustedTakeover(takeover.next_committee.compute_digest());
+    assert_eq!(fixture.client.get_verifier().apply_change(takeover), Err(expected));
 }
 
 fn generate_tag(

@@ -33,6 +33,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context as _;
+use tovana_protocol::Digest;
 
 use self::session::Session;
 
@@ -64,6 +65,15 @@ struct Options {
     /// How long to retry a request to the side ledger.
     #[arg(long, global = true, value_name = "D", value_parser = humantime::parse_duration, default_value = "30s")]
     timeout: Duration,
+    /// Accept this committee's takeover, although at most a third of its predecessor voted for it.
+    #[arg(
+        long,
+        global = true,
+        env = "TOVANA_TRUST_COMMITTEE",
+        value_name = "DIGEST",
+        value_delimiter = ','
+    )]
+    trust_committee: Vec<Digest>,
 }
 
 /// How `send` and `withdraw` read their `--file`.

@@ -79,6 +79,9 @@ impl Session {
             return Ok(client.clone());
         }
         let client = Client::new(self.load_network()?)?.with_strict_timeout(self.options.timeout);
+        for &digest in &self.options.trust_committee {
+            client.get_verifier().trust_committee(digest);
+        }
         restore_registry(&client, &self.open_store(&client));
         let hints = Hints::load_into(&client, &self.open_store(&client));
         Ok(self.client.get_or_init(|| (client, hints)).0.clone())
