@@ -14,7 +14,7 @@ inside the schedule, which reads only base transactions.
 | How a wallet finds tags | Whole blocks; one marker script; a marker for each watcher | The last. One marker would list 17,520 renewals for each watcher and year, which is 700 pages. |
 | Who signs an announcement | A watcher or a quorum; nobody | Nobody, but it names only lapsed leases. The models already let the adversary announce at any time. Recovery takes `cosigner_lease` longer. |
 | A leaver | Stays cosigning; becomes standing; becomes retired | Retired. Wallets would require a cosigning one on new vaults for ever, and the standing slots can be full. |
-| Whose committee a wallet believes | Every live watcher's; any one's | Any one's, together with the chain of changes. With every one's, a single liar stops all payments, and cannot be passed over while it renews. Deposits rely on no receipt. |
+| Whose committee a wallet believes | Every live watcher's; any one's | Any one's, together with the chain of changes. With every one's, a single liar stops all payments, and cannot be passed over while it renews. Deposits rely on no receipt. [An audit](audit-p1-3.md) found what a sole watcher could do. |
 
 Skipping renewals constrains the rules: an entry must depend only on its newest lease. A first draft removed an
 entry at a terminated lease. A retired watcher could then have made wallets count one more slot than the ledger,
