@@ -275,14 +275,14 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
-    use crate::testing::{NODE_COUNT, build_offline_client};
+    use crate::testing::{MEMBER_COUNT, build_offline_client};
 
     #[tokio::test]
     async fn proof_is_requested_once_from_each_stalled_node_with_its_own_timeout() {
         let (client, request_count) = (build_offline_client(), Cell::new(0));
         let ask = |_| {
             request_count.set(request_count.get() + 1);
-            assert!(request_count.get() <= NODE_COUNT, "expected one pass over the nodes");
+            assert!(request_count.get() <= MEMBER_COUNT, "expected one pass over the nodes");
             std::future::pending::<Result<(), NodeError>>()
         };
         let error = Poll::for_proof(&client).run(&client, ask, |(), ()| true).await.unwrap_err();

@@ -7,12 +7,12 @@ use tovana_protocol::{Allocation, FormatVersion, Genesis, Parameters, Role};
 use crate::Client;
 use crate::api::{Network, NodeEntry};
 
-pub const NODE_COUNT: usize = 5;
+pub const MEMBER_COUNT: usize = 5;
 
 /// The last node is a watcher.
 pub fn build_offline_client() -> Client {
-    let members = (1..=NODE_COUNT).map(|number| {
-        let role = if number < NODE_COUNT { Role::Operator } else { Role::CosigningWatcher };
+    let members = (1..=MEMBER_COUNT).map(|number| {
+        let role = if number < MEMBER_COUNT { Role::Operator } else { Role::CosigningWatcher };
         let claim_root = OutPoint { txid: Txid([0; 32]), vout: number as u32 };
         Keys::from_seed([number as u8; 32]).build_member(role, claim_root)
     });

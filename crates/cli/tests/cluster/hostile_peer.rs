@@ -51,6 +51,7 @@ peer_requests! {
     GetGraph,
     GetHighestReservation,
     GetReadiness,
+    GetTakeoverVote,
     Handover,
     InsertSweeps,
     JoinPlan,

@@ -2,7 +2,7 @@
 
 pub(crate) mod draft;
 mod duty;
-mod takeover;
+pub(crate) mod takeover;
 
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::{ToBitcoin, ToProtocol};

@@ -24,7 +24,7 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the peer's vote for the takeover that is due in its own settlement.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct GetTakeoverVote;
+pub struct GetTakeoverVote;
 
 impl PeerRequest for GetTakeoverVote {
     const NAME: &str = "takeover-vote";
@@ -33,13 +33,13 @@ impl PeerRequest for GetTakeoverVote {
 }
 
 pub(super) fn build_services(context: &Context) -> Vec<Service> {
-    if !Rules::from_genesis(&context.genesis).lets_ledger_committee_resume() {
-        return Vec::new();
-    }
     let (sender, votes) = watch::channel(None);
     let routes = peer::route(context, move |_, _, GetTakeoverVote| {
         std::future::ready(votes.borrow().context("this operator votes for no takeover"))
     });
+    if !Rules::from_genesis(&context.genesis).lets_ledger_committee_resume() {
+        return vec![Service::from_routes("takeover-vote", routes)];
+    }
     vec![
         Service::from_task("forced-progress", start_forced_progress),
         Service::from_task("takeover-vote", move |context| cast_votes(context, sender.clone()))
