@@ -37,8 +37,12 @@ Debug builds with 4 operators, on a shared machine. Nothing has run with 40.
 
 | Run | Result |
 |---|---|
-| `tovana devnet --era-2` on a killed directory of `fd3505e` | Ready after 25 s |
+| `tovana devnet --era-2` on a killed directory of `fd3505e` | Ready after 25 s. A devnet younger than `availability_window` first waits for its genesis to settle. |
 | `upgrade --small`, with 106 vaults and 1 s blocks | Signing took 0.5 s. The commit came 11 blocks after the consent. The longest gap between receipts was 3.0 s. |
+| The same with 5,000 vaults, in 1,003 sweeps | Signing took 4.8 s, and the commit 14 to 15 blocks. The longest gap was 3.6 to 3.8 s. |
+
+After an upgrade, the Python client of `fd3505e` paid and verified, and its wallet paid and withdrew. That wallet's deposit
+was never certified. No automated test covers these clients.
 
 ## Not built
 
