@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 if (($# < 2)); then
-    echo "usage: fuzz/run.sh SECONDS TARGET...; docs/fuzzing.md lists the targets" >&2
+    echo "usage: fuzz/run.sh SECONDS TARGET...; journal/design-tests.md lists the targets" >&2
     exit 2
 fi
 seconds=$1

@@ -14,7 +14,7 @@ devnet's keys. On it, the first release takes 4.7 to 5.8 minutes.
 
 ## Options
 
-One watcher from genesis, on an 8-core AMD EPYC virtual machine; [performance.md](../docs/performance.md#recovery)
+One watcher from genesis, on an 8-core AMD EPYC virtual machine; [past-results.md](past-results.md#recovery)
 has the method. The machine's speed drifted by a quarter within minutes, so single runs rank only large effects.
 
 | Build, each on top of the last | Log, s | Settlement too, s | CPU, s |

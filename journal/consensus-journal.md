@@ -42,7 +42,7 @@ overwritten in place once the log of segments is durable beyond it, which also s
 | From receiving a block to its finalization, one region | not traced | 11.5 ms, of which 5.5 to the notarization |
 
 The journal landed together with a shorter block interval (`f2ec79b`), and its gain in latency was not measured by itself.
-[docs/performance.md](../docs/performance.md) compares today's code with the `baseline` tag, which uses the marshal.
+[past-results.md](past-results.md) compares today's code with the `baseline` tag, which uses the marshal.
 
 ## Risks, and what checks them
 

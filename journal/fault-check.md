@@ -3,8 +3,8 @@
 ## Problem
 
 The nodes' authors test what they thought of. The check starts from the other end: it lists what the docs
-promise, records what clients saw while nodes failed, and compares the two. [docs/fault-testing.md](../docs/fault-testing.md)
-has the list and the final results. Figures here are single development runs at the commit named.
+promise, records what clients saw while nodes failed, and compares the two. [design-tests.md](design-tests.md#promises-and-their-checks)
+has the list, and [scenario-runs.md](scenario-runs.md) the final results. Figures here are single development runs at the commit named.
 
 ## Faults in the system
 

@@ -28,7 +28,7 @@ All three new runs **failed** the scenario's limit of 1,024 MiB. Small runs had 
 Samples showed replicas flat at 435 MiB, and guards growing from 330 to as much as 684 with no load on them. During the whole run the
 operators open 1,560 channels against each other, so we suspected memory that idle blocking threads had freed and the allocator had not
 returned. The guard now sets mimalloc's purge delay to 0. The replica keeps the default, because it allocates all the time
-([allocator.md](allocator.md)). The result is in [the docs](../docs/scenarios.md#size).
+([allocator.md](allocator.md)). The result is in [the docs](../docs/results.md#one-machine).
 
 The latency is not fixed. Guards used nearly as much CPU as replicas, and the channel setups alone take about 4 of the 32 cores by estimate.
 Whether separate machines see any of this was not measured.

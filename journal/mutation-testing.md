@@ -2,7 +2,7 @@
 
 An audit of release 0.1.0 removed or weakened 337 checks on money, and 104 of those changes failed no
 test. Its list covered only the checks that it thought of, so this round generated the mutants with
-cargo-mutants 27. [docs/mutation-testing.md](../docs/mutation-testing.md) has the command, and what the
+cargo-mutants 27. [The manual](../docs/testing.md#other-tests) has the command, and [design-tests.md](design-tests.md#mutation-testing) what the
 selection leaves out.
 
 ## Options

@@ -71,3 +71,20 @@ integrity check stays, because redb otherwise never verifies a file that was clo
 
 Corrupting the only copy of every record left a watcher unready for good: no peer has a channel whose setup
 is unfinished. Such a record is now dropped.
+
+## The rules as built at `0f7965b`
+
+A record is one file: the SHA-256 of the rest, a version byte, and a Borsh value. It is written once,
+and never replaced with another value. A failed sync is never retried: the file is written again.
+
+| Action | Needs |
+|---|---|
+| Signing a vault or a channel, lending a spare, or a Select before finality | The new record synced in every copy |
+| Signing a vault, as a watcher | Also two copies of every older record |
+| Executing a checkpoint | Its data synced in either copy |
+| Any other move | One readable copy, and no write |
+
+The scrubber verifies both copies from the start on, at up to 8 MiB a second for each kind of record. After
+a pass it pauses 20 times as long, and at least 30 s.
+
+A read waits for the mirror at most 5 s, and a write or a listing 60 s. Later ones fail at once until it responds.

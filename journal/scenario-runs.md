@@ -18,7 +18,7 @@ Three runs with 40 operators on 8 cores failed: `colluding-quorum` and `chaos` s
 
 One full-size run of `355e642` with seed 1: release build, all 42 processes on one 32-core AMD EPYC virtual
 machine, data on tmpfs. The latency has no warm-up, and includes 100 deposits and 500 withdrawals in one minute. Its p99
-is far above that of [the benchmark on one machine](../docs/performance.md), and above the goal of 250 ms; the cause is not known.
+is far above that of [the benchmark on one machine](past-results.md#latency-at-3000-transfers-a-second), and above the goal of 250 ms; the cause is not known.
 
 | Measure | Result |
 |---|---|
@@ -124,7 +124,7 @@ violation in their order, nor in an audit of one transfer in 20 and of all bridg
 - **Memory is nearly flat, but not quite.** After minute 10, four nodes gained 32 to 36 MiB. The fifth gained 114 MiB, most of
   it in one step that ended at minute 53. The cause is not known, and no run has been longer.
 - **Disk grows by under 4 GB an hour**, and grew by 3.5: 1.6 of log, 0.8 of index and 1.0 of settlement snapshots, which are
-  [thinned](../docs/settlement.md#storage-and-replay) after a few hours.
+  [thinned](design-settlement.md#storage-and-replay) after a few hours.
 - Open files follow the databases' tables. Each of the two keeps at most 900 open.
 - **A new node is ready in 11 s.** After the hour, with no load, one operator was erased. It took a peer's snapshot, voted after
   11.4 s, and served the whole history after 68 s.

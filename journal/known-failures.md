@@ -19,12 +19,12 @@ Tovana's defence, and the tests that fail without it. Run one with `cargo test -
 | A reorg minted a deposit twice | The ledger imports only blocks with a finality signature, each once. An outpoint has one record. | cli: `a_deposit_is_credited_once`; chain: `transaction_is_final_at_six_confirmations`; ledger: `deposit_is_credited_once` |
 | One burn could exit many times | An operation has one encoding and one nonce on both routes. The same terms under a new nonce are refused. All Payouts of a withdrawal spend one connector. | ledger: `no_other_encoding_of_a_withdrawal`, `replayed_withdrawal` |
 | A node both paid and refunded after a restart | The final spend of the connector decides between payment and refund, and no node's memory does. | cli: `races_never_pay_twice`; ledger: `paid_withdrawal_is_never_refunded` |
-| A timed transaction was evicted in every block | Its anchor is under its sender's key. The base ledger admits an evicted package again when the conflict disappears. | dispute: `fee_child`; base: `replacement_cycling`; the `challenge-flood-scattered` [scenario](scenarios.md) |
+| A timed transaction was evicted in every block | Its anchor is under its sender's key. The base ledger admits an evicted package again when the conflict disappears. | dispute: `fee_child`; base: `replacement_cycling`; the `challenge-flood-scattered` [scenario](../docs/testing.md) |
 
 ## Do the tests catch them?
 
 Each of these bugs was planted in the product's code, one at a time, and the named test failed.
-[Simulation](simulation.md#planted-bugs) lists more.
+[Simulation](design-tests.md#planted-bugs-in-the-other-simulations) lists more.
 
 | Planted bug | Test |
 |---|---|
