@@ -19,7 +19,7 @@ use super::games::build_statement;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SignRejects};
 use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{
-    ChallengerRole, find_role, get_channel_capacity, get_member, get_next_vault_index,
+    ChallengerRole, check_channel_capacity, find_role, get_member, get_next_vault_index,
 };
 
 use crate::{Guard, Service, peer};
@@ -193,13 +193,12 @@ fn store_channel(
         });
     }
     if offer.root_bond.is_some() {
-        let count = guard.channels.list_accepted().len();
-        let capacity =
-            get_channel_capacity(&guard.settlement.get_view().get_summary(), &challenger);
-        ensure!(
-            count < capacity,
-            "this node has {count} channels; {challenger} may fill {capacity}"
-        );
+        let roots = guard.channels.list_accepted().into_iter().map(|it| it.channel.get_root());
+        check_channel_capacity(
+            &guard.settlement.get_view().get_summary(),
+            &challenger,
+            roots.collect(),
+        )?;
     }
     let graph = Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes())?;
     let accepted = Arc::new(request.verify(&guard.network_id, guard.keys.get_address(), &graph)?);

@@ -12,7 +12,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use tovana_dispute::guarding::RejectTurn;
 use tovana_ledger::{MemberRecord, MemberStatus, Queries, Rules};
 use tovana_protocol::base::OutPoint;
@@ -23,6 +23,8 @@ use super::records::ChannelKind;
 use super::root_bonds::needs_bond;
 use crate::side_chain::LedgerSummary;
 use crate::{Guard, NodeKind};
+
+const MIN_CHANNEL_CAPACITY: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChallengerRole {
@@ -77,12 +79,28 @@ pub fn find_role(guard: &Guard, address: &Address) -> Option<ChallengerRole> {
 /// `challenger` another. That bounds its simultaneous games, although channels outlast seats.
 ///
 /// Neither a fork nor the turnover of one role can use up the capacity of a higher one.
-pub fn get_channel_capacity(settled: &LedgerSummary, challenger: &Address) -> usize {
+fn get_channel_capacity(settled: &LedgerSummary, challenger: &Address) -> usize {
     match settled.get_member(challenger) {
         Some(record) if record.member.role == Role::CosigningWatcher => 1_536,
         None if settled.get_standing_watcher(challenger).is_some() => 1_280,
-        _ => 512,
+        _ => MIN_CHANNEL_CAPACITY,
     }
+}
+
+/// `roots` has the root of each open channel. Those that share one have one bond and one game, so
+/// they count once against a watcher. Otherwise each counts, since a fork has unlimited challengers.
+pub fn check_channel_capacity(
+    settled: &LedgerSummary,
+    challenger: &Address,
+    roots: Vec<OutPoint>,
+) -> anyhow::Result<()> {
+    let capacity = get_channel_capacity(settled, challenger);
+    let count = match capacity {
+        MIN_CHANNEL_CAPACITY => roots.len(),
+        _ => roots.into_iter().collect::<HashSet<_>>().len(),
+    };
+    ensure!(count < capacity, "this node has {count} channels; {challenger} may fill {capacity}");
+    Ok(())
 }
 
 pub fn is_standing_watcher(guard: &Guard, address: &Address) -> bool {
@@ -210,6 +228,7 @@ mod tests {
     use tovana_bridge::presign::MAX_CLAIMANT_CHANNELS;
     use tovana_ledger::MAX_STANDING_WATCHERS;
     use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::base::Txid;
     use tovana_protocol::{Action, MAX_COSIGNING_WATCHERS};
 
     use super::*;
@@ -236,6 +255,13 @@ mod tests {
             role.get_channel_limit(ChannelKind::Primary)
                 + role.get_channel_limit(ChannelKind::Spare)
         };
+        let has_capacity = |actor: Actor, root_count| {
+            let build_root = |index| OutPoint { txid: Txid([0; 32]), vout: index % root_count };
+            let roots = (0..standing as u32).map(build_root).collect();
+            check_channel_capacity(&settled, &actor.get_address(), roots).is_ok()
+        };
+        assert!(has_capacity(Actor::User(0), 1), "one bond excludes every standing watcher");
+        assert!(!has_capacity(Actor::User(0), u32::MAX) && !has_capacity(Actor::Operator(0), 1));
         assert_eq!(unsettled, operator);
         assert!(
             standing - operator
