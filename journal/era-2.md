@@ -50,7 +50,6 @@ written without a change to those digests.
   quorum in charge.
 - Nobody repays the posters for a watcher's free demand. [takeover.md](takeover.md) says why.
 - An operator that is away for a whole game is repaid from its existing vaults only by Releases.
-- A former member's false Claim is free on a vault whose assignment no longer locks stakes ([incentives.md](incentives.md#the-search)).
 
 ## Mutants
 

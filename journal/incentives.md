@@ -53,7 +53,7 @@ Each history has 120 random actions by a random coalition, with honest turnover.
   false Claim raised that to a fifth.
 - It found nothing in era 2 until it had an action for a newcomer that leaves and waits up to 4,096 blocks. Then 3 of
   1,000 histories had a free false Claim, on a vault whose assignment had stopped locking stakes.
-- **That is not fixed**, and the search exempts it. Locking up to the value of such vaults would price it, but one
-  vanished assignee would then keep every leaver's stake for good.
+- Locking up to the value of such vaults would price it, but one vanished assignee would then keep every leaver's stake
+  for good. [A later audit](audit-p3-3.md) found that it also allowed a theft, and fixed both.
 
 It has no Releases, upgrades, demands, double votes or base fees.

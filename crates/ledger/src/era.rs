@@ -240,8 +240,8 @@ impl Rules {
         self.era_2.is_some()
     }
 
-    /// Returns how long an assigned vault locks stakes, or `None` if it does until it is spent.
-    pub fn get_assignment_lock_blocks(&self, parameters: &Parameters) -> Option<u32> {
+    /// Returns the blocks after which another signer may redeem an assigned vault, if any may.
+    pub fn get_assignment_timeout(&self, parameters: &Parameters) -> Option<u32> {
         self.era_2.map(|_| parameters.inclusion_timeout + 2 * parameters.claim_timeout)
     }
 

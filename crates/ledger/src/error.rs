@@ -95,7 +95,7 @@ declare_errors! {
         ("vault {0} is not credited, already assigned, spent, or named twice"),
     "not_a_signer": NotASigner(VaultIndex) => ("the sender did not sign vault {0}"),
     "already_claimed": AlreadyClaimed(VaultIndex) =>
-        ("the sender has already spent its claim tree leaf for vault {0}"),
+        ("the sender has already spent its claim tree leaf for vault {0}, or is still owed it"),
 
     "not_a_member": NotAMember(Address) => ("{0} is not a member in the role that this needs"),
     "not_registered": NotRegistered(Address) =>

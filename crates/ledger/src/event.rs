@@ -119,4 +119,8 @@ pub enum Event {
         address: Address,
         endpoint: Endpoint,
     },
+    AssignmentExpired {
+        vault_index: VaultIndex,
+        claimant: Address,
+    },
 }

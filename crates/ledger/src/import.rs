@@ -170,7 +170,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let (slice, is_sweep) = (get_slice(start, input_count), self.is_sweep(tagged));
         for input_index in slice.clone() {
             let outpoint = tagged.transaction.inputs[input_index].previous_output;
-            if !is_sweep && self.handle_vault_spend(&tagged.transaction, input_index)
+            if self.handle_vault_spend(&tagged.transaction, input_index, is_sweep)
                 || self.handle_claim_connector_spend(outpoint)
                 || self.handle_verdict_spend(tagged, input_index)
                 || self.handle_connector_spend(outpoint, tagged, input_index)

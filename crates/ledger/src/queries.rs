@@ -3,15 +3,15 @@
 use alloc::vec::Vec;
 
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Address, BaseHeight, Committee, Digest, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Committee, Digest, Member, VaultIndex};
 use tovana_state::ReadStore;
 
 use crate::storage::{
-    ASSIGNMENT_LOCKS, CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES,
-    ELECTED_COMMITTEES, FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX,
-    OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, ROSTERS,
-    ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS,
-    WITHDRAWALS,
+    ASSIGNMENT_DEADLINES, CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES,
+    ELECTED_COMMITTEES, EXPIRED_ASSIGNEES, EXPIRED_ASSIGNMENT_TOTAL, EXPIRED_ASSIGNMENTS,
+    FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST,
+    OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, ROSTERS, ROSTERS_BY_HEIGHT,
+    SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS, WITHDRAWALS,
 };
 use crate::{
     Account, ClaimRecord, Config, MemberRecord, PaymentRecord, PendingWithdrawal, Roster,
@@ -146,13 +146,38 @@ pub trait Queries: ReadStore + Sized {
             .take(count as usize)
     }
 
-    /// Returns the imported height at which a vault was assigned. It is known only in era 2, and
-    /// only while the assignment locks stakes.
+    /// Returns the imported height at which an assigned vault was redeemed. Era 1 has no record of it.
     fn get_assignment_height(&self, index: VaultIndex) -> Option<BaseHeight> {
-        let lock_end_height = ASSIGNMENT_LOCKS.get(self, &index)??;
+        let deadline = ASSIGNMENT_DEADLINES.get(self, &index)?;
         let Config { rules, parameters, .. } = self.get_config();
-        let lock_blocks = rules.get_assignment_lock_blocks(&parameters)?;
-        Some(BaseHeight(lock_end_height.0.saturating_sub(lock_blocks)))
+        Some(BaseHeight(deadline.0.saturating_sub(rules.get_assignment_timeout(&parameters)?)))
+    }
+
+    /// Lists the vaults that `claimant` may still collect, although others may redeem them too.
+    fn list_expired_assignments(&self, claimant: Address) -> impl Iterator<Item = VaultIndex> {
+        EXPIRED_ASSIGNMENTS.iterate(self, claimant)
+    }
+
+    /// Whether a former assignee may spend the vault at any time, whatever its status is.
+    fn has_expired_assignment(&self, index: VaultIndex) -> bool {
+        EXPIRED_ASSIGNEES.get_first(self, index).is_some()
+    }
+
+    /// Whether `claimant` has redeemed the vault, and is neither repaid nor refunded.
+    fn is_owed_vault(&self, claimant: Address, index: VaultIndex) -> bool {
+        self.get_vault(index).is_some_and(|record| record.status.get_assignee() == Some(claimant))
+            || EXPIRED_ASSIGNEES.contains(self, index, claimant)
+    }
+
+    /// Whether a Claim or an expired assignment keeps `member` from redeeming the vault again.
+    fn is_leaf_in_use(&self, member: &Member, index: VaultIndex) -> bool {
+        self.has_claimed(&member.claim_root, index)
+            || EXPIRED_ASSIGNEES.contains(self, index, member.address)
+    }
+
+    fn sum_free_vaults(&self) -> Amount {
+        let Totals { vaults, assigned_vaults, .. } = self.get_totals();
+        vaults.saturating_sub(assigned_vaults.saturating_sub(EXPIRED_ASSIGNMENT_TOTAL.get(self)))
     }
 
     /// Returns the counter of the claimant's next `RedeemAmount`.

@@ -2,7 +2,8 @@
 //!
 //! Two vaults, an honest and a dishonest claimant, and one honest signer. The settled ledger imports
 //! transactions in order and late, and a Redeem may settle between any two. The adversary withholds
-//! a signed Release for any time. There is no clock: each false Claim is rejected before its Repay.
+//! a signed Release for any time. There is no clock: each false Claim is rejected before its Repay,
+//! and an assignment of the first vault may expire at any time.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -33,6 +34,7 @@ enum Design {
     LeafIsNotSpent,
     SignerSkipsAssignmentTest,
     LedgerIgnoresRelease,
+    ExpiryRefundsAssignee,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,6 +69,7 @@ enum Transaction {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Redeem(usize, Claimant),
+    ExpireAssignment,
     Sign(Release),
     BroadcastHonestClaim(usize),
     Confirm(Transaction),
@@ -91,6 +94,7 @@ struct Vault {
     is_honest_claim_broadcast: bool,
     // The settled ledger.
     assignee: Option<Claimant>,
+    has_expired_assignment: [bool; 2],
     has_claimed: [bool; 2],
     is_repaid: bool,
 }
@@ -110,13 +114,17 @@ impl Release {
 }
 
 impl Vault {
+    fn is_debited(&self, claimant: Claimant) -> bool {
+        self.assignee == Some(claimant) || self.has_expired_assignment[claimant as usize]
+    }
+
     fn is_owed(&self, claimant: Claimant) -> bool {
-        self.assignee == Some(claimant) && !self.is_repaid
+        self.is_debited(claimant) && !self.is_repaid
     }
 
     /// The right to one true Claim outlives a Release.
     fn is_claim_true(&self, claimant: Claimant) -> bool {
-        self.assignee == Some(claimant) && !self.has_claimed[claimant as usize]
+        self.is_debited(claimant) && !self.has_claimed[claimant as usize]
     }
 }
 
@@ -222,7 +230,8 @@ impl Design {
                 vaults[index].has_claimed[claimant as usize] = true
             }
             Transaction::Reject(index) if vaults[index].is_owed(Dishonest) => {
-                vaults[index].assignee = None
+                vaults[index].assignee.take_if(|assignee| *assignee == Dishonest);
+                vaults[index].has_expired_assignment[Dishonest as usize] = false;
             }
             Transaction::Repay(index, _) => vaults[index].is_repaid = true,
             Transaction::Release { release, is_forced } if self != Self::LedgerIgnoresRelease => {
@@ -254,10 +263,11 @@ impl Model for Design {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.push(Action::Import);
+        actions.extend([Action::Import, Action::ExpireAssignment]);
         for (index, claimant) in list_pairs() {
             let vault = state.vaults[index];
-            if vault.assignee.is_none() && !vault.has_claimed[claimant as usize] {
+            let is_free = vault.assignee.is_none() && !vault.is_repaid;
+            if is_free && !vault.has_claimed[claimant as usize] && !vault.is_debited(claimant) {
                 actions.push(Action::Redeem(index, claimant));
             }
             if claimant == Honest && vault.is_claim_true(Honest) {
@@ -278,6 +288,11 @@ impl Model for Design {
         let mut state = state.clone();
         match action {
             Action::Redeem(index, claimant) => state.vaults[index].assignee = Some(claimant),
+            Action::ExpireAssignment => {
+                let claimant = state.vaults[0].assignee.take()?;
+                state.vaults[0].has_expired_assignment[claimant as usize] =
+                    *self != Self::ExpiryRefundsAssignee;
+            }
             Action::Sign(release) => _ = state.signed.insert(release),
             Action::BroadcastHonestClaim(index) => {
                 state.vaults[index].is_honest_claim_broadcast = true
@@ -297,7 +312,7 @@ impl Model for Design {
                 state
                     .vaults
                     .iter()
-                    .all(|vault| vault.payee.is_none() || vault.payee == vault.assignee)
+                    .all(|vault| vault.payee.is_none_or(|payee| vault.is_debited(payee)))
             }),
             Property::always(NEVER_SLASHED, |_, state: &State| !state.is_honest_slashed),
             Property::always(REPAYABLE, |_, state: &State| {
@@ -338,6 +353,7 @@ fn each_other_design_has_a_counterexample() {
         (Design::LeafIsNotSpent, NEVER_SLASHED),
         (Design::SignerSkipsAssignmentTest, PAYS_ONLY_ASSIGNEE),
         (Design::LedgerIgnoresRelease, SOLVENT),
+        (Design::ExpiryRefundsAssignee, PAYS_ONLY_ASSIGNEE),
     ] {
         find_counterexample(design, property);
     }

@@ -134,7 +134,9 @@ impl Inventory {
                 signers.iter().filter_map(|it| Some(ledger.get_member(it)?.member)).collect()
             });
             let vaults = match record.status {
-                VaultStatus::Free => &mut self.free_vaults,
+                VaultStatus::Free if !ledger.has_expired_assignment(record.vault.index) => {
+                    &mut self.free_vaults
+                }
                 _ => &mut self.isolated_vaults,
             };
             let old = OldVault { vault: record.vault, signer_set: record.signer_set };
@@ -183,5 +185,29 @@ impl Inventory {
     fn remove_unused_signer_sets(&mut self) {
         let used: BTreeSet<_> = self.list_vaults().map(|old| old.signer_set).collect();
         self.signer_sets.retain(|digest, _| used.contains(digest));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Action, Amount, Era, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn free_vault_with_an_expired_assignment_shares_no_sweep() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        network.fund_genesis();
+        let (assignee, config) = (Actor::Operator(0), network.config.clone());
+        let vault = network.deposit(assignee, Amount(10_000));
+        let redeem = Action::Redeem { vault_indexes: vec![vault.index] };
+        network.execute_action(assignee, redeem).unwrap();
+        network.mine_blocks(config.rules.get_assignment_timeout(&config.parameters).unwrap());
+        assert_eq!(network.state.get_vault(vault.index).unwrap().status, VaultStatus::Free);
+
+        let mut inventory = Inventory::default();
+        inventory.insert_ledger_vaults(&network.state).unwrap();
+        assert!(inventory.isolated_vaults.into_keys().eq([vault.outpoint]));
     }
 }

@@ -92,11 +92,7 @@ fn is_retired(settled: &impl Queries, record: &MemberRecord) -> bool {
     let mut rosters = (first_height..=height).filter_map(|it| settled.get_roster(BaseHeight(it)));
     let is_listed =
         |it: Roster| it.operators.contains(address) || it.cosigning_watchers.contains(address);
-    // An assigned vault stops counting as live after a timeout, and can still be stolen.
-    let mut signer_sets = HashSet::new();
     !rosters.any(is_listed)
-        && !(settled.list_assigned_vaults().filter(|it| signer_sets.insert(it.signer_set)))
-            .any(|record| settled.get_signers(&record.signer_set).contains(address))
 }
 
 /// Returns how many of `count` roots the coins above the fee reserve can fund. None is an error.
@@ -275,8 +271,7 @@ mod tests {
         emptied.mine_blocks(parameters.certificate_lifetime);
         assert!(!is_needed(&emptied));
 
-        network.mine_blocks(network.config.rules.get_assignment_lock_blocks(&parameters).unwrap());
-        assert_eq!(network.get_member(leaver).live_signer_set_count, 0);
+        network.mine_blocks(network.config.rules.get_assignment_timeout(&parameters).unwrap());
         assert!(is_needed(&network));
         spend_vaults(&mut network, &[vault.outpoint]);
         assert!(!is_needed(&network));

@@ -155,3 +155,21 @@ fn entrant_needs_the_data_of_each_checkpoint_that_precedes_its_entry() {
     });
     assert_eq!(results, [true, false]);
 }
+
+/// The ledger refunds the assignee of a stolen vault, so the loss would be the bridge's.
+#[test]
+fn retired_watcher_keeps_its_lease_for_a_vault_that_its_assignee_never_claims() {
+    let (mut network, leaver, assignee) = (start_network(), Watcher(2), Actor::Operator(0));
+    let parameters = network.config.parameters.clone();
+    network.deposit(leaver, parameters.watcher_stake);
+    network.mine_admission(leaver);
+    network.execute_action(leaver, network.build_join(leaver, &[])).unwrap();
+    network.mine_blocks(1);
+    let vault_indexes = vec![network.deposit(assignee, parameters.max_vault_amount).index];
+    network.execute_action(assignee, Action::Redeem { vault_indexes }).unwrap();
+    network.execute_action(leaver, Action::Leave).unwrap();
+    mine_planned_step(&mut network, leaver).unwrap();
+    network.mine_blocks(parameters.inclusion_timeout + 2 * parameters.claim_timeout);
+    network.mine_renewal(leaver);
+    assert_eq!(plan_steps(&network, &network, leaver).0, Some(LeaseStep::Renew));
+}

@@ -36,10 +36,15 @@ pub(super) async fn collect_vaults(
             continue;
         };
         block_in_place(|| {
-            unclaimed.retain(|vault| is_assigned(&view.ledger, address, vault.index));
+            unclaimed.retain(|vault| view.ledger.is_owed_vault(address, vault.index));
             let mut settled_vaults = assigned.update(&view.ledger, view.progress);
+            let mut expired_vaults = assigned.update_expired(&view.ledger, view.progress, &member);
             // The sweep of an earlier era's vault returns its amount.
-            settled_vaults.retain(|vault| vault.index >= guard.genesis.get_first_vault_index());
+            for vaults in [&mut settled_vaults, &mut expired_vaults] {
+                vaults.retain(|vault| vault.index >= guard.genesis.get_first_vault_index());
+            }
+            expired_vaults.retain(|vault| !unclaimed.contains(vault));
+            unclaimed.extend(expired_vaults);
             unclaimed.extend(match &mut releaser {
                 Some(releaser) => releaser.plan_step(&view, &member, settled_vaults)?,
                 None => settled_vaults,
@@ -75,17 +80,14 @@ pub(super) async fn collect_vaults(
     }
 }
 
-fn is_assigned(ledger: &impl Queries, claimant: Address, index: VaultIndex) -> bool {
-    ledger.get_vault(index).is_some_and(|record| record.status.get_assignee() == Some(claimant))
-}
-
 /// `due_heights` has the claimed vaults, oldest first. The repaid ones are removed from its front.
 fn check_delay(
     due_heights: &mut VecDeque<(VaultIndex, BaseHeight)>,
     ledger: &impl Queries,
     claimant: Address,
 ) -> anyhow::Result<()> {
-    while due_heights.pop_front_if(|(index, _)| !is_assigned(ledger, claimant, *index)).is_some() {}
+    while due_heights.pop_front_if(|(index, _)| !ledger.is_owed_vault(claimant, *index)).is_some() {
+    }
     let Some((index, due_height)) = due_heights.front() else { return Ok(()) };
     ensure!(
         ledger.get_imported_height() <= *due_height,

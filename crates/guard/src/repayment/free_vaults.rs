@@ -245,19 +245,18 @@ impl FreeVaults {
         ledger: &impl Queries,
         criteria: &Criteria,
     ) -> impl Fn(&FreeVault) -> bool {
-        let claim_root = ledger.get_member(&self.claimant).map(|record| record.member.claim_root);
+        let member = ledger.get_member(&self.claimant).map(|record| record.member);
         move |vault| {
             let index = vault.get_index();
             ledger.get_vault(index).is_some_and(|record| record.status == VaultStatus::Free)
-                && claim_root.is_some_and(|claim_root| !ledger.has_claimed(&claim_root, index))
+                && member.as_ref().is_some_and(|member| !ledger.is_leaf_in_use(member, index))
                 && (criteria.has_repay)(index)
         }
     }
 
     /// Returns whether the index matches the ledger afterwards.
     fn apply_changes(&mut self, ledger: &impl Queries) -> bool {
-        let totals = ledger.get_totals();
-        let expected_total = totals.vaults.saturating_sub(totals.assigned_vaults);
+        let expected_total = ledger.sum_free_vaults();
         // Credited vaults join the back of the ledger's list, and freed ones the front.
         self.insert_until_known(ledger, ledger.list_newest_free_vaults());
         self.insert_until_known(ledger, ledger.list_free_vaults());

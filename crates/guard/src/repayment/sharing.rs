@@ -120,7 +120,7 @@ fn verify_repay(
     repay: &SharedRepay,
 ) -> anyhow::Result<()> {
     let record = ledger.get_vault(repay.vault_index).context("the vault is unknown")?;
-    ensure!(record.status.get_assignee() == Some(claimant.address), "it is not the sender's");
+    ensure!(ledger.is_owed_vault(claimant.address, repay.vault_index), "it is not the sender's");
     let claim_txid = compute_claim_txid(&claimant.get_claim_tree(), repay.vault_index)
         .context("the index is out of range")?;
     let claim_timeout = guard.genesis.parameters.claim_timeout;

@@ -15,7 +15,7 @@ pub struct Totals {
     pub reserve: Amount,
     /// Amounts and fees.
     pub pending_withdrawals: Amount,
-    /// Vaults that are assigned to a claimant and not yet repaid.
+    /// Assignments that are neither repaid nor refunded, expired ones included.
     pub assigned_vaults: Amount,
     /// Credited vaults that are unspent on the base ledger.
     pub vaults: Amount,

@@ -65,10 +65,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let ClaimRecord { txid, claimant, vault_index, is_true, .. } = claim;
         self.close_claim(&txid);
         self.host.emit_event(Event::ClaimRejected { txid, claimant, vault_index });
-        if let Some(mut record) = self.store.get_vault(vault_index)
-            && record.status.get_assignee() == Some(claimant)
-        {
-            self.restore_assignment(&mut record);
+        if let Some(mut record) = self.store.get_vault(vault_index) {
+            if record.status.get_assignee() == Some(claimant) {
+                self.restore_assignment(&mut record);
+            } else if self.remove_expired_assignment(claimant, &record.vault) {
+                self.refund_assignee(claimant, &record.vault);
+            }
         }
         if is_true && self.config.rules.records_claim_floors() {
             CLAIM_FLOORS.set(self.store, &claimant, &self.store.get_next_vault_index());

@@ -18,7 +18,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if due_height > height {
             return false;
         }
-        if !self.expire_next_withdrawal(due_height) && !self.expire_assignment_lock(due_height) {
+        if !self.expire_next_withdrawal(due_height) && !self.expire_next_assignment(due_height) {
             DUE_HEIGHT.set(self.store, &due_height);
         }
         true

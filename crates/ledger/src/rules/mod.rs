@@ -2,6 +2,7 @@
 
 mod admission;
 mod amount_redeem;
+mod assignment_expiry;
 mod challenge;
 mod claim;
 mod data_posts;

@@ -57,7 +57,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             );
             let assignment = Assignment { claim_key: member.claim_key, origin };
             ASSIGNMENTS.set(self.store, &(member.claim_root, vault_index), &assignment);
-            self.start_assignment_lock(vault_index);
+            self.set_assignment_deadline(vault_index);
             self.host.emit_event(Event::VaultAssigned { vault_index, claimant, amount });
         }
         Ok(())
@@ -98,41 +98,49 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if !self.store.get_signers(&record.signer_set).contains(&member.address) {
             return Err(LedgerError::NotASigner(index));
         }
-        if self.store.has_claimed(&member.claim_root, index) {
+        if self.store.is_leaf_in_use(member, index) {
             return Err(LedgerError::AlreadyClaimed(index));
         }
         Ok(record)
     }
 
-    /// Returns `false` if the input does not spend a deposit.
-    pub(crate) fn handle_vault_spend(&mut self, spender: &Transaction, input_index: usize) -> bool {
+    /// Returns `false` if the input does not spend a deposit, or if the rest is left to a sweep's tag.
+    pub(crate) fn handle_vault_spend(
+        &mut self,
+        spender: &Transaction,
+        input_index: usize,
+        is_sweep: bool,
+    ) -> bool {
         let outpoint = spender.inputs[input_index].previous_output;
         let record = match VAULT_OUTPUTS.get(self.store, &outpoint) {
+            Some(VaultOutput::Credited(index))
+                if self.resolve_expired_assignment(index, (spender, input_index), is_sweep) =>
+            {
+                return true;
+            }
+            _ if is_sweep => return false,
             None | Some(VaultOutput::Registered(_)) => return false,
             Some(VaultOutput::Deposited { .. }) => None,
             Some(VaultOutput::Credited(index)) => self.store.get_vault(index),
         };
         VAULT_OUTPUTS.remove(self.store, &outpoint);
         let Some(record) = record else { return true };
-        let signer_set = record.signer_set;
-        match self.authenticate_repay(&record.vault, spender) {
-            Some(claim) => {
-                self.close_claim(&claim.txid);
-                if record.status.get_assignee() == Some(claim.claimant) {
-                    self.complete_repayment(record, claim.claimant);
-                } else {
-                    // Nobody defeated a false claim. Its claimant was slashed when it was made.
-                    self.write_off_vault(record);
-                }
+        let (signer_set, claim) =
+            (record.signer_set, self.authenticate_repay(&record.vault, spender));
+        match record.status.get_assignee() {
+            Some(assignee) if self.is_payee(assignee, &record.vault, spender, input_index) => {
+                self.complete_repayment(record, assignee);
             }
-            None => {
-                if let Some(assignee) = self.authenticate_release(&record, spender, input_index) {
-                    self.complete_repayment(record, assignee);
-                } else {
-                    self.slash_members(&self.store.get_signers(&record.signer_set));
-                    self.write_off_vault(record);
+            _ => {
+                // If nobody defeated a false claim, its claimant was slashed when it was made.
+                if claim.is_none() {
+                    self.slash_members(&self.store.get_signers(&signer_set));
                 }
+                self.write_off_vault(record);
             }
+        }
+        if let Some(claim) = claim {
+            self.close_claim(&claim.txid);
         }
         self.count_live_vault(&signer_set, -1);
         true
@@ -152,21 +160,26 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         (claim.vault_index == vault.index && *spender == repay).then_some(claim)
     }
 
-    /// Returns the assignee, if the output at `input_index` pays it the whole vault.
+    /// Whether `spender` is the Repay of `assignee`, or else a Release: its output at `input_index`
+    /// pays `assignee` the whole vault.
     ///
     /// A signed Release may confirm at any later time, and any other verdict slashes its honest
     /// signers. So this reads no other vault, and nothing of the schedule. The [`Assignment`] stays,
     /// so that settlement and the ledger agree on a Claim even if the leaf is unspent.
-    fn authenticate_release(
+    pub(super) fn is_payee(
         &self,
-        record: &VaultRecord,
+        assignee: Address,
+        vault: &Vault,
         spender: &Transaction,
         input_index: usize,
-    ) -> Option<Address> {
-        let assignee =
-            record.status.get_assignee().filter(|_| self.config.rules.allows_releases())?;
-        let payment = build_payment(&record.vault, &self.store.get_member(&assignee)?.member);
-        (*spender.outputs.get(input_index)? == payment).then_some(assignee)
+    ) -> bool {
+        if let Some(claim) = self.authenticate_repay(vault, spender) {
+            return claim.claimant == assignee;
+        }
+        self.config.rules.allows_releases()
+            && self.store.get_member(&assignee).is_some_and(|record| {
+                spender.outputs.get(input_index) == Some(&build_payment(vault, &record.member))
+            })
     }
 
     fn complete_repayment(&mut self, mut record: VaultRecord, claimant: Address) {
@@ -200,10 +213,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Frees an assigned vault, and returns its amount to the assignee.
     pub(crate) fn restore_assignment(&mut self, record: &mut VaultRecord) {
         let Some(claimant) = record.status.get_assignee() else { return };
-        let Vault { index: vault_index, amount, .. } = record.vault;
-        self.credit_account(&claimant, amount, Pool::AssignedVaults, EntryKind::Redeem);
         self.count_assignments(&claimant, -1);
         self.set_vault_status(record, VaultStatus::Free);
+        self.refund_assignee(claimant, &record.vault);
+    }
+
+    pub(super) fn refund_assignee(&mut self, claimant: Address, vault: &Vault) {
+        let Vault { index: vault_index, amount, .. } = *vault;
+        self.credit_account(&claimant, amount, Pool::AssignedVaults, EntryKind::Redeem);
         self.host.emit_event(Event::AssignmentRestored { vault_index, claimant, amount });
     }
 
@@ -221,14 +238,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             None => {}
         }
         if record.status.get_assignee().is_some() {
-            self.reset_assignment_lock(record);
+            self.clear_assignment_deadline(index);
         }
         self.update_size_class(record, status);
         record.status = status;
         VAULTS.set(self.store, &index, record);
     }
 
-    fn count_assignments(&mut self, claimant: &Address, change: i32) {
+    pub(super) fn count_assignments(&mut self, claimant: &Address, change: i32) {
         MEMBERS.update(self.store, claimant, |record| {
             record.assignment_count = record.assignment_count.saturating_add_signed(change);
         });

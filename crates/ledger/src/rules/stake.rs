@@ -28,8 +28,8 @@ impl MemberRecord {
         };
         check_release_delay(&config.parameters, left_height, height)?;
         // With a timeout, the leaver's own assignments count only as live vaults.
-        let lock_blocks = config.rules.get_assignment_lock_blocks(&config.parameters);
-        if self.assignment_count > 0 && lock_blocks.is_none() {
+        let timeout = config.rules.get_assignment_timeout(&config.parameters);
+        if self.assignment_count > 0 && timeout.is_none() {
             return Err(LedgerError::ClaimsUnresolved(self.assignment_count));
         }
         let retained = match self.live_signer_set_count {

@@ -118,7 +118,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             || record.vault.index >= ERA_1_VAULT_END.get(self.store)
     }
 
-    fn close_swept_claim(&mut self, claimant: &Address, index: VaultIndex) {
+    pub(super) fn close_swept_claim(&mut self, claimant: &Address, index: VaultIndex) {
         if let Some(record) = self.store.get_member(claimant)
             && let tree = record.member.get_claim_tree()
             && self.store.has_claimed(&tree.root, index)

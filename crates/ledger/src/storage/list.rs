@@ -32,6 +32,10 @@ where
         self.get_links(store, name, None).next
     }
 
+    pub fn contains(&self, store: &impl ReadStore, name: N, item: I) -> bool {
+        self.0.contains(store, &(name, Some(item)))
+    }
+
     pub fn iterate(self, store: &impl ReadStore, name: N) -> impl Iterator<Item = I> {
         let first = self.get_first(store, name);
         core::iter::successors(first, move |&item| self.get_links(store, name, Some(item)).next)

@@ -54,8 +54,8 @@ pub(crate) enum Prefix {
     ConnectorUse,
     DeferredSpend,
     DeferredSpendList,
-    AssignmentLock,
-    AssignmentByLockEnd,
+    AssignmentDeadline,
+    AssignmentByDeadline,
     FreeVaultBySize,
     RedeemCounter,
     Game,
@@ -69,6 +69,9 @@ pub(crate) enum Prefix {
     PaymentKeyList,
     SweepSignerSet,
     Era1VaultEnd,
+    ExpiredAssignee,
+    ExpiredAssignment,
+    ExpiredAssignmentTotal,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -131,11 +134,17 @@ pub(crate) const CONNECTOR_USES: Table<(Address, OutPoint), ConnectorUse> =
 pub(crate) const DEFERRED_SPENDS: Table<OutPoint, ConnectorSpend> =
     Table::new(Prefix::DeferredSpend);
 pub(crate) const DEFERRED_SPEND_LIST: Lists<(), OutPoint> = Lists::new(Prefix::DeferredSpendList);
-/// The height until which an assigned vault locks stakes, or `None` once that lock has ended.
-pub(crate) const ASSIGNMENT_LOCKS: Table<VaultIndex, Option<BaseHeight>> =
-    Table::new(Prefix::AssignmentLock);
-pub(crate) const ASSIGNMENTS_BY_LOCK_END: Lists<BaseHeight, VaultIndex> =
-    Lists::new(Prefix::AssignmentByLockEnd);
+/// The height at which the assignment of an assigned vault expires.
+pub(crate) const ASSIGNMENT_DEADLINES: Table<VaultIndex, BaseHeight> =
+    Table::new(Prefix::AssignmentDeadline);
+pub(crate) const ASSIGNMENTS_BY_DEADLINE: Lists<BaseHeight, VaultIndex> =
+    Lists::new(Prefix::AssignmentByDeadline);
+/// The expired assignments that are neither paid nor refunded: by vault, by claimant, and their sum.
+pub(crate) const EXPIRED_ASSIGNEES: Lists<VaultIndex, Address> =
+    Lists::new(Prefix::ExpiredAssignee);
+pub(crate) const EXPIRED_ASSIGNMENTS: Lists<Address, VaultIndex> =
+    Lists::new(Prefix::ExpiredAssignment);
+pub(crate) const EXPIRED_ASSIGNMENT_TOTAL: Cell<Amount> = Cell::new(Prefix::ExpiredAssignmentTotal);
 /// By the base 2 logarithm of the amount, in the order in which they became free.
 pub(crate) const FREE_VAULTS_BY_SIZE: Lists<u32, VaultIndex> = Lists::new(Prefix::FreeVaultBySize);
 pub(crate) const REDEEM_COUNTERS: Table<Address, u64> = Table::new(Prefix::RedeemCounter);

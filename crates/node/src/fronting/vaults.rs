@@ -48,7 +48,5 @@ pub(crate) async fn offer_vaults(context: ReplicaContext) -> anyhow::Result<()> 
 
 /// The selection changes only with these.
 fn read_inputs(view: &View, address: &Address) -> (Account, BaseHeight, Amount) {
-    let totals = view.state.get_totals();
-    let free_amount = totals.vaults.saturating_sub(totals.assigned_vaults);
-    (view.state.get_account(address), view.header.base_height, free_amount)
+    (view.state.get_account(address), view.header.base_height, view.state.sum_free_vaults())
 }

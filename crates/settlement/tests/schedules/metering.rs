@@ -4,6 +4,7 @@ use tovana_ledger::cost::MAX_HEIGHT_COST;
 use tovana_ledger::testkit::Actor::{Operator, User};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Queries, schedule, write_genesis_state};
+use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, BaseHeight, Era, MAX_OPERATION_BYTES, Parameters, Segment};
 use tovana_settlement::{Records, Settlement};
 use tovana_state::Tree;
@@ -93,4 +94,26 @@ fn assignment_backs_a_claim_only_once_its_whole_checkpoint_has_settled() {
         ];
         assert_eq!(verdicts, [Some(expected); 2]);
     }
+}
+
+#[test]
+fn forced_import_settles_ahead_of_an_assignment_in_a_partial_checkpoint() {
+    let mut network = start_network(Era::Two);
+    let [logged, posted] = [Operator(0), Operator(1)].map(|claimant| {
+        let vault_indexes = vec![network.deposit(claimant, Amount(70_000)).index];
+        network.sign_action(claimant, Action::Redeem { vault_indexes })
+    });
+    network.execute_operation(&logged).unwrap();
+    network.quorum.header.byte_count += 2 * MAX_HEIGHT_COST;
+    let checkpoint = Tag::Checkpoint(network.quorum.sign_checkpoint(0).into());
+    let post = network.build_posted(&[posted]);
+    network.mine_block(vec![post]);
+    network.mine_blocks(network.config.parameters.inclusion_timeout - WINDOW - 2);
+    network.mine_tag(&checkpoint);
+    network.mine_blocks(WINDOW + 1);
+
+    let Settlement { ledger, records, .. } = settle_to(&network, network.get_height());
+    let progress = schedule::get_progress(&records);
+    let assigned = ledger.list_assigned_vaults();
+    assert!(assigned.map(|record| record.status.is_claimable(&progress)).eq([false, true]));
 }

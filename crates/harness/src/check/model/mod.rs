@@ -167,8 +167,8 @@ impl<'a> Model<'a> {
             stakes: Amount(self.members.sum_stakes()),
             reserve: Amount(self.reserve),
             pending_withdrawals: Amount(self.withdrawals.sum_pending()),
-            assigned_vaults: Amount(self.vaults.sum_live(|vault| vault.assignment.is_some())),
-            unspent_vaults: Amount(self.vaults.sum_live(|_| true)),
+            assigned_vaults: Amount(self.vaults.sum_assignments()),
+            unspent_vaults: Amount(self.vaults.sum_live()),
         }
     }
 
@@ -257,7 +257,7 @@ impl<'a> Model<'a> {
             if height > self.height {
                 return;
             }
-            if !self.expire_withdrawal(height) && !self.expire_assignment_lock(height) {
+            if !self.expire_withdrawal(height) && !self.expire_assignment(height) {
                 self.due_height = height;
             }
         }

@@ -16,11 +16,11 @@ const MAX_SKIPS_PER_CLASS: usize = 2;
 impl Model<'_> {
     /// Whether the payee's Redeem of the vault had settled at the height of `payment`.
     pub fn is_release_owed(&self, payment: &VaultPayment) -> bool {
-        let find_assignee = || {
-            let index = *self.vaults.live_indexes.get(&payment.vault.to_protocol())?;
-            Some((index, &self.members.claimants[&self.vaults.live[&index].get_assignee()?].member))
+        let Some(&index) = self.vaults.live_indexes.get(&payment.vault.to_protocol()) else {
+            return false;
         };
-        find_assignee().is_some_and(|(index, member)| {
+        self.vaults.list_assignees(index).iter().any(|assignee| {
+            let member = &self.members.claimants[assignee].member;
             self.era > Era::One
                 && payment.payee == Some(member.payout_key)
                 && self.is_entitled(member.get_claim_tree(), index, payment.height)
@@ -83,6 +83,7 @@ impl Model<'_> {
                 record.assignment.is_none()
                     && record.signers.contains(claimant)
                     && !self.claims.used_leaves.contains(&(claim_root, index))
+                    && !self.vaults.list_assignees(index).contains(claimant)
                     && !selected.contains(&index)
                     && (min_amount..=compute_remaining(selected)).contains(&record.vault.amount.0)
             });

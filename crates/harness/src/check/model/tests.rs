@@ -1,6 +1,7 @@
 //! The model and the nodes' ledger agree on seeded random histories, with their failures.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
@@ -21,6 +22,8 @@ use super::{Chain, Model};
 use crate::scenarios::build_short_parameters;
 
 const STEP_COUNT: usize = 400;
+/// These histories also wait for assignments to expire, which takes tens of thousands of blocks.
+const EXPIRY_SEEDS: Range<u64> = 24..28;
 
 struct Generator {
     network: TestNetwork,
@@ -354,6 +357,24 @@ impl Generator {
 
     /// Mines a commit that may lack a signer. If it is valid, sweeps all vaults some steps later,
     /// and one that is funded only after the commit.
+    /// Three members in turn redeem some of the same vaults. Later steps collect them in any order.
+    fn generate_expiries(&mut self) {
+        let config = self.network.config.clone();
+        let timeout = config.rules.get_assignment_timeout(&config.parameters).unwrap();
+        let vaults = [(); 8].map(|()| self.network.deposit(Actor::User(0), Amount(1_000_000)));
+        for (actor, delay_blocks) in (0..).map(Actor::Operator).zip([0, timeout, timeout]) {
+            self.network.mine_blocks(delay_blocks);
+            for vault in vaults.sample(&mut self.rng, 6) {
+                self.submit_action(actor, Action::Redeem { vault_indexes: vec![vault.index] });
+                let index = self.rng.random_range(0..=self.redemptions.len());
+                self.redemptions.insert(index, (actor, vault.clone()));
+            }
+        }
+        self.vaults.extend(vaults);
+        self.network.post_checkpoint();
+        self.network.mine_blocks(config.parameters.inclusion_timeout);
+    }
+
     fn generate_upgrade(&mut self) {
         let (recipient, mut signers) =
             (Actor::User(0).get_address(), self.network.list_seated_actors());
@@ -417,8 +438,11 @@ impl Generator {
 /// Returns the names of the ledger's events.
 fn compare_history(era: Era, has_upgrades: bool, seed: u64) -> BTreeSet<String> {
     let mut generator = Generator::new(era, seed);
-    let generate_state = |_| {
+    let generate_state = |step_index| {
         generator.generate_step();
+        if EXPIRY_SEEDS.contains(&seed) && step_index == 0 {
+            generator.generate_expiries();
+        }
         if has_upgrades && generator.rng.random_ratio(1, 100) {
             generator.generate_upgrade();
         }
@@ -503,9 +527,13 @@ fn model_agrees_with_the_ledger_across_upgrades() {
 }
 
 fn compare_histories(era: Era, has_upgrades: bool) {
-    let events: BTreeSet<_> =
-        (0..24).into_par_iter().flat_map(|seed| compare_history(era, has_upgrades, seed)).collect();
+    let seed_count = if era == Era::One { EXPIRY_SEEDS.start } else { EXPIRY_SEEDS.end };
+    let events: BTreeSet<_> = (0..seed_count)
+        .into_par_iter()
+        .flat_map(|seed| compare_history(era, has_upgrades, seed))
+        .collect();
     assert_eq!(events.contains("ChannelBondForfeited"), era == Era::One);
+    assert!(era == Era::One || events.contains("AssignmentExpired"));
     for name in [
         "AssignmentRestored",
         "ChallengerRewarded",

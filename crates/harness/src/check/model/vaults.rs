@@ -26,8 +26,10 @@ pub(super) struct Vaults {
     used_indexes: HashSet<VaultIndex>,
     /// By the signed digest of each verified batch.
     batch_signers: HashMap<Digest, Arc<[Address]>>,
-    /// By `lock_end`, in the order of assignment.
-    assignment_locks: HashMap<BaseHeight, VecDeque<VaultIndex>>,
+    /// The former assignees of each live vault that are still debited for it, oldest first.
+    expired_assignees: HashMap<VaultIndex, Vec<Address>>,
+    /// By `deadline`, in the order of assignment.
+    assignment_deadlines: HashMap<BaseHeight, VecDeque<VaultIndex>>,
     /// The order in which the vaults last became free in era 2.
     pub free_sequences: HashMap<VaultIndex, u64>,
     free_count: u64,
@@ -46,14 +48,29 @@ pub(super) struct Assignment {
     is_rollover: bool,
     /// The lowest base tip at which its Redeem can have been logged or posted.
     height: BaseHeight,
-    /// When the vault stops locking its signers' stakes. Era 1 has no such timeout.
-    lock_end: Option<BaseHeight>,
-    is_lock_expired: bool,
+    /// When it expires. Era 1 has no such timeout.
+    deadline: Option<BaseHeight>,
 }
 
 impl Vaults {
-    pub fn sum_live(&self, condition: fn(&VaultRecord) -> bool) -> u64 {
-        self.live.values().filter(|it| condition(it)).map(|record| record.vault.amount.0).sum()
+    pub fn sum_live(&self) -> u64 {
+        self.live.values().map(|record| record.vault.amount.0).sum()
+    }
+
+    pub fn sum_assignments(&self) -> u64 {
+        let vaults = self.live.values().map(|record| &record.vault);
+        vaults.map(|vault| vault.amount.0 * self.list_assignees(vault.index).len() as u64).sum()
+    }
+
+    /// Lists the claimants that are debited for a vault: its assignee, and then the expired ones.
+    pub fn list_assignees(&self, index: VaultIndex) -> Vec<Address> {
+        let expired = self.expired_assignees.get(&index).into_iter().flatten().copied();
+        self.live
+            .get(&index)
+            .and_then(VaultRecord::get_assignee)
+            .into_iter()
+            .chain(expired)
+            .collect()
     }
 
     /// Does nothing if the vault's index is taken.
@@ -72,8 +89,10 @@ impl Vaults {
 
     fn take_assignment(&mut self, index: VaultIndex) -> Option<Assignment> {
         let assignment = self.live.get_mut(&index)?.assignment.take()?;
-        if let Some(locks) = assignment.lock_end.and_then(|it| self.assignment_locks.get_mut(&it)) {
-            locks.retain(|locked| *locked != index);
+        if let Some(indexes) =
+            assignment.deadline.and_then(|it| self.assignment_deadlines.get_mut(&it))
+        {
+            indexes.retain(|listed| *listed != index);
         }
         Some(assignment)
     }
@@ -213,26 +232,21 @@ impl Model<'_> {
             let record = &self.vaults.live[&index];
             require(record.signers.contains(&claimant), "not_a_signer")?;
             require(!self.claims.used_leaves.contains(&(claim_root, index)), "already_claimed")?;
+            require(!self.vaults.list_assignees(index).contains(&claimant), "already_claimed")?;
             total += record.vault.amount.0;
         }
         self.debit_account(claimant, total)?;
-        let lock_blocks = self.parameters.inclusion_timeout + 2 * self.parameters.claim_timeout;
-        let lock_end = (self.era > Era::One).then(|| self.height.add_blocks(lock_blocks));
-        if let Some(height) = lock_end {
-            self.vaults.assignment_locks.entry(height).or_default().extend(&free_indexes);
+        let timeout = self.parameters.inclusion_timeout + 2 * self.parameters.claim_timeout;
+        let deadline = (self.era > Era::One).then(|| self.height.add_blocks(timeout));
+        if let Some(height) = deadline {
+            self.vaults.assignment_deadlines.entry(height).or_default().extend(&free_indexes);
         }
         let lag_blocks =
             if self.route == Route::Logged { self.parameters.get_finality_depth() } else { 0 };
         let height = self.height.add_blocks(lag_blocks);
         for index in free_indexes {
             let is_rollover = self.needs_rollover(&self.vaults.live[&index].signers);
-            let assignment = Some(Assignment {
-                claimant,
-                is_rollover,
-                height,
-                lock_end,
-                is_lock_expired: false,
-            });
+            let assignment = Some(Assignment { claimant, is_rollover, height, deadline });
             self.vaults.live.entry(index).and_modify(|record| record.assignment = assignment);
             self.claims.entitlements.insert((claim_root, index), (claim_key, self.origin));
         }
@@ -247,11 +261,15 @@ impl Model<'_> {
             || self.era > Era::One && !watchers.iter().any(|watcher| signers.contains(watcher))
     }
 
-    /// Ends one lock that times out at `height`. Returns `false` if there is none.
-    pub(super) fn expire_assignment_lock(&mut self, height: BaseHeight) -> bool {
-        let index = self.vaults.assignment_locks.get_mut(&height).and_then(VecDeque::pop_front);
-        let assignment = index.and_then(|it| self.vaults.live.get_mut(&it)?.assignment.as_mut());
-        assignment.map(|assignment| assignment.is_lock_expired = true).is_some()
+    /// Frees one vault whose assignment expires at `height`. Returns `false` if there is none.
+    pub(super) fn expire_assignment(&mut self, height: BaseHeight) -> bool {
+        let vaults = &mut self.vaults;
+        let index = vaults.assignment_deadlines.get(&height).and_then(VecDeque::front).copied();
+        let Some(index) = index else { return false };
+        let claimant = vaults.take_assignment(index).map(|assignment| assignment.claimant);
+        vaults.expired_assignees.entry(index).or_default().extend(claimant);
+        vaults.record_free_vault(index);
+        true
     }
 
     pub(super) fn is_stake_locked(&self, signer: &Address) -> bool {
@@ -260,23 +278,23 @@ impl Model<'_> {
             .unfunded
             .values()
             .filter(|it| self.era > Era::One && it.vault.index >= self.upgrades.era_1_end);
-        (self.vaults.live.values().chain(unfunded))
-            .filter(|record| record.assignment.is_none_or(|it| !it.is_lock_expired))
-            .any(|record| record.signers.contains(signer))
+        (self.vaults.live.values().chain(unfunded)).any(|record| record.signers.contains(signer))
     }
 
-    /// Frees the vault and refunds `claimant`, if that is its assignee.
+    /// Refunds `claimant` if it is debited for the vault, and frees the vault if it is its assignee.
     pub(super) fn cancel_assignment(&mut self, index: VaultIndex, claimant: Address) {
-        if let Some(record) = self.vaults.live.get(&index)
-            && record.get_assignee() == Some(claimant)
-        {
-            let amount = record.vault.amount.0;
+        if !self.vaults.list_assignees(index).contains(&claimant) {
+            return;
+        }
+        if self.vaults.live[&index].get_assignee() == Some(claimant) {
             self.vaults.take_assignment(index);
             if self.era > Era::One {
                 self.vaults.record_free_vault(index);
             }
-            self.credit_account(claimant, amount);
         }
+        let expired = self.vaults.expired_assignees.entry(index);
+        expired.and_modify(|assignees| assignees.retain(|it| *it != claimant));
+        self.credit_account(claimant, self.vaults.live[&index].vault.amount.0);
     }
 
     /// Returns whether the vault had been credited.
@@ -284,7 +302,7 @@ impl Model<'_> {
         self.vaults.unregistered.remove(&outpoint);
         self.vaults.unfunded.remove(&outpoint);
         let Some(index) = self.vaults.live_indexes.remove(&outpoint) else { return false };
-        if let Some(assignee) = self.vaults.live[&index].get_assignee() {
+        for assignee in self.vaults.list_assignees(index) {
             self.close_swept_claim(assignee, index);
             self.cancel_assignment(index, assignee);
         }
@@ -293,19 +311,22 @@ impl Model<'_> {
 
     pub(super) fn spend_vault(&mut self, outpoint: OutPoint, spender: &ChainTransaction) {
         self.vaults.unregistered.remove(&outpoint);
-        let index = self.vaults.live_indexes.remove(&outpoint);
-        let assignment = index.and_then(|index| self.vaults.take_assignment(index));
-        let Some(record) = index.and_then(|index| self.vaults.live.remove(&index)) else { return };
+        let Some(index) = self.vaults.live_indexes.remove(&outpoint) else { return };
+        let assignees = self.vaults.list_assignees(index);
+        let assignment = self.vaults.take_assignment(index);
+        self.vaults.expired_assignees.remove(&index);
+        let Some(record) = self.vaults.live.remove(&index) else { return };
         let recipient = self.close_repaid_claim(&record.vault, spender).or_else(|| {
-            Some(assignment?.claimant).filter(|it| self.is_release(&record.vault, it, spender))
+            assignees.iter().copied().rfind(|it| self.is_release(&record.vault, it, spender))
         });
         if recipient.is_none() {
             record.signers.iter().for_each(|signer| self.slash_member(*signer));
         }
-        let Some(Assignment { claimant, is_rollover, height, .. }) = assignment else { return };
-        if recipient != Some(claimant) {
-            return self.credit_account(claimant, record.vault.amount.0);
+        for assignee in assignees.into_iter().filter(|it| Some(*it) != recipient) {
+            self.credit_account(assignee, record.vault.amount.0);
         }
+        let assignment = assignment.filter(|it| Some(it.claimant) == recipient);
+        let Some(Assignment { claimant, is_rollover, height, .. }) = assignment else { return };
         self.repayment_blocks.push(self.height.count_blocks_since(height));
         let mut leavers = record.signers.to_vec();
         leavers.retain(|signer| matches!(self.members.claimants[signer].status, Status::Left(_)));

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tovana_ledger::testkit::Actor::{self, Operator};
-use tovana_ledger::{Config, Queries, VaultRecord, VaultStatus};
+use tovana_ledger::{Queries, VaultRecord, VaultStatus};
 use tovana_protocol::base::Transaction;
 use tovana_protocol::{
     Action, Amount, DepositPurpose, MAX_REDEEM_VAULTS, Operation, Vault, VaultIndex,
@@ -116,15 +116,7 @@ impl History {
     }
 
     fn redeem_vault(&mut self, actor: Actor, index: VaultIndex) -> bool {
-        let result =
-            self.network.execute_action(actor, Action::Redeem { vault_indexes: vec![index] });
-        let Config { rules, parameters, .. } = &self.network.config;
-        if result.is_ok()
-            && let Some(lock_blocks) = rules.get_assignment_lock_blocks(parameters)
-        {
-            self.lock_end_heights.insert(index, self.network.get_height().add_blocks(lock_blocks));
-        }
-        result.is_ok()
+        self.network.execute_action(actor, Action::Redeem { vault_indexes: vec![index] }).is_ok()
     }
 
     fn redeem_and_claim(&mut self, actor: Actor) {
@@ -158,7 +150,7 @@ impl History {
             if is_voided {
                 let reject = self.network.build_reject(claimant, index);
                 self.mine_transaction(reject);
-            } else if claim.is_true {
+            } else if claim.is_true && self.network.state.is_owed_vault(claim.claimant, index) {
                 let vault = self.network.state.get_vault(index).unwrap().vault;
                 self.mine_transaction(self.network.build_repay(claimant, &vault));
             }
@@ -173,19 +165,12 @@ impl History {
         for Vault { index, .. } in vaults {
             let VaultRecord { status, signer_set, .. } = state.get_vault(index).unwrap();
             if state.has_claimed(&record.member.claim_root, index)
-                || status.get_assignee() == Some(address)
+                || state.is_owed_vault(address, index)
             {
                 continue;
             }
             self.mine_transaction(self.network.build_claim(actor, index));
-            // The one free false Claim. Otherwise an absent assignee would lock stakes for good.
-            let is_abandoned = status.get_assignee().is_some()
-                && self
-                    .lock_end_heights
-                    .get(&index)
-                    .is_some_and(|it| *it <= state.get_imported_height());
-            if !is_abandoned
-                && matches!(status, VaultStatus::Free | VaultStatus::Assigned { .. })
+            if matches!(status, VaultStatus::Free | VaultStatus::Assigned { .. })
                 && state.get_signers(&signer_set).contains(&address)
             {
                 self.thieves.insert(address);

@@ -14,7 +14,7 @@ use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Event, FEE_ACCOUNT, Queries};
 use tovana_protocol::base::Transaction;
-use tovana_protocol::{Address, Amount, BaseHeight, Era, Parameters, Vault, VaultIndex};
+use tovana_protocol::{Address, Amount, Era, Parameters, Vault};
 
 const OPERATOR_COUNT: u32 = 5;
 const HONEST_WATCHER: Actor = Watcher(0);
@@ -47,8 +47,6 @@ struct History {
     thieves: BTreeSet<Address>,
     /// A slashed member can do little, so many histories have no false Claim or only late ones.
     first_theft_height: u32,
-    /// When each vault's last assignment stops locking its signers' stakes.
-    lock_end_heights: BTreeMap<VaultIndex, BaseHeight>,
     rollover_value: i128,
     /// By the member's address.
     released_stakes: BTreeMap<Address, u64>,
@@ -95,7 +93,6 @@ impl History {
             challenges: Vec::new(),
             base_balance: 0,
             thieves: BTreeSet::new(),
-            lock_end_heights: BTreeMap::new(),
             rollover_value: 0,
             released_stakes: BTreeMap::new(),
             seated_losses: BTreeMap::new(),

@@ -3,6 +3,7 @@
 
 mod data_posts;
 mod equivocations;
+mod expired_assignments;
 mod payments;
 mod releases;
 mod rewards;

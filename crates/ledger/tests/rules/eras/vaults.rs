@@ -9,14 +9,13 @@ use tovana_protocol::{Action, Amount, DepositConflict, DepositPurpose, Era, Oper
 
 use super::{claim_vaults, get_code, join_network, repay_vaults, start_network};
 use crate::assert_refused;
-use crate::claims::{assign_vault, mine_claim};
 use crate::membership::finish_epoch;
 
 const AMOUNT: Amount = Amount(70_000);
-const LEAVER: Actor = Operator(0);
+pub(super) const LEAVER: Actor = Operator(0);
 
 /// Unseats the leaver, repays every free vault, and waits out the release delay.
-fn retire_leaver(network: &mut TestNetwork) {
+pub(super) fn retire_leaver(network: &mut TestNetwork) {
     network.execute_action(LEAVER, Action::Leave).unwrap();
     finish_epoch(network);
     let vaults: Vec<_> = network.state.list_free_vaults().map(|record| record.vault).collect();
@@ -29,7 +28,7 @@ fn retire_leaver(network: &mut TestNetwork) {
 }
 
 /// Returns whether the leaver has released its whole stake.
-fn release_stake(network: &mut TestNetwork) -> bool {
+pub(super) fn release_stake(network: &mut TestNetwork) -> bool {
     let _ = network.execute_action(LEAVER, Action::ReleaseStake);
     network.get_member(LEAVER).stake == Amount::ZERO
 }
@@ -97,33 +96,6 @@ fn fundable_vault_cannot_be_cancelled() {
     network.mine_block(vec![posted, deposit]);
     assert_eq!(network.get_balance(User(9)), AMOUNT);
     assert_refused(network.execute_operation(&by_own_deposit), "vault_not_registered");
-}
-
-#[test]
-fn unclaimed_assignment_locks_stakes_only_until_its_timeout() {
-    for assignee in [Operator(1), LEAVER] {
-        let run_history = |era| {
-            let mut network = start_network(era, 5);
-            let vault = assign_vault(&mut network, assignee);
-            let parameters = &network.config.parameters;
-            let last_height = network
-                .get_height()
-                .add_blocks(parameters.inclusion_timeout + 2 * parameters.claim_timeout - 1);
-            retire_leaver(&mut network);
-            let results = [last_height, last_height.next()].map(|height| {
-                network.mine_until(height);
-                release_stake(&mut network)
-            });
-
-            // The assignment still backs a Claim, and the vault is live again once it is free.
-            assert!(mine_claim(&mut network, assignee, vault.index));
-            let reject = network.build_reject(assignee, vault.index);
-            network.mine_block(vec![reject]);
-            assert_eq!(network.get_member(LEAVER).live_signer_set_count, 1);
-            results
-        };
-        assert_eq!(Era::ALL.map(run_history), [[false, false], [false, true]]);
-    }
 }
 
 #[test]
