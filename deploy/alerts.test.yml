@@ -93,6 +93,8 @@ tests:
       - { series: 'tovana_side_certified_violations_total', values: 0 1x29 }
       - { series: 'tovana_unaffordable_withdrawals', values: 1x30 }
       - { series: 'tovana_node_ready', values: 0x30 }
+      - { series: 'tovana_unavailable_signers', values: 1x30 }
+      - { series: 'tovana_side_rollbacks_total', values: 0 1x29 }
       - { series: 'tovana_service_restarts_total{service="a"}', values: 0+1x30 }
       - { series: 'tovana_replica_service_restarts_total{service="b"}', values: 0+1x30 }
     promql_expr_test:
@@ -105,5 +107,7 @@ tests:
           - { labels: '{alertname="TovanaMissingGraphs",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaInvalidCertifiedBlock",severity="page"}', value: 1 }
           - { labels: '{alertname="TovanaLiquidity",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="TovanaForked",severity="page"}', value: 1 }
+          - { labels: '{alertname="TovanaReleasesBlocked",severity="ticket"}', value: 1 }
           - { labels: '{alertname="TovanaNotReady",severity="ticket"}', value: 1 }
           - { labels: '{alertname="TovanaServiceRestarts",severity="ticket"}', value: 2 }

@@ -10,8 +10,9 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "The admin port {{ $labels.instance }} does not answer" }
+      # It pages with half of select_timeout left, even after a late scrape.
       - alert: TovanaDeadlineMargin
-        expr: tovana_min_deadline_margin_blocks <= 15
+        expr: tovana_min_deadline_margin_blocks <= 18
         labels: { severity: page }
         annotations: { summary: "An unconfirmed move or Reject is {{ $value }} blocks from its deadline" }
       - alert: TovanaFalseClaim
@@ -47,12 +48,13 @@ groups:
         expr: increase(tovana_replica_restarts_total[15m]) > 3
         labels: { severity: page }
         annotations: { summary: "The replica process keeps exiting" }
+      # A replica may leave the fork between two scrapes.
       - alert: TovanaForked
-        expr: tovana_side_is_forked == 1
+        expr: tovana_side_is_forked == 1 or increase(tovana_side_rollbacks_total[10m]) > 0
         labels: { severity: page }
-        annotations: { summary: "The replica's log conflicts with the settled one" }
+        annotations: { summary: "The replica's log has conflicted with the settled one" }
       - alert: TovanaBaseStalled
-        expr: tovana_base_tip_age_seconds > 600
+        expr: tovana_base_tip_age_seconds > 10 * 60
         labels: { severity: page }
         annotations: { summary: "The node has seen no base block for 10 minutes" }
       - alert: TovanaFeeReserve
@@ -93,6 +95,11 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The node cannot afford {{ $value }} withdrawals" }
+      - alert: TovanaReleasesBlocked
+        expr: tovana_unavailable_signers > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} members sign no Releases, so their vaults need Claims" }
       - alert: TovanaSideStalled
         expr: time() - tovana_side_timestamp_seconds > 30
         for: 3m

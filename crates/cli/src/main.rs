@@ -4,6 +4,7 @@ mod base_address;
 mod commands;
 mod files;
 mod http_url;
+mod node_key;
 mod output;
 mod process;
 
@@ -40,7 +41,7 @@ enum Command {
     /// Set up a real deployment, in which each party generates its own keys.
     #[command(subcommand)]
     Genesis(commands::genesis::Command),
-    /// Make or inspect the key file of a node or a challenger.
+    /// Make, inspect or encrypt the key file of a node or a challenger.
     Key(commands::key::Arguments),
     /// Run the simulated base ledger.
     Base(commands::base::Arguments),
@@ -51,7 +52,7 @@ enum Command {
     /// The child process of an operator or watcher.
     #[command(hide = true)]
     Replica(commands::node::ReplicaArguments),
-    /// Join, leave or inspect the seat of a running node.
+    /// Manage the seat and the money of a running node.
     Member(commands::member::Arguments),
     /// Consent to moving the network to the newest era, and wait for it.
     Upgrade(commands::upgrade::Arguments),

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context as _, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tovana_chain::Keys;
 use tovana_protocol::FormatVersion;
@@ -27,20 +28,29 @@ pub fn create_base_key_file(path: &Path, secret: [u8; 32]) -> anyhow::Result<()>
 }
 
 /// Refuses to replace an existing file, whose secret may be the only copy.
-fn create_secret_file(path: &Path, text: &str) -> anyhow::Result<()> {
+pub fn create_secret_file(path: &Path, text: &str) -> anyhow::Result<()> {
     ensure!(!path.exists(), "key file {} already exists", path.display());
     write_file_atomically(path, FileAccess::OwnerOnly, |file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot write key file {}", path.display()))
 }
 
 pub fn read_key_file(path: &Path) -> anyhow::Result<Keys> {
+    read_seed(path).map(Keys::from_seed)
+}
+
+/// Reads a key file that is not encrypted.
+pub fn read_seed(path: &Path) -> anyhow::Result<[u8; 32]> {
+    Ok(read_secret_file::<KeyFile>(path)?.seed)
+}
+
+/// Parses a TOML file that only its owner may read.
+pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let name = path.display();
     let text =
         std::fs::read_to_string(path).with_context(|| format!("cannot read key file {name}"))?;
     let mode = std::fs::metadata(path)?.permissions().mode() & 0o777;
     ensure!(mode & 0o077 == 0, "key file {name} has mode {mode:o}; run `chmod 600 {name}`");
     // The parser's full message quotes the offending line, which may be the seed.
-    let file: KeyFile = toml::from_str(&text)
-        .map_err(|error| anyhow::anyhow!("key file {name} is malformed: {}", error.message()))?;
-    Ok(Keys::from_seed(file.seed))
+    toml::from_str(&text)
+        .map_err(|error| anyhow::anyhow!("key file {name} is malformed: {}", error.message()))
 }

@@ -25,6 +25,7 @@ mod query;
 mod replica_process;
 mod services;
 mod status;
+pub mod treasury;
 
 pub use admin::{NodeAdminClient, STATUS_PATH};
 pub use config::Config;

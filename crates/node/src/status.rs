@@ -37,6 +37,9 @@ pub struct NodeStatus {
     /// For a cosigning watcher, as of the last imported block.
     pub lease_remaining_blocks: Option<u32>,
     pub base_balance: Amount,
+    /// The base coins that no duty needs.
+    #[serde(default)]
+    pub spare_coins: Amount,
     /// The lowest fee per slot that wins the next base block.
     pub base_fee_rate: u64,
     /// What the pending base transactions would cost if the fee rate rose fourfold.
@@ -61,6 +64,9 @@ pub struct NodeStatus {
     pub running_games: Vec<RunningGame>,
     #[serde(default)]
     pub false_claims: Vec<RecentFalseClaim>,
+    /// In era 2, the members that do not sign Releases for this node.
+    #[serde(default)]
+    pub unavailable_signers: Vec<Address>,
 }
 
 impl Context {
@@ -111,6 +117,7 @@ impl Context {
                 .count_blocks_since(self.settlement.get_view().height),
             lease_remaining_blocks: lease_end.map(|end| end.count_blocks_since(imported_height)),
             base_balance: coins.balance.to_protocol(),
+            spare_coins: self.get_spare_coins(),
             base_fee_rate: coins.fee_rate,
             required_fee_reserve: coins.required_fee_reserve.to_protocol(),
             pending_transaction_count: coins.pending_count,
@@ -121,6 +128,7 @@ impl Context {
             failing_duties,
             running_games,
             false_claims: list_recent_false_claims(self),
+            unavailable_signers: self.get_drain_plan().unavailable_signers,
         }
     }
 }

@@ -7,11 +7,11 @@ use tovana_client::Network;
 use tovana_dispute::{Outcome, Transcript};
 use tovana_guard::dispute::{BORROWER_SERVICES, BorrowerEvent, challenge_claim};
 use tovana_node::genesis::BALANCES_FILE_NAME;
-use tovana_node::key_file::read_key_file;
 use tovana_node::{Config, Node, NodeKind};
 use tovana_protocol::Address;
 use tovana_protocol::base::Txid;
 
+use crate::node_key::unlock_keys;
 use crate::output::print_progress;
 use crate::process::{self, wait_for_shutdown};
 
@@ -25,6 +25,10 @@ pub struct Arguments {
     /// From `tovana key new`. Its base coins must cover the bond and the fees.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
+    /// Holds the passphrase of an encrypted key file. By default, the systemd credential
+    /// tovana-passphrase does.
+    #[arg(long, value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
     /// Holds both ledgers and the borrowed channel. Pass the same one again to resume.
     #[arg(long, value_name = "DIR", default_value = "challenge-data")]
     data_dir: PathBuf,
@@ -37,7 +41,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
     let mut node = Node::open(Config {
         kind: NodeKind::Watcher,
         network: Network::load(&arguments.network)?,
-        keys: read_key_file(&arguments.key_file)?,
+        keys: unlock_keys(&arguments.key_file, arguments.passphrase_file.as_deref())?,
         data_directory: arguments.data_dir,
         mirror_directory: None,
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),

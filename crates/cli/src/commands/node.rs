@@ -8,11 +8,11 @@ use rustix::fs::{Access, access};
 use serde::Deserialize;
 use tovana_client::Network;
 use tovana_node::genesis::BALANCES_FILE_NAME;
-use tovana_node::key_file::read_key_file;
 use tovana_node::{Config, Node, NodeKind, ReplicaProcess, Tuning};
 use tovana_protocol::Role;
 
 use crate::files::read_toml;
+use crate::node_key::unlock_keys;
 use crate::output::print_result;
 use crate::process::{self, wait_for_shutdown};
 
@@ -47,6 +47,10 @@ struct Options {
     /// The seed that `tovana genesis new-member` or `tovana key new` wrote.
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
+    /// Holds the passphrase of an encrypted key file. By default, the systemd credential
+    /// tovana-passphrase does.
+    #[arg(long, value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
     /// Holds both ledgers, presigned transactions and dispute channels.
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -115,6 +119,7 @@ impl Options {
         Ok(Self {
             network: self.network.or(resolve(file.network)),
             key_file: self.key_file.or(resolve(file.key_file)),
+            passphrase_file: self.passphrase_file.or(resolve(file.passphrase_file)),
             data_dir: self.data_dir.or(resolve(file.data_dir)),
             mirror_dir: self.mirror_dir.or(resolve(file.mirror_dir)),
             listen: self.listen.or(file.listen),
@@ -131,10 +136,11 @@ impl Options {
         replica_arguments: Vec<String>,
     ) -> anyhow::Result<Config> {
         let network_file = require_option(self.network, "network")?;
+        let key_file = require_option(self.key_file, "key_file")?;
         Ok(Config {
             kind,
             network: Network::load(&network_file)?,
-            keys: read_key_file(&require_option(self.key_file, "key_file")?)?,
+            keys: unlock_keys(&key_file, self.passphrase_file.as_deref())?,
             data_directory: require_option(self.data_dir, "data_dir")?,
             mirror_directory: self.mirror_dir,
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),

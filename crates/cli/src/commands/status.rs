@@ -45,8 +45,12 @@ fn format_status(status: &NodeStatus) -> String {
             claim.claimant, claim.height, claim.remaining_blocks
         )
     });
+    let signers = status.unavailable_signers.iter().map(|signer| {
+        format!("UNAVAILABLE SIGNER {signer}\nits vaults are repaid by Claims, not by Releases")
+    });
     let mut sections = vec![format_summary(status)];
     sections.extend(duties.chain(claims).chain(status.running_games.iter().map(format_game)));
+    sections.extend(signers);
     sections.join("\n\n")
 }
 
@@ -61,8 +65,8 @@ fn format_summary(status: &NodeStatus) -> String {
         status.base_tip_height, status.import_lag_blocks, status.settlement_lag_blocks
     );
     let base_balance = format!(
-        "{} (fee reserve {}, fee rate {})",
-        status.base_balance, status.required_fee_reserve, status.base_fee_rate
+        "{} (spare {}, fee reserve {}, fee rate {})",
+        status.base_balance, status.spare_coins, status.required_fee_reserve, status.base_fee_rate
     );
     format_rows([
         ("ready", Some(readiness)),

@@ -27,6 +27,7 @@ impl Shell<'_> {
     fn build_command(&self, line: &str) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(line.split_whitespace()).current_dir(self.0).kill_on_drop(true);
+        command.env("CREDENTIALS_DIRECTORY", self.0.join("credentials"));
         command
     }
 
@@ -106,6 +107,7 @@ async fn independent_parties_open_a_network_and_can_monitor_it() {
 
     let network_id = create_genesis(&shell, &addresses).await;
     check_shipped_config(&shell).await;
+    encrypt_watcher_key(&shell).await;
 
     let _base = shell.spawn_line(&format!(
         "base --genesis-block genesis/base-genesis.hex --key-file base.key --data-dir base \
@@ -178,6 +180,36 @@ async fn check_shipped_config(shell: &Shell<'_>) {
         shell.expect_error(&format!("{line} {arguments}"), expected).await;
     }
     assert!(!shell.0.join("state").exists());
+}
+
+/// Afterwards the watcher starts only with its credential.
+async fn encrypt_watcher_key(shell: &Shell<'_>) {
+    let read_key_file = || std::fs::read_to_string(shell.0.join("watcher-0.key")).unwrap();
+    let seed = read_key_file().parse::<toml::Table>().unwrap()["seed"].as_str().unwrap().to_owned();
+    let addresses = shell.read_output("key show watcher-0.key").await;
+    for (name, text) in [("empty", "\n"), ("first", "first\n"), ("second", "second\r\n")] {
+        std::fs::write(shell.0.join(name), text).unwrap();
+    }
+    let encrypt = "key encrypt watcher-0.key --passphrase-file";
+    shell.expect_error(&format!("{encrypt} empty"), "the passphrase is empty").await;
+    assert_eq!(shell.read_output(&format!("{encrypt} first")).await, addresses);
+    shell.expect_error(&format!("{encrypt} second"), "--old-passphrase-file").await;
+    shell.read_output(&format!("{encrypt} second --old-passphrase-file first")).await;
+    assert!(!read_key_file().contains(&seed));
+    assert_eq!(shell.read_output("key show watcher-0.key").await, addresses);
+
+    shell.read_output("key new new.key --passphrase-file first").await;
+    let check = "watcher --check --config node.toml --key-file";
+    shell.read_output(&format!("{check} new.key --passphrase-file first")).await;
+    for (arguments, expected) in [
+        ("new.key", "systemd credential tovana-passphrase"),
+        ("watcher-0.key --passphrase-file first", "the passphrase is wrong"),
+        ("watcher-0.key --passphrase-file genesis", "not a regular file"),
+    ] {
+        shell.expect_error(&format!("{check} {arguments}"), expected).await;
+    }
+    std::fs::create_dir(shell.0.join("credentials")).unwrap();
+    std::fs::write(shell.0.join("credentials/tovana-passphrase"), "second").unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

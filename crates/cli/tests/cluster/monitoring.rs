@@ -5,18 +5,27 @@ use bitcoin::OutPoint;
 use tokio::process::Command;
 use tovana_circuit::StageId;
 use tovana_dispute::graph::challenge;
+use tovana_guard::health::Duty;
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::misbehaviour::FileFalseClaims;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_for;
 
+use crate::alerts::prometheus::{ALERT_RULES, list_rules};
 use crate::dispute_steps::{
     CHEATER, TIMEOUT, build_config, deposit_vault, finalize_spend, find_challenge,
 };
 use crate::support::{EXECUTABLE, Fixture};
 
-const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 const MANUAL: &str = include_str!("../../../../docs/operating.md");
+
+pub fn list_dashboard_queries() -> Vec<String> {
+    let dashboard: serde_json::Value = serde_json::from_str(DASHBOARD).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter();
+    let targets = panels.flat_map(|panel| panel["targets"].as_array().unwrap());
+    targets.map(|target| target["expr"].as_str().unwrap().replace("$instance", ".*")).collect()
+}
 
 /// Returns the readiness, the status and the metrics of `node`, once they contain all of `expected`.
 async fn wait_for_report(devnet: &Devnet, node: NodeId, expected: &[&str]) -> Result<String> {
@@ -75,11 +84,11 @@ async fn a_false_claim_its_game_the_slashing_and_a_base_outage_are_reported() ->
         "tovana_side_is_forked 0",
     ];
     reports += &wait_for_report(&devnet, WATCHER, &expected).await?;
-    let words =
-        ALERT_RULES.split(|character: char| character != '_' && !character.is_alphanumeric());
+    let queries = [ALERT_RULES, &list_dashboard_queries().join("\n")].concat();
+    let words = queries.split(|character: char| character != '_' && !character.is_alphanumeric());
     for name in words.filter(|word| word.starts_with("tovana_")) {
         let is_sample = |line: &str| line.split([' ', '{']).next() == Some(name);
-        assert!(reports.lines().any(is_sample), "a rule names {name}, which no node exports");
+        assert!(reports.lines().any(is_sample), "a query names {name}, which no node exports");
     }
 
     devnet.kill_nodes(&[NodeId::Base]);
@@ -90,9 +99,14 @@ async fn a_false_claim_its_game_the_slashing_and_a_base_outage_are_reported() ->
 }
 
 #[test]
-fn each_alert_has_a_runbook_entry() {
-    for rule in ALERT_RULES.split("- alert: Tovana").skip(1) {
-        let name = rule.lines().next().unwrap();
+fn each_alert_and_each_duty_has_a_runbook_entry() {
+    for name in list_rules().map(|rule| rule.name) {
         assert!(MANUAL.contains(&format!("\n| `{name}` |")), "the runbook lacks {name}");
+    }
+    // The error quotes every variant.
+    let error = serde_json::from_str::<Duty>(r#""""#).unwrap_err().to_string();
+    let (duties, table) = (error.split_once("one of").unwrap().1, MANUAL.split_once("### Duties"));
+    for duty in duties.split('`').skip(1).step_by(2) {
+        assert!(table.unwrap().1.contains(&format!("`{duty}`")), "the runbook lacks {duty}");
     }
 }

@@ -5,12 +5,12 @@
 
 mod export;
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt as _, stream};
+use parking_lot::Mutex;
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Address, Amount};
+use tovana_protocol::{Address, Amount, Header};
 
 pub use self::export::{StatementCsv, format_time};
 use crate::api::{
@@ -69,10 +69,10 @@ impl Client {
         Ok(Statement { client: self.clone(), filter, end_cursor, balance })
     }
 
-    /// Returns the cursor after the last block before `before_ms`. A certificate keeps a liar from
-    /// raising it, and the honest node among those that answer keeps one from lowering it.
-    async fn find_cursor(&self, before_ms: Option<u64>) -> Result<u64, ClientError> {
-        let segment_count = &AtomicU64::new(0);
+    /// Returns the last block before `before_ms`. A certificate keeps a liar from naming a later
+    /// one, and the honest node among those that answer keeps one from naming an earlier one.
+    pub async fn find_header(&self, before_ms: Option<u64>) -> Result<Option<Header>, ClientError> {
+        let headers = &Mutex::new(Vec::new());
         let ask = |node: NodeClient| async move {
             if let Some(certified) =
                 node.call(&route::FIND_HEADER, &[], &HeaderQuery { before_ms }).await?
@@ -81,7 +81,7 @@ impl Client {
                 if before_ms.is_some_and(|before_ms| header.timestamp_ms >= before_ms) {
                     return Err(NodeError::from_invalid("the header is not before before_ms"));
                 }
-                segment_count.fetch_max(header.segment_count, Ordering::Relaxed);
+                headers.lock().push(header.clone());
             }
             Ok(())
         };
@@ -90,9 +90,15 @@ impl Client {
         if let Some(newest) = self.get_verifier().get_newest_header()
             && before_ms.is_none()
         {
-            segment_count.fetch_max(newest.header.segment_count, Ordering::Relaxed);
+            headers.lock().push(newest.header.clone());
         }
-        Ok(segment_count.load(Ordering::Relaxed).saturating_mul(CURSORS_PER_SEGMENT))
+        Ok(headers.lock().drain(..).max_by_key(|header| header.segment_count))
+    }
+
+    /// Returns the cursor after the last block before `before_ms`.
+    async fn find_cursor(&self, before_ms: Option<u64>) -> Result<u64, ClientError> {
+        let header = self.find_header(before_ms).await?;
+        Ok(header.map_or(0, |header| header.segment_count.saturating_mul(CURSORS_PER_SEGMENT)))
     }
 
     async fn read_statement_page(

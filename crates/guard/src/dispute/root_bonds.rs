@@ -72,6 +72,11 @@ impl RootStatus {
     }
 }
 
+/// Whether this node made the transaction to fund bonded roots. It is false once all are spent.
+pub fn holds_bonds(guard: &Guard, txid: Txid) -> anyhow::Result<bool> {
+    Ok(guard.store.get(BONDED_ROOTS, &txid)?.is_some())
+}
+
 /// Whether the settled ledger has this claimant, and it is not retired.
 pub fn needs_bond(settled: &impl Queries, claim_root: &OutPoint) -> bool {
     find_member(settled, claim_root).is_some_and(|record| !is_retired(settled, &record))

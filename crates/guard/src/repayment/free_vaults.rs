@@ -327,7 +327,7 @@ impl FreeVaults {
     }
 }
 
-/// Returns `None` if `claimant` cannot redeem the set's vaults.
+/// Returns `None` if `claimant` does not redeem the set's vaults.
 fn compute_priority(
     ledger: &impl Queries,
     signer_set: &Digest,
@@ -336,9 +336,12 @@ fn compute_priority(
 ) -> Option<Priority> {
     let signers = ledger.get_signers(signer_set);
     let records: Vec<_> = signers.iter().filter_map(|signer| ledger.get_member(signer)).collect();
-    records
-        .iter()
-        .find(|it| it.member.address == claimant && it.status != MemberStatus::Slashed)?;
+    match records.iter().find(|it| it.member.address == claimant)?.status {
+        MemberStatus::Slashed => return None,
+        // A Redeem would tie a leaver's released stake up again, so it is only the last resort.
+        MemberStatus::Left { .. } if records.iter().any(|it| it.has_seat()) => return None,
+        _ => {}
+    }
     // Without a seated watcher among the signers, the payer of forced exits cannot be repaid.
     let has_watcher =
         records.iter().any(|it| it.has_seat() && it.member.role == Role::CosigningWatcher);

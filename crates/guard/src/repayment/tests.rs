@@ -178,6 +178,18 @@ fn vault_rolls_over_once_no_seated_watcher_has_signed_it() {
     assert_eq!(list_rollovers(&network), indexes);
 }
 
+#[test]
+fn leaver_keeps_its_balance_while_a_seated_signer_can_redeem() {
+    let mut network = TestNetwork::from_parameters(Parameters::default(), 5, 1);
+    network.fund_genesis();
+    let indexes = deposit_equal_vaults(&mut network, RIVAL, 1);
+    let mut vaults = FreeVaults::new(RIVAL.get_address());
+    network.execute_action(RIVAL, Action::Leave).unwrap();
+    assert_eq!(select_indexes(&mut vaults, &network.state, VAULT_AMOUNT, 0), indexes);
+    network.mine_until(network.get_height().add_blocks(network.config.parameters.epoch_length));
+    assert_eq!(select_indexes(&mut vaults, &network.state, VAULT_AMOUNT, 0), []);
+}
+
 /// A block credits, assigns and frees vaults. The index must equal a new one, after few reads.
 fn check_incremental_update(vault_count: u64) {
     let (mut network, address) = (TestNetwork::start(), WATCHER.get_address());

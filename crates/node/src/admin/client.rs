@@ -9,13 +9,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tovana_api::Network;
 use tovana_guard::upgrade::UpgradeStatus;
-use tovana_protocol::{EraParameters, Member};
+use tovana_protocol::{EraParameters, Member, Receipt};
 use tovana_transport::Identity;
 
 use super::token::{TOKEN_DIRECTORY_PATH, TOKEN_FILE_NAME, read_token};
 use super::{STATUS_PATH, upgrade};
 use crate::NodeStatus;
 use crate::membership::{Approval, MembershipChange, MembershipStatus, messages};
+use crate::treasury::messages::{BASE_PAYMENT_PATH, SIDE_PAYMENT_PATH, TREASURY_PATH};
+use crate::treasury::{BasePayment, SentPayment, SidePayment, Treasury};
 
 /// Calls have no timeout, because creating a claim tree root takes 6 base blocks.
 pub struct NodeAdminClient {
@@ -59,6 +61,20 @@ impl NodeAdminClient {
 
     pub async fn approve_watcher(&self, member: &Member) -> anyhow::Result<Approval> {
         self.send_command(messages::APPROVAL_PATH, member).await
+    }
+
+    /// The node reads the whole history of its coins.
+    pub async fn read_treasury(&self) -> anyhow::Result<Treasury> {
+        self.send_command(TREASURY_PATH, &()).await
+    }
+
+    pub async fn send_balance(&self, payment: SidePayment) -> anyhow::Result<Receipt> {
+        self.send_command(SIDE_PAYMENT_PATH, &payment).await
+    }
+
+    /// Returns once the payment is final.
+    pub async fn send_coins(&self, payment: BasePayment) -> anyhow::Result<SentPayment> {
+        self.send_command(BASE_PAYMENT_PATH, &payment).await
     }
 
     /// Asks every member what an upgrade to `era_parameters` lacks. Changes nothing.

@@ -41,6 +41,14 @@ fn build_status_gauges(context: &Context) -> Registry {
         ),
         ("base_fee_rate", "The fee per slot that wins the next block", status.base_fee_rate),
         ("base_balance", "Base coins for payouts and fees", status.base_balance.0),
+        ("spare_coins", "Base coins that no duty needs", status.spare_coins.0),
+        ("side_balance", "The balance of the node's side account", status.side_balance.0),
+        ("stake", "The node's locked stake", status.stake.0),
+        (
+            "unavailable_signers",
+            "Members that do not sign Releases",
+            status.unavailable_signers.len() as u64,
+        ),
         ("required_fee_reserve", "The pending cost at 4x fees", status.required_fee_reserve.0),
         ("missing_graphs", "Signed live vaults with no graph", status.missing_graph_count as u64),
     ] {

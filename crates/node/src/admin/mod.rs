@@ -5,15 +5,18 @@ mod metrics;
 mod token;
 mod upgrade;
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 
 pub use self::client::NodeAdminClient;
-use crate::{Context, Service};
+use crate::{Context, NodeStatus, Service};
 
 pub const STATUS_PATH: &str = "/status";
+const BROADCASTER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let routes =
@@ -30,10 +33,23 @@ pub(crate) fn build_admin_router(context: &Context) -> Router {
         .route("/ready", get(get_readiness))
         .route("/metrics", get(metrics::get_metrics))
         .merge(crate::membership::build_admin_routes())
+        .merge(crate::treasury::build_admin_routes())
         .merge(upgrade::build_routes())
-        .route(STATUS_PATH, get(async |State(context): State<Context>| Json(context.get_status())))
+        .route(STATUS_PATH, get(get_status))
         .layer(middleware::from_fn_with_state(token, token::require_token))
         .with_state(context.clone())
+}
+
+pub(crate) fn build_response<T>(
+    result: anyhow::Result<T>,
+) -> Result<Json<T>, (StatusCode, String)> {
+    result.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
+}
+
+/// Lets the broadcaster apply the tip first, so that the coins and deadlines belong to that block.
+async fn get_status(State(context): State<Context>) -> Json<NodeStatus> {
+    tokio::time::timeout(BROADCASTER_TIMEOUT, context.broadcaster.fetch_status()).await.ok();
+    Json(context.get_status())
 }
 
 async fn get_liveness() -> &'static str {

@@ -25,6 +25,7 @@ use crate::checkpoint::Backlog;
 use crate::exits::LedgerCheck;
 use crate::membership::MembershipStatus;
 use crate::membership::rollover::Rollovers;
+use crate::treasury::positions::Positions;
 use crate::{NodeKind, Tuning};
 
 /// Takes a `BaseHeight`, and streams a snapshot of the settled ledger after it.
@@ -52,6 +53,7 @@ define_requests! {
     GetHeadVaults {} -> HeadVaults;
     GetNonce {} -> u64;
     GetMembership {} -> MembershipStatus;
+    GetPositions {} -> Positions, timeout_seconds: 60;
     GetStandingBond {} -> Amount;
     GetMetrics {} -> String, timeout_seconds: 2;
     SubmitOperation { operation: Operation } -> ();

@@ -3,7 +3,6 @@
 
 use anyhow::{Context as _, ensure};
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tovana_broadcaster::{Class, Post};
@@ -16,10 +15,9 @@ use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role, Roo
 use super::directory::{complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
 use super::{Approval, MIN_CHECK_INTERVAL, MembershipChange, MembershipStatus};
+use crate::admin::build_response;
 use crate::link::messages::{GetMembership, GetStandingBond};
 use crate::{Context, NodeKind};
-
-type Response<T> = Result<Json<T>, (StatusCode, String)>;
 
 pub(crate) fn build_admin_routes() -> Router<Context> {
     Router::new()
@@ -46,10 +44,6 @@ pub(crate) fn build_admin_routes() -> Router<Context> {
                 build_response(approve_watcher(&context, &member).await)
             }),
         )
-}
-
-fn build_response<T>(result: anyhow::Result<T>) -> Response<T> {
-    result.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }
 
 async fn fetch_status(context: &Context) -> anyhow::Result<MembershipStatus> {

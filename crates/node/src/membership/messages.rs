@@ -6,6 +6,9 @@ use tovana_ledger::{MemberRecord, MemberStatus, Queries, StandingWatcher};
 use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Signature};
 use tovana_state::Tree;
 
+use crate::treasury::Holding;
+use crate::treasury::positions::list_stake_parts;
+
 pub(crate) const STATUS_PATH: &str = "/membership";
 pub(crate) const NETWORK_PATH: &str = "/membership/network";
 pub(crate) const CHANGE_PATH: &str = "/membership/changes";
@@ -52,6 +55,9 @@ pub struct MembershipStatus {
     pub standing_watcher: Option<StandingWatcher>,
     /// Why a leaver's stake or bond cannot be released yet.
     pub lock_reason: Option<String>,
+    /// The stake or bond, by when each part returns.
+    #[serde(default)]
+    pub stake_parts: Vec<Holding>,
 }
 
 impl MembershipStatus {
@@ -69,7 +75,7 @@ impl MembershipStatus {
             }
             _ => None,
         };
-        Self {
+        let status = Self {
             address,
             balance: ledger.get_account(&address).balance,
             imported_height: height,
@@ -79,6 +85,8 @@ impl MembershipStatus {
             member,
             standing_watcher,
             lock_reason: release.and_then(Result::err).map(|error| error.to_string()),
-        }
+            stake_parts: Vec::new(),
+        };
+        Self { stake_parts: list_stake_parts(ledger, &status), ..status }
     }
 }

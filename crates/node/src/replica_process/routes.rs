@@ -17,10 +17,11 @@ use super::ReplicaContext;
 use crate::checkpoint::draft;
 use crate::link::messages::{
     CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
-    GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus, SubmitOperation,
+    GetPositions, GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus, SubmitOperation,
     TakeEquivocationReports,
 };
 use crate::membership::{MembershipStatus, rollover};
+use crate::treasury::positions::Positions;
 
 /// How long a change of the side height or of a member may stay unknown to the guard.
 const MAX_HEAD_DELAY: Duration = Duration::from_millis(200);
@@ -42,6 +43,9 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
         }),
         route_query(context, |context, view, GetMembership {}| {
             Ok(MembershipStatus::from_ledger(&view.state, context.address))
+        }),
+        route_query(context, |context, view, GetPositions {}| {
+            Ok(Positions::from_ledger(&view.state, view.header.segment_count, context.address))
         }),
         route_query(context, |_, view, GetStandingBond {}| {
             view.state.get_config().get_standing_bond().context("the standing bond overflows")

@@ -19,7 +19,7 @@ use super::hints::Hints;
 use super::key_file::KeyFile;
 use super::registry::{refresh_registry, restore_registry};
 use super::store::Store;
-use crate::files::read_json;
+use crate::files::{read_json, read_passphrase_file};
 
 const PASSPHRASE_VARIABLE: &str = "TOVANA_PASSPHRASE";
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(1);
@@ -163,9 +163,7 @@ impl Session {
         let Some(path) = &self.options.passphrase_file else {
             return Ok(std::env::var(PASSPHRASE_VARIABLE).ok());
         };
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Some(text.trim_end_matches(['\r', '\n']).to_owned()))
+        read_passphrase_file(path).map(Some)
     }
 }
 

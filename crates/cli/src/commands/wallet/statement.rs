@@ -18,7 +18,7 @@ use super::console::Console;
 use super::history::describe_reference;
 use super::session::Session;
 
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -109,7 +109,7 @@ fn describe_entry(StatementEntry { timestamp_ms, change, cause, .. }: &Statement
 }
 
 /// A date with no time stands for `day_offset_ms` after the start of that day.
-fn parse_time_ms(text: &str, day_offset_ms: u64) -> anyhow::Result<u64> {
+pub fn parse_time_ms(text: &str, day_offset_ms: u64) -> anyhow::Result<u64> {
     let (time, offset_ms) = match humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")) {
         Ok(time) => (Ok(time), day_offset_ms),
         Err(_) => (humantime::parse_rfc3339_weak(text), 0),

@@ -1,4 +1,7 @@
-//! `tovana member`: the seat of a running node.
+//! `tovana member`: the seat and the money of a running node.
+
+mod report;
+mod send;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -21,7 +24,7 @@ pub struct Arguments {
     /// The admin.token in the node's data directory. On loopback, the node says where that is.
     #[arg(long, env = "TOVANA_ADMIN_TOKEN_FILE", value_name = "FILE", global = true)]
     token_file: Option<PathBuf>,
-    /// Print the status as JSON.
+    /// Print the result as JSON.
     #[arg(long, global = true)]
     json: bool,
     #[command(subcommand)]
@@ -50,6 +53,12 @@ enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Show where the node's capital is, when it returns, and its income and costs.
+    Report(report::Arguments),
+    /// Transfer from the node's side balance, which holds its earnings and its released stake.
+    Send(send::SideArguments),
+    /// Send base coins that the node's duties do not need.
+    SendBase(send::BaseArguments),
     /// Print this node's application, for the members to approve.
     Apply,
     /// Print this member's approval of an application.
@@ -73,12 +82,16 @@ struct EndpointArguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = NodeAdminClient::new(arguments.admin, arguments.token_file);
+    let is_json = arguments.json;
     let change = match arguments.command {
         Command::Apply => return print_json(&client.prepare_application().await?),
         Command::Approve { application } => {
             return print_json(&client.approve_watcher(&read_json(&application)?).await?);
         }
         Command::ExportNetwork { file } => return Ok(client.get_network().await?.save(&file)?),
+        Command::Report(options) => return report::show_report(&client, options, is_json).await,
+        Command::Send(payment) => return send::send_balance(&client, payment, is_json).await,
+        Command::SendBase(payment) => return send::send_coins(&client, payment, is_json).await,
         Command::Status => None,
         Command::Join { endpoint, approvals } => {
             let approvals =
@@ -103,7 +116,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(change) => client.apply_change(change).await?,
         None => client.get_membership().await?,
     };
-    if arguments.json {
+    if is_json {
         return print_json(&status);
     }
     print_result(format_status(&status))
@@ -119,16 +132,20 @@ fn format_status(status: &MembershipStatus) -> String {
     let heights =
         format!("{} (next epoch at {})", status.imported_height, status.next_epoch_height);
     let member = status.member.as_ref();
-    format_rows([
+    let stake_parts = status.stake_parts.iter().map(|part| {
+        ("of which", Some(format!("{} {}", part.amount, report::describe_next_step(part))))
+    });
+    let rows = [
         ("address", Some(status.address.to_string())),
         ("balance", Some(status.balance.to_string())),
         ("base height", Some(heights)),
         ("seat", Some(describe_seat(status))),
-        ("stake", member.map(|record| record.stake.to_string())),
         ("unrepaid vaults", member.map(|record| record.assignment_count.to_string())),
+        ("stake", member.map(|record| record.stake.to_string())),
         ("bond", status.standing_watcher.as_ref().map(|watcher| watcher.bond.to_string())),
-        ("locked because", status.lock_reason.clone()),
-    ])
+    ];
+    let lock_reason = ("locked because", status.lock_reason.clone());
+    format_rows(rows.into_iter().chain(stake_parts).chain([lock_reason]))
 }
 
 fn describe_seat(status: &MembershipStatus) -> String {

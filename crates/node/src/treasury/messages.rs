@@ -1,0 +1,128 @@
+//! The JSON bodies of the treasury routes on the admin port.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tovana_protocol::base::{OutputKey, Txid};
+use tovana_protocol::{Address, Amount, BaseHeight};
+
+use crate::membership::MembershipStatus;
+
+pub(crate) const TREASURY_PATH: &str = "/treasury";
+pub(crate) const SIDE_PAYMENT_PATH: &str = "/treasury/side-payments";
+pub(crate) const BASE_PAYMENT_PATH: &str = "/treasury/base-payments";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SidePayment {
+    pub recipient: Address,
+    pub amount: Amount,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BasePayment {
+    pub destination: OutputKey,
+    /// An explicit null sends all spare coins.
+    #[serde(deserialize_with = "Deserialize::deserialize")]
+    pub amount: Option<Amount>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SentPayment {
+    pub txid: Txid,
+    pub amount: Amount,
+}
+
+/// What a report needs besides the statement of the node's side account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Treasury {
+    pub membership: MembershipStatus,
+    /// The length of the side log that `membership` reflects.
+    pub segment_count: u64,
+    /// One for each assigned vault that is unspent at `base_height`.
+    pub assignments: Vec<Holding>,
+    /// The credited vaults that funded a genesis stake. A statement has no entry for them.
+    pub stake_deposits: Vec<(Txid, Amount)>,
+    /// The last block that `coins` and `coin_entries` reflect.
+    pub base_height: BaseHeight,
+    pub coins: Amount,
+    pub spare_coins: Amount,
+    pub coin_entries: Vec<CoinEntry>,
+}
+
+/// A part of the node's capital.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    pub location: Location,
+    pub amount: Amount,
+    /// The base height at which `next_step` is expected, if that is known.
+    pub due_height: Option<BaseHeight>,
+    pub next_step: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Location {
+    Coins,
+    /// Payouts that the side ledger has not imported.
+    Fronted,
+    /// The node's own deposits that the side ledger has not credited.
+    Deposited,
+    /// The side balance.
+    Credit,
+    Assigned,
+    Claimed,
+    /// A member's stake, or a standing watcher's bond.
+    Stake,
+    ChannelBonds,
+}
+
+/// The part of one base transaction's effect on the node's coins that has one cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoinEntry {
+    pub txid: Txid,
+    pub height: BaseHeight,
+    pub flow: CoinFlow,
+    pub change: i128,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CoinFlow {
+    Received,
+    Sent,
+    Payouts,
+    Deposits,
+    /// Repays and Releases.
+    Repayments,
+    ChannelBonds,
+    /// Bonds that a Challenge put at risk, and what the end of a game paid.
+    Disputes,
+    /// Paid demands and standing leases.
+    DemandsAndLeases,
+    BaseFees,
+}
+
+impl Holding {
+    pub fn new(location: Location, amount: Amount, next_step: impl Into<String>) -> Self {
+        Self { location, amount, due_height: None, next_step: next_step.into() }
+    }
+
+    #[must_use]
+    pub fn with_due_height(self, height: BaseHeight) -> Self {
+        Self { due_height: Some(height), ..self }
+    }
+}
+
+impl std::fmt::Display for Location {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+impl std::fmt::Display for CoinFlow {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}

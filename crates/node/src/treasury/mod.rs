@@ -1,0 +1,55 @@
+//! The node's own money: where it is, and what its owner can take out.
+
+mod coin_history;
+pub(crate) mod messages;
+pub(crate) mod positions;
+mod reserve;
+mod sending;
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+
+pub use self::messages::{
+    BasePayment, CoinEntry, CoinFlow, Holding, Location, SentPayment, SidePayment, Treasury,
+};
+use crate::Context;
+use crate::admin::build_response;
+use crate::link::messages::GetPositions;
+
+pub(crate) fn build_admin_routes() -> Router<Context> {
+    let read =
+        async |State(context), Json(()): Json<()>| build_response(read_treasury(&context).await);
+    let send_balance = async |State(context), Json(payment)| {
+        build_response(sending::send_balance(&context, payment).await)
+    };
+    let send_coins = async |State(context), Json(payment)| {
+        build_response(sending::send_coins(context, payment).await)
+    };
+    Router::new()
+        .route(messages::TREASURY_PATH, post(read))
+        .route(messages::SIDE_PAYMENT_PATH, post(send_balance))
+        .route(messages::BASE_PAYMENT_PATH, post(send_coins))
+}
+
+async fn read_treasury(context: &Context) -> anyhow::Result<Treasury> {
+    anyhow::ensure!(context.base.is_synced(), "the node is catching up with the base ledger");
+    let positions = context.replica.call(&GetPositions {}).await?;
+    context.base.wait_for_tip(positions.membership.imported_height).await;
+    let assigned = positions.assignments.iter().map(|(outpoint, _)| *outpoint);
+    let vaults = assigned.chain(positions.repaid_vaults).collect();
+    let history = coin_history::read_history(context, vaults).await?;
+    // A repayment is in the coins from its block on, and in the side ledger only once it is final.
+    let mut assignments = positions.assignments;
+    assignments.retain(|(outpoint, _)| history.unpaid_vaults.contains(outpoint));
+    Ok(Treasury {
+        membership: positions.membership,
+        segment_count: positions.segment_count,
+        assignments: assignments.into_iter().map(|(_, holding)| holding).collect(),
+        stake_deposits: positions.stake_deposits,
+        base_height: history.height,
+        coins: history.balance,
+        spare_coins: context.get_spare_coins(),
+        coin_entries: history.entries,
+    })
+}

@@ -1,0 +1,117 @@
+//! The base coins that the node's running duties need.
+
+use tokio::task::block_in_place;
+use tovana_broadcaster::BroadcasterStatus;
+use tovana_chain::ToProtocol;
+use tovana_guard::dispute::overview::list_running_games;
+use tovana_guard::side_chain::LedgerSummary;
+use tovana_ledger::{MemberStatus, Queries};
+use tovana_protocol::{Address, Amount, Parameters, Role};
+
+use crate::Context;
+
+/// The greater needs more coins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reserve {
+    /// The node has no duty.
+    None,
+    /// The broadcaster's reserves for fees, and this much to pay withdrawals or a stake.
+    FeesAnd(Amount),
+}
+
+impl Reserve {
+    const FEES: Self = Self::FeesAnd(Amount::ZERO);
+
+    /// `pending_exits` is the sum of the settled withdrawals that nobody has paid.
+    fn from_ledger(
+        ledger: &LedgerSummary,
+        address: &Address,
+        parameters: &Parameters,
+        pending_exits: Amount,
+    ) -> Self {
+        let Some(record) = ledger.get_member(address) else {
+            return ledger.get_standing_watcher(address).map_or(Self::None, |_| Self::FEES);
+        };
+        match record.status {
+            MemberStatus::Slashed => Self::None,
+            // The ledger retains a part of the stake for as long as a vault lists the leaver.
+            MemberStatus::Left { .. } => match (record.stake, record.assignment_count) {
+                (Amount::ZERO, 0) => Self::None,
+                _ => Self::FEES,
+            },
+            MemberStatus::Queued | MemberStatus::Seated | MemberStatus::Leaving => {
+                let vault = parameters.max_vault_amount;
+                let exits = match record.member.role {
+                    Role::Operator => Amount::ZERO,
+                    Role::CosigningWatcher => vault.max(pending_exits),
+                };
+                Self::FeesAnd(vault.saturating_add(exits).saturating_add(record.unfunded_stake))
+            }
+        }
+    }
+
+    pub fn compute_spare_coins(self, status: &BroadcasterStatus) -> Amount {
+        match self {
+            Self::None => status.balance.to_protocol(),
+            Self::FeesAnd(capital) => status.liquidity.to_protocol().saturating_sub(capital),
+        }
+    }
+}
+
+impl Context {
+    /// Returns the base coins that no duty needs.
+    pub(crate) fn get_spare_coins(&self) -> Amount {
+        let status = self.broadcaster.get_status();
+        self.get_reserve(&status).compute_spare_coins(&status)
+    }
+
+    /// A duty starts when either ledger shows it, and ends only when both do.
+    pub(super) fn get_reserve(&self, status: &BroadcasterStatus) -> Reserve {
+        let (address, parameters) = (self.keys.get_address(), &self.genesis.parameters);
+        let exits = self.settlement.get_view().ledger.get_totals().pending_withdrawals;
+        let [settled, head] =
+            self.list_ledgers().map(|it| Reserve::from_ledger(&it, &address, parameters, exits));
+        let may_be_playing = || {
+            let games = block_in_place(|| list_running_games(self));
+            !games.is_ok_and(|games| games.iter().all(|game| game.own_party.is_none()))
+        };
+        match settled.max(head) {
+            Reserve::None if status.pending_count > 0 || may_be_playing() => Reserve::FEES,
+            reserve => reserve,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn reserve_follows_the_role_and_ends_with_the_last_duty() {
+        let network = TestNetwork::start();
+        let (parameters, left) =
+            (&network.config.parameters, MemberStatus::Left { height: network.get_height() });
+        let in_vaults = |count| Amount(count * parameters.max_vault_amount.0);
+        let (operator, watcher) = (Actor::Operator(0), Actor::Watcher(0));
+        for (actor, status, stake, assignment_count, exits, expected) in [
+            (operator, MemberStatus::Seated, 1, 0, 5, Reserve::FeesAnd(in_vaults(1))),
+            (operator, MemberStatus::Leaving, 1, 0, 0, Reserve::FeesAnd(in_vaults(1))),
+            (watcher, MemberStatus::Seated, 1, 0, 0, Reserve::FeesAnd(in_vaults(2))),
+            (watcher, MemberStatus::Seated, 1, 0, 5, Reserve::FeesAnd(in_vaults(6))),
+            (operator, left, 1, 0, 0, Reserve::FEES),
+            (operator, left, 0, 1, 0, Reserve::FEES),
+            (operator, left, 0, 0, 0, Reserve::None),
+            (operator, MemberStatus::Slashed, 0, 0, 0, Reserve::None),
+        ] {
+            let address = actor.get_address();
+            let mut record = network.state.get_member(&address).unwrap();
+            (record.status, record.stake) = (status, Amount(stake));
+            record.assignment_count = assignment_count;
+            let ledger = LedgerSummary { members: vec![record], ..LedgerSummary::default() };
+            let reserve = Reserve::from_ledger(&ledger, &address, parameters, in_vaults(exits));
+            assert_eq!(reserve, expected, "{status:?}");
+        }
+    }
+}
