@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context as _, Result, ensure};
 use serde_json::Value;
 use tovana_chain::wallet::sum_coins;
+use tovana_client::api::route;
 use tovana_harness::devnet::{DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
@@ -47,7 +48,7 @@ impl Cluster {
             wait_until("a node executes the blocks", TIMEOUT, async || {
                 let status = admin.get_node_status().await?;
                 let lag_blocks = status.import_lag_blocks + status.settlement_lag_blocks;
-                Ok((status.base_tip_height, lag_blocks) == (tip, 0))
+                Ok(status.base_tip_height >= tip && lag_blocks == 0)
             })
             .await?;
         }
@@ -65,6 +66,16 @@ impl Cluster {
             let status = self.connect_admin(node).get_membership().await?;
             ensure!(is_expected(&status), "{status:?}");
             Ok(Some(status))
+        })
+        .await
+    }
+
+    async fn settle_log(&self) -> Result<()> {
+        let segment_count = self.connect_admin(WATCHER).read_treasury().await?.segment_count;
+        let watcher = self.network.devnet.connect_node(WATCHER)?;
+        wait_until("the log has settled", TIMEOUT, async || {
+            self.mine_blocks(10).await?;
+            Ok(watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.segment_count >= segment_count)
         })
         .await
     }
@@ -215,10 +226,9 @@ async fn retire_operator(era_2: Option<EraParameters>) -> Result<()> {
     (config.parameters.epoch_length, config.side_block_interval) = (20, None);
     let cluster =
         Cluster { network: Network::start(config).await?, owner: Keys::from_seed([7; 32]) };
+    cluster.mine_blocks(1).await?;
     // A node keeps the coins for its stake until that deposit has settled.
-    for _ in 0..10 {
-        cluster.mine_blocks(10).await?;
-    }
+    cluster.settle_log().await?;
     let leaver = cluster.front_withdrawal().await?;
     let mut sent_coins = cluster.take_out_spare_coins(leaver).await?;
 
@@ -254,12 +264,13 @@ async fn retire_operator(era_2: Option<EraParameters>) -> Result<()> {
     assert_eq!(amounts["base_ledger.repayments"], -amounts["side_ledger.redeem"]);
 
     sent_balance += cluster.send_balance(leaver).await?;
-    wait_until("the leaver has no duty", TIMEOUT, async || {
-        cluster.mine_blocks(10).await?;
-        admin.get_node_status().await.map(|status| status.spare_coins == status.base_balance)
+    // It keeps its reserve whenever a checkpoint of its own is pending.
+    wait_until("the leaver has no coins", TIMEOUT, async || {
+        cluster.mine_blocks(3).await?;
+        sent_coins += cluster.send_spare_coins(leaver).await?;
+        Ok(admin.read_treasury().await?.coins == Amount::ZERO)
     })
     .await?;
-    sent_coins += cluster.send_spare_coins(leaver).await?;
     let amounts = cluster.check_report(leaver).await?;
     assert_eq!(amounts["capital.total"], 0, "{amounts:?}");
     assert_eq!(
