@@ -121,7 +121,7 @@ fn split_stake(ledger: &Tree, record: &MemberRecord, unlock_height: BaseHeight) 
     let leaver = MemberRecord { status, assignment_count: 0, ..record.clone() };
     let first_amount =
         leaver.get_releasable_stake(&forecast.config, unlock_height).unwrap_or_default();
-    let first_height = match rules.get_assignment_lock_blocks(parameters) {
+    let first_height = match rules.get_assignment_timeout(parameters) {
         Some(_) => unlock_height,
         None => forecast.find_last_height(ledger.list_assignments(address), unlock_height),
     };
