@@ -173,7 +173,7 @@ impl FeeMachine {
             Event::RaiseFeeCap(id, fee_cap) => {
                 self.queue.raise_max_rate(JobId::Post(id), fee_cap.to_sat())
             }
-            Event::Cancel(id) => self.queue.remove_job(JobId::Post(id), false),
+            Event::Cancel(id) => self.cancel_post(JobId::Post(id)),
             Event::Release(transaction) => self.release_inputs(&transaction),
             Event::Forecast(slot_count) => self.forecast_slot_count = slot_count,
             Event::Reply(id, reply) => self.apply_reply(id, reply),
@@ -194,6 +194,18 @@ impl FeeMachine {
         self.wallet.apply_tip(tip, chain, &mut self.output);
         self.detect_invalidated_children(chain);
         self.invalid_move.take_if(|(deadline, _)| *deadline < self.tip);
+    }
+
+    fn cancel_post(&mut self, id: JobId) {
+        let mut rates = std::mem::take(&mut self.wallet.cancelled_rates);
+        rates.retain(|outpoint, _| self.wallet.contains(outpoint));
+        if let Some(offer) = self.offers.iter().find(|offer| offer.members[0] == id)
+            && let Some(rate) = offer.get_paid_rate()
+        {
+            rates.extend(offer.coins.iter().map(|coin| (coin.outpoint, rate)));
+        }
+        self.wallet.cancelled_rates = rates;
+        self.queue.remove_job(id, false);
     }
 
     fn release_inputs(&mut self, transaction: &Transaction) {

@@ -35,6 +35,7 @@ pub(super) struct CoinPool {
     /// Largest first.
     coins: Vec<Coin>,
     holders: BTreeMap<OutPoint, Holder>,
+    cancelled_rates: BTreeMap<OutPoint, u64>,
     dust_limit: Amount,
     finalized_height: Option<BaseHeight>,
 }
@@ -62,6 +63,7 @@ impl FeeMachine {
             coins.iter().filter_map(|coin| Some((coin.outpoint, find_holder(coin.outpoint)?)));
         let mut pool = CoinPool {
             holders: holders.collect(),
+            cancelled_rates: self.wallet.cancelled_rates.clone(),
             coins,
             dust_limit: self.wallet.get_dust_limit(),
             finalized_height: self.finalized_height,
@@ -117,12 +119,15 @@ impl CoinPool {
         let (mut selected, mut replaced_rate) = (offer.coins.clone(), None);
         let mut total = sum_coins(&selected);
         let mut candidates = self.list_free_coins();
+        let get_cancelled_rate = |coin: &Coin| self.cancelled_rates.get(&coin.outpoint).copied();
+        candidates.sort_by_key(get_cancelled_rate);
         // The smallest sufficient coin leaves the large ones to Payouts. A final one keeps a reorg
         // of one transaction from invalidating the next.
         let sufficient =
             candidates.iter().filter(|coin| coin.amount >= required.max(self.dust_limit));
-        let best_fit =
-            sufficient.min_by_key(|coin| (coin.height > self.finalized_height, coin.amount));
+        let best_fit = sufficient.min_by_key(|coin| {
+            (get_cancelled_rate(coin), coin.height > self.finalized_height, coin.amount)
+        });
         if let Some(coin) = best_fit.filter(|_| !prefers_largest) {
             candidates = vec![*coin];
         }
@@ -140,8 +145,8 @@ impl CoinPool {
         // The versions of a post conflict through its first coin.
         while total < required || selected.is_empty() && offer.is_post() {
             let coin = candidates.next().filter(|_| selected.len() < MAX_SELECTED_COINS)?;
-            replaced_rate =
-                replaced_rate.max(self.holders.get(&coin.outpoint).map(|holder| holder.rate));
+            let held_rate = self.holders.get(&coin.outpoint).map(|holder| holder.rate);
+            replaced_rate = replaced_rate.max(held_rate).max(get_cancelled_rate(&coin));
             total = total.checked_add(coin.amount)?;
             selected.push(coin);
         }

@@ -48,6 +48,8 @@ pub(super) struct Wallet {
     overflow: Option<(u32, u64)>,
     /// Coins that an unknown transaction in the mempool spends, such as one from before a restart.
     pub contested: BTreeSet<OutPoint>,
+    /// Coins of cancelled posts, which may still be in the mempool, with the rate that each paid.
+    pub cancelled_rates: BTreeMap<OutPoint, u64>,
 }
 
 impl Wallet {
@@ -63,6 +65,7 @@ impl Wallet {
             backlog: index.heights.into(),
             overflow: None,
             contested: BTreeSet::new(),
+            cancelled_rates: BTreeMap::new(),
         }
     }
 

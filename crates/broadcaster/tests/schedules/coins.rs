@@ -1,6 +1,6 @@
 //! The wallet under floods of outputs, with too many coins, and with too few.
 
-use tovana_broadcaster::machine::{Action, Event};
+use tovana_broadcaster::machine::{Action, Event, Reply};
 use tovana_broadcaster::testing::chain::build_open_output;
 use tovana_broadcaster::testing::node::MIN_RESERVE;
 use tovana_broadcaster::{Broadcast, Class};
@@ -114,4 +114,28 @@ fn balance_counts_only_the_change_of_a_funded_transaction() {
     world.node.submit_broadcasts(vec![Broadcast::new(Class::Routine, funded.transaction)]);
     world.run_node();
     assert_eq!(world.node.machine.get_status().balance.to_sat(), CAPITAL / 4 * 3);
+}
+
+#[test]
+fn cancelled_post_in_the_mempool_delays_no_later_one() {
+    for coin_count in [1, 16] {
+        let mut world = World::new(coin_count, 1_000);
+        let (cancelled, later) = (world.build_payout(1_000), world.build_payout(1_000));
+        let id = world.node.submit_post(cancelled);
+        let events = std::mem::take(&mut world.node.events);
+        let actions = world.node.machine.process_events(events, &world.chain);
+        // A node that is behind sends the post after the block that it reads next.
+        world.add_traffic();
+        world.chain.mine_block();
+        for action in actions {
+            if let Action::Send(mut package) = action {
+                world.chain.submit_transaction(package.transactions.remove(0));
+                world.node.events.push(Event::Reply(package.id, Reply::Admitted));
+            }
+        }
+        world.node.events.push(Event::Cancel(id));
+        let id = world.node.submit_post(later);
+        world.run_blocks(1);
+        assert!(world.node.is_confirmed(id), "coin_count is {coin_count}");
+    }
 }
