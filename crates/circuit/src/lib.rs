@@ -14,7 +14,7 @@
 //! | `secrets`, `scripts` | Labels and selections, and the compiler to Miniscript |
 //! | `trace`, `replay`, `strategy` | The true result of each call, and both parties' moves |
 //!
-//! `docs/disputes.md` gives the soundness argument.
+//! `journal/design-dispute-game.md` gives the soundness argument.
 
 mod arithmetic;
 mod assertion;

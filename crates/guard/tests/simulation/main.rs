@@ -1,5 +1,5 @@
 //! One honest watcher against operators who all collude, on the real base ledger, settlement and
-//! guest, and on disks that fail. `docs/simulation.md` lists what is real and what is modelled.
+//! guest, and on disks that fail. `journal/design-tests.md` lists what is real and what is modelled.
 
 mod adversary;
 mod checker;
