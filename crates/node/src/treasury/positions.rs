@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_ledger::{Config, MemberRecord, MemberStatus, Queries, VaultRecord, VaultStatus};
 use tovana_protocol::base::{OutPoint, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight, DepositPurpose, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, DepositPurpose, Vault, VaultIndex};
 use tovana_state::Tree;
 
 use super::{Holding, Location};
@@ -26,7 +26,7 @@ pub(crate) struct Positions {
 struct RepaymentForecast<'a> {
     ledger: &'a Tree,
     config: Config,
-    claim_heights: HashMap<VaultIndex, BaseHeight>,
+    claim_heights: HashMap<(Address, VaultIndex), BaseHeight>,
 }
 
 impl Positions {
@@ -37,8 +37,8 @@ impl Positions {
         let indexes = (0..ledger.get_next_vault_index().0).map(VaultIndex);
         for record in indexes.filter_map(|index| ledger.get_vault(index)) {
             let VaultRecord { vault, status, .. } = &record;
-            if status.get_assignee() == Some(address) {
-                assignments.push((vault.outpoint, forecast.describe_assignment(&record)));
+            if ledger.is_owed_vault(address, vault.index) {
+                assignments.push((vault.outpoint, forecast.describe_assignment(address, vault)));
             } else if *status == (VaultStatus::Repaid { claimant: address }) {
                 repaid_vaults.push(vault.outpoint);
             }
@@ -56,24 +56,25 @@ impl Positions {
 impl<'a> RepaymentForecast<'a> {
     fn new(ledger: &'a Tree) -> Self {
         let claims = ledger.list_open_claims().filter(|claim| claim.is_true);
-        let claim_heights = claims.map(|claim| (claim.vault_index, claim.height)).collect();
+        let claim_heights = claims.map(|it| ((it.claimant, it.vault_index), it.height)).collect();
         Self { ledger, config: ledger.get_config(), claim_heights }
     }
 
-    fn describe_assignment(&self, VaultRecord { vault, .. }: &VaultRecord) -> Holding {
+    fn describe_assignment(&self, claimant: Address, vault: &Vault) -> Holding {
         let (parameters, height) = (&self.config.parameters, self.ledger.get_imported_height());
-        let (location, claim_height, next_step) = match self.claim_heights.get(&vault.index) {
-            Some(claim_height) => (Location::Claimed, *claim_height, "becomes coins"),
-            None => {
-                let start = self.ledger.get_assignment_height(vault.index).unwrap_or(height);
-                let next_step = match self.config.rules.allows_releases() {
-                    true => "becomes coins, within an hour if its signers sign a Release",
-                    false => "becomes coins, through a Claim once its Redeem has settled",
-                };
-                let claim_height = start.add_blocks(parameters.availability_window).max(height);
-                (Location::Assigned, claim_height, next_step)
-            }
-        };
+        let (location, claim_height, next_step) =
+            match self.claim_heights.get(&(claimant, vault.index)) {
+                Some(claim_height) => (Location::Claimed, *claim_height, "becomes coins"),
+                None => {
+                    let start = self.ledger.get_assignment_height(vault.index).unwrap_or(height);
+                    let next_step = match self.config.rules.allows_releases() {
+                        true => "becomes coins, within an hour if its signers sign a Release",
+                        false => "becomes coins, through a Claim once its Redeem has settled",
+                    };
+                    let claim_height = start.add_blocks(parameters.availability_window).max(height);
+                    (Location::Assigned, claim_height, next_step)
+                }
+            };
         Holding::new(location, vault.amount, next_step)
             .with_due_height(claim_height.add_blocks(parameters.claim_timeout))
     }
@@ -84,7 +85,10 @@ impl<'a> RepaymentForecast<'a> {
         vaults: impl Iterator<Item = VaultRecord>,
         earliest: BaseHeight,
     ) -> BaseHeight {
-        vaults.filter_map(|it| self.describe_assignment(&it).due_height).fold(earliest, Ord::max)
+        let get_due_height = |record: VaultRecord| {
+            self.describe_assignment(record.status.get_assignee()?, &record.vault).due_height
+        };
+        vaults.filter_map(get_due_height).fold(earliest, Ord::max)
     }
 }
 
@@ -146,4 +150,28 @@ fn split_stake(ledger: &Tree, record: &MemberRecord, unlock_height: BaseHeight) 
         Holding::new(Location::Stake, retained, next_step)
     };
     [describe_release(first_amount, first_height), second]
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Action, Era, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn expired_assignment_is_still_capital() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        network.fund_genesis();
+        let claimant = Actor::Operator(0);
+        let vault = network.deposit(claimant, Amount(50_000));
+        let redeem = Action::Redeem { vault_indexes: vec![vault.index] };
+        network.execute_action(claimant, redeem).unwrap();
+        let timeout = network.config.rules.get_assignment_timeout(&network.config.parameters);
+        network.mine_blocks(timeout.unwrap() + 1);
+        assert_eq!(network.state.get_vault(vault.index).unwrap().status, VaultStatus::Free);
+        let positions = Positions::from_ledger(&network.state, 0, claimant.get_address());
+        let amounts: Vec<_> = positions.assignments.iter().map(|(_, it)| it.amount).collect();
+        assert_eq!(amounts, [vault.amount]);
+    }
 }
