@@ -30,8 +30,19 @@ class ApiError(Exception):
 
 
 class Client:
-    def __init__(self, api_url: str, network_id: bytes, genesis_operators: list[str]) -> None:
-        """`network_id` and `genesis_operators` are trusted, so they must not come from the node."""
+    def __init__(
+        self,
+        api_url: str,
+        network_id: bytes,
+        genesis_operators: list[str],
+        *,
+        accepts_takeovers: bool = False,
+    ) -> None:
+        """`network_id` and `genesis_operators` are trusted, so they must not come from the node.
+
+        Only era 2 needs `accepts_takeovers`, with which a third of a committee can name the next.
+        """
+        self._accepts_takeovers = accepts_takeovers
         self._api_url = api_url.rstrip("/")
         self._network_id = network_id
         # Each committee by the first height that it certifies, in ascending order.
@@ -83,7 +94,7 @@ class Client:
             if height < start:
                 raise VerificationError(f"the committee change at height {height} is out of order")
             self._committees[height + 1] = formats.verify_committee_change(
-                self._network_id, committee, change
+                self._network_id, committee, change, accepts_takeovers=self._accepts_takeovers
             )
         return bool(changes)
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tovana_ledger::get_account_key;
+use tovana_ledger::{Rules, get_account_key};
 use tovana_protocol::registry::SettledCommittee;
 use tovana_protocol::{
     Address, CertificateError, CertifiedHeader, Committee, Digest, Genesis, NetworkId, OperationId,
@@ -51,6 +51,7 @@ pub struct OfflineReceipt {
 pub struct Verifier {
     network_id: NetworkId,
     genesis_committee: Committee,
+    accepts_takeovers: bool,
     changes: RwLock<BTreeMap<SideHeight, CommitteeChange>>,
     trusted_committees: RwLock<BTreeSet<Digest>>,
     /// Empty until the watcher registry has been read.
@@ -65,6 +66,7 @@ impl Verifier {
         Self {
             network_id: genesis.compute_network_id(),
             genesis_committee: genesis.get_committee(),
+            accepts_takeovers: Rules::from_genesis(genesis).lets_ledger_committee_resume(),
             changes: RwLock::default(),
             trusted_committees: RwLock::default(),
             settled_committees: RwLock::default(),
@@ -100,6 +102,8 @@ impl Verifier {
         self.changes.read().values().cloned().collect()
     }
 
+    /// Ignores a change below the newest height, with which retired operators could replace their
+    /// successors.
     pub fn apply_change(&self, change: CommitteeChange) -> Result<(), VerificationError> {
         let header = &change.certified_header.header;
         let (height, expected) = (header.height, header.next_committee);
@@ -107,15 +111,25 @@ impl Verifier {
         if actual != expected {
             return Err(VerificationError::CommitteeMismatch { height, expected, actual });
         }
-        let (_, committee) = self.get_committee(height);
-        if change.certified_header.is_takeover() {
-            return self.apply_takeover(change, &committee);
+        // The lock keeps the changes constant while a header or another change is verified.
+        let _exclusive = self.verified_headers.lock();
+        if height < self.get_newest_height() {
+            return Ok(());
         }
-        change.certified_header.verify(&self.network_id, &committee)?;
-        if committee != change.next_committee {
-            self.changes.write().insert(height, change);
+        let (_, committee) = self.get_committee(height);
+        if self.accepts_takeovers && change.certified_header.is_takeover() {
+            self.verify_takeover(&change, &committee)?;
+        } else {
+            change.certified_header.verify(&self.network_id, &committee)?;
+            if committee == change.next_committee {
+                return Ok(());
+            }
             self.newest_height.fetch_max(height.next().0, Ordering::Relaxed);
         }
+        // A later takeover was verified against a predecessor that it no longer has.
+        let mut changes = self.changes.write();
+        changes.split_off(&height);
+        changes.insert(height, change);
         Ok(())
     }
 
@@ -128,20 +142,18 @@ impl Verifier {
 
     /// An honest operator votes only for the takeover that its own settlement has made due. The base
     /// ledger may never have admitted it, so it does not raise the newest height.
-    fn apply_takeover(
+    fn verify_takeover(
         &self,
-        change: CommitteeChange,
+        CommitteeChange { certified_header, next_committee }: &CommitteeChange,
         previous: &Committee,
     ) -> Result<(), VerificationError> {
-        let CommitteeChange { certified_header, next_committee } = &change;
-        let (height, digest) = (certified_header.header.height, next_committee.compute_digest());
+        let digest = next_committee.compute_digest();
         certified_header.verify(&self.network_id, next_committee)?;
         if !certified_header.has_honest_voter(next_committee, previous)
             && !self.trusted_committees.read().contains(&digest)
         {
             return Err(VerificationError::UntrustedTakeover(digest));
         }
-        self.changes.write().insert(height, change);
         Ok(())
     }
 

@@ -11,8 +11,9 @@ use tovana_client::api::{CommitteeChange, StateProof, route};
 use tovana_client::{Client, ClientError, Payment, VerificationError, Verifier};
 use tovana_protocol::base::Takeover;
 use tovana_protocol::{
-    Address, Amount, Committee, Digest, Header, InclusionProof, MAX_SEGMENT_OPERATIONS, Receipt,
-    SecretKey, Segment, SideHeight, StateCommitment, encode, merkle,
+    Address, Amount, Committee, Digest, EraParameters, Genesis, Header, InclusionProof,
+    MAX_SEGMENT_OPERATIONS, Receipt, SecretKey, Segment, SideHeight, StateCommitment, encode,
+    merkle,
 };
 
 use crate::mock::Behaviour::{Honest, ServesFrozenState};
@@ -217,16 +218,16 @@ async fn one_node_proves_a_header_of_a_later_committee() {
 }
 
 pub fn sign_takeover(
-    client: &Client,
+    genesis: &Genesis,
     height: SideHeight,
     mut keys: Vec<SecretKey>,
 ) -> CommitteeChange {
     keys.sort_by_key(SecretKey::get_address);
     let committee: Committee = keys.iter().map(SecretKey::get_address).collect();
-    let (genesis, next_committee) = (&client.get_network().genesis, committee.compute_digest());
+    let next_committee = committee.compute_digest();
     let header = Header { height, next_committee, ..Header::from_genesis(genesis) };
     let takeover = Takeover::new(header, committee.clone());
-    let message = takeover.build_vote_message(client.get_network_id());
+    let message = takeover.build_vote_message(&genesis.compute_network_id());
     let mut certified_header = takeover.certified_header;
     certified_header.certificate.votes =
         (0..).zip(keys.iter().map(|key| key.sign_message(&message))).collect();
@@ -234,9 +235,18 @@ pub fn sign_takeover(
 }
 
 #[tokio::test]
-async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
+async fn network_of_era_1_has_no_takeover() {
     let (client, chain) = start_network(&[Honest; 5]).await;
     let genesis = &client.get_network().genesis;
+    let change = sign_takeover(genesis, SideHeight(1), chain.lock().operators[..2].to_vec());
+    Verifier::new(genesis).apply_change(change).unwrap_err();
+}
+
+#[tokio::test]
+async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
+    let (client, chain) = start_network(&[Honest; 5]).await;
+    let era_2 = Some(EraParameters::new(Digest::ZERO));
+    let genesis = &Genesis { era_2, ..client.get_network().genesis.clone() };
     // Of the four operators, `kept_count` join strangers in a committee of four.
     for (kept_count, vote_count, is_trusted, expected) in
         [(2, 4, false, true), (1, 4, false, false), (0, 3, true, true), (3, 2, true, false)]
@@ -244,7 +254,7 @@ async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
         let strangers = (kept_count..4).map(|index| SecretKey::from_seed([200 + index as u8; 32]));
         let keys = chain.lock().operators[..kept_count].iter().cloned().chain(strangers).collect();
         let height = SideHeight(1 << 30);
-        let mut change = sign_takeover(&client, height, keys);
+        let mut change = sign_takeover(genesis, height, keys);
         change.certified_header.certificate.votes.truncate(vote_count);
 
         let (verifier, committee) = (Verifier::new(genesis), change.next_committee.clone());

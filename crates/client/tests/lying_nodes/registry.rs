@@ -3,6 +3,7 @@
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use tovana_client::api::CommitteeChange;
 use tovana_client::{Client, ClientError, PendingDeposit, UnsafeVault, VerificationError, Wallet};
 use tovana_keys::ToBitcoin;
 use tovana_protocol::registry::*;
@@ -174,9 +175,45 @@ async fn watchers_alone_cannot_install_a_committee() {
     fixture.sign_new_committee(GENESIS_WATCHER, height.0).await;
     fixture.client.read_registry().await.unwrap();
     let keys = NEW_OPERATORS.map(|index| derive_keys(index).identity).collect();
-    let takeover = sign_takeover(&fixture.client, height, keys);
+    let takeover = sign_takeover(&fixture.client.get_network().genesis, height, keys);
     let expected = VerificationError::UntrustedTakeover(takeover.next_committee.compute_digest());
     assert_eq!(fixture.client.get_verifier().apply_change(takeover), Err(expected));
+}
+
+/// 14 retired operators take over, and name the settled committee only for an earlier height.
+#[tokio::test]
+async fn retired_operators_cannot_splice_the_settled_committee_into_their_changes() {
+    let fixture = start_fixture(Era::Two).await;
+    fixture.sign_new_committee(GENESIS_WATCHER, 100).await;
+    fixture.client.read_registry().await.unwrap();
+    let (verifier, genesis) =
+        (fixture.client.get_verifier(), &fixture.client.get_network().genesis);
+    let mut chain = fixture.chain.lock();
+    chain.operators.truncate(14);
+    for height in [1, 1_000].map(SideHeight) {
+        verifier.apply_change(sign_takeover(genesis, height, chain.operators.clone())).unwrap();
+    }
+    let next_committee = Committee::from_iter(NEW_OPERATORS.map(get_address));
+    let [certified_header, forged] = [50, 2_000].map(SideHeight).map(|height| {
+        let next_committee = next_committee.compute_digest();
+        chain.sign_header(Header { height, next_committee, ..Header::from_genesis(genesis) })
+    });
+    verifier.apply_change(CommitteeChange { certified_header, next_committee }).unwrap();
+    verifier.verify_header(&forged).unwrap_err();
+}
+
+#[tokio::test]
+async fn retired_operators_cannot_replace_a_committee_that_the_wallet_has_verified() {
+    let fixture = start_fixture(Era::Two).await;
+    let retired = fixture.chain.lock().operators[..14].to_vec();
+    fixture.chain.lock().replace_committee(NEW_OPERATORS);
+    fixture.submit_transfer(0).await.unwrap();
+    let (verifier, genesis) =
+        (fixture.client.get_verifier(), &fixture.client.get_network().genesis);
+    let changes = verifier.list_changes();
+    let height = changes[0].certified_header.header.height;
+    verifier.apply_change(sign_takeover(genesis, height, retired)).ok();
+    assert!(verifier.list_changes() == changes, "the change at height {height} was replaced");
 }
 
 fn generate_tag(
