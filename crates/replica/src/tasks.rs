@@ -113,6 +113,7 @@ impl Tasks {
         let participation = || Arc::clone(&self.participation);
         tasks.spawn("follower", sync::follow_peers(chain(), peers(), participation()));
         tasks.spawn("forwarder", sync::forward_operations(chain(), peers(), participation()));
+        tasks.spawn("checkpoints", sync::follow_checkpoints(chain()));
         tasks.spawn("backfill", sync::fill_gaps(chain(), peers()));
         tasks.spawn("eviction", mempool::evict_stale_operations(chain()));
         tasks.spawn("release", maintenance::release_states(chain()));

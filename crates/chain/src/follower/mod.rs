@@ -103,6 +103,12 @@ impl Follower {
         self.get_status().is_synced
     }
 
+    /// Returns the known lag, plus one block for each block interval since the base ledger last
+    /// reported its tip. Returns `None` if it has not done so since the start.
+    pub fn estimate_missing_blocks(&self) -> Option<u32> {
+        self.state.progress.estimate_missing_blocks()
+    }
+
     pub fn get_status(&self) -> FollowerStatus {
         self.state.progress.get_status(*self.state.is_corrupt.borrow())
     }

@@ -16,6 +16,7 @@ use crate::BaseClient;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_VIEW_AGE: Duration = Duration::from_secs(10);
+const BLOCK_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FollowerStatus {
@@ -81,6 +82,13 @@ impl Progress {
             tip_age: observations.tip_time.elapsed(),
             is_repairing,
         }
+    }
+
+    pub fn estimate_missing_blocks(&self) -> Option<u32> {
+        let observations = self.0.borrow();
+        let unobserved_blocks = observations.probe_time.elapsed().div_duration_f32(BLOCK_INTERVAL);
+        let block_count = observations.count_lag_blocks().saturating_add(unobserved_blocks as u32);
+        observations.server_tip.map(|_| block_count)
     }
 
     pub async fn wait_until_synced(&self) {

@@ -61,16 +61,20 @@ impl Quorum {
         self.segments.push(segment);
     }
 
-    /// Returns a checkpoint of the segments from index `start` on.
-    pub fn sign_checkpoint(&self, start: u64) -> Checkpoint {
+    pub fn certify_header(&self, view: u64, parent_view: u64) -> CertifiedHeader {
         let mut certificate =
-            FinalityCertificate { epoch: 0, view: 1, parent_view: 0, votes: Vec::new() };
+            FinalityCertificate { epoch: 0, view, parent_view, votes: Vec::new() };
         let message =
             certificate.build_vote_message(&self.network_id, &self.header.compute_digest());
         certificate.votes =
             (0..).zip(self.keys.iter().map(|key| key.sign_message(&message))).collect();
+        CertifiedHeader { header: self.header.clone(), certificate }
+    }
+
+    /// Returns a checkpoint of the segments from index `start` on.
+    pub fn sign_checkpoint(&self, start: u64) -> Checkpoint {
         Checkpoint {
-            certified_header: CertifiedHeader { header: self.header.clone(), certificate },
+            certified_header: self.certify_header(1, 0),
             committee: self.keys.iter().map(SecretKey::get_address).collect::<Committee>(),
             extension: self
                 .rules

@@ -5,12 +5,14 @@ mod duty;
 pub(crate) mod takeover;
 
 use tovana_broadcaster::{Class, Post, PostHandle};
-use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_chain::ToBitcoin;
 use tovana_guard::health::Duty;
 use tovana_guard::side_chain::SideChain;
-use tovana_ledger::schedule::{self, BlockContext, LogPosition};
-use tovana_protocol::BaseHeight;
-use tovana_protocol::base::Tag;
+use tovana_ledger::schedule::{self, BlockContext, LogPosition, ScheduleError};
+use tovana_ledger::{Config, Queries};
+use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::{Address, BaseHeight};
+use tovana_state::Store;
 use tovana_transport::run_blocking;
 
 pub(crate) use self::duty::Backlog;
@@ -63,7 +65,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
 /// would be void whenever one of them holds another checkpoint.
 fn project_admitted_position(context: &Context, tip: BaseHeight) -> anyhow::Result<LogPosition> {
     let (view, parameters) = (context.settlement.get_view(), &context.genesis.parameters);
-    let (mut records, network_id) = (view.records.clone(), &context.network_id);
+    let mut records = view.records.clone();
     for height in (view.height.next().0..=tip.0).map(BaseHeight) {
         let Some(block) = context.base.get_block(height)? else { break };
         schedule::begin_block(&mut records, parameters, height);
@@ -71,20 +73,24 @@ fn project_admitted_position(context: &Context, tip: BaseHeight) -> anyhow::Resu
             let script = transaction.output.last().map(|output| output.script_pubkey.as_bytes());
             let script = script.filter(|script| script.len() <= MAX_CHECKPOINT_BYTES);
             if let Some(tag @ Tag::Checkpoint(_)) = script.and_then(Tag::from_script) {
-                let committee = schedule::find_ledger_committee(&records, &view.ledger, &tag);
-                let ledger_committee = committee.as_ref();
-                let block_context =
-                    BlockContext { network_id, parameters, height, ledger_committee };
                 // A refused checkpoint is a no-op.
-                let _ = schedule::observe_tag(
-                    &mut records,
-                    &block_context,
-                    &transaction.to_protocol(),
-                    &tag,
-                    |signer, message, signature| signer.verify_signature(message, signature),
-                );
+                let _ = admit_checkpoint(&mut records, &view.ledger, height, &tag);
             }
         }
     }
     Ok(schedule::get_admitted_position(&records))
+}
+
+fn admit_checkpoint(
+    records: &mut impl Store,
+    ledger: &impl Queries,
+    height: BaseHeight,
+    tag: &Tag,
+) -> Result<(), ScheduleError> {
+    let Config { network_id, parameters, .. } = &schedule::get_config(records, ledger);
+    let committee = schedule::find_ledger_committee(records, ledger, tag);
+    let block =
+        BlockContext { network_id, parameters, height, ledger_committee: committee.as_ref() };
+    let transaction = Transaction::new(Vec::new(), Vec::new());
+    schedule::observe_tag(records, &block, &transaction, tag, Address::verify_signature)
 }

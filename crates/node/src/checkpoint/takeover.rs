@@ -13,11 +13,13 @@ use tovana_guard::health::Duty as HealthDuty;
 use tovana_guard::settlement::{Duty, SettledView, get_round_blocks};
 use tovana_ledger::schedule::{self, Mode};
 use tovana_ledger::{Queries, Rules};
-use tovana_protocol::Signature;
-use tovana_protocol::base::{Tag, Takeover};
+use tovana_protocol::base::{Checkpoint, Tag, Takeover};
+use tovana_protocol::{BaseHeight, Signature};
+use tovana_state::Tree;
 use tovana_transport::peer::{self, PeerRequest};
 
-use crate::link::messages::GetBacklog;
+use super::admit_checkpoint;
+use crate::link::messages::{GetBacklog, ProveCheckpoint};
 use crate::{Context, Service};
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,7 +74,7 @@ async fn start_forced_progress(context: Context) -> anyhow::Result<()> {
 }
 
 /// A takeover abandons whatever has not settled. So an operator votes only once its replica has run
-/// for long enough to recover its blocks, follow its peers' and have them checkpointed.
+/// for long enough to recover its blocks and follow its peers', and no checkpoint of them is possible.
 async fn cast_votes(
     context: Context,
     votes: watch::Sender<Option<Signature>>,
@@ -80,10 +82,10 @@ async fn cast_votes(
     let (delay_blocks, mut first_tip) = (get_vote_delay_blocks(&context), None);
     loop {
         let (view, tip) = (wait_for_current_view(&context).await, context.base.get_tip_height());
-        let request = GetBacklog { start: schedule::get_admitted_position(&view.records) };
         let mut vote = None;
         if let Some(takeover) = draft_own_takeover(&context, &view)
-            && context.replica.call(&request).await.is_ok()
+            && let Ok(checkpoint) = prove_backlog(&context, &view).await
+            && !checkpoint.is_some_and(|it| is_admissible(&view.records, &view.ledger, tip, it))
         {
             let is_due = tip.count_blocks_since(*first_tip.get_or_insert(tip)) >= delay_blocks;
             let message = takeover.build_vote_message(&context.network_id);
@@ -94,6 +96,30 @@ async fn cast_votes(
         votes.send_replace(vote);
         context.settlement.wait_for_height(view.height.next()).await;
     }
+}
+
+/// Returns a checkpoint of what the replica holds beyond the admitted log.
+async fn prove_backlog(
+    context: &Context,
+    view: &SettledView,
+) -> anyhow::Result<Option<Checkpoint>> {
+    let start = schedule::get_admitted_position(&view.records);
+    if context.replica.call(&GetBacklog { start: start.clone() }).await?.is_none() {
+        return Ok(None);
+    }
+    let poster_key = context.keys.payout.get_output_key();
+    Ok(Some(context.replica.call(&ProveCheckpoint { start, poster_key }).await?))
+}
+
+/// The log of a slashed quorum is not, and waiting for it would halt the side chain for good.
+fn is_admissible(
+    records: &Tree,
+    ledger: &impl Queries,
+    tip: BaseHeight,
+    checkpoint: Checkpoint,
+) -> bool {
+    let tag = Tag::Checkpoint(checkpoint.into());
+    admit_checkpoint(&mut records.clone(), ledger, tip.next(), &tag).is_ok()
 }
 
 async fn post_takeovers(context: Context) -> anyhow::Result<()> {
@@ -153,4 +179,30 @@ fn get_vote_delay_blocks(context: &Context) -> u32 {
 async fn wait_for_current_view(context: &Context) -> Arc<SettledView> {
     context.base.wait_until_synced().await;
     context.settlement.wait_for_height(context.base.get_finalized_height()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::{Era, Parameters, VaultIndex};
+
+    use super::*;
+
+    #[test]
+    fn unsettled_log_withholds_the_vote_unless_only_slashed_operators_certified_it() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 13, 1);
+        network.fund_genesis();
+        let claims = (0..9).map(|it| network.build_claim(Actor::Operator(it), VaultIndex(0)));
+        network.mine_block(claims.collect());
+        network.mine_blocks(network.config.parameters.epoch_length);
+
+        let (state, honest) = (&network.state, network.quorum.sign_checkpoint(0));
+        let (mut forged, seated) = (honest.clone(), state.get_committee());
+        forged.certified_header.certificate.votes.retain(|(index, _)| {
+            !seated.get_operators().contains(&honest.committee.get_operators()[usize::from(*index)])
+        });
+        let results =
+            [honest, forged].map(|it| is_admissible(state, state, network.get_height(), it));
+        assert_eq!(results, [true, false]);
+    }
 }

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{SetOnce, broadcast, watch};
 use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
-use tovana_protocol::{Genesis, Header, NetworkId, SideHeight};
+use tovana_protocol::{CertifiedHeader, Genesis, Header, NetworkId, SideHeight};
 
 use self::recovery::recover_state;
 use self::snapshots::Snapshots;
@@ -31,6 +31,8 @@ use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
 use crate::{Config, GenesisLoader, SettledSegments, StoreError, Tuning, View, run_blocking};
+
+const MAX_QUEUED_CERTIFICATES: usize = 1_024;
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -65,6 +67,8 @@ pub struct Chain {
     pub load_genesis_state: GenesisLoader,
     /// Those that settlement has admitted, oldest first.
     pub takeovers: watch::Sender<Vec<TakeoverRecord>>,
+    /// Verified certificates of blocks after the head, from checkpoints on the base ledger.
+    pub posted_certificates: broadcast::Sender<CertifiedHeader>,
     pub settled_segments: SetOnce<SettledSegments>,
     /// Each write shares it, because a write outlives the cancellation of its task.
     writes: Arc<tokio::sync::RwLock<()>>,
@@ -115,6 +119,7 @@ impl Chain {
             durable_header: watch::Sender::default(),
             settled_position: watch::Sender::default(),
             takeovers: watch::Sender::default(),
+            posted_certificates: broadcast::Sender::new(MAX_QUEUED_CERTIFICATES),
             settled_segments: SetOnce::new(),
             load_genesis_state,
             writes: Arc::default(),

@@ -128,7 +128,7 @@ impl Application {
         let mut state = self.chain.executor.execute(parent.state.clone(), &segments).await?.state;
         let parameters = &self.chain.genesis.parameters;
         let is_open = parent.check_receipts_allowed(&state, parameters).is_ok()
-            && self.count_lag(state.tree.get_imported_height()) <= self.get_max_lag() / 2;
+            && self.estimate_total_lag(state.tree.get_imported_height()) <= self.get_max_lag() / 2;
         if !is_open || self.chain.mempool.count_operations() == 0 {
             return Ok((state, segments));
         }
@@ -190,6 +190,12 @@ impl Application {
         self.chain.executor.base.get_finalized_height().count_blocks_since(imported)
     }
 
+    /// Includes the blocks that this node has not seen, in which forced progress may have begun.
+    fn estimate_total_lag(&self, imported: BaseHeight) -> u32 {
+        let missing_blocks = self.chain.executor.base.estimate_missing_blocks();
+        self.count_lag(imported).saturating_add(missing_blocks.unwrap_or(u32::MAX))
+    }
+
     /// The ledger sees forced progress coming only as far as it has imported. It reserves a
     /// quarter of the availability window for the lag and the next checkpoint.
     fn get_max_lag(&self) -> u32 {
@@ -200,7 +206,8 @@ impl Application {
     /// certification: operators that have certified a block can no longer vote to skip it, and the
     /// chain would halt for good if the others refused it after a long outage.
     pub fn is_fresh(&self, block: &Block) -> bool {
-        !has_operations(block) || self.count_lag(block.header.base_height) <= self.get_max_lag()
+        !has_operations(block)
+            || self.estimate_total_lag(block.header.base_height) <= self.get_max_lag()
     }
 
     /// Returns `None` to abstain, because a verdict is permanent and must be the same everywhere.

@@ -12,7 +12,7 @@ use tovana_protocol::CertifiedHeader;
 
 use super::Operator;
 use super::blocks::{BlockId, BlockStore};
-use super::convert::{Finalization, to_certificate};
+use super::convert::{Finalization, to_certificate, to_finalization};
 use super::journal::Journal;
 use super::speculation::{Ancestry, Executed, Speculation};
 use crate::StoreError;
@@ -42,6 +42,19 @@ impl Delivery {
                 Ok(finalization) => self.deliver_finalization(&finalization).await?,
                 Err(RecvError::Lagged(_)) => {}
                 Err(RecvError::Closed) => return Ok(()),
+            }
+        }
+    }
+
+    /// Runs beside [`Self::commit_blocks`], which must not wait for a block that a quorum withholds.
+    pub async fn commit_checkpointed_blocks(&self) -> Result<(), StoreError> {
+        let chain = &self.operator.chain;
+        let mut certificates = chain.posted_certificates.subscribe();
+        loop {
+            let Ok(certified) = certificates.recv().await else { continue };
+            let finalization = to_finalization(&certified, &chain.get_view().committee);
+            if let Some(finalization) = finalization {
+                self.deliver_finalization(&finalization).await?;
             }
         }
     }

@@ -10,6 +10,7 @@ mod follower;
 mod forwarder;
 mod messages;
 mod peers;
+mod posted_certificates;
 mod prefix;
 mod server;
 mod settled;
@@ -22,6 +23,7 @@ pub use self::download::{SyncError, verify_first_page};
 pub use self::follower::{commit_proposals, follow_peers};
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
+pub use self::posted_certificates::follow_checkpoints;
 pub use self::server::{build_segment_router, build_sync_router};
 pub use self::settled::wait_for_fork;
 

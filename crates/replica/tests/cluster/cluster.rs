@@ -27,6 +27,8 @@ pub struct Cluster {
     /// The funded state that the replicas start from.
     pub ledger: TestNetwork,
     pub base: BaseNode,
+    /// Where a node that starts looks for `base`.
+    pub base_url: String,
     pub nodes: Vec<Node>,
     pub peers: watch::Sender<Vec<Peer>>,
     pub tuning: Tuning,
@@ -89,6 +91,7 @@ impl Cluster {
         base.get_admin().mine_blocks(ledger.get_height().0).await.unwrap();
         let mut cluster = Self {
             ledger,
+            base_url: base.get_url(),
             base,
             nodes: Vec::new(),
             peers: watch::Sender::default(),
@@ -144,7 +147,7 @@ impl Cluster {
             }),
             tuning: self.tuning.clone(),
         };
-        let (base_url, api_address) = (self.base.get_url(), node.api_address);
+        let (base_url, api_address) = (self.base_url.clone(), node.api_address);
         let genesis_hash = self.base_config.genesis.block_hash();
         let finality_key = OutputKey(self.base_config.finality_key.get_public_key().serialize());
         let runtime =

@@ -1,7 +1,7 @@
 //! Outages of every operator.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -10,15 +10,20 @@ use axum::routing::get;
 use futures::future::BoxFuture;
 use tokio::sync::{Semaphore, watch};
 use tovana_api::route;
-use tovana_protocol::{Operation, Parameters};
-use tovana_replica::{Block, Interceptor};
+use tovana_protocol::base::Checkpoint;
+use tovana_protocol::{Header, Operation, Parameters, Receipt};
+use tovana_replica::{Block, Interceptor, View};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::resumption::broadcast_checkpoint;
 
-/// Proposes no operation, and never finishes its verdict on a block that has one, or on its
-/// descendants.
+const WATCHER: usize = 4;
+
+/// Proposes no operation, and never finishes its verdict on a block that has one, or on any
+/// later block.
 struct SlowVerifier {
     started_verdicts: Semaphore,
+    header: OnceLock<Header>,
 }
 
 impl Interceptor for SlowVerifier {
@@ -28,20 +33,22 @@ impl Interceptor for SlowVerifier {
 
     fn edit_verdict(&self, block: &Block, is_valid: bool) -> BoxFuture<'static, bool> {
         // The test imports nothing before the outage, so only the transfer adds a segment.
-        if block.get_header().segment_count == 0 {
+        if block.get_header().segment_count == 0 && self.header.get().is_none() {
             return Box::pin(std::future::ready(is_valid));
         }
-        self.started_verdicts.add_permits(block.list_segments().len());
+        if !block.list_segments().is_empty() {
+            self.header.get_or_init(|| block.get_header().clone());
+            self.started_verdicts.add_permits(1);
+        }
         Box::pin(std::future::pending())
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_block_that_half_had_certified_is_final_after_a_long_outage() {
-    let parameters = Parameters::default();
-    let outage_blocks = parameters.availability_window / 8 + 10;
-    let mut cluster = Cluster::configure(parameters, 4).await;
-    let verifier = Arc::new(SlowVerifier { started_verdicts: Semaphore::new(0) });
+/// Also returns the header of a block with a transfer, which only two operators vote to finalize.
+async fn stall_transfer() -> (Cluster, Header) {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    let verifier =
+        Arc::new(SlowVerifier { started_verdicts: Semaphore::new(0), header: OnceLock::new() });
     for index in 2..4 {
         cluster.nodes[index].interceptor = Some(verifier.clone());
     }
@@ -53,7 +60,62 @@ async fn a_block_that_half_had_certified_is_final_after_a_long_outage() {
     tokio::time::sleep(Duration::from_millis(500)).await;
     submission.abort();
     submission.await.unwrap_err();
+    (cluster, verifier.header.get().unwrap().clone())
+}
 
+/// Anyone with a receipt can do this.
+async fn finalize_checkpoint(cluster: &Cluster, header: &Header) {
+    let mut quorum = cluster.ledger.quorum.clone();
+    quorum.header = header.clone();
+    let checkpoint = cluster.ledger.quorum.sign_checkpoint(0);
+    let checkpoint = Checkpoint {
+        certified_header: quorum.certify_header(header.view, header.parent_view),
+        ..checkpoint
+    };
+    broadcast_checkpoint(cluster, checkpoint).await;
+    cluster.base.get_admin().mine_blocks(Parameters::default().confirmations + 1).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivors_commit_a_block_whose_certificate_is_only_in_a_checkpoint() {
+    let (mut cluster, header) = stall_transfer().await;
+    for index in 2..5 {
+        cluster.stop_node(index).await;
+    }
+    finalize_checkpoint(&cluster, &header).await;
+    wait_for(cluster.get_replica(0).wait_for_view(|view| view.header == header)).await;
+}
+
+/// Forced exits may have taken the balances that these operators still see.
+#[tokio::test(flavor = "multi_thread")]
+async fn operators_that_restart_without_the_base_ledger_issue_no_receipt() {
+    let mut cluster = Cluster::start().await;
+    // A follower with no stored block would wait for the base ledger.
+    cluster.base.get_admin().mine_blocks(Parameters::default().confirmations).await.unwrap();
+    for index in 0..WATCHER {
+        let has_imported = |view: &View| view.header.base_height > cluster.ledger.get_height();
+        wait_for(cluster.get_replica(index).wait_for_view(has_imported)).await;
+    }
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.base_url = format!("http://{}", silent_listener.local_addr().unwrap());
+    for index in 0..WATCHER {
+        cluster.stop_node(index).await;
+        cluster.start_node(index).await;
+    }
+    let replica = cluster.get_replica(3);
+    wait_for(replica.wait_until_synced()).await;
+    // Every operator leads a term by then.
+    let last_height = replica.get_view().header.height.0 + 48;
+    tokio::select! {
+        result = replica.execute(cluster.sign_transfer(0, 1)) => assert!(result.is_err(), "the transfer has a receipt"),
+        _ = wait_for(replica.wait_for_view(|view| view.header.height.0 >= last_height)) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_half_had_certified_is_final_after_a_long_outage() {
+    let outage_blocks = Parameters::default().availability_window / 8 + 10;
+    let (mut cluster, _) = stall_transfer().await;
     for index in 0..5 {
         cluster.stop_node(index).await;
         cluster.nodes[index].interceptor = None;
@@ -80,9 +142,8 @@ async fn start_proposal_proxy(url: &str, subscriptions: Arc<Semaphore>) -> Strin
     own_url
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served() {
-    const WATCHER: usize = 4;
+/// Returns a cluster with no operator left, whose watcher has only the shards of the receipts' blocks.
+async fn stop_operators_after_receipts() -> (Cluster, Vec<Receipt>) {
     let mut cluster = Cluster::configure(Parameters::default(), 4).await;
     for index in 0..WATCHER {
         cluster.start_node(index).await;
@@ -109,6 +170,20 @@ async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served()
     wait_until(|| cluster.get_directory(WATCHER).join("proposals").exists()).await;
     cluster.stop_node(WATCHER).await;
     cluster.start_node(WATCHER).await;
+    (cluster, receipts)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_commits_blocks_whose_certificate_is_only_in_a_checkpoint() {
+    let (cluster, receipts) = stop_operators_after_receipts().await;
+    let header = &receipts[receipts.len() - 1].certified_header.header;
+    finalize_checkpoint(&cluster, header).await;
+    wait_for(cluster.get_replica(WATCHER).wait_for_view(|view| view.header == *header)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served() {
+    let (cluster, receipts) = stop_operators_after_receipts().await;
     let (client, watcher) = (cluster.build_client([WATCHER]), cluster.get_replica(WATCHER));
     let submit =
         async |header| client.get_nodes()[0].call(&route::SUBMIT_CERTIFICATE, &[], header).await;

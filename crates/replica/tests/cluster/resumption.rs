@@ -8,7 +8,7 @@ use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
 use tovana_client::StatementFilter;
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{EntryKind, schedule};
-use tovana_protocol::base::{Tag, TxOut};
+use tovana_protocol::base::{Checkpoint, Tag, TxOut};
 use tovana_protocol::{Action, Amount, BaseHeight, Parameters, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
@@ -52,7 +52,11 @@ async fn mine_until(cluster: &Cluster, height: BaseHeight) {
 async fn broadcast_resumption(cluster: &Cluster) {
     let mut quorum = cluster.ledger.quorum.clone();
     quorum.header.base_height = BaseHeight(CHECKPOINT_HEIGHT.0 - 1);
-    let tag = Tag::Checkpoint(quorum.sign_checkpoint(0).into()).to_output().to_bitcoin();
+    broadcast_checkpoint(cluster, quorum.sign_checkpoint(0)).await;
+}
+
+pub async fn broadcast_checkpoint(cluster: &Cluster, checkpoint: Checkpoint) {
+    let tag = Tag::Checkpoint(checkpoint.into()).to_output().to_bitcoin();
     let key = BaseKey::from_secret(&[1; 32]);
     let output = TxOut::to_key(key.get_output_key(), Amount(10_000)).to_bitcoin();
     let amount = output.value;

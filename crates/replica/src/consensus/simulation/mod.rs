@@ -68,6 +68,7 @@ impl Fixture {
             let client = BaseClient::new(&node.get_url());
             let base = Follower::start_with(client, hash, key, directory.path()).await.unwrap();
             base.wait_for_finalized_block(height).await.unwrap();
+            base.wait_until_synced().await;
             (node, base)
         });
         Self { ledger, base, _resources: (node, directory, runtime) }
