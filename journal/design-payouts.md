@@ -6,7 +6,7 @@ As built at `0f7965b`. [The manual](../docs/withdrawals.md) has the delays, capi
 
 An operator's replica offers acknowledged withdrawals to its guard. They may be on a fork that never
 settles, so the guard pays an offer only while at most half of its capital awaits settlement, or
-`max_vault_amount` if that is more. In era 1, what settles without a credit counts toward that cap for another
+`max_vault_amount` if that is more. What settles without a credit counts toward that cap for another
 week, and from `max_vault_amount` on it fails the `payout` duty. A watcher takes no offers.
 
 All withdrawals of one base height start at one operator. Each later turn admits more of them:

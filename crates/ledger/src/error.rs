@@ -123,8 +123,6 @@ declare_errors! {
     // Era 2 only.
     "withdrawal_too_large": WithdrawalTooLarge { amount: Amount, limit: Amount } =>
         ("withdrawal amount is {amount}; the limit is {limit}"),
-    "withdrawal_pending": WithdrawalPending { nonce: u64 } =>
-        ("another withdrawal with nonce {nonce} is pending"),
     "reference_too_long": ReferenceTooLong(usize) =>
         ("reference has {0} bytes; the limit is {MAX_REFERENCE_BYTES}"),
     "duplicate_payment": DuplicatePayment { nonce: u64 } =>

@@ -158,6 +158,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         let key = get_account_key(&sender);
         let account = Account::read(self.store, &key);
         self.authorize_action(route, signed, &account)?;
+        let nonce = if nonce == account.nonce { nonce } else { self.get_substitute_nonce() };
         match action {
             Action::Transfer { recipient, amount } => {
                 let account = Account { nonce: nonce.saturating_add(1), ..account };

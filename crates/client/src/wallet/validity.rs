@@ -23,8 +23,6 @@ pub(super) enum Validity {
     Refunded,
     /// Era 2: it was paid or refunded.
     Closed,
-    /// Era 2: it is executable, but another withdrawal has its nonce.
-    NonceShared,
     /// Era 2: another payment has its idempotency key.
     KeyUsed,
 }
@@ -97,19 +95,13 @@ async fn read_by_connector(
         Some(key) => node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?,
         None => None,
     };
-    let is_nonce_used =
-        match node.call(&route::GET_WITHDRAWAL, &[&sender, &pending.nonce], &()).await {
-            Err(NodeError::Refused(error)) if error.code == ErrorCode::NotFound => false,
-            result => result.map(|_| true)?,
-        };
-    // This read is last, so that the withdrawal's own key and nonce are not taken for another's.
+    // This read is last, so that the withdrawal's own key is not taken for another's.
     let OutPoint { txid, vout } = pending.withdrawal.connector.outpoint;
     Ok(match node.call(&route::GET_CONNECTOR_USE, &[&sender, &txid, &vout], &()).await? {
         Some(usage) if usage.is_pending => Validity::Pending,
         Some(_) => Validity::Closed,
         None if record.is_some() => Validity::KeyUsed,
         None if !is_funded => Validity::Unfunded,
-        None if is_nonce_used => Validity::NonceShared,
         None => Validity::Executable,
     })
 }

@@ -19,9 +19,6 @@ use crate::base_ledger::{PollTimer, count_confirmations};
 /// only after this many checks in a row.
 const MAX_INCOMPLETE_CHECKS: u32 = 4;
 
-/// Exits whose nonce another withdrawal has take one above this, which no account reaches.
-const MIN_FALLBACK_NONCE: u64 = 1 << 52;
-
 /// In era 1, a posted operation fails if its predecessor is not before it on the base ledger. So
 /// withdrawals that the operators have not ordered are posted one after another.
 pub(super) struct PostingOrder {
@@ -71,8 +68,6 @@ pub(super) struct WithdrawalTracker<'a> {
     on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
     turn: PostingTurn<'a>,
     posting: Option<Posting>,
-    /// The nonce with which it is posted.
-    nonce: u64,
     /// It doubles with each repost, because a lying watcher can deny every post, and each has a fee.
     repost_delay_blocks: u32,
     last_payment: Option<(Txid, u32)>,
@@ -95,7 +90,6 @@ impl<'a> WithdrawalTracker<'a> {
             on_progress,
             turn,
             posting: None,
-            nonce: pending.nonce,
             repost_delay_blocks: 0,
             last_payment: None,
             next_check_height,
@@ -180,9 +174,7 @@ impl<'a> WithdrawalTracker<'a> {
         } else if self.turn.is_due() || !self.depends_on_nonce() {
             let posting = self.posting.get_or_insert_with(|| {
                 (self.on_progress)(WithdrawalProgress::Escalating { tip });
-                Posting::new(
-                    self.wallet.sign_action(self.nonce, self.pending.build_action()).into(),
-                )
+                Posting::new(self.wallet.sign_withdrawal(self.pending).into())
             });
             if let Some(txid) = posting.advance(self.wallet, tip).await? {
                 (self.on_progress)(WithdrawalProgress::Posted { txid: txid.to_protocol() });
@@ -255,22 +247,14 @@ impl<'a> WithdrawalTracker<'a> {
                 ErrorCode::InsufficientBalance,
                 format_args!("the balance did not cover the exit with nonce {nonce}"),
             )),
-            Validity::NonceShared if self.nonce == nonce => {
-                self.nonce = rand::random_range(MIN_FALLBACK_NONCE..2 * MIN_FALLBACK_NONCE);
-                self.posting = None;
-                Ok(())
-            }
-            Validity::Executable | Validity::NonceShared if has_post_failed && is_repost_due => {
+            Validity::Executable if has_post_failed && is_repost_due => {
                 let fronting_timeout = self.wallet.client.get_parameters().fronting_timeout;
                 self.repost_delay_blocks =
                     self.repost_delay_blocks.saturating_mul(2).saturating_add(fronting_timeout);
                 self.posting = None;
                 Ok(())
             }
-            Validity::Queued
-            | Validity::Executable
-            | Validity::NonceShared
-            | Validity::Unfunded => Ok(()),
+            Validity::Queued | Validity::Executable | Validity::Unfunded => Ok(()),
         }
     }
 }

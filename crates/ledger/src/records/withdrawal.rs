@@ -5,7 +5,7 @@ use alloc::boxed::Box;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutputKey, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight, Withdrawal};
+use tovana_protocol::{Address, Amount, BaseHeight, Withdrawal, trailing_option};
 
 /// The action that requested a withdrawal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,13 +67,20 @@ pub(crate) struct PayoutRecord {
     pub txid: Txid,
     pub destination: OutputKey,
     pub amount: Amount,
+    /// Era 1 does not record it.
+    #[borsh(
+        serialize_with = "trailing_option::serialize",
+        deserialize_with = "trailing_option::deserialize"
+    )]
+    pub height: Option<BaseHeight>,
 }
 
 /// The withdrawal in which a sender named a connector.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ConnectorUse {
     pub nonce: u64,
-    pub is_forced: bool,
+    /// It was posted, and no segment has repeated it yet.
+    pub accepts_copy: bool,
 }
 
 /// What decides the withdrawals that name a spent connector.

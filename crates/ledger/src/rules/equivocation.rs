@@ -28,7 +28,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             return Err(LedgerError::UnorderedSigners);
         }
         let committee = self.store.get_committee();
-        let (mut suspects, mut voter_count) = (Vec::new(), 0);
+        let (mut suspects, mut committee_count, mut staked_count) = (Vec::new(), 0, 0);
         for entry @ Equivocation { operator, epoch, view, votes } in evidence {
             let record = (self.store.get_member(operator))
                 .filter(|record| record.member.role == Role::Operator)
@@ -38,13 +38,16 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             if !is_conflict || (*epoch, *view) != (first.epoch, first.view) {
                 return Err(LedgerError::NoEquivocation);
             }
+            let is_in_committee = committee.get_operators().contains(operator);
+            committee_count += usize::from(is_in_committee);
             // A former operator with no stake could otherwise add to the count at no cost.
-            if record.stake > Amount::ZERO || committee.get_operators().contains(operator) {
-                voter_count += 1;
-            }
+            staked_count += u32::from(is_in_committee || record.stake > Amount::ZERO);
             suspects.extend((record.status != MemberStatus::Slashed).then_some(entry));
         }
-        if voter_count <= committee.get_operators().len() - committee.get_quorum() {
+        // Former operators count against all seats, or liars could lower the threshold by leaving.
+        if 3 * committee_count < committee.get_operators().len()
+            && 3 * staked_count < self.config.seat_count
+        {
             suspects.retain(|entry| entry.is_double_finalize());
         }
         if suspects.is_empty() {

@@ -45,8 +45,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             && let Some(output) = transaction.outputs.get(index)
             && let Some(destination) = output.get_key()
         {
-            let record =
-                PayoutRecord { payer, txid: tagged.get_txid(), destination, amount: output.amount };
+            let has_height = self.config.rules.identifies_withdrawals_by_connector();
+            let (txid, height) = (tagged.get_txid(), has_height.then_some(tagged.position.height));
+            let record = PayoutRecord { payer, txid, destination, amount: output.amount, height };
             PAYOUTS.set(self.store, &input.previous_output, &record);
         }
     }

@@ -8,7 +8,9 @@ use alloc::vec::Vec;
 use tovana_protocol::{Address, BaseHeight, Committee, Digest, Domain, Parameters};
 use tovana_state::{ReadStore, Store};
 
-use crate::storage::{ELECTED_COMMITTEES, POSTED_HEARTBEATS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS};
+use crate::storage::{
+    ELECTED_COMMITTEES, OUTAGE_HEIGHT, POSTED_HEARTBEATS, ROSTERS, ROSTERS_BY_HEIGHT, SEATS,
+};
 use crate::{Event, Host, Ledger, MemberRecord, MemberStatus, Queries, Roster, Seats};
 
 /// The smallest committee that tolerates a fault. A smaller genesis committee keeps its size.
@@ -127,8 +129,15 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             }
         }
         let silence_timeout = self.config.parameters.silence_timeout;
-        let is_silent =
-            |it: &MemberRecord| height.count_blocks_since(it.last_seen) > silence_timeout;
+        // Operators return from an outage one by one, and the first must not evict the others.
+        if liveness == Liveness::Outage {
+            OUTAGE_HEIGHT.set(self.store, &height);
+        }
+        let outage_height =
+            if protects_incumbents { OUTAGE_HEIGHT.get(self.store) } else { BaseHeight(0) };
+        let is_silent = |it: &MemberRecord| {
+            height.count_blocks_since(it.last_seen.max(outage_height)) > silence_timeout
+        };
         let max_eviction_count = match liveness {
             Liveness::Quorum => excess,
             Liveness::Majority => usize::MAX,

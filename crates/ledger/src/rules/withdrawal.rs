@@ -16,7 +16,16 @@ use crate::{
     PendingWithdrawal, Pool, Queries, WithdrawalId, WithdrawalState,
 };
 
+/// No account's nonce reaches this, and JSON readers still hold the values above it exactly.
+const MIN_SUBSTITUTE_NONCE: u64 = 1 << 52;
+
 impl<S: Store, H: Host> Ledger<'_, S, H> {
+    /// Identifies an exit that does not use its account's nonce. Another withdrawal may have the
+    /// signed one, and a quorum could then block the exit by executing that first.
+    pub(crate) fn get_substitute_nonce(&self) -> u64 {
+        MIN_SUBSTITUTE_NONCE + WITHDRAWAL_COUNT.get(self.store)
+    }
+
     pub(crate) fn create_withdrawal(
         &mut self,
         id: WithdrawalId,
@@ -26,14 +35,22 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let use_key = (id.sender, withdrawal.connector.outpoint);
         match CONNECTOR_USES.get(self.store, &use_key) {
             // A forced import overtook this copy. It uses its nonce, so later receipts stay valid.
-            Some(ConnectorUse { is_forced: true, .. }) if route == Route::Segment => return Ok(()),
+            // It pays no fee, so there is only one.
+            Some(ConnectorUse { nonce, accepts_copy: true }) if route == Route::Segment => {
+                CONNECTOR_USES.set(
+                    self.store,
+                    &use_key,
+                    &ConnectorUse { nonce, accepts_copy: false },
+                );
+                return Ok(());
+            }
             Some(ConnectorUse { nonce, .. }) => {
                 return Err(LedgerError::DuplicateWithdrawal { nonce });
             }
             None => {}
         }
         let total = withdrawal.amount.checked_add(withdrawal.fee);
-        let payout = self.check_withdrawal(&id, withdrawal)?;
+        let payout = self.check_withdrawal(&id, withdrawal, route)?;
         let total = total.ok_or(LedgerError::AmountOverflow)?;
         self.debit_account(&id.sender, total, Pool::PendingWithdrawals, EntryKind::Withdrawal)?;
 
@@ -41,7 +58,11 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         WITHDRAWAL_COUNT.set(self.store, &sequence.saturating_add(1));
         let is_forced = route == Route::BaseTransaction;
         if self.config.rules.identifies_withdrawals_by_connector() {
-            CONNECTOR_USES.set(self.store, &use_key, &ConnectorUse { nonce: id.nonce, is_forced });
+            CONNECTOR_USES.set(
+                self.store,
+                &use_key,
+                &ConnectorUse { nonce: id.nonce, accepts_copy: is_forced },
+            );
         } else {
             WITHDRAWAL_TERMS.set(self.store, &hash_terms(&id.sender, withdrawal), &id.nonce);
         }
@@ -71,6 +92,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         &self,
         id: &WithdrawalId,
         withdrawal: &Withdrawal,
+        route: Route,
     ) -> Result<Option<PayoutRecord>, LedgerError> {
         if withdrawal.amount == Amount::ZERO {
             return Err(LedgerError::ZeroAmount);
@@ -78,10 +100,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let limit = self.config.rules.get_max_withdrawal_amount(&self.config.parameters);
         if withdrawal.amount > limit {
             return Err(LedgerError::WithdrawalTooLarge { amount: withdrawal.amount, limit });
-        }
-        // An exit that executed out of order can have the same nonce.
-        if self.store.get_pending_withdrawal(id).is_some() {
-            return Err(LedgerError::WithdrawalPending { nonce: id.nonce });
         }
         let (fee, minimum) = (withdrawal.fee, self.config.parameters.min_withdrawal_fee);
         if fee < minimum {
@@ -94,13 +112,19 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let connector = withdrawal.connector.outpoint;
         let (deadline, imported) =
             (withdrawal.connector_deadline, self.store.get_imported_height());
+        // Where no nonce cancels a withdrawal, its deadline must, whoever pays it afterwards.
+        let is_cancelled = |payout: &PayoutRecord| {
+            route == Route::BaseTransaction
+                && self.config.rules.identifies_withdrawals_by_connector()
+                && payout.height.unwrap_or(imported) > deadline
+        };
         match PAYOUTS.get(self.store, &connector) {
-            Some(payout) if TxOut::to_key(payout.destination, payout.amount) == payment => {
-                Ok(Some(payout))
+            Some(payout) if TxOut::to_key(payout.destination, payout.amount) != payment => {
+                Err(LedgerError::ConnectorSpent(connector))
             }
-            Some(_) => Err(LedgerError::ConnectorSpent(connector)),
-            None if deadline <= imported => Err(LedgerError::DeadlinePassed { deadline, imported }),
-            None => Ok(None),
+            Some(payout) if !is_cancelled(&payout) => Ok(Some(payout)),
+            None if deadline > imported => Ok(None),
+            _ => Err(LedgerError::DeadlinePassed { deadline, imported }),
         }
     }
 

@@ -62,7 +62,8 @@ impl Schedule {
     ) -> BaseHeight {
         let deadline = self.get_inclusion_deadline(store, parameters);
         let progress = &mut self.progress;
-        if progress.mode == Mode::Normal && progress.height >= deadline {
+        // A quorum can make a resumption outlast the deadline of an operation that follows it.
+        if !matches!(progress.mode, Mode::Forced { .. }) && progress.height >= deadline {
             progress.mode = Mode::Forced { since: progress.height };
         }
         progress.covered_height = progress.covered_height.max(match progress.mode {

@@ -72,6 +72,7 @@ pub(crate) enum Prefix {
     ExpiredAssignee,
     ExpiredAssignment,
     ExpiredAssignmentTotal,
+    OutageHeight,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -160,6 +161,8 @@ pub(crate) const CLAIM_FLOORS: Table<Address, VaultIndex> = Table::new(Prefix::C
 /// The height of each member's last renewal on the base ledger.
 pub(crate) const POSTED_HEARTBEATS: Table<Address, BaseHeight> =
     Table::new(Prefix::PostedHeartbeat);
+/// The last epoch boundary at which no majority of the operators was live.
+pub(crate) const OUTAGE_HEIGHT: Cell<BaseHeight> = Cell::new(Prefix::OutageHeight);
 /// The committee that each epoch boundary elected, by the boundary's height.
 pub(crate) const ELECTED_COMMITTEES: Table<BaseHeight, Committee> =
     Table::new(Prefix::ElectedCommittee);

@@ -23,7 +23,10 @@ pub(super) async fn send_heartbeats(context: Context) -> anyhow::Result<()> {
         let record = head.get_member(&context.keys.get_address());
         let imported_height = head.imported_height;
         if let Some(MemberRecord { last_seen, .. }) = record.filter(MemberRecord::has_seat) {
-            if tip.count_blocks_since(last_seen.max(posted_height)) >= 2 * quarter_blocks {
+            // Posts overlap, because a gap would count as an outage and postpone evictions.
+            if tip.count_blocks_since(last_seen) >= 2 * quarter_blocks
+                && tip.count_blocks_since(posted_height) >= quarter_blocks
+            {
                 tracing::warn!(%last_seen, "posting a heartbeat on the base ledger");
                 let post = Post::from_tag(Class::Routine, &Tag::LeaseRenewal(sign_heartbeat(tip)));
                 let post = post.with_deadline(tip.add_blocks(quarter_blocks));

@@ -29,20 +29,19 @@ pub async fn get_connector_use(
     let ((ledger, _), outpoint) = (source.get_ledger()?, OutPoint { txid, vout });
     Ok(Json(ledger.find_connector_use(sender, outpoint).map(|nonce| {
         let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce });
-        let is_pending = pending.is_some_and(|it| it.withdrawal.connector.outpoint == outpoint);
-        ConnectorUse { nonce, is_pending }
+        ConnectorUse { nonce, is_pending: pending.is_some() }
     })))
 }
 
 /// The ledger has no index by sender. This searches the oldest pending withdrawals of all accounts
-/// and, if there are more, looks up the nonces around the sender's next, which an exit may exceed.
+/// and, if there are more, looks up the sender's last nonces.
 fn find_withdrawals(ledger: &Tree, sender: Address) -> Vec<PendingWithdrawal> {
     let mut withdrawals = ledger.list_pending_withdrawals();
     let oldest = withdrawals.by_ref().take(MAX_LISTED_WITHDRAWALS);
     let mut found: Vec<_> = oldest.filter(|pending| pending.id.sender == sender).collect();
     if withdrawals.next().is_some() {
         let (nonce, distance) = (ledger.get_account(&sender).nonce, MAX_LISTED_WITHDRAWALS as u64);
-        let nonces = nonce.saturating_sub(distance)..nonce.saturating_add(distance);
+        let nonces = nonce.saturating_sub(distance)..nonce;
         found
             .extend(nonces.filter_map(|nonce| {
                 ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce })

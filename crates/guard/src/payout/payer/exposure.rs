@@ -5,7 +5,7 @@
 
 use tovana_ledger::{Queries, WithdrawalId, WithdrawalState};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Amount, BaseHeight, Era, Parameters};
+use tovana_protocol::{Amount, BaseHeight, Parameters};
 
 use super::sum_amounts;
 
@@ -71,8 +71,7 @@ impl Exposure {
         let imported =
             self.fronted_payouts.extract_if(.., |payout| payout.height <= imported_height);
         let loss = sum_amounts(imported.map(|payout| payout.sum_uncredited(ledger)));
-        // In era 2 an exit may reuse a paid withdrawal's identifier, so any user could feign a loss.
-        if loss > Amount::ZERO && ledger.get_config().rules.get_era() == Era::One {
+        if loss > Amount::ZERO {
             tracing::error!(%loss, "the settled ledger did not credit fronted withdrawals");
             let retention_blocks = LOSS_RETENTION_FACTOR * parameters.inclusion_timeout;
             self.amounts.push((tip.add_blocks(retention_blocks), loss));

@@ -325,8 +325,13 @@ fn offers_with_the_highest_fees_share_the_first_payout() {
 
 #[test]
 fn only_an_uncredited_offer_is_a_loss_and_it_counts_for_four_inclusion_timeouts() {
-    let (settled, loss) = (TestNetwork::start(), (TIP.add_blocks(4 * 2_640), Amount(1)));
-    for (source, expected) in [(Source::Settled, vec![]), (Source::Offered, vec![loss])] {
+    let loss = (TIP.add_blocks(4 * 2_640), Amount(1));
+    for (era, source, expected) in [
+        (Era::One, Source::Settled, vec![]),
+        (Era::One, Source::Offered, vec![loss]),
+        (Era::Two, Source::Offered, vec![loss]),
+    ] {
+        let settled = TestNetwork::from_era(era, Parameters::default(), 4, 1);
         let mut payer = build_payer(source, &[1]);
         let id = open_single_payout(&mut payer, TIP);
         payer.record_progress(id, PayoutProgress::Final(settled.get_height(), Txid([0; 32])), TIP);

@@ -25,9 +25,11 @@ impl Model<'_> {
             require(is_same_view && is_proved, "no_equivocation")?;
             voter_count += usize::from(operator.stake > 0 || committee.contains(&entry.operator));
         }
+        let current_count = evidence.iter().filter(|it| committee.contains(&it.operator)).count();
         let is_guilty = |entry: &&Equivocation| {
             self.members.claimants[&entry.operator].status != Status::Slashed
-                && (3 * voter_count >= committee.len()
+                && (3 * current_count >= committee.len()
+                    || 3 * voter_count >= self.seats.seat_count
                     || entry.votes.iter().all(|(vote, _)| matches!(vote, Vote::Finalize(_))))
         };
         let guilty: Vec<_> =

@@ -326,6 +326,8 @@ impl<'a> Model<'a> {
             require(nonce == next_nonce, "nonce_gap")?;
         }
         require(self.is_open || matches!(action, Action::Announce { .. }), "not_open")?;
+        let nonce =
+            if nonce == next_nonce { nonce } else { self.withdrawals.get_substitute_nonce() };
         match action {
             Action::Transfer { recipient, amount } => {
                 self.transfer_funds(sender, recipient, amount, 0)?

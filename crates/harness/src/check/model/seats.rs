@@ -13,6 +13,8 @@ pub(super) struct Seats {
     /// By base height.
     pub rosters: Vec<Roster>,
     pub committee: Committee,
+    /// The last epoch boundary with no live majority. Earlier silence does not count.
+    outage_height: BaseHeight,
 }
 
 pub(super) struct Roster {
@@ -34,7 +36,12 @@ enum Liveness {
 impl Seats {
     pub fn new(genesis: &Genesis) -> Self {
         let committee = genesis.get_committee();
-        Self { seat_count: committee.get_operators().len(), rosters: Vec::new(), committee }
+        Self {
+            seat_count: committee.get_operators().len(),
+            rosters: Vec::new(),
+            committee,
+            outage_height: BaseHeight(0),
+        }
     }
 }
 
@@ -186,9 +193,13 @@ impl Model<'_> {
         let leavers = self.list_members(Role::Operator, |it| it.status == Status::Leaving);
         self.unseat_members(&leavers, candidate_count.saturating_sub(kept_count));
 
+        if liveness == Liveness::Minority {
+            self.seats.outage_height = self.height;
+        }
         let silent = self.list_members(Role::Operator, |claimant| {
+            let start = claimant.last_seen.max(self.seats.outage_height);
             claimant.status == Status::Seated
-                && self.height > claimant.last_seen.add_blocks(self.parameters.silence_timeout)
+                && self.height > start.add_blocks(self.parameters.silence_timeout)
         });
         let candidate_count = self.list_seated(Role::Operator).len() + newcomer_count;
         let max_eviction_count = match liveness {

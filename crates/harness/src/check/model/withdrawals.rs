@@ -26,12 +26,12 @@ pub(super) struct Withdrawals {
     by_deadline: HashMap<BaseHeight, Queue>,
     /// Era 1: of the withdrawals that were not refunded.
     used_terms: HashSet<Vec<u8>>,
-    /// Era 2: the route by which each sender used each connector.
+    /// Era 2: the route by which each sender last used each connector.
     used_connectors: HashMap<(Address, OutPoint), Route>,
     /// Era 2: spent connectors that more than one withdrawal names.
     deferred_spends: VecDeque<(OutPoint, Spend)>,
-    /// The payer and payment of each connector that a Payout spent.
-    payouts: HashMap<OutPoint, (Address, TxOut)>,
+    /// The payer and payment of each connector that a Payout spent, and in era 2 its height.
+    payouts: HashMap<OutPoint, (Address, TxOut, Option<BaseHeight>)>,
 }
 
 /// What the transaction that spends a connector does for it.
@@ -49,6 +49,11 @@ struct Pending {
 }
 
 impl Withdrawals {
+    /// Identifies an exit that does not have its account's next nonce.
+    pub fn get_substitute_nonce(&self) -> u64 {
+        (1 << 52) + self.states.len() as u64
+    }
+
     pub fn sum_pending(&self) -> u64 {
         self.pending.values().map(|pending| pending.total).sum()
     }
@@ -95,16 +100,18 @@ impl Model<'_> {
         withdrawal: Withdrawal,
     ) -> RuleResult {
         let Withdrawal { amount, fee, connector, connector_deadline, .. } = withdrawal;
-        match self.withdrawals.used_connectors.get(&(id.0, connector.outpoint)) {
+        match self.withdrawals.used_connectors.get_mut(&(id.0, connector.outpoint)) {
             // The logged copy of an exit only uses its nonce.
-            Some(Route::Posted) if self.route == Route::Logged => return Ok(()),
+            Some(route @ Route::Posted) if self.route == Route::Logged => {
+                *route = Route::Logged;
+                return Ok(());
+            }
             Some(_) => return Err("duplicate_withdrawal"),
             None => {}
         }
         require(amount.0 > 0, "zero_amount")?;
         let is_payable = self.era == Era::One || amount <= self.parameters.max_vault_amount;
         require(is_payable, "withdrawal_too_large")?;
-        require(!self.withdrawals.pending.contains_key(&id), "withdrawal_pending")?;
         require(fee >= self.parameters.min_withdrawal_fee, "fee_too_low")?;
         let payment = withdrawal.build_payment().ok_or("amount_overflow")?;
         let total = amount.0.checked_add(fee.0).ok_or("amount_overflow")?;
@@ -112,7 +119,12 @@ impl Model<'_> {
         require(!self.withdrawals.used_terms.contains(&terms), "duplicate_withdrawal")?;
         let payout = self.withdrawals.payouts.get(&connector.outpoint).cloned();
         match &payout {
-            Some((_, output)) => require(*output == payment, "connector_spent")?,
+            Some((_, output, height)) => {
+                require(*output == payment, "connector_spent")?;
+                let needs_nonce = self.era == Era::One || self.route == Route::Logged;
+                let is_in_time = height.unwrap_or(self.height) <= connector_deadline;
+                require(needs_nonce || is_in_time, "deadline_passed")?
+            }
             None => require(connector_deadline > self.height, "deadline_passed")?,
         }
         self.debit_account(id.0, total)?;
@@ -123,7 +135,7 @@ impl Model<'_> {
         } else {
             withdrawals.used_connectors.insert((id.0, connector.outpoint), self.route);
         }
-        if let Some((payer, _)) = payout {
+        if let Some((payer, ..)) = payout {
             withdrawals.states.insert(id, WithdrawalState::Paid);
             self.credit_account(payer, total);
         } else {
@@ -182,11 +194,12 @@ impl Model<'_> {
         payer: Address,
         payment_count: usize,
     ) {
+        let height = (self.era > Era::One).then_some(payout.height);
         for (index, input) in payout.transaction.input.iter().enumerate().take(payment_count) {
             if let Some(payment) = get_output(payout, index).filter(|it| it.get_key().is_some()) {
                 self.withdrawals
                     .payouts
-                    .insert(input.previous_output.to_protocol(), (payer, payment));
+                    .insert(input.previous_output.to_protocol(), (payer, payment, height));
             }
         }
     }

@@ -136,7 +136,7 @@ impl Schedule {
     }
 
     fn update_covered_height(&mut self) {
-        if self.is_import_overdue(self.height) && matches!(self.mode, Mode::Normal) {
+        if self.is_import_overdue(self.height) && !matches!(self.mode, Mode::Forced { .. }) {
             self.mode = Mode::Forced { since: self.height };
         }
         self.covered_height = self.covered_height.max(match self.mode {

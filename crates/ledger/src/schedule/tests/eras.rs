@@ -182,3 +182,22 @@ fn overstated_size_neither_raises_the_demand_price_nor_pays_the_poster() {
     };
     assert_eq!(Era::ALL.map(run_history), [[12_051_300_000; 2], [0, 10_000_000]]);
 }
+
+/// A quorum fills the blocks before its resumption, and declares the most data that is admissible.
+#[test]
+fn slow_resumption_does_not_delay_a_posted_operation() {
+    let (mut fixture, tag) = (Fixture::from_era(Era::Two), Tag::Operations(Vec::new()));
+    for height in 11..=11 + TIMEOUT {
+        fixture.fill_block(Some(&tag));
+        fixture.advance_to(height);
+    }
+    fixture.quorum.header.base_height = BaseHeight(10 + TIMEOUT);
+    fixture.quorum.header.byte_count = fixture.genesis.parameters.get_max_unsettled_bytes() - 1_000;
+    fixture.post_checkpoint(1).unwrap();
+    let exit_height = fixture.advance_to(12 + TIMEOUT).height;
+    assert!(matches!(fixture.progress.mode, Mode::Resuming { .. }));
+    fixture.observe(tag).unwrap();
+    let is_imported =
+        |delay: &u32| fixture.advance_to(exit_height.0 + delay).forced_height >= exit_height;
+    assert_eq!((0..2 * TIMEOUT).find(is_imported), Some(TIMEOUT));
+}

@@ -4,7 +4,7 @@ use tovana_ledger::MemberStatus;
 use tovana_ledger::testkit::Actor::Operator;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::Vote::{self, Finalize, Notarize, Nullify};
-use tovana_protocol::{Digest, Equivocation, Era, Operation, Proposal};
+use tovana_protocol::{Action, Digest, Equivocation, Era, Operation, Proposal};
 
 use super::{get_code, start_network};
 use crate::membership::finish_epoch;
@@ -77,4 +77,14 @@ fn tolerated_liars_cannot_slash_an_operator_that_lost_its_journal() {
     }
     let takeovers = sign_votes(&network, 0, 0, finalizations);
     assert_eq!(report_votes(&mut network, &[takeovers]), Err("no_equivocation"));
+}
+
+#[test]
+fn liars_do_not_lower_the_threshold_by_leaving() {
+    let mut network = start_network(Era::Two, 10);
+    (1..4).for_each(|index| network.execute_action(Operator(index), Action::Leave).unwrap());
+    finish_epoch(&mut network);
+    let evidence = [0, 1, 2, 3].map(|it| sign_votes(&network, it, 5, [Finalize(FIRST), Nullify]));
+    let results = [3, 4].map(|count| report_votes(&mut network, &evidence[..count]));
+    assert_eq!(results, [Err("no_equivocation"), Ok(())]);
 }

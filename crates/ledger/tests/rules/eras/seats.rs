@@ -171,3 +171,15 @@ fn announcements_are_limited_for_each_height() {
     };
     assert_eq!(Era::ALL.map(run_history), [[9, 9], [4, 4]]);
 }
+
+/// Otherwise the tolerated liars and the first honest operators to return evict all the others.
+#[test]
+fn silence_counts_only_from_the_end_of_an_outage() {
+    let mut network = start_network(Era::Two, 10);
+    post_heartbeats(&mut network, 0, 5);
+    let committee_sizes = [4, 1].map(|epoch_count| {
+        post_heartbeats(&mut network, 6, epoch_count);
+        network.state.get_committee().get_operators().len()
+    });
+    assert_eq!(committee_sizes, [10, 6]);
+}

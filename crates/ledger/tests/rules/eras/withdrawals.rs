@@ -3,7 +3,7 @@
 use tovana_ledger::cost::{MAX_DUE_TASKS, MAX_POSTED_COST, compute_posted_cost};
 use tovana_ledger::testkit::Actor::{self, Operator, User};
 use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
-use tovana_ledger::{Event, LedgerError, Queries};
+use tovana_ledger::{Event, LedgerError, Queries, WithdrawalId};
 use tovana_protocol::base::{Tag, TransactionPosition, TxOut};
 use tovana_protocol::{
     Action, Amount, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, SignedAction, Withdrawal,
@@ -81,7 +81,7 @@ fn logged_copy_of_a_forced_exit_only_uses_its_nonce() {
     assert_refused(network.execute_operation(&sign_exit(&network, &other, 2)), "nonce_gap");
     withdraw(&mut network, &exit).unwrap();
     assert_eq!((get_nonce(&network), network.get_balance(OWNER)), (1, balance));
-    assert_refused(withdraw(&mut network, &other), "withdrawal_pending");
+    withdraw(&mut network, &other).unwrap();
 }
 
 #[test]
@@ -287,4 +287,54 @@ fn failed_operation_that_reads_no_transaction_writes_no_quota() {
     let root = network.state.compute_root();
     assert_eq!(network.log_segment(Segment::Operations(vec![encode(&proof)])).len(), 1);
     assert_eq!(network.state.compute_root(), root);
+}
+
+/// A wallet signs a withdrawal again when operators report its nonce as used, so a quorum can hold
+/// one with the nonce of any later exit.
+#[test]
+fn withdrawals_with_one_nonce_neither_block_nor_overwrite_each_other() {
+    for nonce in [0, 1, 1 << 52] {
+        let mut network = start_network(Era::Two, 4);
+        let [first, second, logged] = [(); 3].map(|()| network.build_withdrawal(OWNER, AMOUNT).0);
+        post_exit(&mut network, &first, nonce);
+        post_exit(&mut network, &second, nonce);
+        assert_eq!(count_pending(&network), 2, "nonce is {nonce}");
+
+        let payout = network.build_payout(Operator(0), std::slice::from_ref(&first));
+        network.mine_block(vec![payout]);
+        let transfer = Action::Transfer { recipient: User(1).get_address(), amount: AMOUNT };
+        network.execute_action(OWNER, transfer).unwrap();
+        withdraw(&mut network, &logged).unwrap();
+        let is_pending = |withdrawal: Withdrawal| {
+            let sender = OWNER.get_address();
+            let nonce = network.state.find_connector_use(sender, withdrawal.connector.outpoint);
+            let id = WithdrawalId { sender, nonce: nonce.unwrap() };
+            network.state.get_pending_withdrawal(&id).is_some()
+        };
+        assert_eq!([first, second, logged].map(is_pending), [false, true, true]);
+    }
+}
+
+#[test]
+fn exit_has_only_one_free_copy_in_the_log() {
+    let mut network = start_network(Era::Two, 4);
+    let (exit, _) = network.build_withdrawal(OWNER, AMOUNT);
+    post_exit(&mut network, &exit, 0);
+    let results = [(); 2].map(|()| get_code(withdraw(&mut network, &exit)));
+    assert_eq!(results, [Ok(()), Err("duplicate_withdrawal")]);
+}
+
+/// The wallet reports an expired withdrawal as failed, and its user then pays the recipient again.
+#[test]
+fn recipient_cannot_execute_an_expired_withdrawal_by_paying_itself() {
+    let debits = [0, 1].map(|late_blocks| {
+        let mut network = start_network(Era::Two, 4);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        network.mine_blocks(99 + late_blocks);
+        let payout = network.build_payout(User(1), std::slice::from_ref(&withdrawal));
+        network.mine_block(vec![payout]);
+        post_exit(&mut network, &withdrawal, 5);
+        STARTING_BALANCE.0 - network.get_balance(OWNER).0
+    });
+    assert_eq!(debits, [51_000, 0]);
 }
