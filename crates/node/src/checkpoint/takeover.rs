@@ -194,7 +194,8 @@ mod tests {
         network.fund_genesis();
         let claims = (0..9).map(|it| network.build_claim(Actor::Operator(it), VaultIndex(0)));
         network.mine_block(claims.collect());
-        network.mine_blocks(network.config.parameters.epoch_length);
+        network.mine_tag(&Tag::Operations(Vec::new()));
+        network.mine_blocks(2 * network.config.parameters.inclusion_timeout);
 
         let (state, honest) = (&network.state, network.quorum.sign_checkpoint(0));
         let (mut forged, seated) = (honest.clone(), state.get_committee());
