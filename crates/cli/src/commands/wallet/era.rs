@@ -1,6 +1,7 @@
 //! Remembers an upgrade that the wallet's network file does not have.
 
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use tovana_client::{Client, Network};
 use tovana_protocol::{EraStart, FormatVersion};
@@ -8,6 +9,9 @@ use tovana_protocol::{EraStart, FormatVersion};
 use super::session::Session;
 use super::store::write_json;
 use crate::files::read_json;
+
+const CHECK_INTERVAL: Duration = Duration::from_hours(1);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn get_era_path(session: &Session, network: &Network) -> PathBuf {
     let network_id = network.genesis.compute_network_id().to_string();
@@ -30,6 +34,19 @@ pub fn apply_stored_era(session: &Session, mut network: Network) -> Network {
 pub async fn follow_upgrade(session: &Session) {
     if let Err(error) = store_new_era(session).await {
         tracing::debug!("cannot check for an upgrade: {error:#}");
+    }
+}
+
+/// For a command that works in either era, and otherwise needs only one connection.
+pub async fn follow_upgrade_if_due(session: &Session) {
+    let (Ok(_), Ok(network)) = (session.load_key_file(), session.load_network()) else { return };
+    let path = get_era_path(session, &network).with_extension("checked");
+    let age = read_json::<SystemTime>(&path).ok().and_then(|time| time.elapsed().ok());
+    if network.genesis.era_2.is_none()
+        && age.is_none_or(|age| age > CHECK_INTERVAL)
+        && write_json(&path, &SystemTime::now()).is_ok()
+    {
+        tokio::time::timeout(CHECK_TIMEOUT, follow_upgrade(session)).await.ok();
     }
 }
 

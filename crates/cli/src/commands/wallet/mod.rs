@@ -133,20 +133,17 @@ enum Command {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = Session::new(arguments.options)?;
     use Command::{Balance, Deposit, Exit, Refresh, Resume, Send, Withdraw};
-    let is_payment = matches!(arguments.command, Send(_));
-    if matches!(
-        arguments.command,
-        Refresh | Balance(_) | Deposit(_) | Withdraw(_) | Exit(_) | Resume(_)
-    ) {
-        era::follow_upgrade(&session).await;
+    match &arguments.command {
+        Send(arguments) if arguments.is_plain_transfer() => {
+            era::follow_upgrade_if_due(&session).await
+        }
+        Balance(_) => era::follow_upgrade_if_due(&session).await,
+        Refresh | Send(_) | Deposit(_) | Withdraw(_) | Exit(_) | Resume(_) => {
+            era::follow_upgrade(&session).await
+        }
+        _ => {}
     }
-    let mut command = std::pin::pin!(run_command(&session, arguments.command));
-    // A payment works in either era, so it does not wait for the check.
-    let result = tokio::select! {
-        biased;
-        result = &mut command => result,
-        () = era::follow_upgrade(&session), if is_payment => command.await,
-    };
+    let result = run_command(&session, arguments.command).await;
     session.save_hints();
     result.map_err(|error| session.console.report_error(error))
 }

@@ -122,6 +122,11 @@ pub async fn resume_transfers(
 }
 
 impl Arguments {
+    /// Whether it is the same operation in every era.
+    pub fn is_plain_transfer(&self) -> bool {
+        self.file.is_none() && self.get_name().is_none() && self.label.reference.is_none()
+    }
+
     fn get_name(&self) -> Option<String> {
         self.name.clone().or_else(|| self.label.idempotency_key.clone())
     }
