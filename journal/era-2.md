@@ -34,13 +34,7 @@ written without a change to those digests.
 
 ## Not built
 
-[Parts of the upgrade](upgrades.md#not-built). Era 2 has had no audit.
-
-## Rules that wait for nodes and wallets
-
-| Rule | What is missing |
-|---|---|
-| `Pay` | The explorer does not show it. |
+[Parts of the upgrade](upgrades.md#not-built). Each audit of era 2 so far found faults, so it needs fresh ones before it is the default.
 
 ## Known gaps in the rules
 
