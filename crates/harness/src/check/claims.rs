@@ -104,9 +104,15 @@ pub(super) fn check_claims(
     let is_repaid = |claim: &&Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
-    // A Claim on an index with no vault can release nothing, so it needs no Reject.
+    // A Claim on an index with no vault can release nothing, so it needs no Reject. That of an
+    // honest member still counts, because it costs the member's stake.
+    let members = run.ledger.members.iter();
+    let honest_members = members.filter(|it| !run.ledger.faulty_members.contains(&it.address));
+    let honest_roots: HashSet<_> = honest_members.map(|member| member.claim_root).collect();
     let (vaultless, others): (Vec<Claim>, Vec<Claim>) = false_claims.iter().partition(|claim| {
-        claim.outcome == ClaimOutcome::Open && !vault_indexes.contains(&claim.vault_index)
+        claim.outcome == ClaimOutcome::Open
+            && !vault_indexes.contains(&claim.vault_index)
+            && !honest_roots.contains(&claim.claim_root)
     });
     report.add_measurement("vaultless_claim_count", vaultless.len());
     measure_false_claims(run.chain, &others, run.get_parameters().claim_timeout, report);

@@ -160,7 +160,10 @@ async fn claim_against_withheld_data(
     file_false_claims(run, CHEATER, vaults).await?;
     wait_for_state(run, tracker, forged.index, CheckpointState::Void).await?;
     let is_void = |tracked: &&TrackedCheckpoint| tracked.state == CheckpointState::Void;
-    let void_count = tracker.checkpoints.iter().filter(is_void).count() as u64;
+    let void_count = match run.options.era_2 {
+        Some(_) => tracker.checkpoints.iter().filter(is_void).count() as u64,
+        None => 1,
+    };
     wait_for_claims(run, "the claims are resolved", &[CHEATER], VAULT_COUNT, is_resolved).await?;
     wait_for_state(run, tracker, forged.index + void_count, CheckpointState::Settled).await?;
 

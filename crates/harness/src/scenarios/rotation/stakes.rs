@@ -16,9 +16,10 @@ use crate::wait::wait_for;
 /// Fails if a stake shrinks while the chain shows an open claim of its owner, unless that is the
 /// cheater and the stake is forfeited.
 pub(super) async fn watch_stakes(run: &Run) -> anyhow::Result<Infallible> {
-    // Releasing what a claim locks leaves at most half. Era 2 lets a leaver take a quarter
-    // before that, and rollover fees take less than an eighth.
-    let minimum = Amount(run.get_parameters().operator_stake.0 / 8 * 5);
+    // Releasing what a claim locks leaves at most half. Rollover fees take less than an eighth,
+    // and only era 2 lets a leaver with open claims take a quarter.
+    let min_eighths = if run.options.era_2.is_some() { 5 } else { 6 };
+    let minimum = Amount(run.get_parameters().operator_stake.0 / 8 * min_eighths);
     let operators = run.devnet.list_operators().into_iter();
     let mut locked: Vec<_> = operators.map(|node| (node, run.devnet.get_address(node))).collect();
     // The watcher is paused at times, so this asks the leaver's own node, which is honest.
