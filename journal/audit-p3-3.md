@@ -61,5 +61,4 @@ Not examined: the broadcaster, the prover, and the upgrade beyond its inventory 
 
 - Faulty signers can each keep a vault assigned for 21 days in turn. Its watchers must stay, or move it in between.
 - A claimant accepts a root at its first confirmation. If a reorg removes it, that channel counts toward the capacity for good.
-- A claim floor is the next vault index, but the winner of a game may hold Rejects for up to 2,048 more. Each further Reject raises it.
-- The step that refunds an expired assignment is not in the guest's worst-case test, and an import does not prepay it.
+- An import does not prepay the refund of an expired assignment. [A second reading](audit-rules-1.md) measured it.

@@ -69,7 +69,7 @@ fn can_sign_without(roster: &Roster, signers: &[Address]) -> bool {
 mod tests {
     use tovana_ledger::Queries;
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{Action, Era, Parameters, VaultIndex};
+    use tovana_protocol::{Action, DepositPurpose, Era, Parameters, VaultIndex};
 
     use super::*;
     use crate::repayment::FreeVaults;
@@ -143,6 +143,11 @@ mod tests {
         let block =
             vec![network.build_claim(CLAIMANT, old[0]), network.build_reject(CLAIMANT, old[0])];
         network.mine_block(block);
+        // The claimant signs Rejects for at most nine pages of 256 indexes ahead of its vaults.
+        deposit_vaults(&mut network, CLAIMANT, [18_000], &signers);
+        for _ in 0..9 * 256 {
+            network.build_deposit(Address([1; 32]), Amount(1), DepositPurpose::Balance);
+        }
         let new = deposit_vaults(&mut network, CLAIMANT, [15_000], &signers);
         let mut vaults = build_index(0);
         assert_eq!(select_indexes(&mut vaults, &network.state, 20_000, 0), new);

@@ -8,6 +8,7 @@ use tovana_ledger::{MemberStatus, Queries, VaultRecord, VaultStatus};
 use tovana_protocol::{Address, Amount, Digest, Parameters, Role, Vault, VaultIndex};
 
 use super::DrainPlan;
+use crate::dispute::get_unsigned_reject_index;
 
 /// A Claim, a Repay, and their shares of the fee children and of the claim tree.
 const SLOTS_PER_VAULT: u64 = 3;
@@ -133,8 +134,7 @@ impl FreeVaults {
         max_count: usize,
     ) -> Vec<FreeVault> {
         let unlimited = Amount(u64::MAX);
-        // The winner of a game that the claimant missed can reject its Claims below this index.
-        let (floor, no_floor) = (ledger.get_claim_floor(&self.claimant), VaultIndex(0));
+        let (floor, no_floor) = (self.get_first_safe_index(ledger), VaultIndex(0));
         let passes = [
             (Priority::Rollover, unlimited, floor),
             (Priority::Unreleasable, self.compute_drain_budget(balance), floor),
@@ -203,7 +203,7 @@ impl FreeVaults {
     ) -> impl Iterator<Item = FreeVault> {
         let mut budget = self.compute_drain_budget(ledger.get_account(&self.claimant).balance);
         let (is_redeemable, floor) =
-            (self.build_filter(ledger, criteria), ledger.get_claim_floor(&self.claimant));
+            (self.build_filter(ledger, criteria), self.get_first_safe_index(ledger));
         let bound = Bound::Included(FreeVault::from_max_amount(budget));
         self.list_below(criteria, Priority::Unreleasable, bound).filter(move |vault| {
             let is_listed = vault.amount <= budget
@@ -227,6 +227,15 @@ impl FreeVaults {
         let bound = Bound::Included(FreeVault::from_max_amount(max_amount));
         self.list_below(criteria, Priority::DepartedSigner, bound)
             .filter(self.build_filter(ledger, criteria))
+    }
+
+    /// The winner of a game that the claimant missed can reject its Claims below this index, because
+    /// Rejects are signed ahead of the vaults.
+    fn get_first_safe_index(&self, ledger: &impl Queries) -> VaultIndex {
+        match ledger.get_claim_floor(&self.claimant) {
+            VaultIndex(0) => VaultIndex(0),
+            floor => get_unsigned_reject_index(floor),
+        }
     }
 
     fn list_below(

@@ -1,9 +1,9 @@
 //! The most expensive steps use at most half of the instruction bound.
 
 use rayon::prelude::*;
-use tovana_ledger::MAX_STANDING_WATCHERS;
 use tovana_ledger::schedule::{self, MAX_POST_BYTES, MAX_POST_OPERATIONS, MAX_POST_SEGMENTS};
 use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_ledger::{MAX_STANDING_WATCHERS, Queries};
 use tovana_protocol::base::{
     MAX_TRANSACTION_BYTES, OutPoint, PostedSegments, Tag, Transaction, TransactionPosition, TxOut,
     Txid,
@@ -289,4 +289,51 @@ fn longest_search_of_a_posted_redeem_and_a_release() {
     assert_eq!(network.get_member(HONEST).assignment_count as usize, vaults.len() - 2);
     network.settle_log();
     check_bound("the longest search for vaults, and a Release", &network, start, 1);
+}
+
+/// Each vault has an expired assignment and a current one. The costliest step swaps the two.
+#[test]
+fn expiry_and_each_resolution_of_an_assignment() {
+    // These minimize the assignment timeout.
+    let parameters = Parameters {
+        availability_window: WINDOW,
+        max_availability_delay: WINDOW,
+        inclusion_timeout: 400,
+        certificate_lifetime: 401,
+        challenge_window: 13,
+        select_timeout: 7,
+        game_timeout: 481,
+        claim_timeout: 0,
+        ..Parameters::default()
+    };
+    let mut network = TestNetwork::from_era(Era::Two, parameters, 4, 1);
+    network.fund_genesis();
+    let vaults = [(); 4].map(|()| network.deposit(CHEATER, Amount(10_000)));
+    network.deposit(HONEST, Amount(40_000));
+    let redeem = Action::Redeem { vault_indexes: vaults.iter().map(|it| it.index).collect() };
+    network.execute_action(CHEATER, redeem.clone()).unwrap();
+    let timeout = network.config.rules.get_assignment_timeout(&network.config.parameters).unwrap();
+    let start = network.get_height().add_blocks(timeout);
+    network.settle_log();
+    network
+        .mine_block(vaults[..2].iter().map(|it| network.build_claim(CHEATER, it.index)).collect());
+    network.mine_until(start);
+
+    // Forced progress is under way, so each block is imported at the next height.
+    let posted = network.build_posted(&[network.sign_action(HONEST, redeem)]);
+    network.mine_block(vec![
+        posted,
+        network.build_repay(CHEATER, &vaults[1]),
+        pad_transaction(network.build_release(CHEATER, &vaults[2..3])),
+        pad_transaction(network.build_release(HONEST, &vaults[3..])),
+    ]);
+    let commit = network.mine_commit();
+    network.mine_sweeps(&commit);
+    network.mine_blocks(2);
+
+    let fixture = Fixture::new(&network);
+    let ledger = fixture.settle_to(fixture.tip).settlement.ledger;
+    let refunds = [CHEATER, HONEST].map(|it| ledger.get_account(&it.get_address()).balance);
+    assert_eq!(refunds, [Amount(20_000), Amount(30_000)]);
+    check_bound("expired assignments", &network, start, 1);
 }
