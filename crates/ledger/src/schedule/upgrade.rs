@@ -1,7 +1,8 @@
 //! The commit that starts a new era.
 //!
-//! It needs the signers that a vault certificate needs, and so adds no trust. Without them it
-//! changes nothing, which keeps the trace of each era's program true until its own end.
+//! It voids every channel and stops each node that lacks its program, so every seated member must
+//! sign, whatever its lease. Otherwise it changes nothing, which keeps the trace of each era's
+//! program true until its own end.
 
 use alloc::vec::Vec;
 
@@ -50,6 +51,7 @@ pub fn authenticate_commit(
     let roster = ledger.get_roster(terms.roster_height).filter(|_| is_usable)?;
     let signers: Vec<_> = signatures.iter().map(|(signer, _)| *signer).collect();
     roster.check_signers(&signers).ok()?;
+    (signers.len() == roster.operators.len() + roster.cosigning_watchers.len()).then_some(())?;
     (terms.watcher_set == UpgradeTerms::hash_watchers(&roster.cosigning_watchers)).then_some(())?;
 
     let coins: Vec<_> = transaction.inputs.iter().map(|input| input.previous_output).collect();

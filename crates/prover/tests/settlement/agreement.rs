@@ -27,9 +27,11 @@ fn guest_agrees_on_every_step() {
 #[test]
 fn guest_agrees_across_two_upgrades_and_era_1_ignores_an_invalid_commit() {
     let mut network = start_funded_era(Era::One);
-    let operators = &network.list_seated_actors()[..4];
-    let invalid_commit = network.build_commit(network.build_upgrade_terms(), operators);
-    network.mine_block(vec![invalid_commit]);
+    let members = network.list_seated_actors();
+    for signers in [&members[..4], &members[1..]] {
+        let invalid_commit = network.build_commit(network.build_upgrade_terms(), signers);
+        network.mine_block(vec![invalid_commit]);
+    }
     for _ in 0..2 {
         network.post_checkpoint();
         let commit = network.mine_commit();

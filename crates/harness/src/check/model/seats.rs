@@ -19,7 +19,7 @@ pub(super) struct Seats {
 
 pub(super) struct Roster {
     quorum: usize,
-    operators: Vec<Address>,
+    pub operators: Vec<Address>,
     pub watchers: Vec<Address>,
     live_watchers: Vec<Address>,
 }

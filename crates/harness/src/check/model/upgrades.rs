@@ -33,6 +33,8 @@ impl Model<'_> {
         let roster =
             self.seats.rosters.get(terms.roster_height.0 as usize).filter(|_| is_usable)?;
         roster.count_signing_watchers(signatures).ok().filter(|count| *count > 0)?;
+        let has_signed = |member| signatures.iter().any(|(signer, _)| signer == member);
+        roster.operators.iter().chain(&roster.watchers).all(has_signed).then_some(())?;
         let mut watchers = roster.watchers.clone();
         watchers.sort_unstable();
         (terms.watcher_set == UpgradeTerms::hash_watchers(&watchers)).then_some(())?;

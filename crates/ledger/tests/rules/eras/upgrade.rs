@@ -26,6 +26,15 @@ fn register_vault(network: &mut TestNetwork) -> (Vault, tovana_protocol::base::T
     (vault, deposit)
 }
 
+/// Mines until a commit names the current seats.
+fn settle_roster(network: &mut TestNetwork) {
+    let height = network.mine_block(Vec::new()).height;
+    network.settle_log();
+    while network.build_upgrade_terms().roster_height < height {
+        network.mine_blocks(1);
+    }
+}
+
 #[test]
 fn sweeps_replace_every_vault_and_change_no_total() {
     for era in Era::ALL {
@@ -87,6 +96,26 @@ fn commit_needs_the_signatures_of_a_settled_roster_over_its_own_coins() {
 }
 
 #[test]
+fn commit_needs_each_operator_and_a_watcher_whose_lease_has_lapsed() {
+    let mut network = start_network(Era::One, 4);
+    let (operators, accomplice) = ([0, 1, 2, 3].map(Actor::Operator), Actor::Watcher(1));
+    network.deposit(accomplice, network.config.parameters.watcher_stake);
+    network.mine_blocks(network.config.parameters.cosigner_lease + 1);
+    network.execute_action(accomplice, network.build_join(accomplice, &operators[..3])).unwrap();
+    settle_roster(&mut network);
+
+    let members = network.list_seated_actors();
+    for dissenter in [Actor::Watcher(0), Actor::Operator(3)] {
+        let signers: Vec<_> = members.iter().copied().filter(|it| *it != dissenter).collect();
+        let commit = network.build_commit(network.build_upgrade_terms(), &signers);
+        network.mine_block(vec![commit]);
+        assert_eq!(network.config.rules.get_era(), Era::One, "without {dissenter:?}");
+    }
+    network.mine_commit();
+    assert_eq!(network.config.rules.get_era(), Era::Two);
+}
+
+#[test]
 fn second_commit_needs_a_roster_of_the_new_era() {
     let mut network = start_network(Era::One, 4);
     let get_commit_txid =
@@ -135,14 +164,14 @@ fn deposit_in_flight_is_credited_once_whenever_it_confirms() {
 
 #[test]
 fn unfunded_vault_of_era_1_unlocks_no_stake_when_it_is_swept() {
-    let mut network = start_network(Era::One, 4);
+    let mut network = start_network(Era::One, 5);
     let live_count = network.state.list_free_vaults().count();
     let (vaults, deposits): (Vec<_>, _) =
         (0..live_count).map(|_| register_vault(&mut network)).unzip();
-    let others: Vec<_> =
-        network.list_seated_actors().into_iter().filter(|it| *it != CLAIMANT).collect();
-    let commit = network.build_commit(network.build_upgrade_terms(), &others);
-    network.mine_block(vec![commit.clone()]);
+    network.execute_action(CLAIMANT, Action::Leave).unwrap();
+    network.mine_blocks(network.config.parameters.epoch_length);
+    settle_roster(&mut network);
+    let commit = network.mine_commit();
     network.mine_block(deposits);
     let sweeps = vaults.chunks(1).map(|vault| network.build_sweep(&commit, vault).0).collect();
     network.mine_block(sweeps);
