@@ -49,11 +49,7 @@ impl Attempt {
         signatures: Vec<(Address, Signature)>,
     ) -> Result<Self, UpgradeError> {
         let signers = Arc::new(SignerSet::new(plan.signers.clone())?);
-        let mut old_signer_sets = BTreeMap::new();
-        for members in &plan.old_signer_sets {
-            let set = SignerSet::new(members.clone())?;
-            old_signer_sets.insert(set.get_digest(), Arc::new(set));
-        }
+        let old_signer_sets = plan.build_old_signer_sets()?;
         let mut old_vaults = plan.sweeps.iter().flatten();
         let has_signers = old_vaults.all(|old| {
             old_signer_sets

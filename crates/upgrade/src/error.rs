@@ -24,6 +24,10 @@ pub enum UpgradeError {
     Signers(#[from] LedgerError),
     #[error("the plan has no sweep of vault {0}, or misstates that vault")]
     MissingSweep(VaultIndex),
+    #[error(
+        "vault {0} of the plan is not in the settled ledger, and no earlier deposit creates it"
+    )]
+    UnknownVault(VaultIndex),
     #[error("vault {0} shares a sweep, but is not free in the settled ledger")]
     SharedSweep(VaultIndex),
     #[error("first_vault_index is {actual}; expected at least {minimum}")]

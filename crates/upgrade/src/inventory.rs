@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_bridge::SignerSet;
 use tovana_bridge::presign::Proposal;
+use tovana_bridge::{DepositTerms, SignerSet};
 use tovana_ledger::schedule::{self, Mode};
 use tovana_ledger::{Config, Queries, VaultStatus};
 use tovana_protocol::base::{OutPoint, Txid};
@@ -37,6 +37,8 @@ pub struct Inventory {
     /// Assigned or not yet credited. Each may be repaid, or never be funded.
     pub isolated_vaults: BTreeMap<OutPoint, OldVault>,
     pub signer_sets: BTreeMap<Digest, Vec<Member>>,
+    /// The deposits of the unregistered vaults, for the members that did not certify them.
+    pub deposits: BTreeMap<Txid, DepositTerms>,
     /// The member has signed no vault and no Reject from this index on.
     pub unused_index: VaultIndex,
 }
@@ -119,6 +121,9 @@ impl Inventory {
         for signers in report.signer_sets.into_values() {
             self.signer_sets.insert(Member::hash_signer_set(&signers), signers);
         }
+        for (txid, terms) in report.deposits {
+            self.deposits.entry(txid).or_insert(terms);
+        }
         self.unused_index = self.unused_index.max(report.unused_index);
     }
 
@@ -174,6 +179,7 @@ impl Inventory {
                 if !is_fundable {
                     self.isolated_vaults.remove(&vault.outpoint);
                 } else if is_creditable && !is_registered {
+                    self.deposits.entry(vault.outpoint.txid).or_insert_with(|| terms.clone());
                     let old = OldVault { vault, signer_set: signers.get_digest() };
                     self.isolated_vaults.insert(old.vault.outpoint, old);
                 }

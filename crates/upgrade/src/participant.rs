@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tovana_bridge::joint::Group;
 use tovana_bridge::presign::Request;
 use tovana_keys::BaseKey;
-use tovana_ledger::schedule;
+use tovana_ledger::{MemberStatus, Queries, schedule};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::{
     Address, BaseHeight, Digest, EraParameters, Parameters, SecretKey, Signature, Vault,
@@ -106,11 +106,29 @@ impl Participant {
         let has_consent = plan.terms.era_parameters == consent.era_parameters
             && plan.coins.get(&self.identity.get_address()) == Some(&coin);
         require(has_consent, InvalidRequest("the plan has other era parameters, or another coin"))?;
+        // A restart discards the decisions of earlier eras.
+        let era_height = schedule::get_era_start(view.records).map(|start| start.height);
+        require(
+            era_height < Some(self.start_height),
+            InvalidRequest("the height of the pause is in an earlier era"),
+        )?;
+        self.check_own_seat(view, &plan)?;
         plan.verify(view, inventory, self.get_abort_height())?;
         let digest =
             plan.terms.compute_signed_digest(&view.get_config().network_id, &plan.list_coins());
         self.phase = Phase::Joined(plan);
         Ok(self.identity.sign_digest(&digest))
+    }
+
+    /// With a roster from before its seat, a newcomer would sweep its vaults to the others' key.
+    fn check_own_seat(&self, view: View, plan: &Plan) -> Result<(), UpgradeError> {
+        let address = self.identity.get_address();
+        let status = view.ledger.get_member(&address).map(|record| record.status);
+        require(
+            matches!(status, Some(MemberStatus::Left { .. } | MemberStatus::Slashed))
+                || plan.signers.iter().any(|signer| signer.address == address),
+            InvalidRequest("signers lacks this member, which has not left"),
+        )
     }
 
     /// Takes each signer's result of [`Self::join_plan`], which fixes the commit's txid.

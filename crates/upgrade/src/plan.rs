@@ -1,13 +1,15 @@
 //! Which vaults share a sweep, and who signs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tovana_bridge::MAX_DEPOSIT_INPUTS;
-use tovana_ledger::{Queries, schedule};
-use tovana_protocol::base::{OutPoint, OutputKey};
+use tovana_bridge::{DepositTerms, MAX_DEPOSIT_INPUTS, SignerSet};
+use tovana_ledger::{Config, Queries, schedule};
+use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Digest, EraParameters, Member, Parameters, UpgradeTerms,
+    VaultIndex,
 };
 
 use crate::UpgradeError::{self, InvalidRequest};
@@ -30,6 +32,8 @@ pub struct Plan {
     /// The inputs of the commit. A participant aborts by spending its own.
     pub coins: BTreeMap<Address, Coin>,
     pub sweeps: Vec<Vec<OldVault>>,
+    /// See [`Inventory::deposits`].
+    pub old_deposits: BTreeMap<Txid, DepositTerms>,
 }
 
 /// A zero-value output that one participant owns.
@@ -91,6 +95,7 @@ impl Plan {
             old_signer_sets: inventory.signer_sets.into_values().collect(),
             coins,
             sweeps,
+            old_deposits: inventory.deposits,
         })
     }
 
@@ -120,7 +125,39 @@ impl Plan {
             self.signers == read_roster(view, roster_height, &self.coins)?.0,
             InvalidRequest("signers are not the seated participants"),
         )?;
-        self.verify_sweeps(&parameters, inventory)
+        self.verify_sweeps(&parameters, inventory)?;
+        self.authenticate_old_vaults(view)
+    }
+
+    pub(crate) fn build_old_signer_sets(
+        &self,
+    ) -> Result<BTreeMap<Digest, Arc<SignerSet>>, UpgradeError> {
+        let sets = self.old_signer_sets.iter().cloned().map(SignerSet::new);
+        sets.map(|set| Ok(set.map(|set| (set.get_digest(), Arc::new(set)))?)).collect()
+    }
+
+    /// A sweep never expires, and credits the recipient that the plan names. So one of an invented
+    /// vault would take the deposit that later creates that output.
+    fn authenticate_old_vaults(&self, view: View) -> Result<(), UpgradeError> {
+        let Config { network_id, parameters, .. } = view.get_config();
+        let signer_sets = self.build_old_signer_sets()?;
+        // A deposit's txid commits to its recipient, signers and indexes.
+        let rebuild_vaults = |OldVault { vault, signer_set }: &OldVault| {
+            let first_index = VaultIndex(vault.index.0.checked_sub(vault.outpoint.vout)?);
+            let (terms, signers) =
+                (self.old_deposits.get(&vault.outpoint.txid)?, signer_sets.get(signer_set)?);
+            Some(terms.build_deposit(&network_id, &parameters, signers, first_index).ok()?.1)
+        };
+        self.sweeps.iter().flatten().try_for_each(|old @ OldVault { vault, signer_set }| {
+            let record = view.ledger.get_vault(vault.index);
+            let is_authentic = record
+                .is_some_and(|it| it.vault == *vault && it.signer_set == *signer_set)
+                || rebuild_vaults(old).is_some_and(|vaults| vaults.contains(vault));
+            require(
+                is_authentic && vault.index < self.terms.first_vault_index,
+                UpgradeError::UnknownVault(vault.index),
+            )
+        })
     }
 
     fn verify_sweeps(

@@ -7,7 +7,7 @@ use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-
+use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, BaseHeight, EraParameters};
 use tovana_transport::run_blocking;
 use tovana_upgrade::{Coin, UpgradeError};
@@ -60,7 +60,9 @@ fn find_coin_if_ready(guard: &Guard, era_parameters: EraParameters) -> anyhow::R
     check_current_view(guard)?;
     let outpoint = (*guard.upgrader.coin.lock()).context("its input of the commit is not final")?;
     let settled = guard.settlement.get_view().get_summary();
-    if settled.get_member(&guard.keys.get_address()).is_some_and(|record| record.has_seat()) {
+    let record = settled.get_member(&guard.keys.get_address());
+    let record = record.filter(|record| record.status != MemberStatus::Queued);
+    if record.context("its seat has not settled")?.has_seat() {
         ensure!(guard.get_signer().is_some(), "it does not sign vaults now");
         for record in settled.members.iter().filter(|record| record.has_seat()) {
             dispute::check_coverage(guard, &record.member, era_parameters.program_root)?;

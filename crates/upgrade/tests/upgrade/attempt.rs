@@ -37,7 +37,7 @@ pub struct Coordinator {
     pub sweep_signatures: Vec<Vec<Signature>>,
     /// Of the terms, and later of the commit.
     pub signatures: Vec<Signature>,
-    start_height: BaseHeight,
+    pub start_height: BaseHeight,
     coins: BTreeMap<Address, Coin>,
     inventory: Inventory,
     groups: Vec<Group>,

@@ -3,10 +3,13 @@
 //! Those about withdrawals and posted operations need no participant. They are in the ledger's
 //! `tests/rules/eras/upgrade.rs`.
 
+use tovana_keys::Keys;
 use tovana_ledger::testkit::Actor;
-use tovana_ledger::{Queries, VaultStatus};
-use tovana_protocol::{Amount, Era, Vault};
-use tovana_upgrade::{Plan, UpgradeError, get_abort_height};
+use tovana_ledger::{Queries, VaultStatus, schedule};
+use tovana_protocol::{Amount, Era, Member, Vault};
+use tovana_upgrade::{
+    Coin, Consent, Inventory, OldVault, Participant, Plan, UpgradeError, get_abort_height,
+};
 
 use crate::attempt::{Coordinator, Step};
 use crate::world::{AMOUNT, HONEST_INDEX, World};
@@ -244,4 +247,80 @@ fn deposit_that_is_funded_two_eras_late_is_credited_once() {
     world.broadcast_after(0, late.transaction);
     world.check_invariants();
     assert_eq!(world.network.state.get_account(&late.vault.recipient).balance, AMOUNT);
+}
+
+#[test]
+fn newcomer_joins_no_plan_whose_roster_precedes_its_seat() {
+    let (mut world, _) = create_world();
+    let (newcomer, coin_key) = (Actor::Watcher(1), Keys::from_seed([9; 32]).payout);
+    let stake = world.get_parameters().watcher_stake;
+    world.fund_account(newcomer, stake);
+    let join = world.network.build_join(newcomer, &world.network.list_seated_actors());
+    world.network.execute_action(newcomer, join).unwrap();
+
+    let mut plan = run_attempt(&mut world, Step::Join).plan.unwrap();
+    let (coin, start_height) = (world.create_coin(), world.get_height());
+    plan.coins
+        .insert(newcomer.get_address(), Coin { outpoint: coin, key: coin_key.get_output_key() });
+    let consent = Consent { era_parameters: plan.terms.era_parameters, coin };
+    let mut participant =
+        Participant::new(world.get_parameters(), newcomer.derive_key(), coin_key, None);
+    participant.pause_signing(consent, start_height, Inventory::default()).unwrap();
+    for is_settled in [false, true] {
+        let record = world.settlement.ledger.get_member(&newcomer.get_address());
+        assert_eq!(record.is_some_and(|it| it.has_seat()), is_settled);
+        let result = world.call_node(0, |_, view| participant.join_plan(view, plan.clone()));
+        let reason = "signers lacks this member, which has not left";
+        assert_eq!(result, Err(UpgradeError::InvalidRequest(reason)));
+        world.wait_for_settlement();
+    }
+}
+
+#[test]
+fn attempt_cannot_be_dated_in_the_previous_era() {
+    let (mut world, _) = create_world();
+    broadcast_commit(&mut world, 0);
+    world.wait_for_settlement();
+    let mut coordinator = Coordinator::new(&mut world).unwrap();
+    coordinator.start_height = schedule::get_era_start(&world.settlement.records).unwrap().height;
+    let expected = UpgradeError::InvalidRequest("the height of the pause is in an earlier era");
+    assert_eq!(coordinator.run_until(&mut world, Step::Finished), Err(expected));
+}
+
+/// Returns a plan with a sweep of a deposit that no member has certified.
+fn plan_unknown_vault(world: &mut World, index_offset: u32) -> Coordinator {
+    let next_index = world.next_index;
+    world.next_index.0 += index_offset;
+    let (vault, mut proposal) = (world.certify_deposit().vault, world.proposals.pop().unwrap());
+    world.next_index = next_index;
+    let mut coordinator = run_attempt(world, Step::Join);
+    let plan = coordinator.plan.as_mut().unwrap();
+    plan.old_deposits.insert(vault.outpoint.txid, proposal.deposits.remove(0));
+    plan.sweeps
+        .push(vec![OldVault { vault, signer_set: Member::hash_signer_set(&proposal.signers) }]);
+    coordinator
+}
+
+#[test]
+fn no_sweep_redirects_an_unknown_deposit_or_spends_one_of_the_new_era() {
+    for (index_offset, is_redirected) in [(0, true), (1_000, true), (1_000, false)] {
+        let (mut world, _) = create_world();
+        let mut coordinator = plan_unknown_vault(&mut world, index_offset);
+        let vault = &mut coordinator.plan.as_mut().unwrap().sweeps.last_mut().unwrap()[0].vault;
+        if is_redirected {
+            vault.recipient = CLAIMANT.get_address();
+        }
+        let expected = UpgradeError::UnknownVault(vault.index);
+        assert_eq!(coordinator.call_next_node(&mut world), Err(expected));
+    }
+}
+
+#[test]
+fn deposit_that_only_other_members_certified_is_swept_to_its_recipient() {
+    let (mut world, _) = create_world();
+    let mut coordinator = plan_unknown_vault(&mut world, 0);
+    coordinator.run_until(&mut world, Step::Finished).unwrap();
+    world.broadcast_after(0, coordinator.get_commit(&world).unwrap());
+    world.broadcast_after(10, world.deposits[0].transaction.clone());
+    world.check_invariants();
 }

@@ -249,7 +249,11 @@ impl World {
 
     /// Returns a credited vault that `claimant` can afford to redeem.
     pub fn fund_claimant(&mut self, claimant: Actor) -> Vault {
-        let deposit = self.certify_vault(claimant.get_address(), AMOUNT, DepositPurpose::Balance);
+        self.fund_account(claimant, AMOUNT)
+    }
+
+    pub fn fund_account(&mut self, actor: Actor, amount: Amount) -> Vault {
+        let deposit = self.certify_vault(actor.get_address(), amount, DepositPurpose::Balance);
         self.complete_deposit(&deposit);
         self.mine_blocks(1);
         deposit.vault
