@@ -43,6 +43,12 @@ impl Decision {
         Some(if txid == self.commit_txid { Outcome::Committed } else { Outcome::Aborted })
     }
 
+    /// Whether none of its sweeps can confirm any more.
+    pub fn is_obsolete(&self, find_spender: impl Fn(OutPoint) -> Option<Txid>) -> bool {
+        self.find_outcome(&find_spender) == Some(Outcome::Aborted)
+            || self.sweeps.iter().all(|sweep| find_spender(sweep.first_old_vault).is_some())
+    }
+
     /// Returns the signed commit, or `None` unless `signatures` has a valid one for each coin.
     pub fn complete_commit(&self, signatures: &[Signature]) -> Option<bitcoin::Transaction> {
         let messages =

@@ -51,13 +51,9 @@ async fn wait_for_swept_vault(devnet: &Devnet, node: NodeId, index: VaultIndex) 
     .await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
-    let fixture = Fixture::acquire().await;
-    let devnet = Devnet::start(build_config(&fixture, None)).await?;
-    let (user, client) =
-        (User::restore_funded(&devnet, "user").await, Client::new(devnet.network.clone())?);
-
+/// Returns the funding transaction of a registered vault.
+async fn sign_deposit(devnet: &Devnet) -> Result<bitcoin::Transaction> {
+    let client = Client::new(devnet.network.clone())?;
     let keys = devnet.config.get_accounts().derive_account_keys(1);
     let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(10 * DEPOSIT_AMOUNT));
     devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await?;
@@ -71,6 +67,36 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
         ))
     })
     .await?;
+
+    // The wallet itself would refuse a certificate that a slow run has let expire.
+    let mut deposit = late_deposit.response.verify(
+        client.get_network_id(),
+        client.get_parameters(),
+        &late_deposit.terms,
+    )?;
+    keys.payout.sign_input(&mut deposit, 0, &[coin.to_bitcoin()]);
+    Ok(deposit)
+}
+
+async fn fund_deposit(devnet: &Devnet, deposit: &bitcoin::Transaction) -> Result<()> {
+    let client = Client::new(devnet.network.clone())?;
+    let recipient = devnet.config.get_accounts().derive_account_keys(1).get_address();
+    client.broadcast_transaction(deposit).await?;
+    wait_until("the late deposit is credited", TIMEOUT, async || {
+        Ok(client.get_account(recipient).await?.balance
+            == Amount(STARTING_BALANCE + DEPOSIT_AMOUNT))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let (user, client) =
+        (User::restore_funded(&devnet, "user").await, Client::new(devnet.network.clone())?);
+
+    let late_deposit = sign_deposit(&devnet).await?;
 
     devnet.kill_nodes(&[ABSENT]);
     let error = run_upgrade(&devnet, WATCHER, &[CONSENT]).await.unwrap_err().to_string();
@@ -88,19 +114,7 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
     assert_eq!(network.genesis.compute_network_id(), *client.get_network_id());
     assert_eq!(network.genesis.era_2, Some(build_era_2_parameters()));
 
-    // The wallet itself would refuse a certificate that a slow run has let expire.
-    let mut deposit = late_deposit.response.verify(
-        client.get_network_id(),
-        client.get_parameters(),
-        &late_deposit.terms,
-    )?;
-    keys.payout.sign_input(&mut deposit, 0, &[coin.to_bitcoin()]);
-    client.broadcast_transaction(&deposit).await?;
-    wait_until("the late deposit is credited", TIMEOUT, async || {
-        Ok(client.get_account(keys.get_address()).await?.balance
-            == Amount(STARTING_BALANCE + DEPOSIT_AMOUNT))
-    })
-    .await?;
+    fund_deposit(&devnet, &late_deposit).await?;
 
     user.run_wallet(&["faucet", "500000"]).await;
     user.run_wallet(&["deposit", &DEPOSIT_AMOUNT.to_string()]).await;
@@ -114,7 +128,7 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows() -> Result<()> {
     let (fixture, era_parameters) = (Fixture::acquire().await, build_era_2_parameters());
-    drop(Devnet::start(build_config(&fixture, None)).await?);
+    let late_deposit = sign_deposit(&Devnet::start(build_config(&fixture, None)).await?).await?;
     let devnet = Devnet::start(build_config(&fixture, Some(era_parameters))).await?;
     let upgraded = &devnet.network.genesis;
     assert_eq!((upgraded.era_2, upgraded.to_original().era_2), (Some(era_parameters), None));
@@ -131,7 +145,9 @@ async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows
         Ok(admin.get_network().await?.genesis == renewed)
     })
     .await?;
-    wait_for_swept_vault(&devnet, ABSENT, renewed.get_first_vault_index()).await
+    wait_for_swept_vault(&devnet, ABSENT, renewed.get_first_vault_index()).await?;
+    // It needs a sweep of each era.
+    fund_deposit(&devnet, &late_deposit).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
-use tovana_bridge::presign::{BatchGraph, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
+use tovana_bridge::presign::{BatchGraph, Config, MAX_MESSAGE_BYTES, Record, Reservation, Signer};
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, VaultIndex};
 use tovana_state::Tree;
@@ -248,7 +248,11 @@ async fn fetch_graph(
 
 async fn store_if_valid(guard: &Guard, graph: BatchGraph) -> anyhow::Result<bool> {
     let job = move |guard: &Guard| {
-        let is_valid = graph.verify_for_signer(&build_config(guard), &guard.keys.get_address());
+        // The Repays of era 1 have its `claim_timeout`, and an unfunded vault outlives an upgrade.
+        let parameters = guard.genesis.to_original().parameters;
+        let configs = [build_config(guard), Config { parameters, ..build_config(guard) }];
+        let is_valid =
+            configs.iter().any(|it| graph.verify_for_signer(it, &guard.keys.get_address()));
         if is_valid {
             guard.graphs.restore_record(&Record::Graph(Box::new(graph)))?;
         }

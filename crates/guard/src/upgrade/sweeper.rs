@@ -6,7 +6,7 @@ use tovana_broadcaster::{Broadcast, Class};
 use tovana_keys::ToBitcoin;
 use tovana_ledger::Queries;
 use tovana_protocol::BaseHeight;
-use tovana_upgrade::{Decision, SignedSweep};
+use tovana_upgrade::SignedSweep;
 
 use super::DECISIONS;
 use super::inventory::read_view;
@@ -21,11 +21,11 @@ struct PendingSweep {
     is_submitted: bool,
 }
 
-/// Sweeps only for the era in which the node has started, which it enters at the commit.
+/// Sweeps only up to the era in which the node has started, which it enters at the commit.
 pub(super) async fn broadcast_sweeps(guard: Guard) -> anyhow::Result<()> {
-    let Some(decision) = block_in_place(|| load_decision(&guard))? else { return Ok(()) };
+    let sweeps = block_in_place(|| load_sweeps(&guard))?;
     let to_pending = |sweep| PendingSweep { sweep, funded_height: None, is_submitted: false };
-    let mut pending: Vec<_> = decision.sweeps.into_iter().map(to_pending).collect();
+    let mut pending: Vec<_> = sweeps.into_iter().map(to_pending).collect();
     while !pending.is_empty() {
         guard.base.wait_until_synced().await;
         let tip = guard.base.get_tip_height();
@@ -37,15 +37,24 @@ pub(super) async fn broadcast_sweeps(guard: Guard) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Also deletes the decisions of earlier eras.
-fn load_decision(guard: &Guard) -> anyhow::Result<Option<Decision>> {
-    let Some(start) = guard.genesis.get_era_start() else { return Ok(None) };
+/// A deposit that is funded several eras late needs a sweep of each. So the decision of an earlier
+/// era is deleted only once none of its sweeps can confirm.
+fn load_sweeps(guard: &Guard) -> anyhow::Result<Vec<SignedSweep>> {
+    let Some(start) = guard.genesis.get_era_start() else { return Ok(Vec::new()) };
+    // Unlike `list`, this fails if the record is lost, so the service tries again.
+    let current = guard.store.get(DECISIONS, &start.commit_txid)?;
+    let mut sweeps = current.map_or_else(Vec::new, |decision| decision.sweeps);
     for (txid, decision) in guard.store.list(DECISIONS)? {
-        if txid != start.commit_txid && decision.start_height < start.height {
+        if txid == start.commit_txid || decision.start_height >= start.height {
+            continue;
+        }
+        if read_view(guard, |view| decision.is_obsolete(view.find_spender)) {
             guard.store.remove(DECISIONS, &txid)?;
+        } else {
+            sweeps.extend(decision.sweeps);
         }
     }
-    Ok(guard.store.get(DECISIONS, &start.commit_txid)?)
+    Ok(sweeps)
 }
 
 fn take_due_sweeps(
