@@ -1,4 +1,4 @@
-"""One devnet for all tests. TOVANA_EXECUTABLE overrides the debug build."""
+"""Devnets that tests share. TOVANA_EXECUTABLE overrides the debug build."""
 
 import json
 import os
@@ -19,6 +19,7 @@ EXECUTABLE = os.environ.get("TOVANA_EXECUTABLE", str(TARGET_DIRECTORY / "debug/t
 TIMEOUT_SECONDS = 300
 # Odd and above 2^53, so that a reader that uses floating point shows another number.
 STARTING_BALANCE = 9_007_199_254_740_993
+DEVNET_OPTIONS = f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval 300ms"
 
 
 @dataclass
@@ -73,8 +74,13 @@ def start_devnet(directory: Path, options: str) -> Iterator[Devnet]:
 
 @pytest.fixture(scope="session")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    options = f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval 300ms"
-    with start_devnet(tmp_path_factory.mktemp("devnet"), options) as devnet:
+    with start_devnet(tmp_path_factory.mktemp("devnet"), DEVNET_OPTIONS) as devnet:
+        yield devnet
+
+
+@pytest.fixture(scope="module")
+def era_2_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    with start_devnet(tmp_path_factory.mktemp("era-2"), f"{DEVNET_OPTIONS} --era-2") as devnet:
         yield devnet
 
 

@@ -21,6 +21,10 @@ use crate::watchers::Watchers;
 use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often to read the watcher registry. A retired operator's stake stays locked for days.
+pub const MAX_REGISTRY_AGE: Duration = Duration::from_hours(1);
+/// A payment needs the base ledger only for the registry, so it does not wait longer for it.
+pub const REGISTRY_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Clones share connections, verified committees and the record of failed nodes, so one client

@@ -45,6 +45,8 @@ pub enum ClientError {
     InvalidAmount(Amount),
     #[error("fee {fee} is below the minimum of {minimum}")]
     FeeTooLow { fee: Amount, minimum: Amount },
+    #[error("the base ledger is congested, and the fee of {fee} would exceed the amount {amount}")]
+    FeeExceedsAmount { fee: Amount, amount: Amount },
     #[error("the wallet's base coins hold {total}, which is below the required {required}")]
     InsufficientCoins { total: Amount, required: Amount },
     #[error("paying {required} takes {coin_count} base coins; one transaction spends {max_count}")]

@@ -25,7 +25,7 @@ mod watcher_accounts;
 mod watchers;
 
 pub use account::AccountRead;
-pub use client::{Client, DEFAULT_TIMEOUT};
+pub use client::{Client, DEFAULT_TIMEOUT, MAX_REGISTRY_AGE, REGISTRY_READ_TIMEOUT};
 pub use error::{ClientError, NodeError};
 pub use node::{NodeClient, PathParameters};
 pub use payments::Payment;

@@ -35,6 +35,37 @@ impl Wallet {
         self.client.list_coins(self.base_key.get_output_key()).await
     }
 
+    /// Like [`Self::list_coins`], without the `reserved` ones.
+    pub async fn list_free_coins(&self, reserved: &[OutPoint]) -> Result<Vec<Coin>, ClientError> {
+        let mut coins = self.list_coins().await?;
+        coins.retain(|coin| !reserved.contains(&coin.outpoint));
+        Ok(coins)
+    }
+
+    /// Sums the coins under both keys, those in the mempool included.
+    pub async fn get_base_balance(&self) -> Result<Amount, ClientError> {
+        Ok(sum_coins(&self.list_owned_coins().await?))
+    }
+
+    /// A deposit spends at most 64 coins, under one key. Returns the wallet with such a key. If
+    /// neither key holds `required`, also returns a transaction that makes one coin of it.
+    pub async fn select_funding(
+        &self,
+        required: Amount,
+        merge_fee: Amount,
+        reserved: &[OutPoint],
+    ) -> Result<(Self, Option<Transaction>), ClientError> {
+        for base_key in [self.keys.get_descriptor_key(), self.keys.payout] {
+            let funder = Self { base_key, ..self.clone() };
+            if funder.can_fund_deposit(&funder.list_free_coins(reserved).await?, required) {
+                return Ok((funder, None));
+            }
+        }
+        let output =
+            TxOut { value: required.to_bitcoin(), script_pubkey: self.base_key.build_script() };
+        Ok((self.clone(), Some(self.sign_base_payment(vec![output], merge_fee, reserved).await?)))
+    }
+
     /// Signs a transaction that pays `outputs` from any of the wallet's coins but `reserved`.
     pub async fn sign_base_payment(
         &self,

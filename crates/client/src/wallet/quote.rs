@@ -1,11 +1,11 @@
-//! The fees of transfers.
+//! Quoting and selecting fees.
 
 use std::collections::HashSet;
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_protocol::{Address, Amount};
 
-use super::{PayrollEntry, Wallet};
+use super::{PayrollEntry, Wallet, WithdrawalRow};
 use crate::api::{Account, MAX_LISTED_ACCOUNTS, route};
 use crate::poll::Poll;
 use crate::{Client, ClientError, NodeClient};
@@ -30,6 +30,32 @@ impl Client {
         let new_account_count = self.count_new_accounts(recipients, 1).await?;
         let fee = self.compute_fee(recipients.len(), new_account_count + usize::from(has_new_key));
         Ok(TransferQuote { fee, new_account_count })
+    }
+
+    /// Other users' bids set `quote`, and a program does not confirm it. So only a `given` fee may
+    /// exceed both `amount` and the network's minimum withdrawal fee.
+    pub async fn select_fee(
+        &self,
+        given: Option<Amount>,
+        quote: impl Future<Output = Result<Amount, ClientError>>,
+        amount: Amount,
+    ) -> Result<Amount, ClientError> {
+        if let Some(fee) = given {
+            return Ok(fee);
+        }
+        let (fee, limit) = (quote.await?, amount.max(self.get_parameters().min_withdrawal_fee));
+        (fee <= limit).then_some(fee).ok_or(ClientError::FeeExceedsAmount { fee, amount })
+    }
+
+    /// Like [`Self::select_fee`], for each of `rows`, whose mean amount is the limit.
+    pub async fn select_withdrawal_fee(
+        &self,
+        given: Option<Amount>,
+        rows: &[WithdrawalRow],
+    ) -> Result<Amount, ClientError> {
+        let total = rows.iter().map(|row| row.amount).fold(Amount::ZERO, Amount::saturating_add);
+        let mean_amount = Amount(total.0 / rows.len().max(1) as u64);
+        self.select_fee(given, self.quote_withdrawal_fee(rows.len()), mean_amount).await
     }
 
     pub(super) fn compute_fee(&self, transfer_count: usize, record_count: usize) -> Amount {

@@ -1,12 +1,11 @@
 //! `deposit` and `faucet`.
 
 use anyhow::{Context as _, ensure};
-use bitcoin::Transaction;
 use futures::future::join_all;
 use serde_json::json;
 use tovana_base::AdminClient;
 use tovana_client::api::ErrorCode;
-use tovana_client::{Coin, DepositProgress, PendingDeposit, Wallet};
+use tovana_client::{DepositProgress, PendingDeposit, Wallet};
 use tovana_keys::ToBitcoin as _;
 use tovana_protocol::base::{OutputKey, TxOut, Txid};
 use tovana_protocol::{Address, Amount, DepositPurpose};
@@ -76,7 +75,8 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
     arguments.limits.apply_trust(&wallet).await;
 
     let lock = session.lock_store(&store).await?;
-    let (wallet, merge) = select_funding(wallet, &store, amount.saturating_add(fee), fee).await?;
+    let reserved = list_reserved_coins(&store)?;
+    let (wallet, merge) = wallet.select_funding(amount.saturating_add(fee), fee, &reserved).await?;
     let mut text = format!(
         "Depositing {amount}. Base ledger fee: {fee}, raised up to {max_fee} if it does not confirm."
     );
@@ -89,7 +89,7 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
     }
     let text = "Waiting for a quorum of operators and every cosigning watcher to sign the vault.";
     session.console.print_progress(&json!({ "event": "certifying" }), text);
-    let coins = list_free_coins(&wallet, &store).await?;
+    let coins = wallet.list_free_coins(&reserved).await?;
     let deposit = wallet.certify_deposit(amount, fee, DepositPurpose::Balance, &coins).await;
     let deposit = PendingDeposit {
         max_fee: Some(max_fee),
@@ -174,31 +174,6 @@ impl Limits {
             wallet.get_client().trust_watcher(watcher).await;
         }
     }
-}
-
-async fn list_free_coins(wallet: &Wallet, store: &Store) -> anyhow::Result<Vec<Coin>> {
-    let (mut coins, reserved) = (wallet.list_coins().await?, list_reserved_coins(store)?);
-    coins.retain(|coin| !reserved.contains(&coin.outpoint));
-    Ok(coins)
-}
-
-/// A deposit spends at most 64 coins, under one key. Returns the wallet with such a key. If neither
-/// key holds `required`, also returns a transaction that makes one coin of it.
-async fn select_funding(
-    wallet: Wallet,
-    store: &Store,
-    required: Amount,
-    fee: Amount,
-) -> anyhow::Result<(Wallet, Option<Transaction>)> {
-    let untweaked = Wallet::new(wallet.get_client().clone(), wallet.get_keys().clone());
-    for funder in [untweaked.clone().with_descriptor_key(), untweaked] {
-        if funder.can_fund_deposit(&list_free_coins(&funder, store).await?, required) {
-            return Ok((funder, None));
-        }
-    }
-    let output = TxOut::to_key(wallet.get_base_key().get_output_key(), required).to_bitcoin();
-    let merge = wallet.sign_base_payment(vec![output], fee, &list_reserved_coins(store)?).await?;
-    Ok((wallet, Some(merge)))
 }
 
 fn get_txid(deposit: &PendingDeposit) -> anyhow::Result<Txid> {

@@ -1,19 +1,15 @@
 //! The wallet's copy of the watcher registry, by which it refuses a retired committee's receipts.
 //! Losing it costs only time. A deposit reads the registry itself, whatever the copy's age.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tovana_client::Client;
+use tovana_client::{Client, MAX_REGISTRY_AGE, REGISTRY_READ_TIMEOUT};
 use tovana_protocol::{decode, encode};
 
 use super::store::{ACCOUNT, Store};
 
 const FILE_NAME: &str = "watcher-registry";
-/// A retired operator's stake stays locked for days.
-const MAX_AGE: Duration = Duration::from_hours(1);
-/// A payment needs the base ledger for nothing else, so it does not wait longer for it.
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,7 +27,7 @@ pub fn restore_registry(client: &Client, store: &Store) {
 
 pub async fn refresh_registry(client: &Client, store: &Store) {
     let age = load_file(store).and_then(|file| file.read_time.elapsed().ok());
-    if age.is_none_or(|age| age > MAX_AGE)
+    if age.is_none_or(|age| age > MAX_REGISTRY_AGE)
         && let Err(error) = update_file(client, store).await
     {
         tracing::warn!("cannot update the wallet's copy of the watcher registry: {error:#}");
@@ -43,7 +39,9 @@ fn load_file(store: &Store) -> Option<RegistryFile> {
 }
 
 async fn update_file(client: &Client, store: &Store) -> anyhow::Result<()> {
-    let Some(snapshot) = tokio::time::timeout(READ_TIMEOUT, client.read_registry()).await?? else {
+    let Some(snapshot) =
+        tokio::time::timeout(REGISTRY_READ_TIMEOUT, client.read_registry()).await??
+    else {
         return Ok(());
     };
     let file = RegistryFile { read_time: SystemTime::now(), snapshot: encode(&snapshot) };

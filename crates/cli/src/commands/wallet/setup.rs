@@ -1,14 +1,11 @@
 //! `new`, `address`, `backup` and `refresh`.
-//!
-//! The mnemonic is the BIP 39 encoding of the 32-byte seed.
 
 use std::io::{self, IsTerminal as _};
 
-use anyhow::{Context as _, anyhow, ensure};
-use bip39::Mnemonic;
+use anyhow::{Context as _, ensure};
 use serde_json::json;
 use tovana_client::{Client, Network, Wallet};
-use tovana_keys::Keys;
+use tovana_keys::{Keys, format_mnemonic, parse_mnemonic};
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::key_file::KeyFile;
@@ -16,8 +13,6 @@ use super::session::{Session, prompt_secret};
 use super::spare::ensure_spare;
 use super::store::write_json;
 use crate::base_address::describe_addresses;
-
-const MNEMONIC_WORD_COUNT: usize = 24;
 
 #[derive(clap::Args)]
 pub struct NewArguments {
@@ -50,13 +45,13 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
     }
     let (mut value, mut text) = describe_addresses(key_file.address, key_file.get_receiving_key());
     if !arguments.restore {
-        let mnemonic = Mnemonic::from_entropy(&seed)?;
+        let mnemonic = format_mnemonic(&seed);
         let grid = format_word_grid(&mnemonic);
         text += &format!(
             "\n\nWrite down this mnemonic. It is the only backup, and anyone who has it can \
              spend:\n{grid}"
         );
-        value["mnemonic"] = mnemonic.to_string().into();
+        value["mnemonic"] = mnemonic.into();
     }
     session.console.print_result(&value, text)?;
     if let Some(network) = network {
@@ -79,10 +74,8 @@ pub fn show_addresses(session: &Session) -> anyhow::Result<()> {
 
 pub fn show_mnemonic(session: &Session) -> anyhow::Result<()> {
     let seed = session.unlock_seed(&session.load_key_file()?)?;
-    let mnemonic = Mnemonic::from_entropy(&seed)?;
-    session
-        .console
-        .print_result(&json!({ "mnemonic": mnemonic.to_string() }), format_word_grid(&mnemonic))
+    let mnemonic = format_mnemonic(&seed);
+    session.console.print_result(&json!({ "mnemonic": mnemonic }), format_word_grid(&mnemonic))
 }
 
 pub async fn refresh_nodes(session: &Session) -> anyhow::Result<()> {
@@ -104,9 +97,12 @@ fn derive_devnet_seed(network: Option<&Network>, index: u64) -> anyhow::Result<[
 }
 
 /// Numbers the words, and keeps lines short, so that a terminal splits none of them.
-fn format_word_grid(mnemonic: &Mnemonic) -> String {
-    let cells: Vec<_> =
-        mnemonic.words().zip(1..).map(|(word, number)| format!("{number:2}. {word:10}")).collect();
+fn format_word_grid(mnemonic: &str) -> String {
+    let cells: Vec<_> = mnemonic
+        .split(' ')
+        .zip(1..)
+        .map(|(word, number)| format!("{number:2}. {word:10}"))
+        .collect();
     cells.chunks(4).map(|row| row.concat().trim_end().to_owned()).collect::<Vec<_>>().join("\n")
 }
 
@@ -125,31 +121,11 @@ fn choose_passphrase(session: &Session) -> anyhow::Result<String> {
 }
 
 fn read_mnemonic() -> anyhow::Result<[u8; 32]> {
-    match io::stdin().is_terminal() {
-        true => parse_mnemonic(&prompt_secret("Mnemonic: ")?),
-        false => parse_mnemonic(&io::read_to_string(io::stdin())?),
-    }
-}
-
-/// Ignores letter case, punctuation and the numbers of a numbered list.
-fn parse_mnemonic(text: &str) -> anyhow::Result<[u8; 32]> {
-    let text = text.to_lowercase();
-    let words: Vec<_> = text
-        .split(|character: char| !character.is_alphabetic())
-        .filter(|word| !word.is_empty())
-        .collect();
-    let word_count = words.len();
-    ensure!(
-        word_count == MNEMONIC_WORD_COUNT,
-        "the mnemonic has {word_count} words; expected {MNEMONIC_WORD_COUNT}"
-    );
-    let mnemonic = Mnemonic::parse(words.join(" ")).map_err(|error| match error {
-        bip39::Error::UnknownWord(index) => {
-            anyhow!("word {} of the mnemonic, {:?}, is not a BIP 39 word", index + 1, words[index])
-        }
-        error => anyhow!("{error}; check the words and their order"),
-    })?;
-    Ok(mnemonic.to_entropy().as_slice().try_into()?)
+    let text = match io::stdin().is_terminal() {
+        true => prompt_secret("Mnemonic: ")?,
+        false => io::read_to_string(io::stdin())?,
+    };
+    Ok(parse_mnemonic(&text)?)
 }
 
 #[cfg(test)]
@@ -158,7 +134,7 @@ mod tests {
 
     #[test]
     fn mnemonic_is_read_from_a_numbered_list_and_a_typo_is_named() {
-        let mnemonic = Mnemonic::from_entropy(&[9; 32]).unwrap();
+        let mnemonic = format_mnemonic(&[9; 32]);
         assert_eq!(parse_mnemonic(&format_word_grid(&mnemonic).to_uppercase()).unwrap(), [9; 32]);
         let error = parse_mnemonic(&format!("{mnemonic}xx")).unwrap_err();
         assert!(error.to_string().starts_with("word 24 "), "{error}");

@@ -18,7 +18,7 @@ use tovana_protocol::{Amount, Withdrawal};
 use tovana_spreadsheet::parse_amount;
 
 use super::FileOptions;
-use super::fee::select_fee;
+use super::fee::explain_fee_error;
 use super::history::has_payout_record;
 use super::label::LabelOptions;
 use super::nonces::{NonceSet, wait_for_free_nonce};
@@ -110,10 +110,7 @@ pub async fn start_withdrawal(
     let rows = client.split_withdrawals(
         &file_rows.or(amount.map(build_row)).context("expected AMOUNT or --file")?,
     )?;
-    let total = rows.iter().map(|row| row.amount).fold(Amount::ZERO, Amount::saturating_add);
-    let mean_amount = Amount(total.0 / rows.len() as u64);
-    let fee = select_fee(&client, terms.fee, client.quote_withdrawal_fee(rows.len()), mean_amount)
-        .await?;
+    let fee = client.select_withdrawal_fee(terms.fee, &rows).await.map_err(explain_fee_error)?;
     Order { session, wallet, store, request, rows, fee, is_forced: false }.execute().await
 }
 
@@ -411,8 +408,9 @@ fn read_file(
     options: &FileOptions,
     label: &PaymentLabel,
 ) -> anyhow::Result<Vec<WithdrawalRow>> {
-    let rows =
-        options.read_payments(client, path, &label.reference, "destination", parse_base_address)?;
+    let rows = options.read_payments(client, path, &label.reference, "destination", |text| {
+        Ok(parse_base_address(text)?)
+    })?;
     let build_row = |(destination, amount, reference)| WithdrawalRow {
         destination,
         amount,

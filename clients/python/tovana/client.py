@@ -1,0 +1,176 @@
+"""Verified reads, which need no keys."""
+
+import json
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from os import PathLike
+from typing import Any, Self
+
+from . import _native
+from .errors import InvalidArgumentError, check_integer
+
+Json = dict[str, Any]
+
+_EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+@dataclass(frozen=True)
+class Account:
+    address: str
+    balance: int
+    nonce: int
+    height: int
+    is_proved: bool
+    """If false, no node had a recent certified root, and `f + 1` nodes agreed on the account."""
+
+
+@dataclass(frozen=True)
+class Payment:
+    position: int
+    """Pass it as `after` to resume the stream."""
+    sender: str
+    amount: int
+    reference: str
+    operation_id: str
+    receipt: Json = field(repr=False, compare=False)
+
+
+@dataclass(frozen=True)
+class StatementEntry:
+    cursor: int
+    timestamp_ms: int
+    account: str
+    kind: str
+    credit: int
+    debit: int
+    fee: int
+    balance: int
+    counterparty: str | None
+    destination: str | None
+    reference: str
+    nonce: int | None
+    operation_id: str | None
+    txid: str | None
+
+
+class PaymentStream:
+    """An endless iterator over an account's incoming transfers, in log order."""
+
+    def __init__(self, native: _native.PaymentStream) -> None:
+        self._native = native
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Payment:
+        return Payment(**json.loads(self._native.receive_payment(None)))
+
+    def receive_payment(self, timeout_seconds: float) -> Payment | None:
+        """Returns `None` after `timeout_seconds`. The stream stays usable, and skips nothing."""
+        fields = json.loads(self._native.receive_payment(timeout_seconds))
+        return None if fields is None else Payment(**fields)
+
+
+class Statement:
+    """An iterator over balance changes, oldest first. It holds one page in memory."""
+
+    def __init__(self, native: _native.Statement, follows_blocks: bool) -> None:
+        self._native = native
+        self._follows_blocks = follows_blocks
+        self._page: Iterator[Json] = iter(())
+        self.opening_balance = native.get_balance()
+        """`None` unless the statement is of one account."""
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> StatementEntry:
+        """After a `TovanaError`, the next call continues at the same entry."""
+        while (entry := next(self._page, None)) is None:
+            if self._follows_blocks:
+                self._native.wait_for_blocks()
+            page = json.loads(self._native.read_page())
+            if page is None:
+                raise StopIteration
+            self._page = iter(page)
+        return StatementEntry(
+            entry["cursor"], entry["timestamp_ms"], **entry["change"], **entry["cause"]
+        )
+
+
+class Client:
+    """Reaches a network through any of its nodes, and verifies their answers. It is thread-safe."""
+
+    def __init__(self, network_file: str | PathLike[str], *, timeout_seconds: float = 30) -> None:
+        """`network_file` is the trusted network.toml. `timeout_seconds` limits each request."""
+        self._native = _native.Client(network_file, timeout_seconds)
+        self.network_id = self._native.get_network_id()
+        self.era = 2 if self._native.has_payment_identities() else 1
+
+    def get_account(self, address: str) -> Account:
+        return Account(**json.loads(self._native.get_account(address)))
+
+    def get_receipt(self, operation_id: str) -> Json | None:
+        """Returns the JSON document that `tovana wallet verify` checks offline."""
+        document: Json | None = json.loads(self._native.get_receipt(operation_id))
+        return document
+
+    def quote_transfer_fee(self, recipients: Iterable[str]) -> int:
+        """Returns the total fee of one batch with a transfer to each of `recipients`."""
+        return self._native.quote_transfer_fee(list(recipients))
+
+    def quote_withdrawal_fee(self, withdrawal_count: int = 1) -> int:
+        """Returns the payer's fee for each of `withdrawal_count` withdrawals in one batch."""
+        check_integer("withdrawal_count", withdrawal_count, 1)
+        return self._native.quote_withdrawal_fee(withdrawal_count)
+
+    def stream_payments(self, recipient: str, *, after: int = 0) -> PaymentStream:
+        """Streams the transfers to `recipient` whose position is above `after`."""
+        check_integer("after", after)
+        return PaymentStream(self._native.stream_payments(recipient, after))
+
+    def read_statement(
+        self,
+        account: str | None = None,
+        *,
+        txid: str | None = None,
+        cursor: int = 0,
+        start: datetime | None = None,
+        end: datetime | None = None,
+    ) -> Statement:
+        """`cursor` and `start` are inclusive, `end` is exclusive. No `account` selects all."""
+        check_integer("cursor", cursor)
+        native = self._native.open_statement(
+            account, txid, cursor, _convert_time("start", start), _convert_time("end", end)
+        )
+        return Statement(native, follows_blocks=False)
+
+    def follow_statement(self, account: str | None = None, *, cursor: int = 0) -> Statement:
+        """Like `read_statement`, but waits for new entries and never ends."""
+        check_integer("cursor", cursor)
+        native = self._native.open_statement(account, None, cursor, None, None)
+        return Statement(native, follows_blocks=True)
+
+    def export_statement(
+        self,
+        path: str | PathLike[str],
+        account: str | None = None,
+        *,
+        start: datetime | None = None,
+        end: datetime | None = None,
+    ) -> None:
+        """Writes the CSV of `tovana wallet statement`. After an exception, the file is partial."""
+        native = self._native.open_statement(
+            account, None, 0, _convert_time("start", start), _convert_time("end", end)
+        )
+        native.write_csv(path)
+
+
+def _convert_time(name: str, time: datetime | None) -> int | None:
+    """Returns Unix time in milliseconds."""
+    if time is None:
+        return None
+    if time.utcoffset() is None:
+        raise InvalidArgumentError("invalid_argument", f"{name} is {time}, which has no time zone")
+    return max(0, (time - _EPOCH) // timedelta(milliseconds=1))

@@ -1,0 +1,74 @@
+"""The exceptions of the SDK."""
+
+
+class TovanaError(Exception):
+    """`code` is stable, and is the HTTP API's where that has one. `message` may change."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class InvalidArgumentError(TovanaError, ValueError):
+    """An argument is malformed or out of range. The call signed nothing."""
+
+
+class RequiresEra2Error(InvalidArgumentError):
+    """An argument needs era 2, and the network follows the rules of era 1."""
+
+
+class UnavailableError(TovanaError):
+    """No node gave a valid answer within the timeout. The operation may still execute."""
+
+
+class UnfinishedError(TovanaError):
+    """A signed operation cannot execute now, and may execute later. Resume it by its key."""
+
+
+class RefusedError(TovanaError):
+    """The ledger's rules refuse the operation."""
+
+
+class InsufficientBalanceError(RefusedError):
+    """The balance, or the base coins, do not cover the amounts and their fees."""
+
+
+class IdempotencyKeyReusedError(RefusedError):
+    """An earlier call used the idempotency key with another payee, amount or reference."""
+
+
+_ERROR_CLASSES: dict[str, type[TovanaError]] = {
+    "blocked": UnfinishedError,
+    "duplicate_payment": RefusedError,
+    "fee_exceeds_amount": RefusedError,
+    "fee_too_low": RefusedError,
+    "idempotency_key_reused": IdempotencyKeyReusedError,
+    "insufficient_balance": InsufficientBalanceError,
+    "invalid_amount": RefusedError,
+    "invalid_argument": InvalidArgumentError,
+    "invalid_deposit": RefusedError,
+    "invalid_operation": RefusedError,
+    "nonce_too_high": UnavailableError,
+    "nonce_used": RefusedError,
+    "overloaded": UnavailableError,
+    "rate_limited": UnavailableError,
+    "refunded": RefusedError,
+    "requires_era_2": RequiresEra2Error,
+    "timeout": UnavailableError,
+    "unavailable": UnavailableError,
+    "unfunded": UnfinishedError,
+}
+
+
+def build_error(code: str, message: str) -> TovanaError:
+    return _ERROR_CLASSES.get(code, TovanaError)(code, message)
+
+
+def check_integer(name: str, value: int, minimum: int = 0) -> None:
+    if type(value) is not int or not minimum <= value < 2**64:
+        message = f"{name} is {value!r}; expected an int from {minimum} to 2^64 - 1"
+        raise InvalidArgumentError("invalid_argument", message)

@@ -1,0 +1,197 @@
+//! Reads, which need no keys.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt as _;
+use futures::stream::BoxStream;
+use pyo3::prelude::*;
+use serde_json::{json, to_string};
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tovana_client::api::StatementEntry;
+use tovana_client::{self as sdk, Network, Payment, StatementCsv, StatementFilter};
+use tovana_keys::format_base_address;
+
+use crate::error::{Error, Result, format_causes};
+use crate::runtime::run_task;
+
+const REGISTRY_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+#[pyclass(frozen, module = "tovana._native")]
+#[derive(Clone)]
+pub struct Client {
+    pub sdk: sdk::Client,
+    _registry_task: Arc<AbortOnDropHandle<()>>,
+}
+
+#[pyclass(frozen, module = "tovana._native")]
+pub struct PaymentStream {
+    payments: Mutex<BoxStream<'static, Payment>>,
+    _client: Client,
+}
+
+#[pyclass(frozen, module = "tovana._native")]
+pub struct Statement {
+    sdk: Mutex<sdk::Statement>,
+    _client: Client,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn connect(py: Python, network_file: PathBuf, timeout_seconds: f64) -> Result<Self> {
+        let request_timeout = parse_timeout(timeout_seconds)?;
+        let build_client =
+            |network| sdk::Client::new(network).map(|it| it.with_strict_timeout(request_timeout));
+        run_task(py, async || {
+            let network = Network::load(&network_file)
+                .map_err(|error| Error::from_argument("network_file", format_causes(&error)))?;
+            let mut sdk = build_client(network)?;
+            if let Some(upgraded) = sdk.find_upgraded_network().await? {
+                sdk = build_client(upgraded)?;
+            }
+            let (sender, first_read) = oneshot::channel();
+            let task = AbortOnDropHandle::new(tokio::spawn(follow_registry(sdk.clone(), sender)));
+            let first_read = timeout(sdk::REGISTRY_READ_TIMEOUT, first_read);
+            let _ = tokio::join!(first_read, sdk.select_near_operator());
+            Ok(Self { sdk, _registry_task: Arc::new(task) })
+        })
+    }
+
+    fn get_network_id(&self) -> String {
+        self.sdk.get_network_id().to_string()
+    }
+
+    fn has_payment_identities(&self) -> bool {
+        self.sdk.has_payment_identities()
+    }
+
+    fn get_account(&self, py: Python, address: &str) -> Result<String> {
+        let address = parse_argument("address", address)?;
+        run_task(py, async || Ok(to_string(&self.sdk.read_account(address).await?)?))
+    }
+
+    fn get_receipt(&self, py: Python, operation_id: &str) -> Result<String> {
+        let id = parse_argument("operation_id", operation_id)?;
+        run_task(py, async || {
+            let receipt = self.sdk.get_receipt(id).await?;
+            Ok(to_string(&receipt.map(|it| self.sdk.get_verifier().export_receipt(it)))?)
+        })
+    }
+
+    fn quote_transfer_fee(&self, py: Python, recipients: Vec<String>) -> Result<u64> {
+        let recipients = recipients.iter().map(|text| parse_argument("recipient", text));
+        let recipients = recipients.collect::<Result<Vec<_>>>()?;
+        run_task(py, async || Ok(self.sdk.quote_transfers(&recipients, true).await?.fee.0))
+    }
+
+    fn quote_withdrawal_fee(&self, py: Python, withdrawal_count: usize) -> Result<u64> {
+        run_task(py, async || Ok(self.sdk.quote_withdrawal_fee(withdrawal_count).await?.0))
+    }
+
+    fn stream_payments(&self, recipient: &str, after: u64) -> Result<PaymentStream> {
+        let payments = self.sdk.stream_payments(parse_argument("recipient", recipient)?, after);
+        Ok(PaymentStream { payments: payments.boxed().into(), _client: self.clone() })
+    }
+
+    fn open_statement(
+        &self,
+        py: Python,
+        account: Option<&str>,
+        txid: Option<&str>,
+        cursor: u64,
+        start_ms: Option<u64>,
+        end_ms: Option<u64>,
+    ) -> Result<Statement> {
+        let account = account.map(|text| parse_argument("account", text)).transpose()?;
+        let txid = txid.map(|text| parse_argument("txid", text)).transpose()?;
+        let filter = StatementFilter { account, txid, cursor, start_ms, end_ms };
+        let statement = run_task(py, async || Ok(self.sdk.open_statement(filter).await?))?;
+        Ok(Statement { sdk: statement.into(), _client: self.clone() })
+    }
+}
+
+#[pymethods]
+impl PaymentStream {
+    fn receive_payment(&self, py: Python, timeout_seconds: Option<f64>) -> Result<String> {
+        let duration = timeout_seconds.map_or(Ok(Duration::MAX), parse_timeout)?;
+        let describe_payment = |Payment { position, sender, amount, reference, receipt }| {
+            json!({
+                "position": position,
+                "sender": sender,
+                "amount": amount,
+                "reference": reference,
+                "operation_id": receipt.operation.compute_id(),
+                "receipt": receipt,
+            })
+        };
+        run_task(py, async || {
+            let payment = timeout(duration, async { self.payments.lock().await.next().await });
+            Ok(to_string(&payment.await.ok().flatten().map(describe_payment))?)
+        })
+    }
+}
+
+#[pymethods]
+impl Statement {
+    fn get_balance(&self, py: Python) -> Result<Option<u64>> {
+        run_task(py, async || Ok(self.sdk.lock().await.get_balance().map(|balance| balance.0)))
+    }
+
+    fn get_next_cursor(&self, py: Python) -> Result<u64> {
+        run_task(py, async || Ok(self.sdk.lock().await.get_next_cursor()))
+    }
+
+    fn read_page(&self, py: Python) -> Result<String> {
+        let describe_entry = |entry: StatementEntry| {
+            let mut value = json!(entry);
+            value["cause"]["destination"] = json!(entry.cause.destination.map(format_base_address));
+            value
+        };
+        run_task(py, async || {
+            let page = self.sdk.lock().await.read_page().await?;
+            Ok(to_string(&page.map(|it| Vec::from_iter(it.into_iter().map(describe_entry))))?)
+        })
+    }
+
+    fn wait_for_blocks(&self, py: Python) -> Result<()> {
+        run_task(py, async || Ok(self.sdk.lock().await.wait_for_blocks().await?))
+    }
+
+    fn write_csv(&self, py: Python, path: PathBuf) -> Result<()> {
+        run_task(py, async || {
+            let mut statement = self.sdk.lock().await;
+            let mut csv = StatementCsv::new(File::create(path)?)?;
+            while let Some(entries) = statement.read_page().await? {
+                csv.write_entries(&entries)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Without a recent registry, the client would accept the receipts of a retired committee.
+/// Drops `first_read` when the first attempt ends.
+async fn follow_registry(client: sdk::Client, first_read: oneshot::Sender<()>) {
+    let mut first_read = Some(first_read);
+    loop {
+        let is_current = client.read_registry().await.is_ok();
+        drop(first_read.take());
+        sleep(if is_current { sdk::MAX_REGISTRY_AGE } else { REGISTRY_RETRY_DELAY }).await;
+    }
+}
+
+fn parse_argument<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T> {
+    text.parse().map_err(|error| Error::from_argument(&format!("{name} {text:.100?}"), error))
+}
+
+fn parse_timeout(seconds: f64) -> Result<Duration> {
+    Duration::try_from_secs_f64(seconds)
+        .map_err(|error| Error::from_argument(&format!("timeout_seconds {seconds}"), error))
+}

@@ -1,0 +1,63 @@
+//! Runs the SDK's futures for a blocking Python call.
+
+use std::pin::pin;
+use std::sync::{LazyLock, mpsc};
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use serde_json::Value;
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+
+use crate::error::{Error, Result};
+
+const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The runtime, and the identifier of the process that has its threads.
+static RUNTIME: LazyLock<(Runtime, u32)> =
+    LazyLock::new(|| (Runtime::new().expect("cannot start the runtime"), std::process::id()));
+
+pub struct ProgressSender(mpsc::Sender<Value>);
+
+impl ProgressSender {
+    pub fn send_event(&self, event: Value) {
+        self.0.send(event).expect("the receiver outlives the task");
+    }
+}
+
+/// Runs `task` without the GIL. An exception from a signal handler cancels it.
+pub fn run_task<T: Send>(py: Python, task: impl AsyncFnOnce() -> Result<T> + Send) -> Result<T> {
+    run_task_with_progress(py, None, async move |_| task().await)
+}
+
+/// Like [`run_task`], and passes each event to `on_progress`, whose exception also cancels `task`.
+pub fn run_task_with_progress<T: Send>(
+    py: Python,
+    on_progress: Option<&Py<PyAny>>,
+    task: impl AsyncFnOnce(ProgressSender) -> Result<T> + Send,
+) -> Result<T> {
+    let (runtime, process_id) = &*RUNTIME;
+    if *process_id != std::process::id() {
+        let message = "this process was forked after its parent used tovana; create the first \
+                       Client after the fork, or use the start method \"spawn\"";
+        return Err(Error::new("forked_process", message));
+    }
+    py.detach(|| {
+        let _context = runtime.enter();
+        let (sender, events) = mpsc::channel();
+        let mut task = pin!(task(ProgressSender(sender)));
+        loop {
+            let result = runtime.block_on(timeout(SIGNAL_CHECK_INTERVAL, &mut task));
+            // Outside `block_on`, callbacks and signal handlers can call the SDK themselves.
+            Python::attach(|py| {
+                for event in events.try_iter() {
+                    on_progress.map(|it| it.call1(py, (event.to_string(),))).transpose()?;
+                }
+                py.check_signals()
+            })?;
+            if let Ok(result) = result {
+                return result;
+            }
+        }
+    })
+}

@@ -1,0 +1,207 @@
+//! Transfers, deposits and withdrawals of one account.
+
+use pyo3::prelude::*;
+use serde_json::{from_str, json, to_string};
+use tokio::sync::Mutex;
+use tovana_client::{
+    self as sdk, IdempotencyKey, PaymentLabel, PayrollEntry, PendingDeposit, WithdrawalRow,
+};
+use tovana_keys::{
+    Keys, ToBitcoin as _, format_base_address, format_mnemonic, parse_base_address, parse_mnemonic,
+    parse_recipient,
+};
+use tovana_protocol::{Amount, DepositPurpose};
+
+use crate::client::Client;
+use crate::error::{Error, Result};
+use crate::runtime::{run_task, run_task_with_progress};
+use crate::withdrawal::{self, WithdrawalPlan};
+
+/// The payee, the amount and the reference.
+type Row = (String, u64, String);
+
+#[pyclass(frozen, module = "tovana._native")]
+pub struct Wallet {
+    /// Serves the calls that select no nonce, so that their long waits block no payment.
+    shared: sdk::Wallet,
+    /// Tracks the account's next nonce.
+    signer: Mutex<sdk::Wallet>,
+    client: Client,
+}
+
+#[pyfunction]
+pub fn generate_mnemonic() -> String {
+    format_mnemonic(&rand::random())
+}
+
+#[pyfunction]
+pub fn check_idempotency_key(key: &str) -> Result<()> {
+    Ok(IdempotencyKey::from_text(key).map(drop)?)
+}
+
+#[pymethods]
+impl Wallet {
+    #[new]
+    fn restore(client: &Client, mnemonic: &str) -> Result<Self> {
+        let seed = parse_mnemonic(mnemonic).map_err(|it| Error::from_argument("mnemonic", it))?;
+        let shared =
+            sdk::Wallet::new(client.sdk.clone(), Keys::from_seed(seed)).with_descriptor_key();
+        Ok(Self { signer: shared.clone().into(), shared, client: client.clone() })
+    }
+
+    fn get_address(&self) -> String {
+        self.shared.get_address().to_string()
+    }
+
+    fn get_base_address(&self) -> String {
+        format_base_address(self.shared.get_base_key().get_output_key())
+    }
+
+    fn get_base_balance(&self, py: Python) -> Result<u64> {
+        run_task(py, async || Ok(self.shared.get_base_balance().await?.0))
+    }
+
+    fn advance_nonce(&self, py: Python, nonce: u64) -> Result<()> {
+        run_task(py, async || {
+            self.signer.lock().await.advance_nonce(nonce);
+            Ok(())
+        })
+    }
+
+    /// Returns the unsigned payroll entries of `rows`.
+    fn build_entries(&self, py: Python, rows: Vec<Row>) -> Result<String> {
+        let build_entry = |(index, (recipient, amount, reference)): (usize, Row)| {
+            let recipient = parse_recipient(&recipient)
+                .map_err(|it| Error::from_argument(&format!("recipient at index {index}"), it))?;
+            Ok(PayrollEntry { reference, ..PayrollEntry::new(recipient, Amount(amount)) })
+        };
+        let entries = rows.into_iter().enumerate().map(build_entry);
+        py.detach(|| Ok(to_string(&entries.collect::<Result<Vec<_>>>()?)?))
+    }
+
+    fn pay_keyed_payroll(&self, py: Python, entries: &str, key: &str) -> Result<String> {
+        run_task(py, async || {
+            let (key, mut entries) =
+                (IdempotencyKey::from_text(key)?, from_str::<Vec<_>>(entries)?);
+            self.signer.lock().await.pay_keyed_payroll(key, &mut entries, |_| {}).await?;
+            Ok(to_string(&entries)?)
+        })
+    }
+
+    fn pay_payroll(&self, py: Python, entries: &str, save: Py<PyAny>) -> Result<String> {
+        let save_entries = |entries: &[PayrollEntry]| {
+            let text = to_string(entries)?;
+            Ok(Python::attach(|py| save.call1(py, (text,)).map(drop))?)
+        };
+        run_task(py, async || {
+            let mut entries: Vec<_> = from_str(entries)?;
+            self.signer.lock().await.pay_payroll(&mut entries, save_entries).await?;
+            Ok(to_string(&entries)?)
+        })
+    }
+
+    /// Certifies a deposit that spends no input of the `unfinished` deposits.
+    fn certify_deposit(
+        &self,
+        py: Python,
+        amount: u64,
+        fee: Option<u64>,
+        max_fee: Option<u64>,
+        unfinished: Vec<String>,
+    ) -> Result<String> {
+        run_task(py, async || {
+            let (client, amount, mut reserved) = (&self.client.sdk, Amount(amount), Vec::new());
+            for deposit in &unfinished {
+                let inputs = from_str::<PendingDeposit>(deposit)?.terms.inputs;
+                reserved.extend(inputs.iter().map(|input| input.to_bitcoin()));
+            }
+            self.shared.check_deposit_amount(amount)?;
+            let fee = client.select_fee(fee.map(Amount), client.quote_base_fee(), amount).await?;
+            let max_fee = max_fee.map(Amount);
+            if let Some(max_fee) = max_fee.filter(|&max_fee| max_fee < fee) {
+                let reason = format_args!("{max_fee} is below the base ledger fee of {fee}");
+                return Err(Error::from_argument("max_fee", reason));
+            }
+            let (funder, merge) =
+                self.shared.select_funding(amount.saturating_add(fee), fee, &reserved).await?;
+            if let Some(merge) = merge {
+                client.broadcast_transaction(&merge).await?;
+            }
+            let coins = funder.list_free_coins(&reserved).await?;
+            let deposit = funder.certify_deposit(amount, fee, DepositPurpose::Balance, &coins);
+            Ok(to_string(&PendingDeposit { max_fee, ..deposit.await? })?)
+        })
+    }
+
+    /// Returns the txid of the credited deposit.
+    fn complete_deposit(
+        &self,
+        py: Python,
+        deposit: &str,
+        max_fee: Option<u64>,
+        on_progress: Py<PyAny>,
+    ) -> Result<String> {
+        let mut deposit: PendingDeposit = from_str(deposit)?;
+        deposit.max_fee = max_fee.map(Amount).or(deposit.max_fee);
+        let vault = deposit.list_vaults().next();
+        let vault = vault.ok_or(Error::new("internal", "the stored deposit has no vault"))?;
+        run_task_with_progress(py, Some(&on_progress), async |progress| {
+            self.shared.complete_deposit(&deposit, |it| progress.send_event(json!(it))).await?;
+            Ok(vault.outpoint.txid.to_string())
+        })
+    }
+
+    /// Derives the rows' keys as `tovana wallet withdraw` does: `is_batch` stands for `--file`.
+    fn plan_withdrawals(
+        &self,
+        py: Python,
+        rows: Vec<Row>,
+        key: &str,
+        is_batch: bool,
+        fee: Option<u64>,
+    ) -> Result<WithdrawalPlan> {
+        let key = IdempotencyKey::from_text(key)?;
+        let key = self.client.sdk.has_payment_identities().then_some(key);
+        let build_row = |(index, (text, amount, reference)): (usize, Row)| {
+            let destination = parse_base_address(&text).map_err(|error| {
+                Error::from_argument(&format!("destination {text:.100?} at index {index}"), error)
+            })?;
+            let label = PaymentLabel { reference, key };
+            Ok(WithdrawalRow { destination, amount: Amount(amount), label })
+        };
+        let mut rows = rows.into_iter().enumerate().map(build_row).collect::<Result<Vec<_>>>()?;
+        if let Some(key) = key.filter(|_| is_batch) {
+            WithdrawalRow::assign_keys(&mut rows, key);
+        }
+        run_task(py, async || WithdrawalPlan::prepare(&self.shared, &rows, fee.map(Amount)).await)
+    }
+
+    fn sign_withdrawals(&self, py: Python, plan: &mut WithdrawalPlan) -> Result<String> {
+        run_task(py, async || {
+            Ok(to_string(&plan.sign_parts(&mut *self.signer.lock().await).await?)?)
+        })
+    }
+
+    /// Returns the account's next nonce.
+    fn submit_withdrawals(&self, py: Python, parts: &str) -> Result<u64> {
+        run_task(py, async || {
+            let parts: Vec<_> = from_str(parts)?;
+            let mut signer = self.signer.lock().await;
+            withdrawal::submit_parts(&mut signer, &parts).await;
+            Ok(signer.get_next_nonce().await?)
+        })
+    }
+
+    fn complete_withdrawals(
+        &self,
+        py: Python,
+        parts: &str,
+        on_progress: Py<PyAny>,
+    ) -> Result<String> {
+        run_task_with_progress(py, Some(&on_progress), async |progress| {
+            let mut parts: Vec<_> = from_str(parts)?;
+            withdrawal::complete_parts(&self.shared, &mut parts, progress).await;
+            Ok(to_string(&parts)?)
+        })
+    }
+}

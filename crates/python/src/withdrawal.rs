@@ -1,0 +1,210 @@
+//! The steps of a withdrawal, between which Python stores it. A row above the ledger's limit is
+//! paid in several *parts*.
+
+use std::mem::take;
+
+use futures::future::try_join_all;
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use pyo3::prelude::*;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tovana_client::api::{ErrorCode, UnpaidWithdrawal, WithdrawalState};
+use tovana_client::{
+    ClientError, FinalConnector, PendingWithdrawal, SpareConnector, Wallet, WithdrawalRow,
+};
+use tovana_keys::format_base_address;
+use tovana_protocol::base::Txid;
+use tovana_protocol::{Amount, Operation, encode};
+
+use crate::error::{Failure, Result};
+use crate::runtime::ProgressSender;
+
+const CONCURRENT_READ_COUNT: usize = 16;
+
+/// Withdrawals whose connectors are final. Nothing is signed yet.
+#[pyclass(module = "tovana._native")]
+#[derive(Default)]
+pub struct WithdrawalPlan {
+    /// Each row, with its state if the ledger has a record of its idempotency key.
+    rows: Vec<(WithdrawalRow, Option<PartState>)>,
+    connectors: Vec<FinalConnector>,
+    fee: Amount,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    destination: String,
+    amount: Amount,
+    reference: String,
+    state: PartState,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum PartState {
+    Pending(Box<PendingWithdrawal>),
+    /// The txid is unknown for another device's forced exit.
+    Paid(Option<Txid>),
+    /// It can never be paid.
+    Failed(Failure),
+    /// The last attempt failed, and it may still be paid.
+    Unresolved(Box<PendingWithdrawal>, Failure),
+}
+
+impl Part {
+    fn get_pending(&self) -> Option<&PendingWithdrawal> {
+        match &self.state {
+            PartState::Pending(pending) | PartState::Unresolved(pending, _) => Some(pending),
+            PartState::Paid(_) | PartState::Failed(_) => None,
+        }
+    }
+}
+
+impl WithdrawalPlan {
+    pub async fn prepare(
+        wallet: &Wallet,
+        rows: &[WithdrawalRow],
+        fee: Option<Amount>,
+    ) -> Result<Self> {
+        let client = wallet.get_client();
+        let rows = client.split_withdrawals(rows)?;
+        let reads = stream::iter(&rows).map(|row| read_recorded_state(wallet, row));
+        let states: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        let plan = Self { rows: rows.into_iter().zip(states).collect(), ..Self::default() };
+        let due_rows = plan.list_due_rows();
+        if due_rows.is_empty() {
+            return Ok(plan);
+        }
+        let fee = client.select_withdrawal_fee(fee, &due_rows).await?;
+        let account = client.get_account(wallet.get_address()).await?;
+        wallet.check_withdrawals(&account, &due_rows, fee).await?;
+        let obtain_connector =
+            async |_| wallet.obtain_connector(&SpareConnector::generate(account.nonce)).await;
+        let connectors = try_join_all((0..due_rows.len()).map(obtain_connector)).await?;
+        Ok(Self { connectors, fee, ..plan })
+    }
+
+    /// Consumes the connectors, so that none is signed twice.
+    pub async fn sign_parts(&mut self, wallet: &mut Wallet) -> Result<Vec<Part>> {
+        let due_rows = self.list_due_rows();
+        let Self { rows, connectors, fee } = take(self);
+        // The balance may have fallen during the wait for the connectors.
+        let account = wallet.refresh_account().await?;
+        if !due_rows.is_empty() {
+            wallet.check_withdrawals(&account, &due_rows, fee).await?;
+        }
+        let signed = wallet.sign_rows(&due_rows, connectors, fee, account.nonce).await?;
+        let mut new_states = signed.into_iter().map(|pending| PartState::Pending(pending.into()));
+        let build_part = |(row, state): (WithdrawalRow, Option<PartState>)| Part {
+            destination: format_base_address(row.destination),
+            amount: row.amount,
+            reference: row.label.reference,
+            state: state.or_else(|| new_states.next()).expect("each due row has a connector"),
+        };
+        Ok(rows.into_iter().map(build_part).collect())
+    }
+
+    fn list_due_rows(&self) -> Vec<WithdrawalRow> {
+        self.rows.iter().filter(|(_, state)| state.is_none()).map(|(row, _)| row.clone()).collect()
+    }
+}
+
+/// Waits, up to the client's timeout, until `parts` have used their nonces, so that the wallet's
+/// next operation does not supersede them. [`complete_parts`] handles every failure.
+pub async fn submit_parts(wallet: &mut Wallet, parts: &[Part]) {
+    let pending: Vec<_> = parts.iter().filter_map(Part::get_pending).collect();
+    let operations = pending.iter().map(|it| encode(&Operation::from(wallet.sign_withdrawal(it))));
+    let affinity = rand::random::<u16>().into();
+    let mut submission = wallet.get_client().start_submission(operations.collect(), affinity);
+    while let Ok(Some(resolutions)) = submission.receive_within_timeout().await {
+        for (index, resolution) in resolutions {
+            if resolution.is_err() {
+                return;
+            }
+            wallet.advance_nonce(pending[index].nonce.saturating_add(1));
+        }
+    }
+}
+
+/// Leaves no part in the state `Pending`.
+pub async fn complete_parts(wallet: &Wallet, parts: &mut [Part], progress: ProgressSender) {
+    follow_parts(wallet, parts.iter_mut(), &progress).await;
+    let is_pending = |part: &Part| matches!(part.state, PartState::Pending(_));
+    while parts.iter().any(is_pending) {
+        follow_parts(wallet, parts.iter_mut().filter(|it| is_pending(it)), &progress).await;
+    }
+}
+
+async fn follow_parts(
+    wallet: &Wallet,
+    parts: impl Iterator<Item = &mut Part>,
+    progress: &ProgressSender,
+) {
+    let mut unfinished: Vec<_> =
+        parts.filter_map(|part| Some((part.get_pending()?.clone(), part))).collect();
+    unfinished.sort_by_key(|(pending, _)| pending.nonce);
+    let withdrawals: Vec<_> = unfinished.iter().map(|(pending, _)| pending.clone()).collect();
+    let report_progress = |nonce, event| {
+        let mut event = json!(event);
+        event["nonce"] = json!(nonce);
+        progress.send_event(event);
+    };
+    let results = wallet.complete_withdrawals(&withdrawals, report_progress).await;
+    let update_part = async |((pending, part), result): ((_, &mut Part), _)| {
+        part.state = match result {
+            Ok(txid) => PartState::Paid(Some(txid)),
+            Err(error @ ClientError::Refused(_)) => resolve_refusal(wallet, pending, error).await,
+            Err(error @ ClientError::Refunded { .. }) => PartState::Failed(error.into()),
+            Err(error) => PartState::Unresolved(Box::new(pending), error.into()),
+        };
+    };
+    let results = stream::iter(unfinished.into_iter().zip(results));
+    results.for_each_concurrent(CONCURRENT_READ_COUNT, update_part).await;
+}
+
+/// Another device may have made the same withdrawal under the same key. Reporting the refusal would
+/// then make the caller pay again, so the part takes the state of that withdrawal.
+async fn resolve_refusal(
+    wallet: &Wallet,
+    pending: PendingWithdrawal,
+    refusal: ClientError,
+) -> PartState {
+    let is_duplicate = refusal.get_code() == Some(ErrorCode::DuplicatePayment);
+    let connector = pending.withdrawal.connector.outpoint;
+    let error = match read_recorded_state(wallet, &pending.get_row()).await {
+        Ok(Some(PartState::Pending(it))) if it.withdrawal.connector.outpoint == connector => {
+            refusal
+        }
+        Ok(Some(state)) => return state,
+        // The read was stale.
+        Ok(None) if is_duplicate => refusal,
+        Ok(None) => return PartState::Failed(refusal.into()),
+        Err(error @ ClientError::KeyReused { .. }) => return PartState::Failed(error.into()),
+        Err(error) => error,
+    };
+    PartState::Unresolved(pending.into(), error.into())
+}
+
+/// Returns `None` unless the ledger has a record of the idempotency key of `row`.
+async fn read_recorded_state(
+    wallet: &Wallet,
+    row: &WithdrawalRow,
+) -> std::result::Result<Option<PartState>, ClientError> {
+    let (client, sender) = (wallet.get_client(), wallet.get_address());
+    let Some(nonce) = client.find_keyed_withdrawal(sender, row).await? else { return Ok(None) };
+    if let Some(receipt) = client.get_receipt_by_nonce(sender, nonce).await?
+        && let Operation::Signed(signed) = receipt.operation
+        && let Some(withdrawal) = signed.action.get_withdrawal().cloned()
+        && let unpaid = vec![UnpaidWithdrawal { nonce, withdrawal }]
+        && let Some(pending) = wallet.recover_withdrawals(unpaid).await?.pop()
+        && pending.get_row() == *row
+    {
+        return Ok(Some(PartState::Pending(pending.into())));
+    }
+    // A forced exit has no receipt.
+    Ok(Some(match client.get_withdrawal_state(sender, nonce).await? {
+        WithdrawalState::Paid => PartState::Paid(None),
+        WithdrawalState::Refunded => PartState::Failed(ClientError::Refunded { nonce }.into()),
+        WithdrawalState::Pending => return Err(ClientError::UnknownAction { nonce }),
+    }))
+}
