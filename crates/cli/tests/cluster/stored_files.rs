@@ -26,7 +26,7 @@ fn truncate_half(bytes: Vec<u8>) -> Vec<u8> {
     bytes[..bytes.len() / 2].to_vec()
 }
 
-fn list_files(path: &Path) -> Vec<PathBuf> {
+pub fn list_files(path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().flat_map(|entry| list_files(&entry.path())).collect(),
         Err(_) if path.extension().is_some_and(|extension| extension == "partial") => Vec::new(),

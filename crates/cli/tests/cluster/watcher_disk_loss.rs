@@ -23,6 +23,7 @@ use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, Vault};
 
 use crate::dispute_steps::{BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, get_cheater};
+use crate::stored_files::list_files;
 use crate::support::{EXECUTABLE, Fixture};
 
 pub async fn start_devnet(fixture: &Fixture) -> anyhow::Result<Devnet> {
@@ -158,8 +159,13 @@ async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_inde
     assert!(status.missing_graph_count > 0 && !status.is_signing, "{status:?}");
 
     devnet.kill_nodes(&[CHEATER]);
-    fs::remove_dir_all(get_records(CHEATER))?;
-    fs::rename(get_records(CHEATER).with_extension("hidden"), get_records(CHEATER))?;
+    // It keeps its newer records, because it may have just accepted a channel of the watcher.
+    let hidden_records = get_records(CHEATER).with_extension("hidden");
+    for source in list_files(&hidden_records) {
+        let target = get_records(CHEATER).join(source.strip_prefix(&hidden_records)?);
+        fs::create_dir_all(target.parent().unwrap())?;
+        fs::rename(source, target)?;
+    }
     devnet.start_node(CHEATER)?;
     wait_for_watcher_status(&devnet, "the watcher signs again", |status| status.is_signing).await?;
     assert!(deposit_vault(&devnet).await?.index > vault.index);
