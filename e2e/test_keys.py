@@ -20,8 +20,8 @@ def test_new_key_can_be_funded_at_its_base_address(devnet: Devnet, tmp_path: Pat
         assert [coin["value"] for coin in json.load(response)] == [777]
 
 
-def test_member_cannot_publish_a_url_that_needs_tls(tmp_path: Path) -> None:
-    options = ["--watcher", "--key-file=key", "--output=out", "--api-url=https://node.example"]
+def test_member_cannot_publish_a_url_of_another_protocol(tmp_path: Path) -> None:
+    options = ["--watcher", "--key-file=key", "--output=out", "--api-url=ftp://node.example"]
     command = [EXECUTABLE, "genesis", "new-member", *options]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
-    assert "plain HTTP" in result.stderr and not any(tmp_path.iterdir())
+    assert "expected HOST:PORT" in result.stderr and not any(tmp_path.iterdir())
