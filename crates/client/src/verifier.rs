@@ -102,8 +102,8 @@ impl Verifier {
         self.changes.read().values().cloned().collect()
     }
 
-    /// Ignores a change below the newest height, with which retired operators could replace their
-    /// successors.
+    /// Ignores a change that precedes the newest verified committee, with which retired operators
+    /// could replace their successors.
     pub fn apply_change(&self, change: CommitteeChange) -> Result<(), VerificationError> {
         let header = &change.certified_header.header;
         let (height, expected) = (header.height, header.next_committee);
@@ -113,7 +113,9 @@ impl Verifier {
         }
         // The lock keeps the changes constant while a header or another change is verified.
         let _exclusive = self.verified_headers.lock();
-        if height < self.get_newest_height() {
+        // A header after an unknown change verifies if its voters have kept their indexes.
+        let (first_height, _) = self.get_committee(self.get_newest_height());
+        if height < first_height {
             return Ok(());
         }
         let (_, committee) = self.get_committee(height);

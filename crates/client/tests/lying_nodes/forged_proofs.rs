@@ -217,6 +217,23 @@ async fn one_node_proves_a_header_of_a_later_committee() {
     assert_eq!(*client.verify_header(&client.get_nodes()[0], &certified).await.unwrap(), certified);
 }
 
+#[tokio::test]
+async fn change_applies_after_a_later_header_that_both_committees_certify() {
+    let (client, chain) = start_network(&[Honest; 5]).await;
+    let genesis = &client.get_network().genesis;
+    let (verifier, old_committee) = (Verifier::new(genesis), genesis.get_committee());
+    let kept = old_committee.get_operators()[..3].iter().copied();
+    let next_committee = Committee::from_iter(kept.chain([Address([0xff; 32])]));
+    let [certified_header, later] = [5, 10].map(SideHeight).map(|height| {
+        let next_committee = next_committee.compute_digest();
+        chain.lock().sign_header(Header { height, next_committee, ..Header::from_genesis(genesis) })
+    });
+    verifier.verify_header(&later).unwrap();
+    let expected = (SideHeight(6), next_committee.clone());
+    verifier.apply_change(CommitteeChange { certified_header, next_committee }).unwrap();
+    assert_eq!(verifier.get_committee(SideHeight(11)), expected);
+}
+
 pub fn sign_takeover(
     genesis: &Genesis,
     height: SideHeight,
