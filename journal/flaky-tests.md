@@ -16,6 +16,7 @@ rotation on some 30 idle machines gave 600 to 1,100 runs in a quarter of an hour
 | `replacing_every_operator…` | 4 in 10 | **Product**, from an audit's fix. A client ignored committee changes below its newest header. But a header after a change also verifies under the old committee, if its voters kept their indexes. The client then refused other receipts for good. |
 | `a_watcher_waits_for_its_settlement…` | 5 in about 10 | Test. It mined 1,440 blocks before the erased watcher knew the vault, and none afterwards. |
 | `a_watcher_that_cannot_recover…` | About 1 in 5 | Test. It deleted a channel that an operator had just accepted. That such a loss is permanent is an [open fault](../docs/open-faults.md#other-faults). |
+| `resumed_devnet_upgrades…` | 2 in 7 | Test. It restarted the base ledger before a faucet coin had confirmed. |
 | `records_without_a_good_copy…` | 2 in 391 | Test, by reading. It mined past the Challenge of a second channel. |
 
 The first two faults cost only blocks, so no scenario with a running clock noticed them. A test that stops the clock does.

@@ -57,6 +57,8 @@ async fn sign_deposit(devnet: &Devnet) -> Result<bitcoin::Transaction> {
     let keys = devnet.config.get_accounts().derive_account_keys(1);
     let coin = TxOut::to_key(keys.payout.get_output_key(), Amount(10 * DEPOSIT_AMOUNT));
     devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await?;
+    // A restart of the base ledger empties its mempool.
+    devnet.base_admin.mine_blocks(1).await?;
     let wallet = Wallet::new(client.clone(), keys.clone());
     let late_deposit = wait_for("a vault is certified", TIMEOUT, async || {
         let (coins, fee) = (wallet.list_coins().await?, client.quote_base_fee().await?);
