@@ -28,7 +28,25 @@ All three new runs **failed** the scenario's limit of 1,024 MiB. Small runs had 
 Samples showed replicas flat at 435 MiB, and guards growing from 330 to as much as 684 with no load on them. During the whole run the
 operators open 1,560 channels against each other, so we suspected memory that idle blocking threads had freed and the allocator had not
 returned. The guard now sets mimalloc's purge delay to 0. The replica keeps the default, because it allocates all the time
-([allocator.md](allocator.md)). The result is in [the docs](../docs/results.md#one-machine).
+([allocator.md](allocator.md)).
 
 The latency is not fixed. Guards used nearly as much CPU as replicas, and the channel setups alone take about 4 of the 32 cores by estimate.
 Whether separate machines see any of this was not measured.
+
+After that fix one run had a p99 of 169 ms and 881 MiB. On `c97e638`, with statements and shards for watchers, one run on another machine had
+375 ms and 979 MiB. Guards used 2,500 CPU seconds and replicas 2,200, and guards went on at 12 cores after the load had ended.
+
+## The flood at full size
+
+`challenge-flood --seed 1`, alternately, on an idle machine with 128 GiB and data on disk:
+
+| Commit | Margin | Timeouts | p50, ms | p99, ms | An operator's peak, MiB | CPU, s | Data, GiB |
+|---|---|---|---|---|---|---|---|
+| `fd3505e` | 28, 28, 28 | 0 | 230, 222, 209 | 1,934, 1,387, 1,244 | 1,274–1,644 | 9,491–10,747 | 34–37 |
+| `a905358` | 27, 27, 25 | **44,472**, 0, 0 | 817, 269, 254 | 10,000, 1,404, 1,343 | 1,468–2,315 | 14,305, 12,389, 12,104 | 58–65 |
+
+The failed run is unexplained, and its logs were not kept. It averaged 26 of the 32 cores and lost 277 s to the host, so saturation is the
+suspect. `fd3505e` passed with 398 s lost, but needs a fifth less CPU.
+
+With 20 challengers on `c31e515`, each guard's CPU grew from 0.3 to 1.9 cores over the game, until the disk filled at stage 34. That predates
+`fc1ca13`, before which each chain lookup reread a Bloom filter. A node held only 650 MiB, so the failure with 40 was probably its data on tmpfs.
