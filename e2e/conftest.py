@@ -74,13 +74,13 @@ def start_devnet(directory: Path, options: str) -> Iterator[Devnet]:
 
 @pytest.fixture(scope="session")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with start_devnet(tmp_path_factory.mktemp("devnet"), DEVNET_OPTIONS) as devnet:
+    with start_devnet(tmp_path_factory.mktemp("devnet"), f"{DEVNET_OPTIONS} --era-1") as devnet:
         yield devnet
 
 
 @pytest.fixture(scope="module")
 def era_2_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with start_devnet(tmp_path_factory.mktemp("era-2"), f"{DEVNET_OPTIONS} --era-2") as devnet:
+    with start_devnet(tmp_path_factory.mktemp("era-2"), DEVNET_OPTIONS) as devnet:
         yield devnet
 
 

@@ -115,7 +115,8 @@ def test_bad_queries_are_explained_as_text(page: Page) -> None:
 
 
 def test_false_claim_is_followed_to_its_reject(page: Page, tmp_path: Path) -> None:
-    options = "--short-windows --block-interval 300ms --misbehave operator-0=false-claim-at:60"
+    options = "--era-1 --short-windows --block-interval 300ms"
+    options += " --misbehave operator-0=false-claim-at:60"
     with start_devnet(tmp_path, options) as devnet:
         page.goto(devnet.list_nodes("cosigning_watcher")[0]["api_url"])
         result, disputes = page.locator("#result"), page.locator("#disputes")

@@ -166,7 +166,7 @@ def test_redirect_to_another_server_is_not_followed() -> None:
 
 
 def test_payments_of_era_2_have_identities(tmp_path: Path) -> None:
-    with start_devnet(tmp_path, "--era-2 --accounts 1") as devnet:
+    with start_devnet(tmp_path, "--accounts 1") as devnet:
         network_id = bytes.fromhex(devnet.run_wallet("address")["network_id"])
         client, key = build_client(devnet, network_id), Ed25519PrivateKey.generate()
         funding = devnet.run_wallet("send", get_address(key), "1000", "--reference=año")

@@ -30,6 +30,6 @@ def time_batches(directory: Path, options: str) -> None:
 
 
 if __name__ == "__main__":
-    for era_option in ("", "--era-2"):
+    for era_option in ("--era-1", "--era-2"):
         with tempfile.TemporaryDirectory() as temporary_directory:
             time_batches(Path(temporary_directory), era_option)

@@ -39,9 +39,9 @@ struct Arguments {
     /// The network file of a running devnet, which may span machines. Skips the dropout samples.
     #[arg(long, conflicts_with_all = ["operators", "executable"])]
     network: Option<PathBuf>,
-    /// Measures deposits that spend permits.
-    #[arg(long = "era-2", conflicts_with = "network")]
-    is_era_2: bool,
+    /// Measures deposits of era 1, which spend no permits.
+    #[arg(long = "era-1", conflicts_with = "network")]
+    is_era_1: bool,
     /// Cargo passes this.
     #[arg(long, hide = true)]
     bench: bool,
@@ -58,7 +58,7 @@ struct Bench {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let Arguments {
-        operators: operator_count, deposit_counts, executable, network, is_era_2, ..
+        operators: operator_count, deposit_counts, executable, network, is_era_1, ..
     } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     if let Some(network_file) = network {
@@ -66,7 +66,7 @@ async fn main() -> anyhow::Result<()> {
         return bench.measure_without_dropouts(&deposit_counts).await;
     }
     let config = DevnetConfig::new(directory.path().join("devnet"), executable);
-    let era_2 = is_era_2.then(tovana_node::genesis::build_era_2_parameters);
+    let era_2 = config.era_2.filter(|_| !is_era_1);
     let devnet = Devnet::start(DevnetConfig { operator_count, era_2, ..config }).await?;
     let bench = Bench::connect(devnet.network.clone(), directory.path())?;
     bench.measure_without_dropouts(&deposit_counts).await?;

@@ -2,6 +2,7 @@
 
 mod base_address;
 mod commands;
+mod era_flags;
 mod files;
 mod http_url;
 mod node_key;

@@ -6,8 +6,8 @@ use std::time::Instant;
 use anyhow::{Context as _, bail};
 use tempfile::TempDir;
 use tovana_harness::demo::run_demo;
-use tovana_node::genesis::build_era_2_parameters;
 
+use crate::era_flags::EraFlags;
 use crate::output::print_progress;
 use crate::process::wait_for_shutdown;
 
@@ -16,9 +16,8 @@ pub struct Arguments {
     /// Keep the history, the base chain and the nodes' logs here.
     #[arg(long, value_name = "DIR")]
     output_dir: Option<PathBuf>,
-    /// Use the rules of era 2.
-    #[arg(long)]
-    era_2: bool,
+    #[command(flatten)]
+    era: EraFlags,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -27,7 +26,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (executable, start) = (std::env::current_exe()?, Instant::now());
     let print_line =
         |line: &str| print_progress(format!("[{:>3} s] {line}", start.elapsed().as_secs()));
-    let era_2 = arguments.era_2.then(build_era_2_parameters);
+    let era_2 = arguments.era.build_era_parameters();
     let report = tokio::select! {
         report = run_demo(directory, &executable, era_2, &print_line) => report?,
         () = wait_for_shutdown() => bail!("interrupted"),

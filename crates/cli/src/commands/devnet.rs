@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::Context as _;
 use tovana_harness::devnet::{Devnet, DevnetConfig, Hosts, NodeId};
 use tovana_harness::scenarios::build_short_parameters;
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::{Amount, Parameters};
 
+use crate::era_flags::EraFlags;
 use crate::output::print_progress;
 use crate::process::wait_for_shutdown;
 
@@ -30,7 +30,8 @@ pub struct Arguments {
     /// The time between base blocks, such as 500ms or 60s.
     #[arg(long, value_name = "D", default_value = "1s", value_parser = humantime::parse_duration)]
     block_interval: Duration,
-    /// Holds keys, data and logs. An existing devnet resumes from it.
+    /// Holds keys, data and logs. An existing devnet resumes from it in its own era, unless --era-2
+    /// upgrades it.
     #[arg(long, value_name = "DIR", default_value = "devnet")]
     data_dir: PathBuf,
     /// Determines every key.
@@ -39,10 +40,8 @@ pub struct Arguments {
     /// Shorten the protocol's waiting windows.
     #[arg(long)]
     short_windows: bool,
-    /// Use the rules of era 2, and upgrade an existing devnet of era 1 to them. They are unaudited,
-    /// and a later release may not open the network.
-    #[arg(long)]
-    era_2: bool,
+    #[command(flatten)]
+    era: EraFlags,
     /// Make a node misbehave, as in operator-3=without:payer. May be repeated.
     #[arg(long, value_name = "NODE=NAME", value_parser = parse_misbehaviour)]
     misbehave: Vec<(NodeId, String)>,
@@ -88,7 +87,8 @@ impl Arguments {
             } else {
                 Parameters::default()
             },
-            era_2: self.era_2.then(build_era_2_parameters),
+            era_2: self.era.build_era_parameters(),
+            upgrades_on_resume: self.era.era_2,
             misbehaviours: self.misbehave.into_iter().collect(),
             ..DevnetConfig::new(self.data_dir, std::env::current_exe()?)
         };

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail, ensure};
 use tovana_chain::{BaseKey, ToBitcoin};
-use tovana_node::genesis::{Candidate, GenesisPlan, Participant, build_era_2_parameters};
+use tovana_node::genesis::{Candidate, GenesisPlan, Participant};
 use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, Parameters, Role};
 
 use crate::base_address::parse_base_address;
+use crate::era_flags::EraFlags;
 use crate::files::read_toml;
 use crate::http_url::parse_http_url;
 use crate::output::print_result;
@@ -65,9 +66,8 @@ pub struct Assemble {
     /// A TOML file with the parameters that differ from the defaults.
     #[arg(long, value_name = "FILE")]
     parameters: Option<PathBuf>,
-    /// Use the rules of era 2. They are incomplete, and a later release may not open the network.
-    #[arg(long)]
-    era_2: bool,
+    #[command(flatten)]
+    era: EraFlags,
     /// Each member's base coins, for its stake, payouts and fees.
     #[arg(long, value_name = "AMOUNT", default_value = "100000000000")]
     capital: Amount,
@@ -110,7 +110,8 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
     let candidates = read_candidates(&arguments.members)?;
     let parameters: Parameters =
         arguments.parameters.as_deref().map(read_toml).transpose()?.unwrap_or_default();
-    if arguments.era_2 {
+    let era_2 = arguments.era.build_era_parameters();
+    if era_2.is_some() {
         parameters.validate_demand_window()?;
     }
     let (capital, stake) =
@@ -120,7 +121,7 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
         base_url: arguments.base_url,
         base_finality_key: arguments.base_public_key,
         parameters,
-        era_2: arguments.era_2.then(build_era_2_parameters),
+        era_2,
         participants: (candidates.into_iter())
             .map(|candidate| Participant { candidate, capital, is_seated: true })
             .collect(),

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::bail;
 use clap::builder::PossibleValuesParser;
 use tovana_harness::scenarios::{Options, SCENARIO_NAMES, build_short_parameters, run_scenario};
-use tovana_node::genesis::build_era_2_parameters;
 
+use crate::era_flags::EraFlags;
 use crate::output::print_result;
 use crate::process::wait_for_shutdown;
 
@@ -44,14 +44,15 @@ pub struct Arguments {
     /// In a challenge flood, let every honest operator challenge as well as the watcher.
     #[arg(long)]
     operators_challenge: bool,
-    /// Use the rules of era 2.
-    #[arg(long)]
-    era_2: bool,
+    #[command(flatten)]
+    era: EraFlags,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let full_size = Options::new(arguments.output_dir, std::env::current_exe()?);
     let defaults = if arguments.small { full_size.shrink() } else { full_size };
+    // The scenario `upgrade` moves era 1 to era 2. With `--era-2`, it tests a renewal instead.
+    let starts_in_era_1 = arguments.name == "upgrade" && !arguments.era.era_2;
     let options = Options {
         seed: arguments.seed,
         operator_count: arguments.operators.unwrap_or(defaults.operator_count),
@@ -65,7 +66,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             defaults.parameters
         },
-        era_2: arguments.era_2.then(build_era_2_parameters),
+        era_2: arguments.era.build_era_parameters().filter(|_| !starts_in_era_1),
         ..defaults
     };
     let report = tokio::select! {

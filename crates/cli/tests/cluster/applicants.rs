@@ -48,7 +48,7 @@ fn build_backup(id_byte: u8, byte_count: usize) -> Backup {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_applicant_stores_nothing_and_an_operator_only_its_quota() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let keys = submit_application(&devnet, devnet.get_api_url(CHEATER)).await?;
     let (applicant, watcher) = (devnet.connect_peers(keys.identity)?, devnet.get_address(WATCHER));
@@ -72,7 +72,7 @@ async fn an_applicant_stores_nothing_and_an_operator_only_its_quota() -> Result<
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_applicant_gets_no_channel_in_either_direction() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let (offer_count, offer_counts) = tokio::sync::watch::channel(0);
     let count_offer = move |_, _, _: OpenChannel| {

@@ -31,7 +31,7 @@ async fn run_bench(devnet: &Devnet, output_directory: &Path, arguments: &[&str])
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rate_and_trace_are_served_without_one_operator() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let block_interval = Some(Duration::from_millis(300));
     let config = DevnetConfig { block_interval, ..fixture.options.build_devnet_config() };
     let devnet = Devnet::start(config).await.unwrap();

@@ -46,7 +46,7 @@ async fn bond_standing_watcher(devnet: &Devnet) -> Result<Keys> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     devnet.base_admin.set_block_interval(None).await?;
     let (keys, claimant) =
@@ -91,7 +91,7 @@ async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relayed_call_is_served_during_a_flood_of_offers() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let (keys, claimant) =
         (bond_standing_watcher(&devnet).await?, devnet.get_address(HONEST_OPERATOR));
@@ -124,7 +124,7 @@ async fn a_relayed_call_is_served_during_a_flood_of_offers() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_from_strangers_leaves_the_blocking_threads_to_moves() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let (pid, _) = devnet.find_pids(WATCHER).context("the watcher is not running")?;
     let count_threads = || std::fs::read_dir(format!("/proc/{pid}/task")).map(Iterator::count);
@@ -145,7 +145,7 @@ async fn a_flood_from_strangers_leaves_the_blocking_threads_to_moves() -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let vault = deposit_vault(&devnet).await?;
     let (keys, claimant) = (bond_standing_watcher(&devnet).await?, devnet.get_address(CHEATER));
@@ -168,7 +168,7 @@ async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_claimant_that_gives_a_signer_other_labels_is_blamed_for_its_refusal() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let (keys, claimant) =
         (bond_standing_watcher(&devnet).await?, devnet.config.derive_keys(CHEATER));

@@ -59,7 +59,7 @@ async fn require_kept_bond(devnet: &Devnet, bond: bitcoin::OutPoint) -> Result<(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stranger_wins_although_idle_accomplices_borrow_spares() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config = build_config(&fixture);
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     config.misbehaviours.insert(WATCHER, "without:challenger".into());
@@ -96,7 +96,7 @@ async fn a_stranger_wins_although_idle_accomplices_borrow_spares() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bond_for_a_true_claim_gets_no_seed_and_no_refund() -> Result<()> {
-    let (fixture, claimant) = (Fixture::acquire().await, NodeId::Operator(1));
+    let (fixture, claimant) = (Fixture::acquire_era_1().await, NodeId::Operator(1));
     let report = Run::execute(&fixture.options, build_config(&fixture), async |run| {
         let vaults = deposit_vaults(run, &[(0, VAULT_AMOUNT)]).await?;
         redeem_vault(run, 0, claimant, &vaults[0]).await?;
@@ -118,7 +118,7 @@ async fn a_bond_for_a_true_claim_gets_no_seed_and_no_refund() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_claimant_signs_no_vault_while_it_withholds_spares() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut devnet = Devnet::start(build_config(&fixture)).await?;
     wait_for_spares(&devnet, CHEATER).await?;
     restart_as(&mut devnet, CHEATER, "without:channel-acceptor")?;

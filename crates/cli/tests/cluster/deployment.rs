@@ -91,7 +91,13 @@ async fn create_genesis(shell: &Shell<'_>, addresses: &BTreeMap<NodeId, NodeAddr
     }
     let ordered = format!("{assemble} operator-0.toml operator-1.toml watcher-0.toml");
     let reordered = format!("{assemble} watcher-0.toml operator-1.toml operator-0.toml");
+    let read_era = |directory: &str| {
+        let path = shell.0.join(directory).join("network.toml");
+        tovana_client::Network::load(&path).unwrap().genesis.era_2
+    };
+    shell.read_output(&ordered.replace("dir genesis", "dir era-1 --era-1")).await;
     let network_id = shell.read_output(&ordered).await;
+    assert!(read_era("era-1").is_none() && read_era("genesis").is_some(), "era 2 is the default");
     assert_eq!(shell.read_output(&reordered).await, network_id);
     network_id
 }
@@ -214,7 +220,7 @@ async fn encrypt_watcher_key(shell: &Shell<'_>) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_devnet_machine_resumes_while_another_is_down() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     drop(Devnet::start(build_config(&fixture)).await?);
     let mut config = build_config(&fixture);
     let mut local_nodes = [vec![NodeId::Base], config.list_nodes()].concat();

@@ -12,7 +12,6 @@ use tovana_client::{NodeClient, NodeError};
 use tovana_guard::cosign::{AssignPermits, MAX_UNFUNDED_VAULTS, PresignCall, SignPermits};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::wait_until;
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Amount, DepositPurpose, PERMIT_LIFETIME_BLOCKS, Parameters, Role};
 use tovana_transport::peer::{PeerRequest, Peers};
@@ -36,8 +35,7 @@ struct Cluster {
 
 impl Cluster {
     async fn start() -> Result<Self> {
-        let mut fixture = Fixture::acquire().await;
-        fixture.options.era_2 = Some(build_era_2_parameters());
+        let fixture = Fixture::acquire().await;
         let config = fixture.options.build_devnet_config();
         let parameters = Parameters {
             availability_window: 60,

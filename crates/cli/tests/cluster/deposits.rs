@@ -35,9 +35,14 @@ struct User {
 
 impl Cluster {
     async fn start() -> anyhow::Result<Self> {
-        let fixture = Fixture::acquire().await;
+        let fixture = Fixture::acquire_era_1().await;
         let config = DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE);
-        let devnet = Devnet::start(DevnetConfig { block_interval: None, ..config }).await?;
+        let devnet = Devnet::start(DevnetConfig {
+            block_interval: None,
+            era_2: fixture.options.era_2,
+            ..config
+        })
+        .await?;
         Ok(Self { client: Client::new(devnet.network.clone())?, devnet, _fixture: fixture })
     }
 
@@ -218,7 +223,7 @@ async fn a_bad_request_gets_a_specific_error() -> anyhow::Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn presign_dropout_passes() {
     for seed in [0, 1] {
-        let mut fixture = Fixture::acquire().await;
+        let mut fixture = Fixture::acquire_era_1().await;
         fixture.options.seed = seed;
         fixture.pass_scenario("presign-dropout").await;
     }

@@ -95,7 +95,7 @@ async fn play_with_crashes(run: &Run, challenge_txid: Txid) -> anyhow::Result<()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config = DevnetConfig {
         block_interval: BLOCK_INTERVAL,
         has_challenging_operators: false,
@@ -145,7 +145,7 @@ async fn bond_watcher(devnet: &Devnet, client: &Client, node: NodeId) -> anyhow:
 
 #[tokio::test(flavor = "multi_thread")]
 async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let (directory, standing_watcher) = (&fixture.options.output_directory, NodeId::Watcher(1));
     let mut devnet = Devnet::start(DevnetConfig {
         spare_watcher_count: 1,
@@ -155,6 +155,7 @@ async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyh
         block_interval: BLOCK_INTERVAL,
         parameters: build_short_parameters(),
         misbehaviours: [(WATCHER, "without:challenger".into())].into(),
+        era_2: fixture.options.era_2,
         ..DevnetConfig::new(directory, EXECUTABLE)
     })
     .await?;

@@ -1,14 +1,12 @@
 //! Scenarios under the rules of era 2.
 
 use tovana_harness::scenarios::build_short_parameters;
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::Parameters;
 
 use crate::support::Fixture;
 
 async fn pass_scenario(name: &str, parameters: Parameters) {
     let mut fixture = Fixture::acquire().await;
-    fixture.options.era_2 = Some(build_era_2_parameters());
     fixture.options.parameters = parameters;
     fixture.pass_scenario(name).await;
 }

@@ -26,6 +26,7 @@ const DEPOSIT_AMOUNT: u64 = 50_000;
 fn build_config(fixture: &Fixture, era_2: Option<EraParameters>) -> DevnetConfig {
     DevnetConfig {
         era_2,
+        upgrades_on_resume: true,
         block_interval: Some(Duration::from_millis(100)),
         starting_balance: Amount(STARTING_BALANCE),
         ..fixture.options.build_devnet_config()
@@ -93,7 +94,7 @@ async fn fund_deposit(devnet: &Devnet, deposit: &bitcoin::Transaction) -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture, None)).await?;
     let (user, client) =
         (User::restore_funded(&devnet, "user").await, Client::new(devnet.network.clone())?);
@@ -129,7 +130,7 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows() -> Result<()> {
-    let (fixture, era_parameters) = (Fixture::acquire().await, build_era_2_parameters());
+    let (fixture, era_parameters) = (Fixture::acquire_era_1().await, build_era_2_parameters());
     let late_deposit = sign_deposit(&Devnet::start(build_config(&fixture, None)).await?).await?;
     let devnet = Devnet::start(build_config(&fixture, Some(era_parameters))).await?;
     let upgraded = &devnet.network.genesis;
@@ -154,7 +155,7 @@ async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows
 
 #[tokio::test(flavor = "multi_thread")]
 async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Result<()> {
-    let (fixture, era_parameters) = (Fixture::acquire().await, build_era_2_parameters());
+    let (fixture, era_parameters) = (Fixture::acquire_era_1().await, build_era_2_parameters());
     let devnet = Devnet::start(build_config(&fixture, None)).await?;
     // A file in place of the table's directory fails this member's write of its decision.
     let [blocked, decided] = [ABSENT, NodeId::Operator(0)]
@@ -188,7 +189,7 @@ async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Res
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn vaults_of_an_absent_former_member_roll_over_on_command() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config =
         DevnetConfig { operator_count: 5, account_count: 10, ..build_config(&fixture, None) };
     config.parameters.epoch_length = 20;

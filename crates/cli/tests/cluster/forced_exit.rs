@@ -26,12 +26,12 @@ async fn wait_for_credits(run: &Run) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_pays_every_exit_and_is_repaid_with_all_operators_gone() {
-    Fixture::acquire().await.pass_scenario("forced-exit").await;
+    Fixture::acquire_era_1().await.pass_scenario("forced-exit").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn censored_and_unpaid_withdrawals_become_forced_exits() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let config = fixture.options.build_devnet_config();
     let censored = config.get_accounts().derive_account_key(0).get_address();
     let config = configure_operators(config, &format!("censor:{censored}"));
@@ -49,7 +49,7 @@ async fn censored_and_unpaid_withdrawals_become_forced_exits() {
 
 /// The operators are down for `outage_blocks` after the first exits, and then serve users again.
 async fn exit_during_outage(get_outage_blocks: fn(u32) -> u32) {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let script = async |run: &Run| {
         run.set_block_interval(BLOCK_INTERVAL_MS).await?;
         let (users, operators) =
@@ -95,7 +95,7 @@ async fn operators_return_after_the_inclusion_timeout() {
 #[tokio::test(flavor = "multi_thread")]
 async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_credited() {
     const AMOUNT: Amount = Amount(600_000);
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config = configure_operators(fixture.options.build_devnet_config(), "without:payer");
     // Enough for the stake, the coins kept for fees, and two withdrawals.
     let capital = config.parameters.watcher_stake.0
@@ -152,7 +152,7 @@ async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_cr
 
 #[tokio::test(flavor = "multi_thread")]
 async fn peers_complete_the_claim_of_a_dead_operator() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let script = async |run: &Run| {
         let (operator, parameters) = (NodeId::Operator(0), run.get_parameters());
         run.set_block_interval(BLOCK_INTERVAL_MS).await?;

@@ -75,7 +75,7 @@ fn forge_log(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_false_claim_is_challenged_after_a_post_beside_the_zero_digest() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let vault = deposit_vault(&devnet).await?;
     devnet.base_admin.set_block_interval(None).await?;
@@ -106,7 +106,7 @@ async fn a_false_claim_is_challenged_after_a_post_beside_the_zero_digest() -> Re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_cosigner_refuses_signers_with_no_quorum_of_operators() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     deposit_vault(&devnet).await?;
     let (cheater, watcher) = (get_member(&devnet, CHEATER)?, get_member(&devnet, WATCHER)?);

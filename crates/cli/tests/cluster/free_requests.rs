@@ -45,7 +45,7 @@ async fn sign_deposit(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deposit_overtakes_unfunded_requests_that_used_up_their_budget() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     let node = network.devnet.connect_node(NodeId::Operator(0))?;
     let funded = sign_deposit(&network, 0, Amount(250_000)).await?;
@@ -72,7 +72,7 @@ async fn deposit_overtakes_unfunded_requests_that_used_up_their_budget() -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn account_gets_a_connector_after_strangers_use_up_their_budget() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     network.mine_blocks(1).await?;
     let node = &network.devnet.connect_node(NodeId::Watcher(0))?;

@@ -161,7 +161,7 @@ fn every_peer_request_is_fuzzed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let config = fixture.options.build_devnet_config();
     let log_files = RECIPIENTS.map(|node| config.get_log_file(node));
     let report = Run::execute(&fixture.options, config, async |run| {

@@ -118,12 +118,13 @@ pub async fn broadcast_tag(devnet: &Devnet, tag: &Tag) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let config = DevnetConfig {
         account_count: FUNDED_COUNT,
         starting_balance: Amount(BALANCE),
         block_interval: BLOCK_INTERVAL,
         parameters: build_short_parameters(),
+        era_2: fixture.options.era_2,
         ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)
     };
     let members = config.list_members();

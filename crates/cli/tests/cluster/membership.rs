@@ -40,7 +40,7 @@ pub async fn wait_for_output(devnet: &Devnet, node: NodeId, arguments: &str, exp
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let directory = &fixture.options.output_directory;
     let devnet = Devnet::start(DevnetConfig {
         spare_operator_count: 1,
@@ -49,6 +49,7 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
         starting_balance: Amount(3 * STAKE.0),
         block_interval: Some(Duration::from_millis(100)),
         parameters: Parameters { epoch_length: 20, ..build_short_parameters() },
+        era_2: fixture.options.era_2,
         ..DevnetConfig::new(directory, EXECUTABLE)
     })
     .await?;
@@ -108,7 +109,7 @@ async fn start_network(fixture: &Fixture) -> anyhow::Result<(Devnet, Wallet)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wrong_announcements_by_every_operator_stop_no_receipt() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let (devnet, mut wallet) = start_network(&fixture).await?;
     // A socket that is bound and does not listen refuses connections.
     let socket = tokio::net::TcpSocket::new_v4()?;
@@ -127,7 +128,7 @@ async fn wrong_announcements_by_every_operator_stop_no_receipt() -> anyhow::Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn announced_addresses_replace_stale_ones_in_the_network_file() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let (devnet, mut wallet) = start_network(&fixture).await?;
     for operator in devnet.list_operators() {
         let (url, p2p) = (devnet.get_api_url(operator), devnet.get_listen_addresses(operator).p2p);
@@ -148,5 +149,5 @@ async fn announced_addresses_replace_stale_ones_in_the_network_file() -> anyhow:
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replacing_every_operator_strands_no_vault() {
-    Fixture::acquire().await.pass_scenario("rotation").await;
+    Fixture::acquire_era_1().await.pass_scenario("rotation").await;
 }

@@ -106,7 +106,7 @@ async fn replace_a_payout_that_pays_no_fee(network: &Network) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn races_never_pay_twice_or_leave_a_payer_uncredited() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     race_a_forced_exit_and_a_reorg(&network).await?;
     lose_a_reorg_to_a_second_payer(&network).await?;
@@ -122,7 +122,7 @@ async fn races_never_pay_twice_or_leave_a_payer_uncredited() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     let signal_guards = |signal| {
         let mut operators = network.devnet.list_operators().into_iter();
@@ -140,7 +140,7 @@ async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_without_coins_hands_over_within_the_block() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config = fixture.options.build_devnet_config();
     let capital = config.parameters.operator_stake.saturating_add(AMOUNT);
     config.capital.extend((1..4).map(|index| (NodeId::Operator(index), capital)));
@@ -159,7 +159,7 @@ async fn operator_without_coins_hands_over_within_the_block() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payout_that_confirms_after_the_deadline_is_credited_without_a_watcher() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config = fixture.options.build_devnet_config();
     config.parameters.challenge_window = 30;
     let network = Network::start(config).await?;
@@ -189,7 +189,7 @@ async fn payout_that_confirms_after_the_deadline_is_credited_without_a_watcher()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     let request = network.sign_request(0, 5_000).await?;
     network.mine_blocks(1).await?;
@@ -210,7 +210,7 @@ async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Resul
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     let (devnet, withdrawal) = (&network.devnet, network.sign_request(0, 5_000).await?.withdrawal);
     devnet.kill_nodes(&[NodeId::Watcher(0)]);

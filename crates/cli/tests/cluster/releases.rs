@@ -11,7 +11,6 @@ use tovana_harness::scenarios::disputes::{
     deposit_signed_vaults, list_vault_outpoints, redeem_vault,
 };
 use tovana_harness::wait::wait_until;
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::{Amount, Parameters, Vault};
 
 use crate::dispute_steps::{TIMEOUT, get_member};
@@ -62,7 +61,6 @@ async fn collect_vault(run: &Run, account: u64, vault: &Vault) -> Result<bool> {
 #[tokio::test(flavor = "multi_thread")]
 async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
     let mut fixture = Fixture::acquire().await;
-    fixture.options.era_2 = Some(build_era_2_parameters());
     fixture.options.parameters =
         Parameters { availability_window: 120, ..fixture.options.parameters.clone() };
     let mut config = fixture.options.build_devnet_config();
@@ -89,7 +87,6 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
 #[tokio::test(flavor = "multi_thread")]
 async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
     let mut fixture = Fixture::acquire().await;
-    fixture.options.era_2 = Some(build_era_2_parameters());
     fixture.options.parameters = Parameters::default();
     let mut config = fixture.options.build_devnet_config();
     config.has_challenging_operators = false;

@@ -59,7 +59,7 @@ const FAULTS: &[(Fault, &[&str])] = &[
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittance_passes_and_planted_faults_are_caught() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     assert_eq!(fixture.pass_scenario("remittance").await.checks, Check::ALL);
     let original = Evidence::load(&fixture.options.output_directory).unwrap();
     for (index, (plant_fault, expected_parts)) in FAULTS.iter().enumerate() {

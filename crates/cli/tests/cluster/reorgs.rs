@@ -83,7 +83,7 @@ async fn inject_reorgs(run: &Run) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittances_keep_every_promise_under_reorgs() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let script = async |run: &Run| {
         let (users, accounts) =
             (Users::new(&run.client, &run.history)?, run.devnet.config.get_accounts());

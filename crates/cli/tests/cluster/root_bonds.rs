@@ -6,10 +6,9 @@ use tovana_chain::ToBitcoin as _;
 use tovana_dispute::graph::challenge::{ANCHOR_VOUT, VERDICT_VOUT};
 use tovana_dispute::setup::{ChannelSeed, Offer, RootBond};
 use tovana_guard::peer_requests::OpenChannel;
-use tovana_harness::devnet::{Devnet, DevnetConfig};
+use tovana_harness::devnet::Devnet;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_for;
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, Digest};
 
@@ -20,8 +19,7 @@ use crate::dispute_steps::{
 use crate::support::Fixture;
 
 async fn start_devnet(fixture: &Fixture) -> Result<Devnet> {
-    let era_2 = Some(build_era_2_parameters());
-    Devnet::start(DevnetConfig { era_2, ..build_config(fixture) }).await
+    Devnet::start(build_config(fixture)).await
 }
 
 fn build_watcher_payment(devnet: &Devnet) -> bitcoin::TxOut {

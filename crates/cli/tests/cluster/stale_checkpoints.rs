@@ -56,7 +56,7 @@ async fn build_stale_checkpoints(network: &Network, start: &Header) -> Result<Ve
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_overtake_stale_checkpoints_in_every_block() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     // The first one may be a duplicate from start-up, which the schedule refuses.
     mine_until_checkpoint(&network).await?;

@@ -76,7 +76,7 @@ async fn wait_for_repair(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_repairs_every_corrupt_file_and_then_wins() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
     settle_checkpoint(&devnet).await?;
@@ -103,7 +103,7 @@ async fn a_watcher_repairs_every_corrupt_file_and_then_wins() -> anyhow::Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -> anyhow::Result<()>
 {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
     settle_checkpoint(&devnet).await?;
@@ -134,7 +134,7 @@ async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await?;
     let mirror = configure_mirror(&devnet).await?;
     let vault = deposit_vault(&devnet).await?;
@@ -173,7 +173,7 @@ async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow
 
 /// The watcher starts from what a released one left: only its mirror, or only its data directory.
 async fn defend_after_upgrade(uses_mirror: bool) -> anyhow::Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let released = fs::canonicalize(std::env::var("TOVANA_RELEASED_EXECUTABLE")?)?;
     let mut devnet =
         Devnet::start(DevnetConfig { executable: released, ..build_config(&fixture) }).await?;

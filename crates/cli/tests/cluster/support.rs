@@ -34,6 +34,12 @@ impl Fixture {
         Self { options, directory, _slot: slot }
     }
 
+    pub async fn acquire_era_1() -> Self {
+        let mut fixture = Self::acquire().await;
+        fixture.options.era_2 = None;
+        fixture
+    }
+
     /// Runs a named scenario at the small size, and asserts that it breaks no promise.
     pub async fn pass_scenario(&self, name: &str) -> Report {
         assert_passed(run_scenario(name, &self.options).await.unwrap())

@@ -59,7 +59,7 @@ async fn install_under_load(run: &Run) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
 async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let mut config = build_released_config(&fixture)?;
     config.has_challenging_operators = false;
 
@@ -95,7 +95,7 @@ async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> R
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
 async fn released_network_with_an_open_claim_upgrades_to_era_2() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let config = build_released_config(&fixture)?;
     let install_release = async |run: &Run| install_under_load(run).await;
     assert_passed(upgrade::run_with_installer(&fixture.options, config, install_release).await?);

@@ -25,7 +25,7 @@ fn write_file(path: &Path, text: &str) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittance_survives_a_crash_of_each_command() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (sender, _) = User::create(&devnet, "sender", &[]).await;
     let (recipient, created) = User::create(&devnet, "recipient", &["--no-passphrase"]).await;
@@ -74,7 +74,7 @@ async fn remittance_survives_a_crash_of_each_command() {
 #[tokio::test(flavor = "multi_thread")]
 async fn payroll_pays_each_row_once() {
     const ROW_COUNT: u8 = 200;
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, _) =
         User::create(&devnet, "employer", &["--devnet-account", "0", "--no-passphrase"]).await;
@@ -123,7 +123,7 @@ async fn payroll_pays_each_row_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_and_exit_are_paid_with_every_operator_gone() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (withdrawing_user, _) =
         User::create(&devnet, "withdraws", &["--devnet-account", "0"]).await;

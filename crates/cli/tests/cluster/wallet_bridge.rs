@@ -32,7 +32,7 @@ async fn resume_mining(devnet: &Devnet) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "original").await;
     interrupt_withdrawal(&devnet, &user).await;
@@ -63,7 +63,7 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_resumed_after_its_deadline_is_paid() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     let keys = devnet.config.get_accounts().derive_account_keys(0);
@@ -92,7 +92,7 @@ async fn withdrawal_resumed_after_its_deadline_is_paid() {
 #[tokio::test(flavor = "multi_thread")]
 async fn one_account_has_many_withdrawals_in_flight() {
     const ROW_COUNT: u64 = 40;
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "exchange").await;
     let results = join_all((0..4).map(|_| user.run_wallet(&["withdraw", "5000"]))).await;
@@ -112,7 +112,7 @@ async fn one_account_has_many_withdrawals_in_flight() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deposit_merges_small_coins_and_gives_up_without_the_watcher() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, created) = User::create(&devnet, "user", &["--no-passphrase"]).await;
     let script_pubkey = parse_script(created["base_address"].as_str().unwrap());

@@ -44,7 +44,7 @@ async fn start_counting_relay(url: &str, connection_count: &Arc<AtomicUsize>) ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn network_record_decides_which_rows_are_paid() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "original").await;
     let january = write_payroll(&user, "jan/payroll.csv", &[(1, 100), (2, 200), (2, 200)]);
@@ -78,7 +78,7 @@ async fn network_record_decides_which_rows_are_paid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let laptop = User::restore_funded(&devnet, "laptop").await;
     let server = User::restore_funded(&devnet, "server").await;
@@ -99,7 +99,7 @@ async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn processes_that_share_a_directory_report_each_transfer_once() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "shared").await;
     let recipient = derive_recipient(1).to_string();
@@ -133,7 +133,7 @@ async fn processes_that_share_a_directory_report_each_transfer_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "phone").await;
     let (path, connection_count) = (user.directory.join("network.toml"), Arc::default());

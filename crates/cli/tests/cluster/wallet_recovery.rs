@@ -80,7 +80,7 @@ async fn start_stale_network(devnet: &Devnet, user: &User) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_transfer_that_executes_later_is_not_paid_again() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_recipient(1));
     let (stale_network, recipient) = (start_stale_network(&devnet, &user).await, payee.to_string());
@@ -104,7 +104,7 @@ async fn refused_transfer_that_executes_later_is_not_paid_again() {
 /// A script passes this nonce as `--from-nonce`, and a stale one counts new rows as paid.
 #[tokio::test(flavor = "multi_thread")]
 async fn balance_never_shows_a_nonce_that_the_directory_has_used() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "5"]).await;
@@ -114,7 +114,7 @@ async fn balance_never_shows_a_nonce_that_the_directory_has_used() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn exit_is_paid_although_a_watcher_inflates_the_balance_and_invents_an_equal_one() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     let (mut wallet, key) = (open_wallet(&devnet), BaseKey::from_secret(&[1; 32]).get_output_key());
@@ -131,7 +131,7 @@ async fn exit_is_paid_although_a_watcher_inflates_the_balance_and_invents_an_equ
 
 #[tokio::test(flavor = "multi_thread")]
 async fn row_that_a_forced_exit_paid_is_not_withdrawn_again() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     user.run_wallet(&["exit", "7000", "--to", &payee]).await;
@@ -150,7 +150,7 @@ async fn row_that_a_forced_exit_paid_is_not_withdrawn_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     let destination = wallet.get_base_key().get_output_key();
@@ -186,7 +186,7 @@ async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     let (destination, mut rows) = (wallet.get_base_key().get_output_key(), Vec::new());
@@ -206,7 +206,7 @@ async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn base_payments_do_not_replace_each_other() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     request_coin(&devnet, 90_000).await;
@@ -230,7 +230,7 @@ async fn base_payments_do_not_replace_each_other() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn base_payment_that_a_reorg_drops_is_broadcast_again() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, admin) = (User::restore_funded(&devnet, "user").await, &devnet.base_admin);
     request_coin(&devnet, 90_000).await;
@@ -255,7 +255,7 @@ async fn base_payment_that_a_reorg_drops_is_broadcast_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_wallet_deposits_a_whole_coin_of_its_older_address() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     request_coin(&devnet, 90_000).await;
@@ -265,7 +265,7 @@ async fn restored_wallet_deposits_a_whole_coin_of_its_older_address() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_deposit_is_reported_once_or_else_cancelled() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     request_coin(&devnet, 90_000).await;
@@ -296,7 +296,7 @@ async fn stored_deposit_is_reported_once_or_else_cancelled() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn default_fee_never_exceeds_the_amount() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     request_coin(&devnet, 900_000).await;
@@ -323,7 +323,7 @@ async fn default_fee_never_exceeds_the_amount() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_withdrawal_is_forced_while_no_node_answers() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     let destination = wallet.get_base_key().get_output_key();
@@ -336,7 +336,7 @@ async fn stored_withdrawal_is_forced_while_no_node_answers() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_payroll_without_a_name_is_finished_by_its_rows() {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     let file = write_payroll(&user, "may.csv", &[(1, 5), (2, 7)]);

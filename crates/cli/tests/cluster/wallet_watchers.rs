@@ -16,7 +16,7 @@ use crate::wallet_user::TIMEOUT;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deposit_succeeds_after_the_only_watcher_is_replaced() -> Result<()> {
-    let fixture = Fixture::acquire().await;
+    let fixture = Fixture::acquire_era_1().await;
     let directory = &fixture.options.output_directory;
     // The lease outlasts the test, so only the leaver's signature can excuse it.
     let parameters =
@@ -28,6 +28,7 @@ async fn deposit_succeeds_after_the_only_watcher_is_replaced() -> Result<()> {
         starting_balance: stake,
         block_interval: Some(Duration::from_millis(200)),
         parameters,
+        era_2: fixture.options.era_2,
         ..DevnetConfig::new(directory, EXECUTABLE)
     })
     .await?;

@@ -32,7 +32,6 @@ fn build_config(fixture: &Fixture) -> DevnetConfig {
         starting_balance: Amount(4 * STAKE.0),
         block_interval: BLOCK_INTERVAL,
         has_challenging_operators: false,
-        era_2: Some(build_era_2_parameters()),
         ..config
     }
 }

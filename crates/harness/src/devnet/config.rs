@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::bail;
 use tovana_chain::Keys;
 use tovana_client::Devnet as DevnetAccounts;
+use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::{Amount, EraParameters, Parameters};
 
 /// One process of a devnet. Indexes past the genesis count are spare nodes, which may join later.
@@ -40,7 +41,10 @@ pub struct DevnetConfig {
     pub snapshot_interval_operations: Option<u64>,
     /// `max_vault_amount` is raised if the starting balances would need too many vaults.
     pub parameters: Parameters,
+    /// The rules of a new devnet. `None` is era 1.
     pub era_2: Option<EraParameters>,
+    /// Whether a stored devnet of era 1 is upgraded to `era_2`, which cannot be undone.
+    pub upgrades_on_resume: bool,
     /// Base coins of a node. By default, its stake and 8 times `max_vault_amount`.
     pub capital: BTreeMap<NodeId, Amount>,
     /// Specifications for [`misbehaviour::open_node`](crate::misbehaviour::open_node).
@@ -70,7 +74,8 @@ impl DevnetConfig {
             side_block_interval: None,
             snapshot_interval_operations: None,
             parameters: Parameters::default(),
-            era_2: None,
+            era_2: Some(build_era_2_parameters()),
+            upgrades_on_resume: false,
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),
             has_challenging_operators: true,

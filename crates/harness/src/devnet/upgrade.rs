@@ -40,13 +40,14 @@ impl Devnet {
         self.fetch_genesis().await
     }
 
-    /// Moves a resumed devnet to the era that its config asks for, unless it is past era 1.
+    /// Reads the era of a resumed devnet, and upgrades one of era 1 if `upgrades_on_resume` is set.
     pub(super) async fn adopt_era(&mut self) -> anyhow::Result<()> {
         if self.list_admin_clients().is_empty() {
             return Ok(());
         }
         self.network.genesis = self.fetch_genesis().await?;
-        if let (None, Some(era_parameters)) = (self.network.genesis.era_2, self.config.era_2) {
+        let target = self.config.era_2.filter(|_| self.config.upgrades_on_resume);
+        if let (None, Some(era_parameters)) = (self.network.genesis.era_2, target) {
             tracing::info!("upgrading the devnet to era 2");
             self.base_admin.set_block_interval(Some(UPGRADE_BLOCK_INTERVAL)).await?;
             self.network.genesis = tokio::select! {

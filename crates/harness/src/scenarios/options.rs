@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::{EraParameters, Parameters};
 
 use crate::devnet::DevnetConfig;
@@ -47,7 +48,7 @@ impl Options {
             slowdown: 1.0,
             has_challenging_operators: false,
             parameters: Parameters::default(),
-            era_2: None,
+            era_2: Some(build_era_2_parameters()),
         }
     }
 

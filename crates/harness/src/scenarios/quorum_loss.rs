@@ -9,7 +9,6 @@ use anyhow::ensure;
 use rand::RngExt as _;
 use rand::seq::SliceRandom as _;
 use tovana_client::api::route;
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::Tag;
 
 use super::disputes::WATCHER;
@@ -28,9 +27,9 @@ const WAITING_BLOCK_INTERVAL_MS: u64 = 100;
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
+    anyhow::ensure!(options.era_2.is_some(), "quorum-loss needs era 2: era 1 has no takeovers");
     let mut options = options.clone();
     options.operator_count = options.operator_count.max(MIN_OPERATOR_COUNT);
-    options.era_2.get_or_insert_with(build_era_2_parameters);
     // As with the default windows, the silent operators lose their seats before forced progress.
     let parameters = &mut options.parameters;
     if parameters.silence_timeout + parameters.epoch_length > parameters.inclusion_timeout {
