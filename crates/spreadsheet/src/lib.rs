@@ -9,6 +9,7 @@ mod split_number;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::ops::Range;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -21,6 +22,7 @@ use crate::number::{convert_to_amount, parse_integer};
 use crate::split_number::SplitNumbers;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const AMOUNT_COLUMN: &str = "amount";
 const MAX_TITLE_ROWS: usize = 20;
 const MAX_LISTED_ERRORS: usize = 1_000;
 /// The first bytes of a ZIP archive, such as `.xlsx` and `.ods`, and of an `.xls` file.
@@ -36,9 +38,13 @@ pub struct Row<'a> {
 }
 
 /// Parses each row below the header. An error names the file, and the line of each bad row.
+///
+/// `marks_row` recognizes a cell that only a data row has, such as a payee. A line with such a cell
+/// is never skipped as a title, or as part of another row's quoted cell.
 pub fn read_rows<T>(
     path: &Path,
     column_names: &[&str],
+    marks_row: impl Fn(&str) -> bool,
     parse_row: impl FnMut(&Row) -> anyhow::Result<T>,
 ) -> anyhow::Result<Vec<T>> {
     let read_file = || {
@@ -54,7 +60,7 @@ pub fn read_rows<T>(
         );
         // Follows a byte order mark. Required columns are ASCII, so other text may be garbled.
         let (text, _, _) = encoding_rs::UTF_8.decode(&bytes);
-        parse_rows(&text, column_names, parse_row)
+        parse_rows(&text, column_names, marks_row, parse_row)
     };
     read_file().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -62,6 +68,7 @@ pub fn read_rows<T>(
 fn parse_rows<T>(
     text: &str,
     column_names: &[&str],
+    marks_row: impl Fn(&str) -> bool,
     mut parse_row: impl FnMut(&Row) -> anyhow::Result<T>,
 ) -> anyhow::Result<Vec<T>> {
     let find_header = |separator| {
@@ -71,9 +78,9 @@ fn parse_rows<T>(
         let header = (records.by_ref().take(MAX_TITLE_ROWS).flatten()).find(|record| {
             column_names.iter().all(|name| find_column(record, name).next().is_some())
         })?;
-        Some((header, records))
+        Some((char::from(separator), header, records))
     };
-    let (header, mut records) = SEPARATORS
+    let (separator, header, mut records) = SEPARATORS
         .into_iter()
         .find_map(find_header)
         .with_context(|| format!("no header row names the columns {}", column_names.join(", ")))?;
@@ -87,15 +94,29 @@ fn parse_rows<T>(
     let (mut rows, mut lines) = (Vec::new(), LineCounter { text, offset: 0, line_number: 1 });
     let has_unpaired_quote = text.matches('"').count() % 2 == 1;
     let (mut errors, mut split_numbers) = (BTreeMap::new(), SplitNumbers::new(&columns));
+    let list_data_lines = |range: Range<usize>| {
+        let is_data = |line: &&str| {
+            line.split(separator).any(|cell| marks_row(cell.trim().trim_matches('"').trim()))
+        };
+        let lines = text[range].split(['\r', '\n']).filter(is_data);
+        Vec::from_iter(lines.map(|line| line.as_ptr().addr() - text.as_ptr().addr()))
+    };
+    for offset in list_data_lines(0..get_offset(&header)) {
+        let message = "the row is above the header; move the header to the top, or remove the row";
+        errors.insert(lines.advance_to(offset), message.to_owned());
+    }
     while let Some(record) = records.next().transpose()? {
-        let start = record.position().map_or(0, |position| position.byte() as usize);
+        let (start, end) = (get_offset(&record), records.reader().position().byte() as usize);
         let line_number = lines.advance_to(start);
         if count_cells(&record) == 0 {
             continue;
         }
         let row = Row { columns: &columns, record: &record, line_number };
-        split_numbers.inspect_row(&row, &text[start..records.reader().position().byte() as usize]);
-        match check_row_shape(&record, &header, has_unpaired_quote).and_then(|()| parse_row(&row)) {
+        split_numbers.inspect_row(&row, &text[start..end]);
+        let is_multiline = text[start..end].trim().contains(['\r', '\n']);
+        let has_open_quote =
+            is_multiline && (has_unpaired_quote || list_data_lines(start..end).len() > 1);
+        match check_row_shape(&row, &header, has_open_quote).and_then(|()| parse_row(&row)) {
             Ok(parsed) => rows.push(parsed),
             Err(error) => drop(errors.insert(line_number, format!("{error:#}"))),
         }
@@ -111,15 +132,24 @@ fn parse_rows<T>(
     Ok(rows)
 }
 
+fn get_offset(record: &StringRecord) -> usize {
+    record.position().map_or(0, |position| position.byte() as usize)
+}
+
 /// Catches an unquoted `1,000`, and an unclosed quote, which takes in the rows below it.
-fn check_row_shape(
-    record: &StringRecord,
-    header: &StringRecord,
-    has_unpaired_quote: bool,
-) -> anyhow::Result<()> {
-    let is_multiline = || record.iter().any(|cell| cell.contains(['\r', '\n']));
-    ensure!(!(has_unpaired_quote && is_multiline()), "a quote is not closed");
-    let (cell_count, column_count) = (count_cells(record), count_cells(header));
+fn check_row_shape(row: &Row, header: &StringRecord, has_open_quote: bool) -> anyhow::Result<()> {
+    ensure!(!has_open_quote, "a quote is not closed, so its cell includes the rows below");
+    // A surplus empty cell may be the last column's, moved by a separator inside a value. It is
+    // only padding if that column cannot be empty.
+    let is_mandatory = |(name, index): &(&str, usize)| {
+        index + 1 == header.len() && [row.columns[0].0, AMOUNT_COLUMN].contains(name)
+    };
+    let (cell_count, column_count) =
+        if row.record.len() > header.len() && !row.columns.iter().any(is_mandatory) {
+            (row.record.len(), header.len())
+        } else {
+            (count_cells(row.record), count_cells(header))
+        };
     ensure!(
         cell_count <= column_count,
         "the row has {cell_count} cells, but the header has {column_count}; check for a \
@@ -205,7 +235,8 @@ mod tests {
     use super::*;
 
     fn parse_payments(text: &str) -> anyhow::Result<Vec<(String, u64)>> {
-        parse_rows(text, &["paid_to", "amount"], |row| {
+        let is_payee = |cell: &str| matches!(cell, "a" | "b" | "c" | "d");
+        parse_rows(text, &["paid_to", "amount"], is_payee, |row| {
             Ok((row.get_cell("paid_to").to_owned(), row.parse_amount("amount")?.0))
         })
     }
@@ -244,6 +275,40 @@ mod tests {
             parse_body(rows).unwrap();
         }
         parse_payments("paid_to;amount;note\na;1;500").unwrap();
+    }
+
+    #[test]
+    fn payee_that_is_not_read_as_a_row_is_an_error() {
+        for (text, expected) in [
+            ("paid_to,amount,team\na,1,sales\nb,2,\"\nc,3,support\nd,4,\"\n", "line 3: a quote"),
+            ("team,paid_to,amount\r\n\",a,1\r\n\",b,2\r\n", "line 2: a quote"),
+            ("May\nAna,a,1\nName,Paid To,Amount\nZoe,b,2\n", "line 2: the row is above"),
+            ("\"a\";1,500\npaid_to;amount\nb;2\n", "line 1: the row is above"),
+        ] {
+            let error = parse_payments(text).unwrap_err().to_string();
+            assert!(error.starts_with(expected), "{text:?}: {error}");
+        }
+        let text = "name,paid_to,amount,note\n\"Ana\nP\",a,1,\"one\ntwo\"\nBo,b,2,\n";
+        assert_eq!(parse_payments(text).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn separator_that_moves_an_empty_last_cell_is_an_error() {
+        for text in [
+            "paid_to,name,id,amount,note\na,Perez, Ana,904417,1500,\n",
+            "paid_to,amount,note\na,1, 500,\n",
+        ] {
+            let error = parse_payments(text).unwrap_err().to_string();
+            assert!(error.starts_with("line 2: the row has"), "{text:?}: {error}");
+        }
+        assert_eq!(parse_payments("paid_to,amount\na,1,,\n").unwrap().len(), 1);
+    }
+
+    #[test]
+    fn amount_that_may_continue_in_a_required_column_is_an_error() {
+        let text = "paid_to,amount,invoice,note\na,1,500,INV-2\n";
+        let error = parse_rows(text, &["paid_to", "amount", "invoice"], |_| false, |_| Ok(()));
+        assert!(error.unwrap_err().to_string().starts_with("line 2: amount may be"));
     }
 
     #[test]

@@ -1,15 +1,15 @@
-//! Finds an unquoted `1,500` or `15,50` whose second part lands in an ignored column, where the
+//! Finds an unquoted `1,500` or `15,50` whose second part lands in the next column, where the
 //! number of cells does not give it away.
 
-use crate::Row;
+use crate::{AMOUNT_COLUMN, Row};
 
 pub(crate) struct SplitNumbers<'a>(Vec<Column<'a>>);
 
-/// A required column that an ignored one follows.
+/// The amount's column, or a required column that an ignored one follows.
 struct Column<'a> {
     name: &'a str,
     index: usize,
-    /// Whether the ignored column has numbers that cannot be cents, such as an identifier.
+    /// Whether the next column has numbers that cannot be cents, such as an identifier.
     precedes_numbers: bool,
     /// Each line number, the two cells as written, and whether the second looks like cents.
     suspects: Vec<(u64, String, bool)>,
@@ -20,7 +20,9 @@ impl<'a> SplitNumbers<'a> {
         let is_ignored = |index| columns.iter().all(|(_, required)| *required != index);
         let build_column =
             |&(name, index)| Column { name, index, precedes_numbers: false, suspects: Vec::new() };
-        Self(columns.iter().filter(|(_, index)| is_ignored(index + 1)).map(build_column).collect())
+        let can_split =
+            |(name, index): &&(&str, usize)| *name == AMOUNT_COLUMN || is_ignored(index + 1);
+        Self(columns.iter().filter(can_split).map(build_column).collect())
     }
 
     /// `text` is the row as the file has it.

@@ -13,7 +13,11 @@ const MAX_OFFSET_MS: f64 = 1e10;
 
 /// Returns the requests in order of offset. Rows with equal offsets keep their order.
 pub fn read_trace(path: &Path, account_count: u64) -> anyhow::Result<Vec<Request>> {
-    let mut requests = read_rows(path, &COLUMNS, |row| parse_request(row, account_count))?;
+    let is_operation = |cell: &str| {
+        ["transfer", "deposit", "withdraw"].iter().any(|name| cell.eq_ignore_ascii_case(name))
+    };
+    let mut requests =
+        read_rows(path, &COLUMNS, is_operation, |row| parse_request(row, account_count))?;
     ensure!(!requests.is_empty(), "{} has a header and no rows", path.display());
     requests.sort_by_key(|request| request.offset);
     Ok(requests)

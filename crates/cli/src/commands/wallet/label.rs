@@ -42,7 +42,8 @@ impl FileOptions {
         let reference_column = self.reference_column.as_deref();
         let columns: Vec<_> =
             [payee_column, "amount"].into_iter().chain(reference_column).collect();
-        read_rows(path, &columns, |row: &Row| {
+        let is_payee = |cell: &str| parse_payee(cell).is_ok();
+        read_rows(path, &columns, is_payee, |row: &Row| {
             let payee = row.parse_cell_with(payee_column, parse_payee)?;
             let amount = row.parse_grouped_amount("amount", self.thousands_separator)?;
             let reference = reference_column.map_or(reference, |column| row.get_cell(column));
