@@ -43,9 +43,18 @@ impl Bucket {
     }
 
     pub fn try_take(&mut self, cost: u64) -> bool {
-        let is_covered = cost <= self.capacity - self.used;
+        let is_covered = cost <= self.capacity.saturating_sub(self.used);
         self.used += if is_covered { cost } else { 0 };
         is_covered
+    }
+
+    /// Like [`Self::try_take`], but a full bucket covers any `cost`, and refills for that much longer.
+    pub fn try_overdraw(&mut self, cost: u64) -> bool {
+        if self.used > 0 {
+            return self.try_take(cost);
+        }
+        self.used = cost;
+        true
     }
 }
 

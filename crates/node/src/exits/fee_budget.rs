@@ -4,7 +4,8 @@ use tovana_protocol::{Amount, BaseHeight, Parameters};
 
 use crate::budget::Bucket;
 
-/// The node spends at most `challenge_reward` in this many blocks, and a tenth of it at once.
+/// The node spends at most `challenge_reward` in this many blocks, and a tenth of it at once,
+/// unless one post costs more.
 const BUDGET_BLOCKS: u64 = 1_440;
 const BURST_DIVISOR: u64 = 10;
 /// Unconfirmed posts while slots are cheap, so that a request need not wait for a block.
@@ -17,6 +18,7 @@ pub(super) struct FeeBudget {
     bucket: Bucket,
     min_fee_cap: u64,
     max_fee_cap: u64,
+    daily_budget: u64,
 }
 
 impl FeeBudget {
@@ -25,7 +27,7 @@ impl FeeBudget {
             (parameters.challenge_reward.0, parameters.min_withdrawal_fee.0);
         let max_fee_cap = (budget / BURST_DIVISOR).max(min_fee_cap);
         let bucket = Bucket::new(max_fee_cap, (budget / BUDGET_BLOCKS).max(min_fee_cap));
-        Self { bucket, min_fee_cap, max_fee_cap }
+        Self { bucket, min_fee_cap, max_fee_cap, daily_budget: budget.max(max_fee_cap) }
     }
 
     /// Returns the fee cap of one more post, or `None` if its requests must wait. So as `base_fee`
@@ -54,11 +56,14 @@ impl FeeBudget {
     ) -> Option<Amount> {
         self.bucket.refill_to(tip);
         let raised = self.compute_fee_cap(base_fee).max(fee_cap.0);
-        self.bucket.try_take(raised - fee_cap.0).then_some(Amount(raised))
+        self.bucket.try_overdraw(raised - fee_cap.0).then_some(Amount(raised))
     }
 
     fn compute_fee_cap(&self, base_fee: Amount) -> u64 {
-        base_fee.0.saturating_mul(2).clamp(self.min_fee_cap, self.max_fee_cap)
+        // A cap below `base_fee` never confirms, so one post may take the budget of a whole day.
+        let exceeds_burst = (self.max_fee_cap..=self.daily_budget).contains(&base_fee.0);
+        let limit = if exceeds_burst { self.daily_budget } else { self.max_fee_cap };
+        base_fee.0.saturating_mul(2).clamp(self.min_fee_cap, limit)
     }
 }
 
@@ -79,6 +84,21 @@ mod tests {
             assert!(fee_caps.len() >= 10, "{} posts at base_fee {base_fee}", fee_caps.len());
             let total = Amount::checked_sum(fee_caps).unwrap();
             assert!(total.0 <= parameters.challenge_reward.0 / 10 * 11, "total is {total}");
+        }
+    }
+
+    #[test]
+    fn posts_above_the_burst_bid_the_base_fee_and_keep_to_the_daily_budget() {
+        let parameters = Parameters::default();
+        let daily_budget = parameters.challenge_reward;
+        for base_fee in [Amount(14_000_000), daily_budget] {
+            let mut budget = FeeBudget::new(&parameters);
+            let reserve_post = |tip| budget.reserve_post(0, false, base_fee, BaseHeight(tip));
+            let fee_caps: Vec<_> =
+                (0..10 * BUDGET_BLOCKS as u32).filter_map(reserve_post).collect();
+            assert!(fee_caps.len() >= 10, "{} posts at base_fee {base_fee}", fee_caps.len());
+            assert!(fee_caps.iter().all(|fee_cap| *fee_cap >= base_fee), "{fee_caps:?}");
+            assert!(Amount::checked_sum(fee_caps).unwrap().0 <= 11 * daily_budget.0);
         }
     }
 }
