@@ -67,6 +67,22 @@ def test_transfer_is_paid_once(client: Client, network_id: bytes, key: Ed25519Pr
     assert (account["balance"], account["nonce"]) == (700, 1)
 
 
+def test_stale_node_does_not_give_a_payment_the_receipt_of_an_earlier_one(
+    client: Client, network_id: bytes, key: Ed25519PrivateKey, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send_request, sender = client._send_request, get_address(key)
+    stale_account = client.get_account(sender)
+    monkeypatch.setattr(
+        client,
+        "_send_request",
+        lambda path, body=None: stale_account if sender in path else send_request(path, body),
+    )
+    for _ in range(2):
+        nonce = client.get_account(sender)["nonce"]
+        client.submit_transfer(sign_transfer(network_id, key, nonce, RECIPIENT, 250))
+    assert send_request(f"/v1/accounts/{sender}")["balance"] == 500
+
+
 def test_identifier_matches_the_wallet(
     devnet: Devnet, client: Client, network_id: bytes, key: Ed25519PrivateKey
 ) -> None:

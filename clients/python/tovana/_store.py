@@ -2,12 +2,13 @@
 
 import fcntl
 import hashlib
+import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import IO, Any, Literal
 
 from .errors import IdempotencyKeyReusedError, TovanaError
 
@@ -22,6 +23,17 @@ _SCHEMA = (
         state TEXT NOT NULL, is_finished INTEGER NOT NULL)""",
     "CREATE INDEX IF NOT EXISTS unfinished ON operations (is_finished) WHERE is_finished = 0",
 )
+
+_lock_files: set[IO[str]] = set()
+
+
+def _close_lock_files() -> None:
+    """A forked child shares its parent's locks, and would keep them after the parent's death."""
+    for file in _lock_files:
+        file.close()
+
+
+os.register_at_fork(after_in_child=_close_lock_files)
 
 
 @dataclass
@@ -49,8 +61,15 @@ class Store:
         """Excludes other threads and processes. The death of the holder releases the lock."""
         path = self._directory / f"{name}.lock"
         with path.open("w") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
-            yield path
+            _lock_files.add(file)
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                yield path
+            finally:
+                # Closing releases nothing while a child that is being forked has the file open.
+                if not file.closed:
+                    fcntl.flock(file, fcntl.LOCK_UN)
+                _lock_files.remove(file)
 
     @contextmanager
     def lock_operation(self, requested: Operation) -> Iterator[Operation]:

@@ -47,10 +47,14 @@ class Client:
         self._network_id = network_id
         # Each committee by the first height that it certifies, in ascending order.
         self._committees = {0: sorted(map(encoding.decode_address, genesis_operators))}
+        # By sender, the nonce after the highest one with a verified receipt.
+        self._next_nonces: dict[str, int] = {}
 
     def get_account(self, address: str) -> Json:
+        """The nonce is above those of verified receipts, so that two payments never share one."""
         encoding.decode_address(address.lower())
         account: Json = self._send_request(f"/v1/accounts/{address}")
+        account["nonce"] = max(account["nonce"], self._next_nonces.get(address.lower(), 0))
         return account
 
     def submit_transfer(self, transfer: Json) -> Json:
@@ -71,6 +75,9 @@ class Client:
             self._verify_header(receipt["certified_header"])
         except (IndexError, ValueError) as error:
             raise VerificationError(f"the receipt is malformed: {error}") from error
+        if signed := receipt["operation"].get("signed"):
+            sender, next_nonce = signed["sender"], signed["nonce"] + 1
+            self._next_nonces[sender] = max(next_nonce, self._next_nonces.get(sender, 0))
 
     def _verify_header(self, certified_header: Json) -> None:
         height = certified_header["header"]["height"]

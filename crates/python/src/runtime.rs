@@ -26,15 +26,18 @@ impl ProgressSender {
 }
 
 /// Runs `task` without the GIL. An exception from a signal handler cancels it.
-pub fn run_task<T: Send>(py: Python, task: impl AsyncFnOnce() -> Result<T> + Send) -> Result<T> {
-    run_task_with_progress(py, None, async move |_| task().await)
+pub fn run_task<T: Send, Task: Future<Output = Result<T>> + Send>(
+    py: Python,
+    task: impl FnOnce() -> Task,
+) -> Result<T> {
+    run_task_with_progress(py, None, |_| task())
 }
 
 /// Like [`run_task`], and passes each event to `on_progress`, whose exception also cancels `task`.
-pub fn run_task_with_progress<T: Send>(
+pub fn run_task_with_progress<T: Send, Task: Future<Output = Result<T>> + Send>(
     py: Python,
     on_progress: Option<&Py<PyAny>>,
-    task: impl AsyncFnOnce(ProgressSender) -> Result<T> + Send,
+    task: impl FnOnce(ProgressSender) -> Task,
 ) -> Result<T> {
     let (runtime, process_id) = &*RUNTIME;
     if *process_id != std::process::id() {
@@ -42,22 +45,22 @@ pub fn run_task_with_progress<T: Send>(
                        Client after the fork, or use the start method \"spawn\"";
         return Err(Error::new("forked_process", message));
     }
-    py.detach(|| {
-        let _context = runtime.enter();
-        let (sender, events) = mpsc::channel();
-        let mut task = pin!(task(ProgressSender(sender)));
-        loop {
-            let result = runtime.block_on(timeout(SIGNAL_CHECK_INTERVAL, &mut task));
-            // Outside `block_on`, callbacks and signal handlers can call the SDK themselves.
-            Python::attach(|py| {
-                for event in events.try_iter() {
-                    on_progress.map(|it| it.call1(py, (event.to_string(),))).transpose()?;
-                }
-                py.check_signals()
-            })?;
-            if let Ok(result) = result {
-                return result;
-            }
+    // Dropping a cancelled task may spawn another.
+    let _context = runtime.enter();
+    let (sender, events) = mpsc::channel();
+    let mut task = pin!(task(ProgressSender(sender)));
+    loop {
+        // Each wait detaches by itself. `Python::attach` inside one long wait would initialize the
+        // interpreter again in a daemon thread that outlives it, which crashes the process.
+        let wait = async { timeout(SIGNAL_CHECK_INTERVAL, &mut task).await };
+        let result = py.detach(|| runtime.block_on(wait));
+        // Outside `block_on`, callbacks and signal handlers can call the SDK themselves.
+        for event in events.try_iter() {
+            on_progress.map(|it| it.call1(py, (event.to_string(),))).transpose()?;
         }
-    })
+        py.check_signals()?;
+        if let Ok(result) = result {
+            return result;
+        }
+    }
 }

@@ -68,7 +68,8 @@ impl WithdrawalPlan {
     ) -> Result<Self> {
         let client = wallet.get_client();
         let rows = client.split_withdrawals(rows)?;
-        let reads = stream::iter(&rows).map(|row| read_recorded_state(wallet, row));
+        let reads =
+            stream::iter(Vec::from_iter(rows.iter().map(|row| read_recorded_state(wallet, row))));
         let states: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
         let plan = Self { rows: rows.into_iter().zip(states).collect(), ..Self::default() };
         let due_rows = plan.list_due_rows();
