@@ -14,6 +14,16 @@ pub const MAX_BATCH_OPERATIONS: usize = 4_096;
 pub const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
+/// Returns how many of the first encoded `operations` fit in one request.
+pub fn count_batch_prefix<'a>(operations: impl Iterator<Item = &'a [u8]>) -> usize {
+    let mut byte_count = LENGTH_BYTES;
+    let is_within_limit = |operation: &&[u8]| {
+        byte_count += LENGTH_BYTES + operation.len();
+        byte_count <= MAX_BATCH_BYTES
+    };
+    operations.take(MAX_BATCH_OPERATIONS).take_while(is_within_limit).count()
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BatchEvent {
     Included(Box<BlockReceipts>),

@@ -3,35 +3,60 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tovana_keys::ToProtocol as _;
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::registry::RegistryOrigin;
-use tovana_protocol::{Address, BaseHeight, EraStart, UpgradeTerms};
+use tovana_protocol::{Address, BaseHeight, EraStart, Role, UpgradeTerms};
 
 use crate::api::route;
 use crate::watchers::Watchers;
 use crate::{Client, ClientError, Network, NodeClient};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl Client {
     /// Returns the network for a new client, if this client's is of era 1 and has since upgraded.
+    /// Fails unless a watcher or `f + 1` nodes answer: a client of era 1 ignores the ledger's
+    /// idempotency keys, so it must not take silence for era 1.
     pub async fn find_upgraded_network(&self) -> Result<Option<Network>, ClientError> {
         let network = self.get_network();
         if network.genesis.era_2.is_some() {
             return Ok(None);
         }
-        let ask = |node: NodeClient| async move { node.call(&route::GET_ERA, &[], &()).await };
-        let answers = self.restrict_to_watchers()?.ask_all(NODE_TIMEOUT, ask).await;
-        for origin in answers.into_iter().filter_map(|start| start?.registry_origin) {
-            if let Some(start) = self.find_commit(origin.height, origin.watchers).await? {
-                return Ok(Some(Network {
-                    genesis: network.genesis.to_upgraded(start),
-                    ..network.clone()
-                }));
+        let last_error = &Mutex::new("too few nodes say which era the network is in".to_owned());
+        let ask = |node: NodeClient| async move {
+            let start = node.call(&route::GET_ERA, &[], &()).await;
+            Ok((
+                node.get_entry().role,
+                start.inspect_err(|it| *last_error.lock() = it.to_string())?,
+            ))
+        };
+        let (watchers, start_time) = (self.restrict_to_watchers()?, Instant::now());
+        loop {
+            let mut answers = watchers.ask_all(NODE_TIMEOUT, ask).await;
+            if answers.len() < watchers.get_nodes().len() {
+                answers = self.ask_all(NODE_TIMEOUT, ask).await;
             }
+            let is_decided = answers.len() >= self.get_honest_threshold()
+                || answers.iter().any(|(role, _)| *role != Role::Operator);
+            for origin in answers.into_iter().filter_map(|(_, start)| start?.registry_origin) {
+                if let Some(start) = self.find_commit(origin.height, origin.watchers).await? {
+                    let genesis = network.genesis.to_upgraded(start);
+                    return Ok(Some(Network { genesis, ..network.clone() }));
+                }
+            }
+            let elapsed = start_time.elapsed();
+            if is_decided {
+                return Ok(None);
+            } else if elapsed >= self.get_timeout() {
+                let last_error = last_error.lock().clone();
+                return Err(ClientError::Unavailable { elapsed, last_error });
+            }
+            sleep(RETRY_DELAY).await;
         }
-        Ok(None)
     }
 
     async fn find_commit(

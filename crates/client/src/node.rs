@@ -52,15 +52,17 @@ impl NodeClient {
     fn select_pool(&self) -> &reqwest::Client {
         let request_count = self.connections.request_count.fetch_add(1, Ordering::Relaxed);
         let index = request_count.saturating_sub(SINGLE_CONNECTION_REQUESTS) % CONNECTIONS_PER_NODE;
-        self.connections.clients[index].get_or_init(|| {
-            Identity::Member(self.entry.address)
-                .build_http2_client()
-                .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
-                .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-                .connect_timeout(CONNECT_TIMEOUT)
-                .build()
-                .expect("the options are constant")
-        })
+        self.connections.clients[index].get_or_init(|| self.build_pool())
+    }
+
+    fn build_pool(&self) -> reqwest::Client {
+        Identity::Member(self.entry.address)
+            .build_http2_client()
+            .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build()
+            .expect("the options are constant")
     }
 
     pub fn get_entry(&self) -> &NodeEntry {
@@ -74,17 +76,20 @@ impl NodeClient {
         parameters: PathParameters<'_>,
         request: &Request,
     ) -> Result<Body, NodeError> {
-        read_json(send_request(self.build_request(route, parameters, request)).await?).await
+        let request = self.build_request(self.select_pool(), route, parameters, request);
+        read_json(send_request(request).await?).await
     }
 
-    /// Opens a route of server-sent events.
+    /// Opens a route of server-sent events, on a connection of its own: unread events use up a
+    /// connection's receive window, which would block its other requests.
     pub async fn subscribe<Request: Serialize, Event: DeserializeOwned>(
         &self,
         route: &Route<Request, Event>,
         parameters: PathParameters<'_>,
         request: &Request,
     ) -> Result<impl Stream<Item = Result<Event, NodeError>> + use<Request, Event>, NodeError> {
-        let response = send_request(self.build_request(route, parameters, request)).await?;
+        let request = self.build_request(&self.build_pool(), route, parameters, request);
+        let response = send_request(request).await?;
         // The parser buffers until an event ends, so a stream that never ends one is cut off.
         let unparsed_byte_count = Arc::new(AtomicUsize::new(0));
         let counter = unparsed_byte_count.clone();
@@ -112,12 +117,12 @@ impl NodeClient {
 
     fn build_request<Request: Serialize, Body>(
         &self,
+        pool: &reqwest::Client,
         route: &Route<Request, Body>,
         parameters: PathParameters<'_>,
         request: &Request,
     ) -> RequestBuilder {
         let url = self.build_url(&fill_path(route.path, parameters));
-        let pool = self.select_pool();
         match route.method {
             Method::Get | Method::Subscribe => pool.get(url).query(request),
             Method::Post => pool.post(url).json(request),

@@ -21,6 +21,7 @@ use tovana_protocol::{
 };
 
 use self::attempt::Attempt;
+use crate::api::batch::count_batch_prefix;
 use crate::api::{ApiError, ErrorCode};
 use crate::directory::{
     MAX_ATTEMPT_INTERVAL, Rotation, compute_overload_delay, compute_retry_delay,
@@ -204,7 +205,10 @@ impl Submission {
             self.attempts.clear();
             return;
         };
-        let indexes: Vec<_> = self.list_unresolved().collect();
+        let mut indexes: Vec<_> = self.list_unresolved().collect();
+        // The others go in the attempts that follow this one.
+        let operations = indexes.iter().map(|&index| &self.entries[index].encoded[..]);
+        indexes.truncate(count_batch_prefix(operations).max(1));
         let entries = indexes.iter().map(|&index| &self.entries[index]);
         let body = encode(&entries.map(|entry| &entry.encoded).collect::<Vec<_>>());
         let node = directory.get_nodes()[selection.index].clone();

@@ -3,7 +3,7 @@
 use bitcoin::Txid;
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, encode};
+use tovana_protocol::{Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, encode};
 
 use super::Wallet;
 use crate::api::route;
@@ -23,6 +23,8 @@ pub(super) struct Posting {
     attempt_count: u32,
     next_attempt_height: BaseHeight,
     is_final: bool,
+    /// The base fees of the transactions that the wallet itself has broadcast.
+    fee_total: Amount,
     /// The block that holds the operation, as of the last poll.
     pub height: Option<BaseHeight>,
 }
@@ -36,6 +38,7 @@ impl Posting {
             attempt_count: 0,
             next_attempt_height,
             is_final: false,
+            fee_total: Amount::ZERO,
             height: None,
         }
     }
@@ -81,19 +84,48 @@ impl Posting {
         Ok(executed.any(|operation| *operation == encoded).then_some(height))
     }
 
-    async fn start_attempt(&self, wallet: &Wallet) -> Result<Txid, ClientError> {
-        if self.attempt_count > RELAY_ATTEMPT_COUNT {
-            let tag = Tag::Operations(vec![encode(&self.operation)]);
-            match wallet.post_outputs(vec![tag.to_output().to_bitcoin()]).await {
-                Err(ClientError::InsufficientCoins { .. } | ClientError::TooManyCoins { .. }) => {}
-                result => return result,
+    /// Other users' bids set the base fee, so all attempts together spend at most what is at stake.
+    fn get_fee_limit(&self) -> Amount {
+        match &self.operation {
+            Operation::RegisterVault(certificate) => certificate.vault.amount,
+            Operation::Signed(signed) => {
+                signed.action.get_withdrawal().map_or(Amount::ZERO, |it| it.amount.max(it.fee))
             }
+            _ => Amount::ZERO,
         }
+    }
+
+    /// Returns `None` if the wallet's coins or the fee limit do not cover the base fee.
+    async fn post_with_own_coins(&mut self, wallet: &Wallet) -> Result<Option<Txid>, ClientError> {
+        let fee = wallet.client.quote_base_fee().await?;
+        let fee_total = self.fee_total.saturating_add(fee);
+        if fee_total > self.get_fee_limit().max(wallet.client.get_parameters().min_withdrawal_fee) {
+            return Ok(None);
+        }
+        let outputs = vec![Tag::Operations(vec![encode(&self.operation)]).to_output().to_bitcoin()];
+        let transaction = match wallet.sign_base_payment(outputs, fee, &[]).await {
+            Err(ClientError::InsufficientCoins { .. } | ClientError::TooManyCoins { .. }) => {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        // A broadcast that fails may still have reached the base ledger.
+        self.fee_total = fee_total;
+        wallet.client.broadcast_transaction(&transaction).await?;
+        Ok(Some(transaction.compute_txid()))
+    }
+
+    async fn start_attempt(&mut self, wallet: &Wallet) -> Result<Txid, ClientError> {
+        if self.attempt_count > RELAY_ATTEMPT_COUNT
+            && let Some(txid) = self.post_with_own_coins(wallet).await?
+        {
+            return Ok(txid);
+        }
+        let operation = &self.operation;
         let asks_watchers = !self.attempt_count.is_multiple_of(OPERATOR_ATTEMPT_PERIOD);
         let watchers = wallet.client.restrict_to_watchers().ok().filter(|_| asks_watchers);
-        let ask = |node: NodeClient| async move {
-            node.call(&route::RELAY_EXIT, &[], &self.operation).await
-        };
+        let ask =
+            |node: NodeClient| async move { node.call(&route::RELAY_EXIT, &[], operation).await };
         if let Some(watchers) = watchers
             && let Ok(response) = watchers.ask_once(ask).await
         {

@@ -55,7 +55,18 @@ impl Client {
     ) -> Result<Amount, ClientError> {
         let total = rows.iter().map(|row| row.amount).fold(Amount::ZERO, Amount::saturating_add);
         let mean_amount = Amount(total.0 / rows.len().max(1) as u64);
-        self.select_fee(given, self.quote_withdrawal_fee(rows.len()), mean_amount).await
+        self.select_fee(given, self.quote_row_fee(rows), mean_amount).await
+    }
+
+    /// An operator need front no more than `max_vault_amount`, so rows with a larger total may be
+    /// paid one by one, and cannot share a base fee.
+    pub(super) async fn quote_row_fee(
+        &self,
+        rows: &[WithdrawalRow],
+    ) -> Result<Amount, ClientError> {
+        let total = Amount::checked_sum(rows.iter().map(|row| row.amount));
+        let is_shared = total.is_some_and(|total| total <= self.get_parameters().max_vault_amount);
+        self.quote_withdrawal_fee(if is_shared { rows.len() } else { 1 }).await
     }
 
     pub(super) fn compute_fee(&self, transfer_count: usize, record_count: usize) -> Amount {

@@ -1,8 +1,10 @@
 //! The SDK against nodes that lie, stall and lose answers.
 
 mod deposits;
+mod eras;
 mod fixture;
 mod forged_proofs;
+mod limits;
 mod mock;
 mod payouts;
 mod refusals;

@@ -169,6 +169,7 @@ pub async fn start_node(chain: &Arc<Mutex<Chain>>, behaviour: Behaviour) -> Stri
 async fn serve_node(node: Node) -> String {
     let report_not_found = any(async || ApiError::new(ErrorCode::NotFound, "no response is set"));
     let router = Router::new()
+        .route(route::GET_ERA.path, report_not_found.clone())
         .route(route::GET_RECEIPT.path, report_not_found.clone())
         .route(route::RELAY_EXIT.path, report_not_found.clone())
         .route(route::GET_STATE_PROOF.path, report_not_found.clone())

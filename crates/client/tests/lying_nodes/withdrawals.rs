@@ -23,14 +23,14 @@ use crate::mock::derive_keys;
 
 const SECOND_WATCHER: u8 = 50;
 
-struct RunningExits {
-    task: JoinHandle<Vec<Result<Txid, ClientError>>>,
+pub struct RunningExits {
+    pub task: JoinHandle<Vec<Result<Txid, ClientError>>>,
     progress: UnboundedReceiver<(u64, WithdrawalProgress)>,
 }
 
 impl Fixture {
     /// The watcher's coin stands in for each connector.
-    async fn start_exits(&self, exit_count: u64) -> RunningExits {
+    pub async fn start_exits(&self, exit_count: u64) -> RunningExits {
         let key = derive_keys(WATCHER).payout.get_output_key();
         let outpoint = self.client.list_coins(key).await.unwrap()[0].outpoint.to_protocol();
         let withdrawal = Withdrawal {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::mpsc;
-use tovana_api::batch::{MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS};
+use tovana_api::batch::count_batch_prefix;
 use tovana_protocol::{Address, DecodeError, Operation, OperationId};
 
 use crate::SubmitError;
@@ -71,12 +71,7 @@ impl Waiter {
 /// Splits operations so that each part fits in a request of the batch route.
 pub fn split_batches(mut operations: &[Arc<Pending>]) -> impl Iterator<Item = &[Arc<Pending>]> {
     std::iter::from_fn(move || {
-        let mut byte_count = size_of::<u32>();
-        let fits = |pending: &&Arc<Pending>| {
-            byte_count += size_of::<u32>() + pending.encoded.len();
-            byte_count <= MAX_BATCH_BYTES
-        };
-        let count = operations.iter().take(MAX_BATCH_OPERATIONS).take_while(fits).count();
+        let count = count_batch_prefix(operations.iter().map(|pending| &pending.encoded[..]));
         operations.split_off(..count).filter(|batch| !batch.is_empty())
     })
 }

@@ -1,0 +1,96 @@
+//! Limits on the size of a request, on unread events, and on the base fees of a post.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::Router;
+use axum::response::sse::{Event, Sse};
+use axum::routing::get;
+use futures::stream;
+use tokio::time::timeout;
+use tovana_client::api::batch::MAX_BATCH_BYTES;
+use tovana_client::api::{PaymentQuery, route};
+use tovana_client::{NodeClient, NodeEntry, WithdrawalRow};
+use tovana_protocol::*;
+use tovana_transport::serve_router;
+
+use crate::fixture::Fixture;
+use crate::mock::Behaviour::Honest;
+use crate::mock::start_network;
+use crate::{RECIPIENT, create_wallet};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submission_above_the_byte_limit_takes_several_requests() {
+    let (client, _) = start_network(&[Honest; 5]).await;
+    let wallet = create_wallet(&client);
+    let sign_large_action = |nonce| {
+        let endpoint = Endpoint { url: "a".repeat(15_000), consensus_address: None };
+        let action = Action::Announce { endpoint };
+        encode(&Operation::from(wallet.sign_action(nonce, action)))
+    };
+    let operations: Vec<_> = (0..150).map(sign_large_action).collect();
+    assert!(encode(&operations).len() > MAX_BATCH_BYTES);
+    let mut submission = client.start_submission(operations, 0);
+    while let Some(resolutions) = submission.receive_within_timeout().await.unwrap() {
+        assert!(resolutions.iter().all(|(_, resolution)| resolution.is_ok()));
+    }
+    assert_eq!(submission.list_unresolved().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_streams_do_not_block_other_requests() {
+    let send_events = async || {
+        let event = Event::default().data("0".repeat(10_000));
+        Sse::new(stream::repeat(Ok::<_, Infallible>(event)))
+    };
+    let router = Router::new()
+        .route(route::STREAM_PAYMENTS.path, get(send_events))
+        .route(route::GET_ERA.path, get(async || "null"));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(serve_router(listener, router, Default::default()));
+    let (address, role) = (RECIPIENT, Role::Operator);
+    let node = NodeClient::new(NodeEntry { address, role, api_url, p2p_address: None });
+
+    let (mut streams, query) = (Vec::new(), PaymentQuery { after: None });
+    for _ in 0..24 {
+        streams.push(node.subscribe(&route::STREAM_PAYMENTS, &[&address], &query).await.unwrap());
+        for _ in 0..10 {
+            let answer = timeout(TIMEOUT, node.call(&route::GET_ERA, &[], &())).await;
+            assert_eq!(answer.expect("the unread streams block a call").unwrap(), None);
+        }
+    }
+}
+
+#[tokio::test]
+async fn exit_spends_no_more_than_its_amount_on_base_fees() {
+    let fixture = Fixture::start().await;
+    fixture.set_fee_rate(40_000).await;
+    let balance = fixture.wallet.get_base_balance().await.unwrap();
+    let exits = fixture.start_exits(1).await;
+    // The third attempt is the first that may spend coins, and no node relays.
+    let wait_for_attempts = async {
+        while fixture.chain.lock().relay_indexes.len() < 30 {
+            assert_eq!(fixture.wallet.get_base_balance().await.unwrap(), balance);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    fixture.mine_until(wait_for_attempts).await;
+    assert!(!exits.task.is_finished());
+}
+
+#[tokio::test]
+async fn rows_above_one_vault_each_pay_a_whole_base_fee() {
+    let fixture = Fixture::start().await;
+    fixture.set_fee_rate(40_000).await;
+    let (client, destination) = (&fixture.client, fixture.wallet.get_base_key().get_output_key());
+    let (base_fee, limit) =
+        (client.quote_base_fee().await.unwrap(), client.get_parameters().max_vault_amount);
+    for (amount, is_shared) in [(limit, false), (Amount(limit.0 / 8), true)] {
+        let rows = vec![WithdrawalRow { destination, amount, label: Default::default() }; 8];
+        let fee = client.select_withdrawal_fee(None, &rows).await.unwrap();
+        assert_eq!(fee < base_fee, is_shared, "8 rows of {amount} pay {fee} each");
+    }
+}
