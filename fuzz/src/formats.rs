@@ -97,8 +97,13 @@ pub const SPREADSHEET: Target = Target {
         let mut file = tempfile::NamedTempFile::new().expect("cannot create a temporary file");
         file.write_all(input).expect("cannot write the temporary file");
         let columns = ["recipient", "amount"];
-        tovana_spreadsheet::read_rows(file.path(), &columns, |row| row.parse_amount("amount"))
-            .is_ok()
+        tovana_spreadsheet::read_rows(
+            file.path(),
+            &columns,
+            |cell| cell.starts_with("tov1"),
+            |row| row.parse_amount("amount"),
+        )
+        .is_ok()
     },
     list_seeds: || {
         let files =
