@@ -14,7 +14,7 @@ use tovana_upgrade::{Consent, Inventory, Participant, Plan, SweepId, View};
 use super::DECISIONS;
 use super::environment::NextEra;
 use super::inventory::{collect_inventory, read_view};
-use super::status::{Readiness, read_readiness};
+use super::status::{Readiness, check_watchers_included, read_readiness};
 use crate::cosign::{build_config, run_job};
 use crate::dispute::build_blocking_route;
 use crate::peer::{self, PeerRequest};
@@ -157,6 +157,11 @@ pub(super) fn build_routes(guard: &Guard) -> Router {
         }),
         route_step(guard, |guard, participant, view, SignCommit| {
             check_current_view(guard)?;
+            if let Ok(attempt) = participant.get_attempt() {
+                let is_signer =
+                    |address| attempt.plan.signers.iter().any(|it| it.address == address);
+                check_watchers_included(&guard.side_chain.get_head(), is_signer)?;
+            }
             participant.sign_commit(view, guard.base.get_tip_height(), |decision| {
                 *guard.upgrader.decided_era.lock() = Some(decision.terms.era_parameters);
                 Ok(guard.store.insert(DECISIONS, &decision.commit_txid, decision)?)

@@ -8,13 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tovana_ledger::MemberStatus;
-use tovana_protocol::{Address, BaseHeight, EraParameters};
+use tovana_protocol::{Address, BaseHeight, EraParameters, Role};
 use tovana_transport::run_blocking;
 use tovana_upgrade::{Coin, UpgradeError};
 
 use super::calls::{GetReadiness, check_current_view};
 use super::inventory::collect_inventory;
 use super::{check_era_parameters, coin};
+use crate::side_chain::LedgerSummary;
 use crate::{Guard, dispute};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,6 +61,8 @@ fn find_coin_if_ready(guard: &Guard, era_parameters: EraParameters) -> anyhow::R
     check_current_view(guard)?;
     let outpoint = (*guard.upgrader.coin.lock()).context("its input of the commit is not final")?;
     let settled = guard.settlement.get_view().get_summary();
+    let is_seated = |address| settled.get_member(&address).is_some_and(|it| it.has_seat());
+    check_watchers_included(&guard.side_chain.get_head(), is_seated)?;
     let record = settled.get_member(&guard.keys.get_address());
     let record = record.filter(|record| record.status != MemberStatus::Queued);
     if record.context("its seat has not settled")?.has_seat() {
@@ -69,6 +72,21 @@ fn find_coin_if_ready(guard: &Guard, era_parameters: EraParameters) -> anyhow::R
         }
     }
     Ok(Coin { outpoint, key: coin::derive_key(&guard.keys).get_output_key() })
+}
+
+/// A commit names a settled roster, and the one that ends era 1 unseats every other watcher.
+pub(super) fn check_watchers_included(
+    head: &LedgerSummary,
+    is_included: impl Fn(Address) -> bool,
+) -> anyhow::Result<()> {
+    for record in head.members.iter().filter(|it| it.member.role == Role::CosigningWatcher) {
+        let address = record.member.address;
+        ensure!(
+            is_included(address) || !(record.has_seat() || record.status == MemberStatus::Queued),
+            "cosigning watcher {address} has joined, and the commit must wait until its seat has settled"
+        );
+    }
+    Ok(())
 }
 
 /// Asks each signer of a live vault, and each seated member, about an upgrade to `era_parameters`.
@@ -131,4 +149,28 @@ pub async fn fetch_status(
 /// A peer must not choose the size or the control characters of what a terminal shows.
 fn sanitize_reason(reason: &str) -> String {
     reason.chars().filter(|character| !character.is_control()).take(400).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::{Actor, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn commit_waits_for_a_watcher_that_only_the_head_has() {
+        let (mut network, newcomer) = (TestNetwork::start(), Actor::Watcher(1));
+        let is_ready = |network: &TestNetwork, signers: &[Actor]| {
+            let is_signer = |address| signers.iter().any(|it| it.get_address() == address);
+            check_watchers_included(&LedgerSummary::from_head(&network.state), is_signer).is_ok()
+        };
+        let incumbents = network.list_seated_actors();
+        network.deposit(newcomer, network.config.parameters.watcher_stake);
+        assert!(is_ready(&network, &incumbents));
+        network.execute_action(newcomer, network.build_join(newcomer, &incumbents)).unwrap();
+        assert!(!is_ready(&network, &incumbents), "the newcomer is queued");
+        network.mine_blocks(1);
+        assert!(!is_ready(&network, &incumbents), "the newcomer is seated");
+        assert!(is_ready(&network, &network.list_seated_actors()));
+    }
 }
