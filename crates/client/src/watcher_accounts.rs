@@ -16,7 +16,7 @@ use crate::directory::compute_retry_delay;
 use crate::poll::READ_TIMEOUT;
 use crate::{Client, ClientError, NodeClient};
 
-/// The watchers' answers that have the selected nonce.
+/// The watchers' answers that have the selected nonce or, in era 2, a later one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WatcherAccount {
     /// It has the highest balance, so that no watcher can refuse an exit.
@@ -50,7 +50,7 @@ impl Client {
             let nonce = proved_nonce.max(nonces.first().copied().unwrap_or(0));
             let elapsed = start.elapsed();
             let is_last_pass = elapsed >= self.get_timeout();
-            match merge_accounts(address, nonce, &accounts) {
+            match self.merge_accounts(address, nonce, &accounts) {
                 // A watcher that has not answered may be the honest one.
                 Some(read) if is_complete || nonce == proved_nonce || is_last_pass => {
                     if nonces.last() != Some(&nonce) {
@@ -83,11 +83,21 @@ impl Client {
         let bounds = join_all(nonces.into_iter().map(prove_use)).await;
         bounds.into_iter().flatten().max().unwrap_or(0)
     }
-}
 
-fn merge_accounts(address: Address, nonce: u64, accounts: &[Account]) -> Option<WatcherAccount> {
-    let selected = accounts.iter().filter(|account| account.nonce == nonce);
-    let min_balance = selected.clone().map(|account| account.balance).min()?;
-    let account = Account { address, ..*selected.max_by_key(|account| account.balance)? };
-    Some(WatcherAccount { account, min_balance })
+    /// An exit of era 2 needs no particular nonce, so a liar with an earlier one excludes no answer.
+    fn merge_accounts(
+        &self,
+        address: Address,
+        nonce: u64,
+        accounts: &[Account],
+    ) -> Option<WatcherAccount> {
+        let last_nonce =
+            if self.get_rules().identifies_withdrawals_by_connector() { u64::MAX } else { nonce };
+        let selected =
+            accounts.iter().filter(|account| (nonce..=last_nonce).contains(&account.nonce));
+        let min_balance = selected.clone().map(|account| account.balance).min()?;
+        let account =
+            Account { address, nonce, ..*selected.max_by_key(|account| account.balance)? };
+        Some(WatcherAccount { account, min_balance })
+    }
 }
