@@ -143,7 +143,7 @@ routes! {
     LIST_WITHDRAWALS: Get "/v1/accounts/{address}/withdrawals" (()) -> Vec<UnpaidWithdrawal>;
     /// Returns the state of the withdrawal with this sender and nonce.
     GET_WITHDRAWAL: Get "/v1/accounts/{address}/withdrawals/{nonce}" (()) -> WithdrawalStatus;
-    /// Returns the withdrawal of era 2 in which the account named this connector, or null.
+    /// Returns the withdrawal in which the account named this connector, or null. One of era 1 must be pending.
     GET_CONNECTOR_USE: Get "/v1/accounts/{address}/connectors/{txid}/{vout}" (()) -> Option<ConnectorUse>;
     /// Returns the state of a registered vault.
     GET_VAULT: Get "/v1/vaults/{vault_index}" (()) -> VaultStatus;

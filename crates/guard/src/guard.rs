@@ -1,7 +1,7 @@
 //! The state that the guard's services share.
 
 use std::ops::Deref;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, anyhow};
@@ -28,6 +28,7 @@ use crate::store::{check_separate, open_peer_store, open_store};
 
 use crate::upgrade::{Upgrader, apply_stored_era};
 
+const DATABASE_FILE_NAME: &str = "node.redb";
 /// The network and the node to which a data directory belongs.
 const OWNER: Table<(), (NetworkId, Address)> = Table::new("owner");
 
@@ -49,14 +50,20 @@ pub struct Config {
 impl Config {
     /// Writes nothing, and opens no store.
     pub fn validate(&self) -> anyhow::Result<()> {
-        self.validate_files()?;
-        Ok(tovana_prover::find_network_program(&self.network.genesis).map(drop)?)
-    }
-
-    fn validate_files(&self) -> anyhow::Result<()> {
         self.network.genesis.validate()?;
+        check_program(&self.network.genesis, &self.data_directory)?;
         self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
     }
+}
+
+/// Checks that this binary has the program of the last era that `genesis` or the node's
+/// `data_directory` records. It writes nothing, so the previous release can still open a refused one.
+pub fn check_program(genesis: &Genesis, data_directory: &Path) -> anyhow::Result<()> {
+    let mut genesis = genesis.clone();
+    if let Some(database) = Database::open_copy(&data_directory.join(DATABASE_FILE_NAME)) {
+        apply_stored_era(&mut genesis, &database)?;
+    }
+    Ok(tovana_prover::find_network_program(&genesis).map(drop)?)
 }
 
 #[derive(Clone)]
@@ -100,7 +107,7 @@ impl Guard {
         segments: Arc<dyn SegmentSource>,
         load_genesis_ledger: GenesisLoader,
     ) -> anyhow::Result<Self> {
-        config.validate_files()?;
+        config.validate()?;
         let network_id = config.network.genesis.compute_network_id();
         let database = open_database(&config, network_id)?;
         apply_stored_era(&mut config.network.genesis, &database)?;
@@ -195,7 +202,7 @@ fn open_database(config: &Config, network_id: NetworkId) -> anyhow::Result<Datab
     let directory = config.data_directory.display();
     std::fs::create_dir_all(&config.data_directory)
         .with_context(|| format!("cannot create data directory {directory}"))?;
-    let database = Database::open_or_reset(&config.data_directory.join("node.redb"))?;
+    let database = Database::open_or_reset(&config.data_directory.join(DATABASE_FILE_NAME))?;
     let owner = (network_id, config.keys.get_address());
     match database.get(OWNER, &())? {
         None => database.put(OWNER, &(), &owner)?,

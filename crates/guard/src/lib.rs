@@ -22,7 +22,7 @@ pub mod side_chain;
 mod store;
 pub mod upgrade;
 
-pub use guard::{Config, Guard, NodeKind, Shared};
+pub use guard::{Config, Guard, NodeKind, Shared, check_program};
 pub use public_reads::run_public_read;
 use tovana_transport::{Metrics, peer};
 

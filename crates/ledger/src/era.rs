@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::merkle::{self, Extension};
 use tovana_protocol::{
-    Amount, DecodeError, Digest, ERA_1_PROGRAM_ROOT, Era, EraParameters, Fees, Genesis,
+    Action, Amount, DecodeError, Digest, ERA_1_PROGRAM_ROOT, Era, EraParameters, Fees, Genesis,
     MAX_SEGMENT_OPERATIONS, Operation, Parameters, trailing_option,
 };
 
@@ -145,9 +145,30 @@ impl Rules {
         self.era_2.map(|era| era.fees).unwrap_or_default()
     }
 
-    /// Whether a withdrawal executes once for each sender and connector. A posted one then needs
-    /// no particular nonce.
+    /// Whether a withdrawal executes once for each sender and connector.
     pub fn identifies_withdrawals_by_connector(&self) -> bool {
+        self.era_2.is_some()
+    }
+
+    /// Whether `action` executes from a base transaction with any nonce, because a user cannot know
+    /// which of its receipts will have settled before its exit. A `Withdraw` never does: it may
+    /// have been signed in era 1, where a used nonce cancelled it.
+    pub fn ignores_posted_nonce(&self, action: &Action) -> bool {
+        self.era_2.is_some()
+            && matches!(action, Action::Pay(_))
+            && action.get_withdrawal().is_some()
+    }
+
+    /// Whether a pending withdrawal is refunded at `connector_deadline` unless its connector is
+    /// verified. A Payout that confirms after that refund pays the user a second time.
+    pub(crate) fn expires_pending_withdrawals(&self) -> bool {
+        self.era_2.is_none()
+    }
+
+    /// Whether a logged operation, and the certificate of a funded vault, stay valid through an
+    /// outage of any length. See [`Queries::get_logged_height`](crate::Queries) and
+    /// [`Queries::is_certificate_usable`](crate::Queries).
+    pub(crate) fn tolerates_outages(&self) -> bool {
         self.era_2.is_some()
     }
 

@@ -2,7 +2,7 @@
 //!
 //! For each transaction, the ledger first looks for inputs that it watches (vaults, claim
 //! connectors and withdrawal connectors), then acts on the tag. After the last transaction it
-//! refunds expired withdrawals and updates the seats. A step does at most one thing that touches
+//! runs the timeouts that are due and updates the seats. A step does at most one thing that touches
 //! every member, so its cost does not depend on the size of the transaction or of the state.
 
 use alloc::boxed::Box;
@@ -17,7 +17,7 @@ use tovana_state::Store;
 use crate::cost::{MAX_DUE_TASKS, MAX_POSTED_COST, compute_posted_cost};
 use crate::ledger::Route;
 use crate::schedule::{self, BlockContext};
-use crate::storage::{IMPORTED_HEIGHT, ROSTERS_BY_HEIGHT};
+use crate::storage::{FORCED_IMPORT_COUNT, IMPORTED_HEIGHT, ROSTERS_BY_HEIGHT};
 use crate::{Config, Event, Host, Ledger, LedgerError, Origin};
 
 /// The most inputs that one step looks up, or Payout payments that it records.
@@ -92,7 +92,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         IMPORTED_HEIGHT.set(self.store, &height);
         schedule::begin_block(self.store, &self.config.parameters, height);
         let lifetime = self.config.parameters.certificate_lifetime;
-        if let Some(expired) = height.0.checked_sub(lifetime.saturating_add(1)) {
+        if self.config.rules.tolerates_outages() {
+            self.count_forced_import(origin);
+        } else if let Some(expired) = height.0.checked_sub(lifetime.saturating_add(1)) {
             ROSTERS_BY_HEIGHT.remove(self.store, &BaseHeight(expired));
         }
         let is_by_height = self.config.rules.settles_imports_by_height();
@@ -103,6 +105,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             transaction_count: self.host.count_transactions(height),
             phase: Phase::Inputs { input_index: 0 },
         })
+    }
+
+    fn count_forced_import(&mut self, origin: Origin) {
+        match (origin, FORCED_IMPORT_COUNT.get(self.store)) {
+            (Origin::ForcedImport(_), count) => FORCED_IMPORT_COUNT.set(self.store, &(count + 1)),
+            (Origin::Segment(_), 0) => {}
+            (Origin::Segment(_), _) => FORCED_IMPORT_COUNT.set(self.store, &0),
+        }
     }
 
     /// One step. Returns `None` when the import is done.

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use tovana_protocol::{
-    Action, Address, Amount, Digest, Operation, Segment, Signature, SignedAction,
+    Action, Address, Amount, BaseHeight, Digest, Operation, Segment, Signature, SignedAction,
 };
 use tovana_state::{Key, ReadStore, Store};
 
@@ -137,7 +137,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         self.config.rules.check_variant(operation).map_err(LedgerError::MalformedOperation)?;
         match operation {
             Operation::Signed(signed) => self.execute_action(origin, route, signed),
-            Operation::RegisterVault(certificate) => self.register_vault(certificate),
+            Operation::RegisterVault(certificate) => self.register_vault(certificate, route),
             &Operation::ProveConnector { sender, nonce, position } => {
                 self.prove_connector(WithdrawalId { sender, nonce }, position, route)
             }
@@ -216,10 +216,8 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         if !is_signed {
             return Err(LedgerError::InvalidSignature(signed.sender));
         }
-        // A user cannot know which of its receipts will have settled before its exit.
         let accepts_any_nonce = route == Route::BaseTransaction
-            && signed.action.get_withdrawal().is_some()
-            && self.config.rules.identifies_withdrawals_by_connector();
+            && self.config.rules.ignores_posted_nonce(&signed.action);
         match (signed.nonce, account.nonce) {
             _ if accepts_any_nonce => self.check_open(),
             (nonce, expected) if nonce < expected => {
@@ -228,6 +226,14 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             (nonce, expected) if nonce > expected => Err(LedgerError::NonceGap { nonce, expected }),
             _ if matches!(signed.action, Action::Announce { .. }) => Ok(()),
             _ => self.check_open(),
+        }
+    }
+
+    /// Returns the height against which an operation that took `route` expires.
+    pub(crate) fn get_execution_height(&self, route: Route) -> BaseHeight {
+        match route {
+            Route::Segment => self.store.get_logged_height(),
+            Route::BaseTransaction => self.store.get_imported_height(),
         }
     }
 

@@ -9,9 +9,10 @@ use tovana_state::ReadStore;
 use crate::storage::{
     ASSIGNMENT_DEADLINES, CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES,
     ELECTED_COMMITTEES, EXPIRED_ASSIGNEES, EXPIRED_ASSIGNMENT_TOTAL, EXPIRED_ASSIGNMENTS,
-    FALSE_CLAIMANTS, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX, OPEN_CLAIM_LIST,
-    OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, ROSTERS, ROSTERS_BY_HEIGHT,
-    SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS, WITHDRAWALS,
+    FALSE_CLAIMANTS, FORCED_IMPORT_COUNT, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX,
+    OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, ROSTERS,
+    ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS,
+    WITHDRAWALS, WITHDRAWALS_BY_CONNECTOR,
 };
 use crate::{
     Account, ClaimRecord, Config, MemberRecord, PaymentRecord, PendingWithdrawal, Roster,
@@ -29,6 +30,12 @@ pub trait Queries: ReadStore + Sized {
 
     fn get_imported_height(&self) -> BaseHeight {
         IMPORTED_HEIGHT.get(self)
+    }
+
+    /// Returns the height against which a logged operation expires. In era 2 that is the last import
+    /// in the log, because forced imports overtake operations that already have receipts.
+    fn get_logged_height(&self) -> BaseHeight {
+        BaseHeight(self.get_imported_height().0 - FORCED_IMPORT_COUNT.get(self))
     }
 
     fn get_totals(&self) -> Totals {
@@ -56,9 +63,33 @@ pub trait Queries: ReadStore + Sized {
         ELECTED_COMMITTEES.get(self, &BaseHeight(boundary))
     }
 
-    /// Returns `None` if `height` is not imported, or is more than `certificate_lifetime` old.
+    /// Returns `None` if `height` is not imported, or if era 1 has deleted its expired roster.
     fn get_roster(&self, height: BaseHeight) -> Option<Roster> {
         ROSTERS.get(self, &ROSTERS_BY_HEIGHT.get(self, &height)?)
+    }
+
+    /// Whether a certificate that names `certificate_height` can register a vault at `height`.
+    /// `deposit_height` is the block that funded the vault.
+    ///
+    /// A deposit that confirmed in time is credited however late its registration is, but only
+    /// while that roster's watchers keep their seats. Otherwise the keys of former members could
+    /// turn an old output into a vault that nobody guards.
+    fn is_certificate_usable(
+        &self,
+        certificate_height: BaseHeight,
+        height: BaseHeight,
+        deposit_height: Option<BaseHeight>,
+    ) -> bool {
+        let Config { rules, parameters, .. } = self.get_config();
+        let deadline = certificate_height.add_blocks(parameters.certificate_lifetime);
+        let has_seated_watchers = |roster: Roster| {
+            let seated = SEATS.get(self).cosigning_watchers;
+            roster.live_watchers.iter().all(|watcher| seated.contains(watcher))
+        };
+        height <= deadline
+            || (rules.tolerates_outages()
+                && deposit_height.is_some_and(|height| height <= deadline)
+                && self.get_roster(certificate_height).is_some_and(has_seated_watchers))
     }
 
     fn get_member(&self, address: &Address) -> Option<MemberRecord> {
@@ -216,6 +247,16 @@ pub trait Queries: ReadStore + Sized {
     /// Returns the nonce of the withdrawal in which `sender` named `connector` under era 2.
     fn find_connector_use(&self, sender: Address, connector: OutPoint) -> Option<u64> {
         CONNECTOR_USES.get(self, &(sender, connector)).map(|record| record.nonce)
+    }
+
+    /// Like [`Self::find_connector_use`], but also finds a pending withdrawal of era 1. It scans
+    /// those that name `connector`, so no rule may call it.
+    fn find_withdrawal_nonce(&self, sender: Address, connector: OutPoint) -> Option<u64> {
+        self.find_connector_use(sender, connector).or_else(|| {
+            (WITHDRAWALS_BY_CONNECTOR.iterate(self, connector))
+                .take_while(|id| self.find_connector_use(id.sender, connector) != Some(id.nonce))
+                .find_map(|id| (id.sender == sender).then_some(id.nonce))
+        })
     }
 
     fn get_withdrawal(&self, id: &WithdrawalId) -> Option<WithdrawalState> {

@@ -38,7 +38,8 @@ pub struct Withdrawal {
     /// What the payer earns. The account is debited by `amount + fee`.
     pub fee: Amount,
     pub connector: Connector,
-    /// The withdrawal is refunded if nobody proves by this height that the connector confirmed.
+    /// The withdrawal does not execute from this height on. In era 1 it is also refunded if nobody
+    /// proves by then that the connector confirmed.
     pub connector_deadline: BaseHeight,
     /// The BIP 340 signature of the connector input, without the sighash byte, for version 2,
     /// locktime 0 and sequence [`SEQUENCE_FINAL`].

@@ -9,7 +9,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::backends::InMemoryBackend;
+use redb::{
+    ReadOnlyTable, ReadableDatabase, ReadableTable, StorageBackend as _, TableDefinition,
+    TableError,
+};
 use sha2::{Digest, Sha256};
 use tokio::sync::SetOnce;
 use tovana_protocol::{DecodeError, decode, encode};
@@ -153,6 +157,23 @@ impl Database {
             }
             result => result,
         }
+    }
+
+    /// Opens a copy in memory, because even a read repairs the file of a process that was killed.
+    /// Returns `None` if the file is missing or unreadable. It may be so while a process writes it.
+    pub fn open_copy(path: &Path) -> Option<Self> {
+        let bytes = std::fs::read(path).ok()?;
+        let open = move || {
+            let backend = InMemoryBackend::new();
+            backend.set_len(bytes.len() as u64).and_then(|()| backend.write(0, &bytes)).ok()?;
+            let mut file = redb::Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .create_with_backend(backend)
+                .ok()?;
+            file.check_integrity().ok().map(|_| file)
+        };
+        let file = std::panic::catch_unwind(open).ok()??;
+        Some(Self { file: Arc::new(file), failure: Arc::default() })
     }
 
     /// Returns the first I/O error or corruption. Only opening the file again recovers from it.

@@ -158,21 +158,23 @@ impl Inventory {
     ) -> Result<(), UpgradeError> {
         let (ledger, Config { network_id, parameters, .. }) = (view.ledger, view.get_config());
         let commit_txid = schedule::get_era_start(ledger).map(|start| start.commit_txid);
-        let age_blocks = ledger.get_imported_height().count_blocks_since(proposal.base_height);
+        let age_blocks = ledger.get_logged_height().count_blocks_since(proposal.base_height);
         let signers = SignerSet::new(proposal.signers.clone())?;
         self.signer_sets.entry(signers.get_digest()).or_insert_with(|| proposal.signers.clone());
         let mut next_index = proposal.reservation.first_index;
         for terms in &proposal.deposits {
             let (deposit, vaults) =
                 terms.build_deposit(&network_id, &parameters, &signers, next_index)?;
+            let list_spenders = || terms.inputs.iter().filter_map(|it| (view.find_spender)(*it));
+            let is_fundable = list_spenders().all(|txid| txid == deposit.compute_txid());
+            // A funded vault holds a user's coins, so its sweep credits it at any age.
+            let is_funded = is_fundable && list_spenders().next().is_some();
             let is_creditable = next_index >= ledger.get_first_vault_index()
                 && match terms.purpose {
                     DepositPurpose::Sweep => Some(terms.inputs[0].txid) == commit_txid,
-                    _ => age_blocks <= parameters.certificate_lifetime,
+                    _ => is_funded || age_blocks <= parameters.certificate_lifetime,
                 };
             next_index.0 += vaults.len() as u32;
-            let mut spenders = terms.inputs.iter().filter_map(|input| (view.find_spender)(*input));
-            let is_fundable = spenders.all(|txid| txid == deposit.compute_txid());
             for vault in vaults {
                 let is_registered =
                     ledger.get_vault(vault.index).is_some_and(|it| it.vault == vault);

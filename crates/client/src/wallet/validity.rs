@@ -2,8 +2,9 @@
 
 use std::cmp;
 
+use tovana_keys::ToBitcoin as _;
+use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Address, BaseHeight};
 
 use super::{PendingWithdrawal, Wallet};
 use crate::api::{ErrorCode, WithdrawalState, route};
@@ -21,10 +22,18 @@ pub(super) enum Validity {
     Pending,
     Paid,
     Refunded,
-    /// Era 2: it was paid or refunded.
+    /// Era 2: it was paid or refunded, or the spend of its connector decides that.
     Closed,
     /// Era 2: another payment has its idempotency key.
     KeyUsed,
+    /// Era 2: it was signed in era 1 for more than `max_vault_amount`, and did not execute there.
+    TooLarge,
+}
+
+impl Validity {
+    /// The reasons for which an honest operator refuses a withdrawal that has not executed.
+    pub const REFUSALS: [Self; 4] =
+        [Self::Unfunded, Self::Superseded, Self::KeyUsed, Self::TooLarge];
 }
 
 pub(super) struct ValidityReport {
@@ -56,10 +65,8 @@ impl Wallet {
             let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
             if self.client.get_rules().identifies_withdrawals_by_connector() {
                 let is_funded = account.balance >= required;
-                return Ok((
-                    read_by_connector(&node, address, pending, is_funded).await?,
-                    imported,
-                ));
+                let validity = self.read_by_connector(&node, pending, is_funded, imported).await?;
+                return Ok((validity, imported));
             }
             let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
                 Ok(status) => match status.state {
@@ -80,28 +87,45 @@ impl Wallet {
             Ok((validity, imported))
         };
         let watchers = self.client.restrict_to_watchers()?;
-        let answers = watchers.ask_all(READ_TIMEOUT, ask).await;
+        let mut answers = watchers.ask_all(READ_TIMEOUT, ask).await;
+        // A withdrawal that executed in era 1 has no record by connector once it is paid.
+        let is_refusal = |validity: &Validity| Validity::REFUSALS.contains(validity);
+        if self.client.get_network().genesis.upgrade.is_some()
+            && answers.iter().any(|(validity, _)| is_refusal(validity))
+            && let connector = pending.withdrawal.connector.outpoint.to_bitcoin()
+            && self.client.get_spend(connector).await?.is_some_and(|spend| spend.height.is_some())
+        {
+            answers.iter_mut().for_each(|(validity, _)| *validity = Validity::Closed);
+        }
         Ok(ValidityReport { is_complete: answers.len() == watchers.get_nodes().len(), answers })
     }
-}
 
-async fn read_by_connector(
-    node: &NodeClient,
-    sender: Address,
-    pending: &PendingWithdrawal,
-    is_funded: bool,
-) -> Result<Validity, NodeError> {
-    let record = match pending.label.key {
-        Some(key) => node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?,
-        None => None,
-    };
-    // This read is last, so that the withdrawal's own key is not taken for another's.
-    let OutPoint { txid, vout } = pending.withdrawal.connector.outpoint;
-    Ok(match node.call(&route::GET_CONNECTOR_USE, &[&sender, &txid, &vout], &()).await? {
-        Some(usage) if usage.is_pending => Validity::Pending,
-        Some(_) => Validity::Closed,
-        None if record.is_some() => Validity::KeyUsed,
-        None if !is_funded => Validity::Unfunded,
-        None => Validity::Executable,
-    })
+    async fn read_by_connector(
+        &self,
+        node: &NodeClient,
+        pending: &PendingWithdrawal,
+        is_funded: bool,
+        imported: BaseHeight,
+    ) -> Result<Validity, NodeError> {
+        let (sender, client) = (self.get_address(), &self.client);
+        let record = match pending.label.key {
+            Some(key) => node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?,
+            None => None,
+        };
+        // A ledger that has not imported the commit may still execute it under era 1.
+        let upgrade = client.get_network().genesis.upgrade.as_ref();
+        let limit = client.get_rules().get_max_withdrawal_amount(client.get_parameters());
+        let is_too_large = pending.withdrawal.amount > limit
+            && upgrade.is_none_or(|upgrade| upgrade.start.height <= imported);
+        // This read is last, so that the withdrawal's own key is not taken for another's.
+        let OutPoint { txid, vout } = pending.withdrawal.connector.outpoint;
+        Ok(match node.call(&route::GET_CONNECTOR_USE, &[&sender, &txid, &vout], &()).await? {
+            Some(usage) if usage.is_pending => Validity::Pending,
+            Some(_) => Validity::Closed,
+            None if record.is_some() => Validity::KeyUsed,
+            None if is_too_large => Validity::TooLarge,
+            None if !is_funded => Validity::Unfunded,
+            None => Validity::Executable,
+        })
+    }
 }

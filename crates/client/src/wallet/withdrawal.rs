@@ -71,9 +71,10 @@ impl PendingWithdrawal {
         WithdrawalRow { destination, amount, label: self.label.clone() }
     }
 
-    pub(super) fn build_action(&self) -> Action {
+    /// Under era 2 it is always a `Pay`, because a used nonce cancels a `Withdraw`.
+    pub(super) fn build_action(&self, has_payment_identities: bool) -> Action {
         let (withdrawal, label) = (Box::new(self.withdrawal.clone()), &self.label);
-        if *label == PaymentLabel::default() {
+        if !has_payment_identities && *label == PaymentLabel::default() {
             return Action::Withdraw(withdrawal);
         }
         let (identity, reference) = (label.get_withdrawal_identity(), label.reference.clone());
@@ -263,7 +264,7 @@ impl Wallet {
     }
 
     pub fn sign_withdrawal(&self, pending: &PendingWithdrawal) -> SignedAction {
-        self.sign_action(pending.nonce, pending.build_action())
+        self.sign_action(pending.nonce, pending.build_action(self.client.has_payment_identities()))
     }
 
     /// Submits the withdrawal, forces the exit if needed, and waits without limit until the
@@ -295,7 +296,7 @@ impl Wallet {
             payouts.push(async move {
                 let on_progress = |progress| on_progress.lock()(pending.nonce, progress);
                 let turn = PostingTurn { index, order };
-                let tracker = WithdrawalTracker::new(self, pending, &on_progress, turn);
+                let mut tracker = WithdrawalTracker::new(self, pending.clone(), &on_progress, turn);
                 let result = tokio::select! {
                     result = tracker.wait_for_payout() => result,
                     Some(refusal) = self.receive_answer(pending, answer, &on_progress, turn) => {
@@ -304,7 +305,7 @@ impl Wallet {
                 };
                 turn.record_result(&result);
                 match result {
-                    Err(error) => Err(self.classify_failure(pending, error).await),
+                    Err(error) => Err(self.classify_failure(&tracker.pending, error).await),
                     result => result,
                 }
             });
@@ -316,7 +317,7 @@ impl Wallet {
     }
 
     /// A forced exit executes up to `inclusion_timeout` later, and must not have expired.
-    fn get_lifetime_blocks(&self) -> u32 {
+    pub(super) fn get_lifetime_blocks(&self) -> u32 {
         self.client.get_parameters().inclusion_timeout.saturating_mul(2)
     }
 
@@ -435,8 +436,7 @@ impl Wallet {
             }
             Err(refusal) => {
                 let report = self.read_validity(pending).await.ok()?;
-                let reasons = [Validity::Unfunded, Validity::Superseded, Validity::KeyUsed];
-                (report.is_complete && report.is_unanimous(&reasons)).then_some(refusal)
+                (report.is_complete && report.is_unanimous(&Validity::REFUSALS)).then_some(refusal)
             }
         }
     }

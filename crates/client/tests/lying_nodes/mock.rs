@@ -15,7 +15,7 @@ use tovana_bridge::SignerSet;
 use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
 use tovana_client::api::{
-    Account, AccountProof, ApiError, CommitteeChange, CommitteeQuery, DepositRequest,
+    Account, AccountProof, ApiError, CommitteeChange, CommitteeQuery, ConnectorUse, DepositRequest,
     DepositResponse, ErrorCode, MemberStatus, RelayResponse, Totals, VaultState, VaultStatus,
     WithdrawalState, WithdrawalStatus, route,
 };
@@ -185,6 +185,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_VAULT.path, get(get_vault))
         .route(route::GET_TOTALS.path, get(get_totals))
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
+        .route(route::GET_CONNECTOR_USE.path, get(async || Json(None::<ConnectorUse>)))
         .route(route::RELAY_EXIT.path, post(relay_exit))
         .route_layer(middleware::from_fn_with_state(node.clone(), replace_response))
         .with_state(node);

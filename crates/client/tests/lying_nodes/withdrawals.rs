@@ -18,7 +18,9 @@ use tovana_protocol::*;
 use tovana_transport::serve_router;
 
 use crate::fixture::{Fixture, WATCHER};
-use crate::mock::Behaviour::{DropsExits, Honest, MisreportsBridge, Overloaded, Unavailable};
+use crate::mock::Behaviour::{
+    DropsExits, Honest, MisreportsAccount, MisreportsBridge, Overloaded, Unavailable,
+};
 use crate::mock::derive_keys;
 
 const SECOND_WATCHER: u8 = 50;
@@ -55,6 +57,13 @@ impl Fixture {
         let report = move |nonce, progress| drop(sender.send((nonce, progress)));
         let task = tokio::spawn(async move { wallet.complete_withdrawals(&exits, report).await });
         RunningExits { task, progress }
+    }
+
+    fn adopt_era_2(&mut self, parameters: Parameters) {
+        let mut network = self.client.get_network().clone();
+        network.genesis.era_2 = Some(EraParameters::new(Digest::ZERO));
+        network.genesis.parameters = parameters;
+        self.restart_wallet(network);
     }
 
     fn get_deadline(&self) -> BaseHeight {
@@ -191,6 +200,42 @@ async fn running_exit_ends_at_its_deadline() {
     fixture.import_blocks().await;
     let error = fixture.mine_until(exits.task).await.unwrap().remove(0).unwrap_err();
     assert!(error.to_string().contains("expired unexecuted"), "{error}");
+}
+
+/// A copy in the unsettled log may still execute, so a failure would make the user pay twice.
+#[tokio::test]
+async fn funded_exit_of_era_2_is_posted_again_after_its_deadline() {
+    let mut fixture = Fixture::start().await;
+    fixture.adopt_era_2(Parameters { inclusion_timeout: 200, ..Parameters::default() });
+    let mut exits = fixture.start_exits(1).await;
+    fixture.mine_until_posted(&mut exits).await;
+    fixture.admin.mine_blocks(fixture.get_deadline().0).await.unwrap();
+    fixture.import_blocks().await;
+    let (_, height) = fixture.mine_until_posted(&mut exits).await;
+    assert!(height > fixture.get_deadline());
+}
+
+#[tokio::test]
+async fn unexecuted_exit_above_the_limit_of_era_2_is_refused() {
+    let mut fixture = Fixture::start().await;
+    fixture.adopt_era_2(Parameters { max_vault_amount: Amount(99), ..Parameters::default() });
+    let mut results = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
+    assert_eq!(results.remove(0).unwrap_err().get_code(), Some(ErrorCode::InvalidAmount));
+}
+
+/// The first exit used nonce 0 with no receipt, so nothing proves that the liar's answer is stale.
+#[tokio::test]
+async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_2() {
+    let mut fixture = Fixture::start().await;
+    fixture.adopt_era_2(Parameters::default());
+    fixture.add_watcher(SECOND_WATCHER, MisreportsAccount(Amount::ZERO, 0)).await;
+    let address = fixture.wallet.get_address();
+    fixture.chain.lock().accounts.insert(address, (Amount(700), 1));
+    let read = fixture.client.read_watcher_account(address).await.unwrap();
+    assert_eq!(
+        (read.min_balance, read.account.balance, read.account.nonce),
+        (Amount::ZERO, Amount(700), 0)
+    );
 }
 
 #[tokio::test]

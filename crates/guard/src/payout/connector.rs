@@ -3,7 +3,7 @@
 use bitcoin::TxOut;
 use tovana_chain::{Confirmation, Follower, StoreError, ToBitcoin};
 use tovana_ledger::PendingWithdrawal;
-use tovana_protocol::{BaseHeight, Parameters, Withdrawal};
+use tovana_protocol::{BaseHeight, Era, Parameters, Withdrawal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectorState {
@@ -66,12 +66,21 @@ impl ConnectorCheck {
 
 /// After this tip, the withdrawal could be refunded before a new Payout confirms, and the payer
 /// would lose the payment. `challenge_window` is how long a node may be away.
-pub fn get_last_payable_height(pending: &PendingWithdrawal, parameters: &Parameters) -> BaseHeight {
+pub fn get_last_payable_height(
+    pending: &PendingWithdrawal,
+    parameters: &Parameters,
+    era: Era,
+) -> BaseHeight {
     let deadline = pending.withdrawal.connector_deadline;
-    match pending.verified_height {
-        Some(_) => BaseHeight(u32::MAX),
-        None => BaseHeight(deadline.0.saturating_sub(parameters.challenge_window)),
+    match can_expire(pending, era) {
+        true => BaseHeight(deadline.0.saturating_sub(parameters.challenge_window)),
+        false => BaseHeight(u32::MAX),
     }
+}
+
+/// `era` is that of the ledger that holds `pending`.
+pub(super) fn can_expire(pending: &PendingWithdrawal, era: Era) -> bool {
+    era == Era::One && pending.verified_height.is_none()
 }
 
 #[cfg(test)]

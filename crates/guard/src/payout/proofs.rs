@@ -1,6 +1,6 @@
 //! Connector proofs, for the withdrawals that stay unpaid.
 //!
-//! A proof of the connector's creation stops the withdrawal from expiring and starts its premium.
+//! In era 1, a proof of the connector's creation stops the withdrawal from expiring and starts its premium.
 //! A proof of a spend that preceded the withdrawal refunds it. The replica submits both to the
 //! operators. A watcher posts on the base ledger those that its settled ledger still lacks.
 
@@ -9,8 +9,9 @@ use tovana_broadcaster::{Class, Post};
 use tovana_chain::StoreError;
 use tovana_ledger::{MAX_PROOFS_PER_HEIGHT, PendingWithdrawal, Queries, Rules, WithdrawalId};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Address, BaseHeight, Operation, Parameters, Role, Withdrawal, encode};
+use tovana_protocol::{Address, BaseHeight, Era, Operation, Parameters, Role, Withdrawal, encode};
 
+use super::connector::can_expire;
 use super::{ConnectorCheck, ConnectorState, WithdrawalTracker, get_last_payable_height};
 use crate::Guard;
 
@@ -35,6 +36,7 @@ pub(super) struct ProofPlanner {
 /// it executes at `execution_height` or later.
 pub fn build_proof(
     pending: &PendingWithdrawal,
+    era: Era,
     connector: ConnectorState,
     imported_height: BaseHeight,
     execution_height: BaseHeight,
@@ -42,7 +44,7 @@ pub fn build_proof(
     let (position, max_height) = match connector {
         // A later spend needs no proof, because its import resolves the withdrawal.
         ConnectorState::Spent { spend } => (spend.position, imported_height),
-        ConnectorState::Spendable { creation } if pending.verified_height.is_none() => {
+        ConnectorState::Spendable { creation } if can_expire(pending, era) => {
             (creation.position, execution_height)
         }
         _ => return None,
@@ -98,7 +100,8 @@ impl ProofPlanner {
         finalized_height: BaseHeight,
         read_connector: impl Fn(&mut ConnectorCheck, &Withdrawal) -> Result<ConnectorState, StoreError>,
     ) -> Result<Vec<(WithdrawalId, Operation)>, StoreError> {
-        let Self { address, parameters, tracker } = self;
+        let (Self { address, parameters, tracker }, era) =
+            (self, ledger.get_config().rules.get_era());
         let mut watchers: Vec<_> = (ledger.list_members())
             .filter(|record| record.has_seat() && record.member.role == Role::CosigningWatcher)
             .map(|record| record.member.address)
@@ -110,7 +113,7 @@ impl ProofPlanner {
         tracker.add_new_withdrawals(ledger, |pending| {
             // Copies count toward the ledger's limit, so each watcher starts with its own share.
             let turn = ((pending.sequence + own_index as u64) % watchers.len() as u64) as u32;
-            let expiring_height = get_last_payable_height(pending, parameters).next();
+            let expiring_height = get_last_payable_height(pending, parameters, era).next();
             expiring_height.min(due_height).add_blocks(turn * parameters.fronting_timeout)
         });
         let (imported_height, mut proofs) = (ledger.get_imported_height(), Vec::new());
@@ -119,7 +122,8 @@ impl ProofPlanner {
         {
             if state.posted_height <= imported_height {
                 let connector = read_connector(&mut state.connector, &pending.withdrawal)?;
-                let proof = build_proof(&pending, connector, imported_height, finalized_height);
+                let proof =
+                    build_proof(&pending, era, connector, imported_height, finalized_height);
                 proofs.extend(proof.map(|proof| (pending.id, proof)));
             }
         }

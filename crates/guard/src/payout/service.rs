@@ -189,6 +189,7 @@ impl Driver {
         view: &SettledView,
         tip: BaseHeight,
     ) -> Result<(), StoreError> {
+        self.payer.settled_era = view.ledger.get_config().rules.get_era();
         let (guard, committee) = (&self.guard, view.ledger.get_committee());
         let (address, turn_blocks) =
             (guard.keys.get_address(), guard.genesis.parameters.fronting_timeout);

@@ -68,6 +68,11 @@ impl Devnet {
 
     fn prepare_files(config: DevnetConfig) -> anyhow::Result<Self> {
         let stored_network = config.load_network()?;
+        if let Some(network) = &stored_network {
+            for node in config.list_nodes() {
+                tovana_guard::check_program(&network.genesis, &config.get_data_directory(node))?;
+            }
+        }
         let ports = match (&stored_network, &config.hosts) {
             (Some(network), _) => PortBlock::reserve(Some(parse_port(&network.base_url)?))?,
             (None, None) => PortBlock::reserve(None)?,

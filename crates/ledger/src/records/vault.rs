@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutputKey, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight, Digest, Vault, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest, Vault, VaultIndex, trailing_option};
 
 use crate::Origin;
 use crate::schedule::Progress;
@@ -74,7 +74,16 @@ pub(crate) enum VaultList {
 /// What the ledger knows of an unspent base output: one half of a deposit, or both.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum VaultOutput {
-    Deposited { key: OutputKey, amount: Amount },
+    Deposited {
+        key: OutputKey,
+        amount: Amount,
+        /// The block of the deposit. Era 1 does not record it.
+        #[borsh(
+            serialize_with = "trailing_option::serialize",
+            deserialize_with = "trailing_option::deserialize"
+        )]
+        height: Option<BaseHeight>,
+    },
     Registered(VaultIndex),
     Credited(VaultIndex),
 }

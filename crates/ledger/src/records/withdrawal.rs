@@ -45,7 +45,7 @@ pub struct PendingWithdrawal {
     /// Whether it executed from a base transaction.
     pub is_forced: bool,
     /// The imported height when its signature was verified against the confirmed connector.
-    /// From then on it does not expire.
+    /// From then on it does not expire in era 1. In era 2 none does.
     pub verified_height: Option<BaseHeight>,
 }
 
@@ -56,7 +56,7 @@ pub struct PendingWithdrawal {
 pub enum RefundReason {
     /// A finalized transaction spent the connector and did not pay.
     ConnectorSpent,
-    /// Nobody proved by `connector_deadline` that the connector confirmed.
+    /// Era 1: nobody proved by `connector_deadline` that the connector confirmed.
     Expired,
 }
 

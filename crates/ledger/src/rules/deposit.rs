@@ -6,8 +6,8 @@ use alloc::vec::Vec;
 use tovana_protocol::base::{OutPoint, Transaction, TxOut};
 use tovana_protocol::graph::VAULT_INDEX_COUNT;
 use tovana_protocol::{
-    Address, Amount, DepositConflict, DepositPurpose, Digest, Member, Vault, VaultCertificate,
-    VaultIndex,
+    Address, Amount, BaseHeight, DepositConflict, DepositPurpose, Digest, Member, Vault,
+    VaultCertificate, VaultIndex,
 };
 use tovana_state::Store;
 
@@ -26,15 +26,20 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     pub(crate) fn register_vault(
         &mut self,
         certificate: &VaultCertificate,
+        route: Route,
     ) -> Result<(), LedgerError> {
         let vault = &certificate.vault;
         self.check_vault(vault)?;
-        let is_deposited = match VAULT_OUTPUTS.get(self.store, &vault.outpoint) {
-            None => false,
-            Some(output) if output == describe_deposit(vault) => true,
+        let (is_deposited, deposit_height) = match VAULT_OUTPUTS.get(self.store, &vault.outpoint) {
+            None => (false, None),
+            Some(VaultOutput::Deposited { key, amount, height })
+                if (key, amount) == (vault.key, vault.amount) =>
+            {
+                (true, height)
+            }
             Some(_) => return Err(LedgerError::VaultOutpointConflict(vault.outpoint)),
         };
-        self.accept_batch(certificate)?;
+        self.accept_batch(certificate, route, deposit_height)?;
 
         let (signer_set, status) = (certificate.statement.signer_set, VaultStatus::Registered);
         let record = VaultRecord { vault: vault.clone(), signer_set, status };
@@ -90,13 +95,16 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         output_index: usize,
     ) {
         let Some(key) = output.get_key() else { return };
-        let deposit = VaultOutput::Deposited { key, amount: output.amount };
+        let height = self.config.rules.tolerates_outages().then_some(tagged.position.height);
+        let deposit = VaultOutput::Deposited { key, amount: output.amount, height };
         let outpoint = OutPoint { txid: tagged.get_txid(), vout: output_index as u32 };
         match VAULT_OUTPUTS.get(self.store, &outpoint) {
             None => VAULT_OUTPUTS.set(self.store, &outpoint, &deposit),
             Some(VaultOutput::Registered(index)) if index >= self.store.get_first_vault_index() => {
                 let record = VAULTS.get(self.store, &index);
-                if let Some(record) = record.filter(|it| describe_deposit(&it.vault) == deposit) {
+                if let Some(record) = record
+                    && (record.vault.key, record.vault.amount) == (key, output.amount)
+                {
                     self.credit_vault(record);
                 }
             }
@@ -136,17 +144,25 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     /// Verifies the signers of a batch at its first vault, and remembers them for the others.
-    fn accept_batch(&mut self, certificate: &VaultCertificate) -> Result<(), LedgerError> {
+    fn accept_batch(
+        &mut self,
+        certificate: &VaultCertificate,
+        route: Route,
+        deposit_height: Option<BaseHeight>,
+    ) -> Result<(), LedgerError> {
         if !certificate.is_well_formed() {
             return Err(LedgerError::MalformedCertificate);
         }
         let statement = &certificate.statement;
         let (height, imported) = (statement.base_height, self.store.get_imported_height());
-        let roster = self.store.get_roster(height).ok_or(if height < imported {
-            LedgerError::CertificateExpired { height, imported }
-        } else {
-            LedgerError::HeightNotImported { height, imported }
-        })?;
+        let execution_height = self.get_execution_height(route);
+        let is_usable = self.store.is_certificate_usable(height, execution_height, deposit_height);
+        let roster =
+            self.store.get_roster(height).filter(|_| is_usable).ok_or(if height < imported {
+                LedgerError::CertificateExpired { height, imported }
+            } else {
+                LedgerError::HeightNotImported { height, imported }
+            })?;
         let digest = statement.compute_signed_digest(&self.config.network_id);
         if VERIFIED_BATCHES.contains(self.store, &digest) {
             return Ok(());
@@ -217,8 +233,4 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         });
         funded.unwrap_or_default()
     }
-}
-
-fn describe_deposit(vault: &Vault) -> VaultOutput {
-    VaultOutput::Deposited { key: vault.key, amount: vault.amount }
 }

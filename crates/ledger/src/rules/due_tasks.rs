@@ -10,7 +10,6 @@ use crate::{Host, Ledger};
 impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Runs the oldest task that is due by `height`. Returns `false` if there is none.
     pub(crate) fn run_due_task(&mut self, height: BaseHeight) -> bool {
-        // Spends go first, so that a withdrawal that was paid never expires.
         if self.resolve_deferred_spend() {
             return true;
         }
@@ -18,7 +17,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if due_height > height {
             return false;
         }
-        if !self.expire_next_withdrawal(due_height) && !self.expire_next_assignment(due_height) {
+        if !self.expire_next_assignment(due_height) {
             DUE_HEIGHT.set(self.store, &due_height);
         }
         true

@@ -128,7 +128,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     fn remove_expired_keys(&mut self) {
-        let height = self.store.get_imported_height();
+        let height = self.store.get_logged_height();
         for _ in 0..REMOVED_KEYS_PER_PAYMENT {
             let Some(key) = PAYMENT_KEY_LIST.get_first(self.store, ()) else { return };
             let age_blocks =

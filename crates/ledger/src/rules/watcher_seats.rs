@@ -14,7 +14,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         address: &Address,
         kind: WatcherKind,
     ) -> Result<(), LedgerError> {
-        let height = self.store.get_imported_height();
+        let height = self.store.get_logged_height();
         let is_registered = get_registry(self.store).get_entry(address).is_some_and(|entry| {
             entry.kind == kind && entry.has_live_lease(&self.config.parameters, height)
         });

@@ -82,7 +82,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             WITHDRAWALS.set(self.store, &id, &WithdrawalState::Pending(Box::new(pending)));
             PENDING_WITHDRAWALS.push_back(self.store, (), id);
             WITHDRAWALS_BY_CONNECTOR.push_back(self.store, withdrawal.connector.outpoint, id);
-            WITHDRAWALS_BY_DEADLINE.push_back(self.store, withdrawal.connector_deadline, id);
+            if self.config.rules.expires_pending_withdrawals() {
+                WITHDRAWALS_BY_DEADLINE.push_back(self.store, withdrawal.connector_deadline, id);
+            }
         }
         Ok(())
     }
@@ -123,7 +125,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 Err(LedgerError::ConnectorSpent(connector))
             }
             Some(payout) if !is_cancelled(&payout) => Ok(Some(payout)),
-            None if deadline > imported => Ok(None),
+            None if deadline > self.get_execution_height(route) => Ok(None),
             _ => Err(LedgerError::DeadlinePassed { deadline, imported }),
         }
     }

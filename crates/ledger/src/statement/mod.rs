@@ -68,7 +68,8 @@ pub struct Cause {
     pub destination: Option<OutputKey>,
     /// Any text that the sender signed. Empty if there is none.
     pub reference: String,
-    /// The sender's nonce. A payout or refund has that of its withdrawal.
+    /// The sender's nonce. An exit that did not use its account's nonce has a unique one from 2^52
+    /// on. A payout or refund has that of its withdrawal.
     pub nonce: Option<u64>,
     /// The operation in the log, which has a receipt.
     pub operation_id: Option<OperationId>,
@@ -121,7 +122,7 @@ impl Cause {
             |(recipient, _)| if account == recipient { signed.sender } else { recipient };
         self.counterparty = signed.action.get_transfer().map(select_other);
         self.reference = signed.action.get_reference().into();
-        self.nonce = Some(signed.nonce);
+        self.nonce.get_or_insert(signed.nonce);
     }
 }
 

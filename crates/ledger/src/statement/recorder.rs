@@ -4,7 +4,8 @@ use alloc::vec::Vec;
 
 use tovana_protocol::base::{Transaction, TransactionPosition, Txid};
 use tovana_protocol::{
-    Address, Amount, BaseHeight, NetworkId, Operation, Segment, Signature, SignedAction,
+    Address, Amount, BaseHeight, DepositPurpose, NetworkId, Operation, Segment, Signature,
+    SignedAction,
 };
 use tovana_state::Store;
 
@@ -58,8 +59,9 @@ impl<S: Store, H: Host> Recorder<'_, '_, S, H> {
         let mut next = self.ledger.start_import(origin, height).ok();
         while let Some(cursor) = next {
             next = self.ledger.step_import(cursor);
+            let deposit_txid = self.find_swept_deposit(cursor.position);
             for Entry { change, cause } in self.take_entries() {
-                let txid = cause.txid.or_else(|| self.find_txid(cursor.position));
+                let txid = deposit_txid.or(cause.txid).or_else(|| self.find_txid(cursor.position));
                 self.entries.push(change, Cause { txid, ..cause });
             }
         }
@@ -111,6 +113,15 @@ impl<S: Store, H: Host> Recorder<'_, '_, S, H> {
         entries
     }
 
+    /// Returns the txid of the user's deposit if the last step credited it from the sweep at
+    /// `position`. Input 0 of a sweep is its connector.
+    fn find_swept_deposit(&mut self, position: TransactionPosition) -> Option<Txid> {
+        self.ledger.host.events.iter().find(|(_, event)| {
+            matches!(event, Event::DepositCredited { vault } if vault.purpose == DepositPurpose::Sweep)
+        })?;
+        Some(self.ledger.host.read_transaction(position)?.inputs.get(1)?.previous_output.txid)
+    }
+
     /// Returns `None` for the steps after the block's last transaction.
     fn find_txid(&mut self, position: TransactionPosition) -> Option<Txid> {
         if self.last_txid.is_none_or(|(last_position, _)| last_position != position) {
@@ -128,10 +139,11 @@ fn apply_event(entries: &mut [Entry], event: Event) -> Option<(Address, EntryKin
         Event::DepositCredited { vault } => {
             find_last(entries, EntryKind::Deposit)?.cause.txid = Some(vault.outpoint.txid);
         }
-        Event::WithdrawalCreated { withdrawal, .. } => {
+        Event::WithdrawalCreated { id, withdrawal } => {
             let Entry { change, cause } = find_last(entries, EntryKind::Withdrawal)?;
             change.fee = change.debit.saturating_sub(withdrawal.amount);
             (change.debit, cause.destination) = (withdrawal.amount, Some(withdrawal.destination));
+            cause.nonce = Some(id.nonce);
         }
         Event::WithdrawalRefunded { id, .. } => {
             find_last(entries, EntryKind::Refund)?.cause.nonce = Some(id.nonce);
@@ -195,6 +207,7 @@ impl<H: Host> Host for RecordingHost<'_, H> {
     }
 
     fn emit_event(&mut self, event: Event) {
+        self.inner.emit_event(event.clone());
         self.events.push((self.changes.len(), event));
     }
 

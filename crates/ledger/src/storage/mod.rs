@@ -73,6 +73,7 @@ pub(crate) enum Prefix {
     ExpiredAssignment,
     ExpiredAssignmentTotal,
     OutageHeight,
+    ForcedImportCount,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -97,7 +98,7 @@ pub(crate) const PENDING_WITHDRAWALS: Lists<(), WithdrawalId> =
     Lists::new(Prefix::PendingWithdrawal);
 pub(crate) const WITHDRAWALS_BY_CONNECTOR: Lists<OutPoint, WithdrawalId> =
     Lists::new(Prefix::WithdrawalByConnector);
-/// Holds only withdrawals whose connector is not verified.
+/// Holds only withdrawals of era 1 whose connector is not verified.
 pub(crate) const WITHDRAWALS_BY_DEADLINE: Lists<BaseHeight, WithdrawalId> =
     Lists::new(Prefix::WithdrawalByDeadline);
 /// By connector.
@@ -119,7 +120,7 @@ pub(crate) const CLAIM_ROOTS: Table<OutPoint, Address> = Table::new(Prefix::Clai
 pub(crate) const MUSIG_KEYS: Table<MusigKey, ()> = Table::new(Prefix::MusigKey);
 pub(crate) const SEATS: Cell<Seats> = Cell::new(Prefix::Seats);
 pub(crate) const ROSTERS: Table<Digest, Roster> = Table::new(Prefix::Roster);
-/// Covers the last `certificate_lifetime` heights.
+/// Era 1 keeps only the last `certificate_lifetime` heights.
 pub(crate) const ROSTERS_BY_HEIGHT: Table<BaseHeight, Digest> = Table::new(Prefix::RosterByHeight);
 pub(crate) const STANDING_WATCHERS: Cell<Vec<StandingWatcher>> =
     Cell::new(Prefix::StandingWatchers);
@@ -128,6 +129,8 @@ pub(crate) const STANDING_WATCHERS: Cell<Vec<StandingWatcher>> =
 
 /// The last height all of whose timeouts have been handled.
 pub(crate) const DUE_HEIGHT: Cell<BaseHeight> = Cell::new(Prefix::DueHeight);
+/// The forced imports since the last import in the log.
+pub(crate) const FORCED_IMPORT_COUNT: Cell<u32> = Cell::new(Prefix::ForcedImportCount);
 /// By sender and connector.
 pub(crate) const CONNECTOR_USES: Table<(Address, OutPoint), ConnectorUse> =
     Table::new(Prefix::ConnectorUse);

@@ -14,8 +14,9 @@ use tovana_protocol::graph::release::build_release;
 use tovana_protocol::graph::repay::build_repay;
 use tovana_protocol::{
     Action, Address, Amount, Application, BaseHeight, BatchStatement, Connector, DepositPurpose,
-    Digest, Equivocation, FormatVersion, Member, Operation, RootProof, Signature, Vault,
-    VaultCertificate, VaultIndex, Vote, Withdrawal, encode, merkle,
+    Digest, Equivocation, FormatVersion, Member, Operation, Payment, PaymentIdentity, PaymentKind,
+    RootProof, Salt, Signature, Vault, VaultCertificate, VaultIndex, Vote, Withdrawal, encode,
+    merkle,
 };
 
 use super::{Actor, TestNetwork};
@@ -106,6 +107,13 @@ impl TestNetwork {
             withdrawal.connector_signature = Signature(signature.to_bytes());
         }
         (withdrawal, transaction)
+    }
+
+    /// Returns `withdrawal` in the format of era 2, which ignores its nonce if it is posted.
+    pub fn build_exit(withdrawal: &Withdrawal) -> Action {
+        let (identity, reference) = (PaymentIdentity::Salt(Salt([0; 16])), Default::default());
+        let kind = PaymentKind::Withdraw(Box::new(withdrawal.clone()));
+        Action::Pay(Box::new(Payment { identity, reference, kind }))
     }
 
     pub fn build_payout(&mut self, payer: Actor, withdrawals: &[Withdrawal]) -> Transaction {

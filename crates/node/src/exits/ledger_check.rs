@@ -3,9 +3,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_api::{ApiError, ErrorCode};
-use tovana_ledger::{Host, Ledger, LedgerError, Origin, Queries, WithdrawalId};
+use tovana_ledger::{Config, Host, Ledger, LedgerError, Origin, Queries, WithdrawalId};
 use tovana_protocol::base::{Transaction, TransactionPosition};
-use tovana_protocol::{Address, Amount, BaseHeight, Operation, Withdrawal};
+use tovana_protocol::{Address, Amount, BaseHeight, Operation, SignedAction, Withdrawal};
 use tovana_state::Tree;
 
 /// How far a relayed withdrawal's nonce may be ahead of its account's.
@@ -14,7 +14,7 @@ const MAX_NONCE_GAP: u64 = 64;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum LedgerCheck {
     Balance(Address, Amount),
-    Withdrawal(WithdrawalId, Box<Withdrawal>),
+    Withdrawal(Box<SignedAction>),
     Registration(Operation),
 }
 
@@ -22,7 +22,7 @@ impl LedgerCheck {
     pub fn apply_to(&self, ledger: &Tree) -> Result<(), ApiError> {
         match self {
             Self::Balance(address, required) => check_balance(ledger, address, *required),
-            Self::Withdrawal(id, withdrawal) => check_payable(ledger, id, withdrawal),
+            Self::Withdrawal(signed) => check_payable(ledger, signed),
             Self::Registration(operation) => check_registration(ledger, operation),
         }
     }
@@ -40,26 +40,28 @@ fn check_balance(ledger: &Tree, address: &Address, required: Amount) -> Result<(
 
 /// A withdrawal that is already pending is relayed too: only a posted operation forces progress.
 /// Its wallet may have signed it again with another deadline.
-fn check_payable(
-    ledger: &Tree,
-    id: &WithdrawalId,
-    withdrawal: &Withdrawal,
-) -> Result<(), ApiError> {
-    let WithdrawalId { sender, nonce } = id;
-    let pending = ledger.get_pending_withdrawal(id);
+fn check_payable(ledger: &Tree, signed: &SignedAction) -> Result<(), ApiError> {
+    let SignedAction { sender, nonce, action, .. } = signed;
+    let withdrawal = action.get_withdrawal().expect("the route accepts only withdrawals");
+    let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender: *sender, nonce: *nonce });
     let connector_deadline = withdrawal.connector_deadline;
     if pending.is_some_and(|it| Withdrawal { connector_deadline, ..it.withdrawal } == *withdrawal) {
         return Ok(());
     }
     let total = withdrawal.amount.saturating_add(withdrawal.fee);
-    if ledger.get_config().rules.identifies_withdrawals_by_connector() {
-        let connector = withdrawal.connector.outpoint;
-        let Some(nonce) = ledger.find_connector_use(*sender, connector) else {
-            return check_balance(ledger, sender, total);
-        };
+    if let Some(nonce) = ledger.find_connector_use(*sender, withdrawal.connector.outpoint) {
         let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender: *sender, nonce });
         let error = LedgerError::DuplicateWithdrawal { nonce };
         return pending.map(drop).ok_or_else(|| ApiError::new(ErrorCode::InvalidOperation, error));
+    }
+    let Config { rules, parameters, .. } = ledger.get_config();
+    let (amount, limit) = (withdrawal.amount, rules.get_max_withdrawal_amount(&parameters));
+    if amount > limit {
+        let error = LedgerError::WithdrawalTooLarge { amount, limit };
+        return Err(ApiError::new(ErrorCode::InvalidOperation, error));
+    }
+    if rules.ignores_posted_nonce(action) {
+        return check_balance(ledger, sender, total);
     }
     let next_nonce = ledger.get_account(sender).nonce;
     let code = match nonce.checked_sub(next_nonce) {
@@ -101,7 +103,7 @@ impl Host for BlocklessHost {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::Action;
+    use tovana_protocol::{Action, Era, Parameters};
 
     use super::*;
 
@@ -114,12 +116,36 @@ mod tests {
         let operation = network.sign_action(user, Action::Withdraw(Box::new(pending.clone())));
         network.execute_operation(&operation).unwrap();
 
-        let id = WithdrawalId { sender: user.get_address(), nonce: 0 };
         pending.connector_deadline = pending.connector_deadline.next();
-        assert_eq!(check_payable(&network.state, &id, &pending), Ok(()));
+        let check =
+            |withdrawal| check_first_nonce(&network, Action::Withdraw(Box::new(withdrawal)));
+        assert_eq!([pending, other].map(check), [Ok(()), Err(ErrorCode::NonceUsed)]);
+    }
+
+    #[test]
+    fn era_2_relays_only_withdrawals_that_it_executes() {
+        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        network.fund_genesis();
+        let (user, limit) = (Actor::User(0), network.config.parameters.max_vault_amount);
+        network.deposit(user, limit);
+        let transfer = Action::Transfer { recipient: user.get_address(), amount: Amount(1) };
+        network.execute_action(user, transfer).unwrap();
+        let [small, large] =
+            [0, 1].map(|it| network.build_withdrawal(user, Amount(limit.0 + it)).0);
+        let actions = [
+            Action::Withdraw(small.clone().into()),
+            TestNetwork::build_exit(&small),
+            TestNetwork::build_exit(&large),
+        ];
         assert_eq!(
-            check_payable(&network.state, &id, &other).unwrap_err().code,
-            ErrorCode::NonceUsed
+            actions.map(|action| check_first_nonce(&network, action)),
+            [Err(ErrorCode::NonceUsed), Ok(()), Err(ErrorCode::InvalidOperation)]
         );
+    }
+
+    fn check_first_nonce(network: &TestNetwork, action: Action) -> Result<(), ErrorCode> {
+        let key = Actor::User(0).derive_key();
+        let signed = SignedAction::sign(&network.config.network_id, &key, 0, action);
+        check_payable(&network.state, &signed).map_err(|error| error.code)
     }
 }

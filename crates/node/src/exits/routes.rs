@@ -13,7 +13,7 @@ use tovana_api::{
     ApiError, ConnectorRequest, ErrorCode, RelayResponse, SpareConnectorRequest, route,
 };
 use tovana_chain::ToBitcoin;
-use tovana_ledger::{Queries, WithdrawalId};
+use tovana_ledger::Queries;
 use tovana_protocol::{
     Address, Amount, Connector, MAX_OPERATION_BYTES, Operation, SignedAction, encode,
 };
@@ -113,7 +113,7 @@ async fn check_either_ledger(context: &Context, check: LedgerCheck) -> Result<()
 }
 
 async fn check_withdrawal(context: &Context, signed: &SignedAction) -> Result<(), ApiError> {
-    let SignedAction { sender, nonce, action, .. } = signed;
+    let SignedAction { sender, action, .. } = signed;
     let withdrawal = action.get_withdrawal().ok_or_else(refuse_operation)?;
     if !signed.verify_signature(&context.network_id) {
         let message = format_args!("signature is not by sender {sender} for this network");
@@ -124,6 +124,5 @@ async fn check_withdrawal(context: &Context, signed: &SignedAction) -> Result<()
         let message = format_args!("fee is {}; the minimum is {minimum}", withdrawal.fee);
         return Err(ApiError::new(ErrorCode::FeeTooLow, message));
     }
-    let id = WithdrawalId { sender: *sender, nonce: *nonce };
-    check_either_ledger(context, LedgerCheck::Withdrawal(id, withdrawal.clone().into())).await
+    check_either_ledger(context, LedgerCheck::Withdrawal(signed.clone().into())).await
 }

@@ -33,6 +33,7 @@ fn collect_proofs(
     tip: BaseHeight,
 ) -> Result<Vec<Operation>, StoreError> {
     let (ledger, parameters) = (&context.replica.get_view().state, &context.genesis.parameters);
+    let era = ledger.get_config().rules.get_era();
     let timeout_height = tip.add_blocks(parameters.fronting_timeout);
     // A user chooses the deadline, so an operator also visits earlier, to forget what was paid.
     let latest_height = match context.kind {
@@ -40,19 +41,20 @@ fn collect_proofs(
         NodeKind::Operator => tip.add_blocks(parameters.challenge_window),
     };
     tracker.add_new_withdrawals(ledger, |pending| {
-        get_last_payable_height(pending, parameters).next().min(latest_height)
+        get_last_payable_height(pending, parameters, era).next().min(latest_height)
     });
     let (imported_height, mut proofs) = (ledger.get_imported_height(), Vec::new());
     while proofs.len() < MAX_PROOFS_PER_BLOCK
         && let Some((pending, check)) = tracker.visit_next(ledger, tip)
     {
-        let expiring_height = get_last_payable_height(&pending, parameters).next();
+        let expiring_height = get_last_payable_height(&pending, parameters, era).next();
         if context.kind == NodeKind::Operator && tip < expiring_height {
             tracker.schedule_visit(pending.id, expiring_height.min(latest_height));
             continue;
         }
         let connector = check.read_state(&context.base, &pending.withdrawal)?;
-        if let Some(proof) = build_proof(&pending, connector, imported_height, imported_height) {
+        if let Some(proof) = build_proof(&pending, era, connector, imported_height, imported_height)
+        {
             tracker.schedule_visit(pending.id, timeout_height);
             proofs.push(proof);
         }

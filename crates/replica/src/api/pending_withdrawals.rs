@@ -27,7 +27,7 @@ pub async fn get_connector_use(
     Path((sender, txid, vout)): Path<(Address, Txid, u32)>,
 ) -> ApiResult<Option<ConnectorUse>> {
     let ((ledger, _), outpoint) = (source.get_ledger()?, OutPoint { txid, vout });
-    Ok(Json(ledger.find_connector_use(sender, outpoint).map(|nonce| {
+    Ok(Json(ledger.find_withdrawal_nonce(sender, outpoint).map(|nonce| {
         let pending = ledger.get_pending_withdrawal(&WithdrawalId { sender, nonce });
         ConnectorUse { nonce, is_pending: pending.is_some() }
     })))

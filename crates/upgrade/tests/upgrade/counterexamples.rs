@@ -324,3 +324,16 @@ fn deposit_that_only_other_members_certified_is_swept_to_its_recipient() {
     world.broadcast_after(10, world.deposits[0].transaction.clone());
     world.check_invariants();
 }
+
+#[test]
+fn sweep_credits_a_funded_deposit_whose_certificate_expired_unregistered() {
+    for era in Era::ALL {
+        let mut world = World::new(era);
+        let deposit = world.certify_deposit();
+        world.broadcast_after(0, deposit.transaction);
+        world.mine_blocks(world.get_parameters().certificate_lifetime + 1);
+        world.wait_for_settlement();
+        broadcast_commit(&mut world, 0);
+        world.check_invariants();
+    }
+}

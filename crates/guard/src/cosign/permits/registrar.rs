@@ -90,6 +90,8 @@ impl BatchProgress {
         }
         if let Some(deadline) = to_post.first().map(|deposit| deposit.get_deadline(parameters)) {
             let operations = build_registrations(guard, index, &to_post)?;
+            let deadline =
+                if tip < deadline { deadline } else { tip.add_blocks(parameters.select_timeout) };
             for run in Rules::from_genesis(&guard.genesis).split_into_posts(&operations) {
                 let post = build_post(Class::Exit, run).with_deadline(deadline);
                 self.posts.push((tip, guard.broadcaster.post(post)));

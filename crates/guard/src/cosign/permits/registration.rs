@@ -28,7 +28,7 @@ pub(super) enum RegistrationStep {
     /// On the base ledger, where no quorum can censor it.
     Post,
     Finished,
-    /// The deposit is funded, and its certificates expired while this node was not running.
+    /// The deposit is funded, and the ledger no longer accepts its certificates.
     Missed,
 }
 
@@ -73,7 +73,7 @@ pub(super) fn check_certificates(
 }
 
 impl SignedDeposit {
-    /// Returns the last base height whose import accepts the certificates.
+    /// Returns the last base height whose import accepts the certificates unconditionally.
     pub fn get_deadline(&self, parameters: &Parameters) -> BaseHeight {
         self.certificate_height.add_blocks(parameters.certificate_lifetime)
     }
@@ -101,11 +101,14 @@ impl SignedDeposit {
             imported >= funding.position.height.add_blocks(parameters.fronting_timeout)
         });
         let is_due = tip.add_blocks(parameters.get_registration_margin()) >= deadline;
+        let deposit_height = funding.map(|funding| funding.position.height);
+        let is_usable =
+            settled.is_certificate_usable(self.certificate_height, imported, deposit_height);
         if spend.is_some_and(|spend| spend.is_final) && (is_registered || funding.is_none()) {
             RegistrationStep::Finished
         } else if is_registered {
             RegistrationStep::Wait
-        } else if imported > deadline {
+        } else if !is_usable {
             funding.map_or(RegistrationStep::Wait, |_| RegistrationStep::Missed)
         } else if is_censored || is_due {
             RegistrationStep::Post

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use tovana_ledger::schedule::get_progress;
 use tovana_ledger::{Event, Queries};
-use tovana_protocol::{Amount, BaseHeight, Era, Parameters};
+use tovana_protocol::{Amount, BaseHeight, Era};
 
 use super::{EXIT_AMOUNT, PAYER, PayerState, World};
 use crate::payout::proofs::ProofPlanner;
@@ -80,14 +80,14 @@ fn run_exits(exit_count: usize, capital: Amount) -> [Phase; 2] {
     [proofs, payments]
 }
 
-/// Returns the proofs of a run with no capital, and the payments of one with enough.
-fn check_exits(exit_count: usize) -> [Phase; 2] {
+/// Checks that a run with no capital needs no proof. Returns the payments of one with enough.
+fn check_exits(exit_count: usize) -> Phase {
     let capital = Amount(exit_count as u64 * EXIT_AMOUNT);
     let ([proofs, _], [_, payments]) =
         rayon::join(|| run_exits(exit_count, Amount::ZERO), || run_exits(exit_count, capital));
-    assert_eq!([proofs.count, payments.count], [exit_count; 2]);
+    assert_eq!([proofs.count, payments.count], [0, exit_count]);
     assert!(payments.last_height <= EXIT_LIMIT_BLOCKS, "{payments:?}");
-    [proofs, payments]
+    payments
 }
 
 #[test]
@@ -99,10 +99,9 @@ fn exits_are_paid_within_two_days_or_wait_for_capital_without_a_refund() {
 #[ignore = "a measurement, which takes minutes"]
 fn rates_of_100_000_exits_suffice_for_all_users() {
     let start = Instant::now();
-    let [proofs, payments] = check_exits(100_000);
-    let [proof_height, payment_height] = [&proofs, &payments].map(Phase::extrapolate_end_height);
-    println!("in {:?}: proofs {proofs:?}, payments {payments:?}", start.elapsed());
-    println!("{USER_COUNT} exits: proved by {proof_height}, or paid by {payment_height}");
-    assert!(proof_height < 2 * Parameters::default().inclusion_timeout);
+    let payments = check_exits(100_000);
+    let payment_height = payments.extrapolate_end_height();
+    println!("in {:?}: payments {payments:?}", start.elapsed());
+    println!("{USER_COUNT} exits: paid by {payment_height}");
     assert!(payment_height <= EXIT_LIMIT_BLOCKS);
 }

@@ -108,6 +108,8 @@ struct OpenPayout {
 }
 
 pub(super) struct Payer {
+    /// The settled ledger's era. It refunds by the rules of era 1 until it has imported the commit.
+    pub settled_era: Era,
     parameters: Parameters,
     queue: BTreeMap<Rank, Candidate>,
     /// Covers the queue and the open Payouts. Anyone can name any connector, but it is spent once.
@@ -135,6 +137,7 @@ impl Payer {
             Era::Two => Amount::ZERO,
         };
         Self {
+            settled_era: era,
             parameters,
             queue,
             ranks,
@@ -165,7 +168,8 @@ impl Payer {
         turn: u32,
         tip: BaseHeight,
     ) {
-        let mut last_payable_height = get_last_payable_height(&pending, &self.parameters);
+        let mut last_payable_height =
+            get_last_payable_height(&pending, &self.parameters, self.settled_era);
         if source == Source::Offered {
             last_payable_height =
                 last_payable_height.min(tip.add_blocks(self.parameters.fronting_timeout));

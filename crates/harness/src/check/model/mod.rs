@@ -73,6 +73,8 @@ pub(super) struct Model<'a> {
     pub schedule: Schedule,
     /// The last imported base block.
     pub height: BaseHeight,
+    /// The last import that was not forced. In era 1 it equals `height`.
+    logged_height: BaseHeight,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
@@ -118,6 +120,7 @@ impl<'a> Model<'a> {
             chain,
             schedule: Schedule::new(genesis),
             height: BaseHeight(0),
+            logged_height: BaseHeight(0),
             segment_count: 0,
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
@@ -185,6 +188,7 @@ impl<'a> Model<'a> {
         self.origin = Origin::Segment(segment_index);
         if let Segment::Import(height) = *segment {
             if height == self.height.next() && height < end_height {
+                self.logged_height = height;
                 self.import_next_block();
             } else {
                 self.failures.insert((segment_index, 0), "import_out_of_order");
@@ -225,6 +229,8 @@ impl<'a> Model<'a> {
         self.height = self.height.next();
         if self.era > Era::One {
             self.origin = Origin::ForcedImport(self.height);
+        } else {
+            self.logged_height = self.height;
         }
         if self.schedule.height < self.height {
             self.schedule.begin_height();
@@ -257,7 +263,8 @@ impl<'a> Model<'a> {
             if height > self.height {
                 return;
             }
-            if !self.expire_withdrawal(height) && !self.expire_assignment(height) {
+            let has_refunded = self.era == Era::One && self.expire_withdrawal(height);
+            if !has_refunded && !self.expire_assignment(height) {
                 self.due_height = height;
             }
         }
@@ -321,7 +328,7 @@ impl<'a> Model<'a> {
         let SignedAction { sender, nonce, action, .. } = signed;
         let next_nonce = self.get_account(&sender).nonce;
         let is_exit = self.route == Route::Posted && action.get_withdrawal().is_some();
-        if self.era == Era::One || !is_exit {
+        if !is_exit || !matches!(action, Action::Pay(_)) {
             require(nonce >= next_nonce, "nonce_used")?;
             require(nonce == next_nonce, "nonce_gap")?;
         }
@@ -346,6 +353,11 @@ impl<'a> Model<'a> {
         }
         self.get_account_mut(sender).nonce += u64::from(nonce == next_nonce);
         Ok(())
+    }
+
+    /// Returns the height against which the executing operation expires.
+    fn get_execution_height(&self) -> BaseHeight {
+        if self.route == Route::Logged { self.logged_height } else { self.height }
     }
 
     fn get_account_mut(&mut self, address: Address) -> &mut Account {

@@ -26,7 +26,13 @@ pub(super) struct Payments {
 }
 
 impl Payments {
-    fn extend_chain(&mut self, key: Key, digest: Digest, height: BaseHeight) {
+    fn extend_chain(
+        &mut self,
+        key: Key,
+        digest: Digest,
+        height: BaseHeight,
+        logged_height: BaseHeight,
+    ) {
         if let Some((end, last_use)) = self.chains.get_mut(&key) {
             *end = digest;
             if last_use.0 == height {
@@ -37,7 +43,7 @@ impl Payments {
         self.use_count += 1;
         self.chains.insert(key, (digest, (height, self.use_count)));
         self.keys_by_use.insert((height, self.use_count), key);
-        let oldest_kept = (BaseHeight(height.0.saturating_sub(KEY_LIFETIME_BLOCKS)), 0);
+        let oldest_kept = (BaseHeight(logged_height.0.saturating_sub(KEY_LIFETIME_BLOCKS)), 0);
         let expired = self.keys_by_use.extract_if(..oldest_kept, |_, _| true);
         for (_, key) in expired.take(MAX_EXPIRED_KEYS_PER_PAYMENT) {
             self.chains.remove(&key);
@@ -96,7 +102,8 @@ impl Model<'_> {
             }
         }
         if let PaymentIdentity::Key { key, .. } = payment.identity {
-            self.payments.extend_chain((sender, key), payment.compute_chain_digest(), self.height);
+            let digest = payment.compute_chain_digest();
+            self.payments.extend_chain((sender, key), digest, self.height, self.logged_height);
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ pub(super) struct Roster {
     quorum: usize,
     pub operators: Vec<Address>,
     pub watchers: Vec<Address>,
-    live_watchers: Vec<Address>,
+    pub live_watchers: Vec<Address>,
 }
 
 /// Which operators have a recent heartbeat.
@@ -136,7 +136,7 @@ impl Model<'_> {
     }
 
     pub(super) fn require_registration(&self, address: &Address, kind: WatcherKind) -> RuleResult {
-        let is_registered = self.registry.has_live_lease(address, kind, self.height);
+        let is_registered = self.registry.has_live_lease(address, kind, self.logged_height);
         require(self.era == Era::One || is_registered, "not_registered")
     }
 

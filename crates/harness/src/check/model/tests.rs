@@ -312,7 +312,10 @@ impl Generator {
             for sender in [owner, other] {
                 let (network_id, nonce) =
                     (&self.network.config.network_id, self.rng.random_range(0..200));
-                let action = Action::Withdraw(withdrawal.clone().into());
+                let action = match self.rng.random_bool(0.9) {
+                    true => TestNetwork::build_exit(&withdrawal),
+                    false => Action::Withdraw(withdrawal.clone().into()),
+                };
                 exits.push(SignedAction::sign(network_id, &sender.derive_key(), nonce, action));
             }
             if exits.len() == 2 {

@@ -21,8 +21,8 @@ pub(super) struct Vaults {
     pub live: HashMap<VaultIndex, VaultRecord>,
     pub live_indexes: HashMap<OutPoint, VaultIndex>,
     unfunded: HashMap<OutPoint, VaultRecord>,
-    /// Unspent deposit outputs that no certificate has named yet.
-    unregistered: HashMap<OutPoint, TxOut>,
+    /// Unspent deposit outputs that no certificate has named yet, with their heights in era 2.
+    unregistered: HashMap<OutPoint, (TxOut, Option<BaseHeight>)>,
     used_indexes: HashSet<VaultIndex>,
     /// By the signed digest of each verified batch.
     batch_signers: HashMap<Digest, Arc<[Address]>>,
@@ -122,7 +122,10 @@ impl Model<'_> {
         let (vaults, outpoint) = (&self.vaults, vault.outpoint);
         let is_available = !vaults.live_indexes.contains_key(&outpoint)
             && !vaults.unfunded.contains_key(&outpoint)
-            && vaults.unregistered.get(&outpoint).is_none_or(|output| funds_vault(output, &vault));
+            && vaults
+                .unregistered
+                .get(&outpoint)
+                .is_none_or(|(output, _)| funds_vault(output, &vault));
         require(is_available, "vault_outpoint_conflict")?;
         let signers = self.verify_batch(certificate)?;
 
@@ -157,7 +160,13 @@ impl Model<'_> {
         let roster = self.seats.rosters.get(statement.base_height.0 as usize);
         let roster = roster.ok_or("height_not_imported")?;
         let expiry = statement.base_height.add_blocks(self.parameters.certificate_lifetime);
-        require(self.height <= expiry, "certificate_expired")?;
+        let deposit = self.vaults.unregistered.get(&certificate.vault.outpoint);
+        let is_funded_in_time =
+            deposit.and_then(|(_, height)| *height).is_some_and(|it| it <= expiry);
+        let seated = self.list_seated(Role::CosigningWatcher);
+        let is_guarded = roster.live_watchers.iter().all(|watcher| seated.contains(watcher));
+        let is_usable = self.get_execution_height() <= expiry || (is_funded_in_time && is_guarded);
+        require(is_usable, "certificate_expired")?;
         let digest = statement.compute_signed_digest(&self.network_id);
         if let Some(signers) = self.vaults.batch_signers.get(&digest) {
             return Ok(signers.clone());
@@ -180,7 +189,8 @@ impl Model<'_> {
                 Some(record) if self.is_of_earlier_era(record.vault.index) => {}
                 Some(record) if funds_vault(&output, &record.vault) => self.credit_vault(outpoint),
                 None if output.get_key().is_some() => {
-                    self.vaults.unregistered.insert(outpoint, output);
+                    let height = (self.era > Era::One).then_some(deposit.height);
+                    self.vaults.unregistered.insert(outpoint, (output, height));
                 }
                 _ => {}
             }

@@ -22,7 +22,7 @@ pub(super) struct Withdrawals {
     states: HashMap<WithdrawalId, WithdrawalState>,
     pending: HashMap<WithdrawalId, Pending>,
     by_connector: HashMap<OutPoint, Queue>,
-    /// Only those with an unverified connector.
+    /// Only those with an unverified connector. Era 2 never reads it.
     by_deadline: HashMap<BaseHeight, Queue>,
     /// Era 1: of the withdrawals that were not refunded.
     used_terms: HashSet<Vec<u8>>,
@@ -125,7 +125,7 @@ impl Model<'_> {
                 let is_in_time = height.unwrap_or(self.height) <= connector_deadline;
                 require(needs_nonce || is_in_time, "deadline_passed")?
             }
-            None => require(connector_deadline > self.height, "deadline_passed")?,
+            None => require(connector_deadline > self.get_execution_height(), "deadline_passed")?,
         }
         self.debit_account(id.0, total)?;
 

@@ -4,10 +4,12 @@
 mod data_posts;
 mod equivocations;
 mod expired_assignments;
+mod outages;
 mod payments;
 mod releases;
 mod rewards;
 mod seats;
+mod statements;
 mod takeover;
 mod upgrade;
 mod vaults;

@@ -226,7 +226,7 @@ fn claim_that_a_sweep_overtakes_stays_true() {
 }
 
 #[test]
-fn pending_withdrawals_are_paid_or_expire_in_the_new_era() {
+fn pending_withdrawals_are_paid_and_do_not_expire_in_the_new_era() {
     let mut network = start_network(Era::One, 4);
     network.mine_blocks(2_500);
     let withdrawals = [(); 2].map(|()| network.build_withdrawal(USER, AMOUNT).0);
@@ -242,7 +242,7 @@ fn pending_withdrawals_are_paid_or_expire_in_the_new_era() {
     let get_state =
         |nonce| network.state.get_withdrawal(&WithdrawalId { sender: USER.get_address(), nonce });
     assert!(matches!(get_state(0), Some(WithdrawalState::Paid { .. })));
-    assert!(matches!(get_state(1), Some(WithdrawalState::Refunded { .. })));
+    assert!(matches!(get_state(1), Some(WithdrawalState::Pending(_))));
 }
 
 #[test]

@@ -21,7 +21,10 @@ fn withdraw(network: &mut TestNetwork, withdrawal: &Withdrawal) -> Result<(), Le
 }
 
 fn sign_exit(network: &TestNetwork, withdrawal: &Withdrawal, nonce: u64) -> Operation {
-    let action = Action::Withdraw(withdrawal.clone().into());
+    let action = match network.config.rules.get_era() {
+        Era::One => Action::Withdraw(withdrawal.clone().into()),
+        Era::Two => TestNetwork::build_exit(withdrawal),
+    };
     SignedAction::sign(&network.config.network_id, &OWNER.derive_key(), nonce, action).into()
 }
 
@@ -59,6 +62,35 @@ fn posted_exit_executes_with_any_nonce_and_uses_only_the_next_one() {
         })
     };
     assert_eq!(Era::ALL.map(run_history), [[(0, 1), (1, 2), (0, 1)], [(1, 1), (1, 2), (1, 1)]]);
+}
+
+/// Its wallet reported `nonce_used` in era 1, and its user has withdrawn again.
+#[test]
+fn exit_that_lost_its_nonce_in_era_1_cannot_be_replayed_in_era_2() {
+    let mut network = start_network(Era::One, 4);
+    let (mut withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    withdrawal.connector_deadline.0 += 10_000;
+    let exit = sign_exit(&network, &withdrawal, 0);
+    let transfer = Action::Transfer { recipient: User(1).get_address(), amount: AMOUNT };
+    network.execute_action(OWNER, transfer).unwrap();
+    network.mine_commit();
+    let posted = network.build_posted(&[exit]);
+    network.mine_block(vec![posted]);
+    assert_eq!((network.config.rules.get_era(), count_pending(&network)), (Era::Two, 0));
+}
+
+#[test]
+fn pending_withdrawal_of_era_1_is_found_by_its_connector_and_not_repeated() {
+    let mut network = start_network(Era::One, 4);
+    let (mut withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    withdrawal.connector_deadline.0 += 10_000;
+    withdraw(&mut network, &withdrawal).unwrap();
+    network.mine_commit();
+    post_exit(&mut network, &withdrawal, 1);
+    let find_nonce = |actor: Actor| {
+        network.state.find_withdrawal_nonce(actor.get_address(), withdrawal.connector.outpoint)
+    };
+    assert_eq!(([OWNER, User(1)].map(find_nonce), count_pending(&network)), ([Some(0), None], 1));
 }
 
 #[test]
@@ -109,12 +141,13 @@ fn withdrawal_is_limited_to_what_a_payer_holds() {
 }
 
 #[test]
-fn expired_withdrawal_costs_the_refund_fee() {
+fn refunded_withdrawal_costs_the_refund_fee() {
     let run_history = |era| {
         let mut network = start_network(era, 4);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         withdraw(&mut network, &Withdrawal { fee: Amount(5_000), ..withdrawal }).unwrap();
-        network.mine_until(withdrawal.connector_deadline);
+        let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
+        network.mine_block(vec![spend]);
         STARTING_BALANCE.0 - network.get_balance(OWNER).0
     };
     assert_eq!(Era::ALL.map(run_history), [0, 1_000]);
@@ -193,11 +226,11 @@ fn posted_operations_past_the_quota_of_their_transaction_do_not_execute() {
         assert_eq!(count_pending(&network), network.config.rules.count_postable(&exits));
         count_pending(&network)
     };
-    assert_eq!(Era::ALL.map(run_history), [100, 85]);
+    assert_eq!(Era::ALL.map(run_history), [100, 80]);
 }
 
 #[test]
-fn refunds_that_fall_due_together_carry_over() {
+fn pending_withdrawals_expire_only_in_era_1() {
     let run_history = |era| {
         let mut network = start_network(era, 4);
         let (mut withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
@@ -210,7 +243,7 @@ fn refunds_that_fall_due_together_carry_over() {
             count_pending(&network)
         })
     };
-    assert_eq!(Era::ALL.map(run_history), [[0, 0], [10, 0]]);
+    assert_eq!(Era::ALL.map(run_history), [[0; 2], [MAX_DUE_TASKS as usize + 10; 2]]);
 }
 
 #[test]

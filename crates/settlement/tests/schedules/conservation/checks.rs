@@ -122,6 +122,7 @@ impl Search {
                         pending.withdrawal == *withdrawal
                             && payment.is_none_or(|it| it.0.is_none())
                             && (pending.verified_height.is_some()
+                                || ledger.get_config().rules.get_era() == Era::Two
                                 || deadline > ledger.get_imported_height())
                     }
                 }

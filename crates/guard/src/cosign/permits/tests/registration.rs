@@ -139,16 +139,21 @@ fn fundable_vault_is_posted_before_its_certificate_expires_however_settlement_la
 }
 
 #[test]
-fn deadline_is_the_last_height_that_registers_and_a_miss_is_reported() {
-    let mut network = start_network();
-    let Deposit { transaction, registration, record, .. } = certify_deposit(&mut network);
-    let spend = mine_final(&mut network, transaction);
-    network.mine_until(record.get_deadline(&network.config.parameters));
-    assert!(is_signable(&network, &registration, record.certificate_height));
-    assert_eq!(decide_step(&network, record, spend), Post);
-    network.mine_blocks(1);
-    assert!(!is_signable(&network, &registration, record.certificate_height));
-    assert_eq!([spend, None].map(|spend| decide_step(&network, record, spend)), [Missed, Wait]);
+fn deposit_that_confirms_by_the_deadline_is_posted_later_and_a_miss_is_reported() {
+    for (late_blocks, expected_step, expected_balance) in
+        [(0, Post, AMOUNT), (1, Missed, Amount::ZERO)]
+    {
+        let mut network = start_network();
+        let Deposit { transaction, registration, record, .. } = certify_deposit(&mut network);
+        network.mine_blocks(network.config.parameters.certificate_lifetime - 1 + late_blocks);
+        let spend = mine_final(&mut network, transaction);
+        network.mine_blocks(1);
+        let steps = [spend, None].map(|spend| decide_step(&network, record, spend));
+        assert_eq!(steps, [expected_step, Wait]);
+        let post = network.build_posted(&[registration]);
+        network.mine_block(vec![post]);
+        assert_eq!(network.get_balance(RECIPIENT), expected_balance);
+    }
 }
 
 #[test]

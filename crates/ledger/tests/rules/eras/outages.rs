@@ -1,0 +1,126 @@
+//! Forced imports overtake the unsettled log, however long the outage is.
+
+use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
+use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
+use tovana_ledger::{Ledger, Origin, Queries};
+use tovana_protocol::base::Transaction;
+use tovana_protocol::registry::Change;
+use tovana_protocol::{Action, Amount, DepositPurpose, Era, Operation};
+
+use super::{get_code, join_network, start_network};
+
+const AMOUNT: Amount = Amount(70_000);
+const DEPOSITOR: Actor = User(9);
+const OWNER: Actor = User(0);
+
+fn force_import(network: &mut TestNetwork, transactions: Vec<Transaction>) {
+    let height = network.chain.append_block(transactions);
+    let mut ledger = Ledger::new(&network.config, &mut network.state, &mut network.chain);
+    ledger.import_block(Origin::ForcedImport(height), height).unwrap();
+}
+
+/// It outlasts every certificate and `connector_deadline`.
+fn simulate_outage(network: &mut TestNetwork) {
+    for _ in 0..=network.config.parameters.certificate_lifetime {
+        force_import(network, Vec::new());
+    }
+}
+
+fn certify_deposit(network: &mut TestNetwork) -> (Operation, Transaction) {
+    let (vault, deposit) =
+        network.build_deposit(DEPOSITOR.get_address(), AMOUNT, DepositPurpose::Balance);
+    (network.certify_vault(&vault, &network.list_seated_actors(), network.get_height()), deposit)
+}
+
+fn post_operation(network: &mut TestNetwork, operation: Operation) {
+    let posted = network.build_posted(&[operation]);
+    network.mine_block(vec![posted]);
+}
+
+#[test]
+fn logged_registration_survives_an_outage_whenever_its_deposit_confirms() {
+    let run_history = |era| {
+        [true, false].map(|confirms_first| {
+            let mut network = start_network(era, 4);
+            let (registration, deposit) = certify_deposit(&mut network);
+            let mut blocks = [vec![deposit], Vec::new()];
+            blocks.rotate_left(usize::from(!confirms_first));
+            let [first, last] = blocks;
+            force_import(&mut network, first);
+            simulate_outage(&mut network);
+            force_import(&mut network, last);
+            let _ = network.execute_operation(&registration);
+            network.get_balance(DEPOSITOR)
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[Amount::ZERO; 2], [AMOUNT; 2]]);
+}
+
+#[test]
+fn unfunded_certificate_expires_for_posts_and_once_the_log_imports_again() {
+    let mut network = start_network(Era::Two, 4);
+    let (registration, _) = certify_deposit(&mut network);
+    simulate_outage(&mut network);
+    let posted = network.build_posted(std::slice::from_ref(&registration));
+    force_import(&mut network, vec![posted]);
+    assert_eq!(network.state.list_registered_vaults().count(), 0);
+    network.mine_blocks(1);
+    assert_eq!(get_code(network.execute_operation(&registration)), Err("certificate_expired"));
+}
+
+#[test]
+fn deposit_that_confirmed_in_time_is_registered_at_any_later_height() {
+    let balances = [0, 1].map(|late_blocks| {
+        let mut network = start_network(Era::Two, 4);
+        let (registration, deposit) = certify_deposit(&mut network);
+        network.mine_blocks(network.config.parameters.certificate_lifetime - 1 + late_blocks);
+        network.mine_block(vec![deposit]);
+        simulate_outage(&mut network);
+        post_operation(&mut network, registration);
+        network.get_balance(DEPOSITOR)
+    });
+    assert_eq!(balances, [AMOUNT, Amount::ZERO]);
+}
+
+#[test]
+fn former_watcher_cannot_register_an_old_output() {
+    let mut network = start_network(Era::Two, 4);
+    let (registration, deposit) = certify_deposit(&mut network);
+    network.mine_block(vec![deposit]);
+    join_network(&mut network, Watcher(1)).unwrap();
+    let change =
+        network.build_registry_change(Change::Retire(Watcher(0).get_address()), &[Watcher(0)]);
+    network.mine_block(vec![change]);
+    network.mine_blocks(network.config.parameters.certificate_lifetime);
+    assert_eq!(get_code(network.execute_operation(&registration)), Err("certificate_expired"));
+}
+
+/// The withdrawal executes before the outage if it had settled, and otherwise after it.
+#[test]
+fn payout_that_confirms_after_an_outage_debits_its_sender_and_credits_its_payer() {
+    let run_history = |era| {
+        [true, false].map(|is_settled| {
+            let mut network = start_network(era, 4);
+            let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+            let operation = network.sign_action(OWNER, Action::Withdraw(withdrawal.clone().into()));
+            if is_settled {
+                network.execute_operation(&operation).unwrap();
+            }
+            simulate_outage(&mut network);
+            let _ = network.execute_operation(&operation);
+            let payout = network.build_payout(Operator(0), &[withdrawal]);
+            network.mine_block(vec![payout]);
+            [STARTING_BALANCE.0 - network.get_balance(OWNER).0, network.get_balance(Operator(0)).0]
+        })
+    };
+    assert_eq!(Era::ALL.map(run_history), [[[0; 2]; 2], [[71_000; 2]; 2]]);
+}
+
+#[test]
+fn logged_application_of_a_watcher_survives_an_outage() {
+    let mut network = start_network(Era::Two, 4);
+    network.deposit(Watcher(1), network.config.parameters.watcher_stake);
+    network.mine_admission(Watcher(1));
+    simulate_outage(&mut network);
+    network.execute_action(Watcher(1), network.build_join(Watcher(1), &[])).unwrap();
+}
