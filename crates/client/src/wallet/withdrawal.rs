@@ -93,7 +93,7 @@ impl Wallet {
     ) -> Result<Txid, ClientError> {
         let row = WithdrawalRow { destination, amount, label: PaymentLabel::default() };
         let rows = self.client.split_withdrawals(&[row])?;
-        let fee = self.client.quote_withdrawal_fee(rows.len()).await?;
+        let fee = self.client.quote_row_fee(&rows).await?;
         let account = self.refresh_account().await?;
         self.check_withdrawals(&account, &rows, fee).await?;
         let spares: Vec<_> = rows.iter().map(|_| SpareConnector::generate(account.nonce)).collect();

@@ -293,7 +293,7 @@ impl Payer {
         let mut fronting_allowance = self.compute_fronting_allowance(available);
         let (mut selection, mut offers, mut lapsed) =
             (Selection::default(), Vec::new(), Vec::new());
-        for (index, (rank, candidate)) in self.queue.iter().enumerate() {
+        for (index, (rank, candidate)) in self.order_candidates(base_fee).enumerate() {
             let (amount, is_offer) = (candidate.withdrawal.amount, rank.source == Source::Offered);
             if selection.connectors.len() + offers.len() == MAX_ROUND_LENGTH {
                 break;
@@ -328,6 +328,21 @@ impl Payer {
         selection
     }
 
+    /// Lists the queue by rank, but last the offers that cannot pay `base_fee` alone, by fee for
+    /// each unit of amount. Those may never be paid, and must not use up the allowance of others.
+    fn order_candidates(&self, base_fee: Amount) -> impl Iterator<Item = (&Rank, &Candidate)> {
+        let is_underpriced = move |(rank, candidate): &(&Rank, &Candidate)| {
+            rank.source == Source::Offered && candidate.withdrawal.fee < base_fee
+        };
+        let offers = self.queue.iter().rev().take(self.queued_offer_count);
+        let mut underpriced: Vec<_> = offers.filter(is_underpriced).collect();
+        underpriced.sort_by_cached_key(|(rank, Candidate { withdrawal, .. })| {
+            let scaled_fee = u128::from(withdrawal.fee.0) << 64;
+            (Reverse(scaled_fee.checked_div(withdrawal.amount.0.into())), **rank)
+        });
+        self.queue.iter().filter(move |entry| !is_underpriced(entry)).chain(underpriced)
+    }
+
     /// `spends` has the selected connectors. Offers whose fees and the subsidy do not cover
     /// `base_fee` stay queued, until more of them share a Payout.
     pub fn build_payouts(
@@ -337,9 +352,14 @@ impl Payer {
         tip: BaseHeight,
     ) -> Vec<Payout> {
         let mut payouts = Vec::new();
-        for ((source, _, length), mut ranks) in self.group_candidates(spends, tip) {
+        for ((source, _, mut length), mut ranks) in self.group_candidates(spends, tip) {
             if source == Source::Offered {
                 ranks.sort_by_key(|rank| Reverse(self.queue[rank].withdrawal.fee));
+                // A short last Payout may not cover `base_fee` where equal ones do.
+                let equal_length = ranks.len().div_ceil(ranks.len().div_ceil(length));
+                if ranks.chunks(equal_length).all(|ranks| self.sum_fees(ranks) >= base_fee) {
+                    length = equal_length;
+                }
             }
             for ranks in ranks.chunks(length) {
                 if source == Source::Settled {
@@ -352,9 +372,13 @@ impl Payer {
         payouts
     }
 
+    fn sum_fees(&self, ranks: &[Rank]) -> Amount {
+        sum_amounts(ranks.iter().map(|rank| self.queue[rank].withdrawal.fee))
+    }
+
     /// The subsidy raises the cap toward twice `base_fee`, which may rise before the next block.
     fn reserve_fee_cap(&mut self, ranks: &[Rank], base_fee: Amount) -> Option<Amount> {
-        let fees = sum_amounts(ranks.iter().map(|rank| self.queue[rank].withdrawal.fee));
+        let fees = self.sum_fees(ranks);
         let subsidy = base_fee.saturating_add(base_fee).saturating_sub(fees).min(self.subsidy);
         let fee_cap = Some(fees.saturating_add(subsidy)).filter(|fee_cap| *fee_cap >= base_fee)?;
         self.subsidy = self.subsidy.saturating_sub(subsidy);

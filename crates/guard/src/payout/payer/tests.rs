@@ -343,3 +343,34 @@ fn only_an_uncredited_offer_is_a_loss_and_it_counts_for_four_inclusion_timeouts(
     let amounts = vec![(TIP.add_blocks(6), Amount(1)), (TIP.add_blocks(7), Amount(2))];
     assert_eq!(Payer::new(Era::One, Parameters::default(), amounts).sum_losses(TIP), Amount(2));
 }
+
+/// Returns a payer of era 2 with one offer for each amount and fee.
+fn build_offers(offers: &[(u64, u64)]) -> Payer {
+    let mut payer = Payer::new(Era::Two, Parameters::default(), Vec::new());
+    for (index, (amount, fee)) in (0..).zip(offers) {
+        let mut pending = build_pending(index, *amount);
+        pending.withdrawal.fee = Amount(*fee);
+        payer.add_withdrawal(pending, Source::Offered, 0, TIP);
+    }
+    payer
+}
+
+#[test]
+fn underpriced_offer_takes_no_allowance_from_offers_that_cover_the_base_fee() {
+    let liquidity = build_liquidity(VAULT, 0, 200 * FEE);
+    for later_offers in [&[(7, 300 * FEE)][..], &[(7, 150 * FEE), (8, 150 * FEE)]] {
+        let mut payer = build_offers(&[&[(VAULT, 199 * FEE)], later_offers].concat());
+        let expected: Vec<_> = later_offers.iter().map(|(amount, _)| *amount).collect();
+        assert_eq!(list_amounts(&run_round(&mut payer, liquidity, TIP).1), expected);
+    }
+}
+
+#[test]
+fn last_rows_of_a_file_share_a_payout_that_covers_the_base_fee() {
+    // If two halves would not cover it, one full Payout is still better than none.
+    for (base_fee, expected) in [(8 * FEE, &[65, 64][..]), (100 * FEE, &[128])] {
+        let mut payer = build_offers(&[(1, FEE); MAX_PAYOUT_LENGTH + 1]);
+        let (_, payouts) = run_round(&mut payer, build_liquidity(VAULT, 0, base_fee), TIP);
+        assert_eq!(Vec::from_iter(payouts.iter().map(|it| it.withdrawals.len())), expected);
+    }
+}
