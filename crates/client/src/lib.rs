@@ -31,7 +31,7 @@ pub use node::{NodeClient, PathParameters};
 pub use payments::Payment;
 pub use queries::SentAction;
 pub use registry::RegistrySnapshot;
-pub use statement::{Statement, StatementCsv, StatementFilter, format_time};
+pub use statement::{Statement, StatementCsv, StatementFilter, format_time, open_statement_file};
 pub use submission::{Inclusion, Resolution, Submission};
 pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, NodeEntry, read_body};
 pub use tovana_base_client::Coin;

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use scopeguard::ScopeGuard;
@@ -21,6 +21,9 @@ use tovana_protocol::{
     Address, Amount, BaseHeight, CertifiedHeader, Digest, Header, InclusionProof, OperationId,
     Receipt, SideHeight, Vault, Withdrawal,
 };
+use tovana_storage::{ExistingFile, open_output_file};
+
+use crate::check::OUTPUT_FILE_NAMES;
 
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
 const BATCH_RECORDS: usize = 16_384;
@@ -179,11 +182,23 @@ pub struct HistoryWriter {
 }
 
 impl HistoryWriter {
-    /// Creates `output_directory`, and an empty history in it.
+    /// Creates `output_directory`, and an empty history in it. The directory may hold a run's other
+    /// outputs only beside an earlier history, since this run replaces them.
     pub fn create(output_directory: &Path) -> anyhow::Result<Self> {
         let path = output_directory.join(HISTORY_FILE_NAME);
+        for other in OUTPUT_FILE_NAMES.map(|name| output_directory.join(name)) {
+            ensure!(
+                path.exists() || !other.exists(),
+                "{} exists and is not from an earlier run; choose another output directory",
+                other.display()
+            );
+        }
+        let is_history = |file: ExistingFile| {
+            let first_line = file.lines().next().and_then(Result::ok).unwrap_or_default();
+            serde_json::from_str::<Record>(&first_line).is_ok()
+        };
         let file = std::fs::create_dir_all(output_directory)
-            .and_then(|()| File::create(&path))
+            .and_then(|()| open_output_file(&path, is_history))
             .with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Self {
             file: Arc::new(file.into()),

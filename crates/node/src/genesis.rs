@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, ensure};
-use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_api::{Network, NodeEntry};
@@ -19,7 +19,7 @@ use tovana_protocol::{
 };
 use tovana_replica::GenesisLoader;
 use tovana_state::{Overlay, Tree};
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{ExistingFile, FileAccess, write_output_file};
 
 pub const NETWORK_FILE_NAME: &str = "network.toml";
 pub const BALANCES_FILE_NAME: &str = "balances.bin";
@@ -146,21 +146,27 @@ impl GenesisPlan {
 impl GenesisFiles {
     /// Writes `network.toml` last, so that its presence means that the set is whole.
     pub fn write_to(&self, directory: &Path) -> anyhow::Result<()> {
-        let write_data_files = || {
-            std::fs::create_dir_all(directory)?;
-            write_file_atomically(
-                &directory.join(BALANCES_FILE_NAME),
-                FileAccess::Public,
-                |file| borsh::to_writer(file, &(FormatVersion::V1, &self.balances)),
-            )?;
-            write_file_atomically(
-                &directory.join(BASE_GENESIS_FILE_NAME),
-                FileAccess::Public,
-                |file| writeln!(file, "{}", serialize_hex(&self.base_block)),
-            )
+        let network_path = directory.join(NETWORK_FILE_NAME);
+        self.network.check_output_path(&network_path)?;
+        let block = format!("{}\n", serialize_hex(&self.base_block)).into_bytes();
+        let is_block = |file: ExistingFile| {
+            io::read_to_string(file)
+                .is_ok_and(|it| deserialize_hex::<bitcoin::Block>(it.trim()).is_ok())
         };
-        write_data_files().with_context(|| format!("cannot write to {}", directory.display()))?;
-        Ok(self.network.save(&directory.join(NETWORK_FILE_NAME))?)
+        let has_balances = |mut file: ExistingFile| {
+            borsh::from_reader::<_, (FormatVersion, Vec<(Address, Amount)>)>(&mut file).is_ok()
+        };
+        let describe = |name| format!("cannot write {}", directory.join(name).display());
+        std::fs::create_dir_all(directory).with_context(|| describe(BALANCES_FILE_NAME))?;
+        let [balances_path, block_path] =
+            [BALANCES_FILE_NAME, BASE_GENESIS_FILE_NAME].map(|name| directory.join(name));
+        write_output_file(&balances_path, FileAccess::Public, has_balances, |file| {
+            borsh::to_writer(file, &(FormatVersion::V1, &self.balances))
+        })
+        .with_context(|| describe(BALANCES_FILE_NAME))?;
+        write_output_file(&block_path, FileAccess::Public, is_block, |file| file.write_all(&block))
+            .with_context(|| describe(BASE_GENESIS_FILE_NAME))?;
+        Ok(self.network.save(&network_path)?)
     }
 }
 

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tovana_chain::Keys;
 use tovana_protocol::FormatVersion;
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{FileAccess, create_file_atomically};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,7 +30,7 @@ pub fn create_base_key_file(path: &Path, secret: [u8; 32]) -> anyhow::Result<()>
 /// Refuses to replace an existing file, whose secret may be the only copy.
 pub fn create_secret_file(path: &Path, text: &str) -> anyhow::Result<()> {
     ensure!(!path.exists(), "key file {} already exists", path.display());
-    write_file_atomically(path, FileAccess::OwnerOnly, |file| file.write_all(text.as_bytes()))
+    create_file_atomically(path, FileAccess::OwnerOnly, |file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot write key file {}", path.display()))
 }
 

@@ -1,7 +1,6 @@
 //! Reads, which need no keys.
 
 use std::fmt::Display;
-use std::fs::File;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -167,7 +166,7 @@ impl Statement {
     fn write_csv(&self, py: Python, path: PathBuf) -> Result<()> {
         run_task(py, async || {
             let mut statement = self.sdk.lock().await;
-            let mut csv = StatementCsv::new(File::create(path)?)?;
+            let mut csv = StatementCsv::new(sdk::open_statement_file(&path)?)?;
             while let Some(entries) = statement.read_page().await? {
                 csv.write_entries(&entries)?;
             }

@@ -29,7 +29,26 @@ pub fn write_file_atomically(
     access: FileAccess,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<()> {
-    let directory = get_parent_directory(path);
+    write_temporary_file(path, access, write)?.persist(path)?;
+    File::open(get_parent_directory(path))?.sync_all()
+}
+
+/// Like [`write_file_atomically`], but fails if `path` exists, even if another process has just
+/// created it.
+pub fn create_file_atomically(
+    path: &Path,
+    access: FileAccess,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<()> {
+    write_temporary_file(path, access, write)?.persist_noclobber(path)?;
+    File::open(get_parent_directory(path))?.sync_all()
+}
+
+fn write_temporary_file(
+    path: &Path,
+    access: FileAccess,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<tempfile::NamedTempFile> {
     let mode = match access {
         FileAccess::Public => 0o644,
         FileAccess::OwnerOnly => 0o600,
@@ -37,13 +56,12 @@ pub fn write_file_atomically(
     let file = tempfile::Builder::new()
         .prefix(TEMPORARY_PREFIX)
         .permissions(Permissions::from_mode(mode))
-        .tempfile_in(directory)?;
+        .tempfile_in(get_parent_directory(path))?;
     let mut writer = BufWriter::new(file);
     write(&mut writer)?;
     let file = writer.into_inner()?;
     file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(directory)?.sync_all()
+    Ok(file)
 }
 
 /// If `path` is absent, lets `create` make a file or directory at a temporary path, and moves that

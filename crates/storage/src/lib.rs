@@ -7,6 +7,7 @@
 mod database;
 pub mod disk;
 mod file;
+mod output;
 #[cfg(feature = "database")]
 mod store;
 
@@ -16,7 +17,11 @@ pub use disk::{Disk, FileSystem};
 #[cfg(feature = "testing")]
 pub use disk::{FailureRates, MemoryDisk};
 pub use file::{
-    FileAccess, create_atomically, list_directory, remove_partial_files, write_file_atomically,
+    FileAccess, create_atomically, create_file_atomically, list_directory, remove_partial_files,
+    write_file_atomically,
+};
+pub use output::{
+    ExistingFile, check_output_file, match_prefix, open_output_file, write_output_file,
 };
 #[cfg(feature = "database")]
 pub use store::{MirrorConfig, RecordTable, Scrubber, Store, StoreError};

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Amount, Header};
 
-pub use self::export::{StatementCsv, format_time};
+pub use self::export::{StatementCsv, format_time, open_statement_file};
 use crate::api::{
     BalanceQuery, CURSORS_PER_SEGMENT, HeaderQuery, StatementDigest, StatementEntry, StatementPage,
     StatementQuery, route,

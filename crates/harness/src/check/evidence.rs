@@ -16,7 +16,7 @@ use crate::history::{
     DepositRecord, Record, TransferRecord, WithdrawalRecord, WithdrawalRequest, read_history,
 };
 
-const UNAUDITED_FILE_NAME: &str = "unaudited";
+pub(super) const UNAUDITED_FILE_NAME: &str = "unaudited";
 
 #[derive(Clone, Default)]
 pub struct Evidence {

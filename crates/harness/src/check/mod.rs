@@ -45,6 +45,15 @@ use tovana_protocol::{Era, Genesis, Role};
 
 use crate::audit::Coverage;
 
+/// What a run writes beside its history, without regard to the previous content.
+pub(crate) const OUTPUT_FILE_NAMES: [&str; 5] = [
+    BASE_BLOCKS_FILE_NAME,
+    REPORT_FILE_NAME,
+    SETTLED_FORK_FILE_NAME,
+    SIDE_LOG_FILE_NAME,
+    evidence::UNAUDITED_FILE_NAME,
+];
+
 /// Checks the output directory of a scenario or a benchmark.
 pub fn check_directory(directory: &Path) -> anyhow::Result<Report> {
     Ok(check_evidence(&Evidence::load(directory)?))

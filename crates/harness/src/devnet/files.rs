@@ -20,7 +20,7 @@ use tovana_node::genesis::{
 };
 use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::{Amount, Role};
-use tovana_storage::{FileAccess, write_file_atomically};
+use tovana_storage::{FileAccess, match_prefix, write_output_file};
 
 use super::{DevnetConfig, NodeAddresses, NodeId};
 
@@ -158,9 +158,10 @@ impl DevnetConfig {
             create_key_file(&key_file, seed)?;
         }
         let NodeAddresses { api, p2p, admin } = addresses;
+        let header =
+            format!("network = \"../genesis/{NETWORK_FILE_NAME}\"\nkey_file = \"node.key\"\n");
         let mut text = format!(
-            "network = \"../genesis/{NETWORK_FILE_NAME}\"\nkey_file = \"node.key\"\n\
-             data_dir = \"data\"\nlisten = \"{api}\"\np2p_listen = \"{p2p}\"\n\
+            "{header}data_dir = \"data\"\nlisten = \"{api}\"\np2p_listen = \"{p2p}\"\n\
              admin_listen = \"{admin}\"\n\n[tuning]\n"
         );
         if let Some(interval) = self.side_block_interval {
@@ -170,6 +171,8 @@ impl DevnetConfig {
             text += &format!("snapshot_interval_operations = {count}\n");
         }
         let write = |file: &mut dyn std::io::Write| file.write_all(text.as_bytes());
-        Ok(write_file_atomically(&directory.join("node.toml"), FileAccess::Public, write)?)
+        let path = directory.join("node.toml");
+        write_output_file(&path, FileAccess::Public, match_prefix(header), write)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }

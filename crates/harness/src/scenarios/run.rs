@@ -15,7 +15,7 @@ use super::Options;
 use crate::audit::{Auditor, CATCH_UP_TIMEOUT, ChainRecorder, Coverage};
 use crate::check::{Chain, Report, check_directory};
 use crate::devnet::{Devnet, DevnetConfig, NodeId};
-use crate::history::HistoryWriter;
+use crate::history::{HISTORY_FILE_NAME, HistoryWriter};
 use crate::wait::{POLL_INTERVAL, wait_until};
 
 /// Empty blocks can come this often for a few operators, and for many.
@@ -67,9 +67,15 @@ impl Run {
 
     async fn start(options: &Options, config: DevnetConfig) -> anyhow::Result<Self> {
         let directory = &options.output_directory;
+        // A scenario starts from genesis. It removes only the devnet of an earlier scenario.
+        let has_devnet = config.get_node_directory(NodeId::Base).join("base.key").exists();
+        anyhow::ensure!(
+            !has_devnet || directory.join(HISTORY_FILE_NAME).exists(),
+            "{} is not from an earlier scenario; choose another output directory",
+            config.directory.display()
+        );
         let history = HistoryWriter::create(directory)?;
-        // A scenario starts from genesis. Only a directory that is known to be a devnet is removed.
-        if config.get_node_directory(NodeId::Base).join("base.key").exists() {
+        if has_devnet {
             std::fs::remove_dir_all(&config.directory)?;
         }
         let devnet = Devnet::start(config).await?;

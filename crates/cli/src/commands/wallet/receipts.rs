@@ -7,10 +7,11 @@ use serde::Deserialize as _;
 use serde_json::{Value, json};
 use tovana_client::{Client, OfflineReceipt, format_time};
 use tovana_protocol::{OperationId, Receipt};
+use tovana_storage::{ExistingFile, FileAccess, write_output_file};
 
 use super::history::describe_operation;
 use super::session::Session;
-use super::store::{RECEIPTS, Store, write_json};
+use super::store::{RECEIPTS, Store, create_private_directory};
 use crate::files::read_json;
 
 #[derive(clap::Args)]
@@ -51,7 +52,14 @@ pub async fn save_receipt(
 ) -> anyhow::Result<()> {
     let receipt = if receipt.is_some() { receipt } else { client.get_receipt(id).await? };
     let receipt = receipt.with_context(|| format!("operation {id} has not executed"))?;
-    write_json(path, &client.get_verifier().export_receipt(receipt))
+    let offline = client.get_verifier().export_receipt(receipt);
+    let is_receipt =
+        |file: ExistingFile| serde_json::from_reader::<_, OfflineReceipt>(file).is_ok();
+    path.parent().map(create_private_directory).transpose()?;
+    write_output_file(path, FileAccess::OwnerOnly, is_receipt, |file| {
+        Ok(serde_json::to_writer_pretty(file, &offline)?)
+    })
+    .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Returns the receipt that was saved last.

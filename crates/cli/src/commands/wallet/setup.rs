@@ -7,11 +7,12 @@ use serde_json::json;
 use tovana_client::{Client, Network, Wallet};
 use tovana_keys::{Keys, format_mnemonic, parse_mnemonic};
 use tovana_node::genesis::NETWORK_FILE_NAME;
+use tovana_node::key_file::create_secret_file;
 
 use super::key_file::KeyFile;
 use super::session::{Session, prompt_secret};
 use super::spare::ensure_spare;
-use super::store::write_json;
+use super::store::create_private_directory;
 use crate::base_address::describe_addresses;
 
 #[derive(clap::Args)]
@@ -39,9 +40,12 @@ pub async fn create_wallet(session: &Session, arguments: &NewArguments) -> anyho
     let passphrase =
         if arguments.no_passphrase { String::new() } else { choose_passphrase(session)? };
     let key_file = KeyFile::encrypt_seed(seed, &passphrase)?;
-    write_json(&key_path, &key_file)?;
+    create_private_directory(&session.directory)?;
+    create_secret_file(&key_path, &serde_json::to_string_pretty(&key_file)?)?;
     if let Some(network) = &network {
-        network.save(&session.directory.join(NETWORK_FILE_NAME))?;
+        let result = network.replace_network_file(&session.directory.join(NETWORK_FILE_NAME));
+        // Nobody has seen the mnemonic or the address yet.
+        result.inspect_err(|_| drop(std::fs::remove_file(&key_path)))?;
     }
     let (mut value, mut text) = describe_addresses(key_file.address, key_file.get_receiving_key());
     if !arguments.restore {
@@ -81,7 +85,7 @@ pub fn show_mnemonic(session: &Session) -> anyhow::Result<()> {
 pub async fn refresh_nodes(session: &Session) -> anyhow::Result<()> {
     session.load_key_file()?;
     let network = session.get_client()?.discover_nodes().await?;
-    network.save(&session.directory.join(NETWORK_FILE_NAME))?;
+    network.replace_network_file(&session.directory.join(NETWORK_FILE_NAME))?;
     session.console.print_result(
         &json!({ "nodes": network.nodes }),
         format!("Stored {} nodes.", network.nodes.len()),

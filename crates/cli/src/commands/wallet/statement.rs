@@ -1,6 +1,5 @@
 //! `statement`, which needs no passphrase.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
@@ -8,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context as _, ensure};
 use serde_json::json;
 use tovana_client::api::{BalanceChange, StatementEntry};
-use tovana_client::{Statement, StatementCsv, StatementFilter, format_time};
+use tovana_client::{Statement, StatementCsv, StatementFilter, format_time, open_statement_file};
 use tovana_keys::format_base_address;
 use tovana_protocol::Address;
 use tovana_protocol::base::Txid;
@@ -78,7 +77,8 @@ fn create_csv(path: PathBuf) -> anyhow::Result<StatementCsv<Box<dyn Write + Send
     let output: Box<dyn Write + Send> = match path.as_os_str() == "-" {
         true => Box::new(io::stdout()),
         false => Box::new(
-            File::create(&path).with_context(|| format!("cannot create {}", path.display()))?,
+            open_statement_file(&path)
+                .with_context(|| format!("cannot create {}", path.display()))?,
         ),
     };
     Ok(StatementCsv::new(output)?)

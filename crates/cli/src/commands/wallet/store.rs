@@ -167,7 +167,7 @@ impl Store {
     }
 }
 
-fn create_private_directory(directory: &Path) -> anyhow::Result<()> {
+pub fn create_private_directory(directory: &Path) -> anyhow::Result<()> {
     let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     result.with_context(|| format!("cannot create {}", directory.display()))
 }
