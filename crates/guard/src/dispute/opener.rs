@@ -25,7 +25,7 @@ use super::root_bonds::{ChannelRoot, count_affordable_roots, create_roots, plan_
 use super::setup::{ChannelSetup, LimitReached, OfferedChannel, SetupAction, SetupEvent};
 use super::tasks::{TaskSet, retry_with_backoff, run_with_soft_timeout};
 use crate::health::Duty;
-use crate::{Guard, Service};
+use crate::{Guard, NodeKind, Service};
 
 /// By kind. Bounds the memory of acceptances in flight. Spares have their own permits, so that they
 /// never hold up the channels that deposits wait for.
@@ -137,10 +137,15 @@ impl Opener {
         if missing.is_empty() || lag_blocks > REPLACEMENT_AGE_BLOCKS / 2 {
             return Ok(());
         }
+        // No deposit is signed, not even a stake, without a cosigning watcher's primary channels.
+        let is_required = |channel: &&MissingChannel| {
+            (guard.kind, channel.kind) == (NodeKind::Watcher, ChannelKind::Primary)
+        };
+        let required_count = missing.iter().filter(is_required).count();
         // Otherwise all members would call the same claimant at the same time.
         missing.shuffle(&mut rand::rng());
         missing.sort_by_key(|it| (it.kind == ChannelKind::Spare, it.is_background));
-        missing.truncate(count_affordable_roots(&guard, amount, missing.len())?);
+        missing.truncate(count_affordable_roots(&guard, amount, required_count, missing.len())?);
         let build_root = |channel: &MissingChannel| ChannelRoot {
             nonce: Digest(rand::random()),
             amount,

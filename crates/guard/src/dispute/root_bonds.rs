@@ -101,19 +101,31 @@ fn is_retired(settled: &impl Queries, record: &MemberRecord) -> bool {
 }
 
 /// Returns how many of `count` roots the coins above the fee reserve can fund. None is an error.
+///
+/// Only the first `required_count` may use the coins of a genesis stake that is still to be
+/// deposited, because the ledger stays closed without that deposit.
 pub fn count_affordable_roots(
     guard: &Guard,
     amount: Amount,
+    required_count: usize,
     count: usize,
 ) -> anyhow::Result<usize> {
-    let status = guard.broadcaster.get_status();
+    let (status, address) = (guard.broadcaster.get_status(), guard.keys.get_address());
     let available = status.balance.to_sat().saturating_sub(status.required_fee_reserve.to_sat());
+    let records = guard.list_ledgers().map(|ledger| ledger.get_member(&address));
+    let stake = records.iter().flatten().map(|it| it.unfunded_stake).min().unwrap_or_default();
+    let count_bonds = |coins: u64, limit: usize| {
+        coins.checked_div(amount.0).map_or(limit, |it| it.min(limit as u64) as usize)
+    };
+    let affordable_count = count_bonds(available, required_count)
+        .max(count_bonds(available.saturating_sub(stake.0), count));
     ensure!(
-        available >= amount.0,
+        affordable_count > 0,
         "{count} channels each need a bond of {amount}, and the coins above the fee reserve hold \
-         {available}; send coins to the node's payout address"
+         {available}, with a stake of {stake} still to deposit; send coins to the node's payout \
+         address"
     );
-    Ok(available.checked_div(amount.0).map_or(count, |it| it.min(count as u64) as usize))
+    Ok(affordable_count)
 }
 
 /// Creates all the roots in one base transaction. A root must be final before any Reject relies

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use rand::RngExt as _;
 use tovana_chain::ToBitcoin as _;
+use tovana_ledger::Rules;
 use tovana_protocol::base::{Tag, TxOut};
 use tovana_protocol::{Amount, BaseHeight, Member, Parameters, Role};
 
@@ -67,6 +68,7 @@ async fn run_script(run: &Run, count: u64, measurements: &mut Measurements) -> a
     let amounts = total / vault_count / 2..total / vault_count / 2 * 3;
     let build_deposit = |account| (account, Amount(rng.random_range(amounts.clone())));
     deposit_vaults(run, &Vec::from_iter((count..count + vault_count).map(build_deposit))).await?;
+    fund_channel_bonds(run).await?;
     measurements.capital = total / 100 * CAPITAL_PERCENT;
     fund_operators(run, measurements.capital / run.options.operator_count as u64).await?;
 
@@ -104,6 +106,25 @@ fn get_fee_reserve(parameters: &Parameters) -> Amount {
 
 fn list_operators(run: &Run) -> impl Iterator<Item = &Member> {
     run.devnet.network.genesis.list_members(Role::Operator)
+}
+
+/// Each operator locks a bond against every other member, which is no capital for withdrawals.
+async fn fund_channel_bonds(run: &Run) -> anyhow::Result<()> {
+    let genesis = &run.devnet.network.genesis;
+    let bond = Rules::from_genesis(genesis).get_root_amount(&genesis.parameters);
+    let total = Amount(bond.0 * (genesis.members.len() as u64 - 1));
+    if total == Amount::ZERO {
+        return Ok(());
+    }
+    let build_output = |operator: &Member| TxOut::to_key(operator.payout_key, total).to_bitcoin();
+    let outputs: Vec<_> = list_operators(run).map(build_output).collect();
+    let txid = run.devnet.base_admin.request_coins(outputs.clone()).await?;
+    let fee_reserve = get_fee_reserve(&genesis.parameters).0;
+    run.wait_for_chain("the operators have locked their bonds", BLOCK_COUNT, |chain| {
+        chain.get_transaction(&txid).is_some()
+            && outputs.iter().all(|it| sum_unspent_outputs(chain, &it.script_pubkey) <= fee_reserve)
+    })
+    .await
 }
 
 /// Brings each operator's coins to `liquidity` more than its fee reserve.
