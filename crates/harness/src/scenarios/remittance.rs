@@ -115,10 +115,14 @@ pub(super) async fn wait_until_repaid(run: &Run) -> anyhow::Result<()> {
     let node = run.client.get_nodes().first().context("the network has no node")?;
     let deadline =
         run.base.get_tip_height().await?.add_blocks(claim_blocks + parameters.claim_timeout);
-    while node.call(&route::GET_TOTALS, &[], &()).await?.assigned_vaults != Amount::ZERO {
+    while let totals = node.call(&route::GET_TOTALS, &[], &()).await?
+        && totals.assigned_vaults != Amount::ZERO
+    {
         anyhow::ensure!(
             run.base.get_tip_height().await? < deadline,
-            "vaults are still assigned at height {deadline}"
+            "vaults of {} are still assigned at height {deadline}, with height {} imported",
+            totals.assigned_vaults,
+            totals.base_height
         );
         run.wait_for_blocks(10).await?;
     }

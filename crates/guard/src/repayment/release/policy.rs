@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{Instant, timeout_at};
 use tovana_bridge::joint::Group;
 use tovana_bridge::{Release, SignerSet};
 use tovana_ledger::schedule::{Progress, is_forced_progress_near};
@@ -21,7 +22,7 @@ use crate::settlement::SettledView;
 
 /// Each costs a signer one key aggregation.
 pub(super) const MAX_SIGNER_SETS: usize = 16;
-/// Guards execute a block at slightly different times.
+/// Guards receive and execute a block at slightly different times.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks for the Release of vaults to the sender. Each signer builds the transaction itself, so it
@@ -56,10 +57,11 @@ pub(super) async fn wait_until_ready(
     guard: &Guard,
     settled_height: BaseHeight,
 ) -> anyhow::Result<Arc<SettledView>> {
-    let view = guard.settlement.wait_for_height(settled_height);
-    let view = (tokio::time::timeout(SETTLEMENT_TIMEOUT, view).await)
+    let deadline = Instant::now() + SETTLEMENT_TIMEOUT;
+    (timeout_at(deadline, guard.base.wait_until_synced()).await)
+        .context("the view of the base chain is not current")?;
+    let view = (timeout_at(deadline, guard.settlement.wait_for_height(settled_height)).await)
         .with_context(|| format!("settlement has not reached height {settled_height}"))?;
-    ensure!(guard.base.is_synced(), "the view of the base chain is not current");
     ensure!(
         !is_forced_progress_near(&view.records, &guard.genesis.parameters),
         "forced progress is near or under way"

@@ -7,6 +7,8 @@ use tovana_protocol::{Address, BaseHeight};
 
 /// A shorter absence is probably a restart.
 const LASTING_ABSENCE_BLOCKS: u32 = 30;
+/// Blocks can pass between two probes, and say nothing about the signer meanwhile.
+const MIN_FAILED_PROBE_COUNT: u32 = 30;
 /// A restart between the rounds of a session explains one refusal, but not this many in a row.
 const MAX_REFUSAL_COUNT: u32 = 3;
 /// A signer that lags fails one session in each block until it catches up, or counts as absent.
@@ -30,6 +32,7 @@ pub(crate) struct SignerPresence(BTreeMap<Address, Record>);
 #[derive(Clone, Default)]
 struct Record {
     absence_height: Option<BaseHeight>,
+    failed_probe_count: u32,
     failure_count: u32,
     refusal_count: u32,
     exclusion_end_height: BaseHeight,
@@ -37,8 +40,9 @@ struct Record {
 
 impl SignerPresence {
     pub(super) fn record_probe(&mut self, signer: Address, is_ready: bool, tip: BaseHeight) {
-        let height = &mut self.0.entry(signer).or_default().absence_height;
-        *height = (!is_ready).then(|| height.unwrap_or(tip));
+        let Record { absence_height, failed_probe_count, .. } = self.0.entry(signer).or_default();
+        *absence_height = (!is_ready).then(|| absence_height.unwrap_or(tip));
+        *failed_probe_count = if is_ready { 0 } else { failed_probe_count.saturating_add(1) };
     }
 
     /// `signer` failed a session. That is a refusal if it then answered a probe.
@@ -72,7 +76,9 @@ impl SignerPresence {
     pub fn has_lasting_fault(&self, signer: &Address, tip: BaseHeight) -> bool {
         let is_lasting = |height| tip.count_blocks_since(height) >= LASTING_ABSENCE_BLOCKS;
         self.0.get(signer).is_some_and(|record| {
-            tip < record.exclusion_end_height || record.absence_height.is_some_and(is_lasting)
+            tip < record.exclusion_end_height
+                || (record.failed_probe_count >= MIN_FAILED_PROBE_COUNT
+                    && record.absence_height.is_some_and(is_lasting))
         })
     }
 
@@ -125,10 +131,21 @@ mod tests {
         assert_eq!(list_signing_operators(&presence, MAX_FAILURE_COUNT), [0, 2, 3]);
     }
 
+    /// A lasting fault makes the other operators lock their capital in Claims.
+    #[test]
+    fn single_failed_probes_are_no_lasting_fault_however_fast_blocks_come() {
+        let (mut presence, signer) = (SignerPresence::default(), Operator(1).get_address());
+        for height in (0..10_000).step_by(100) {
+            presence.record_probe(signer, false, BaseHeight(height));
+            assert!(!presence.has_lasting_fault(&signer, BaseHeight(height + 49)));
+            presence.record_probe(signer, true, BaseHeight(height + 50));
+        }
+    }
+
     #[test]
     fn absent_operators_are_left_out_until_they_return_but_a_quorum_remains() {
         let mut presence = SignerPresence::default();
-        for (index, height) in [(1, 0), (2, 0), (1, 20)] {
+        for (index, height) in [(1, 0), (2, 0), (1, 20)].repeat(MIN_FAILED_PROBE_COUNT as usize) {
             presence.record_probe(Operator(index).get_address(), false, BaseHeight(height));
         }
         assert_eq!(list_signing_operators(&presence, 29), [0, 1, 2, 3]);

@@ -72,6 +72,12 @@ pub(super) async fn probe_signer(
     settled_height: BaseHeight,
 ) -> bool {
     let result = guard.peers.call(&signer, &ProbeRelease { settled_height }, ROUND_TIMEOUT).await;
-    guard.signer_presence.lock().record_probe(signer, result.is_ok(), guard.base.get_tip_height());
+    let (tip, mut presence) = (guard.base.get_tip_height(), guard.signer_presence.lock());
+    if let Err(error) = &result
+        && presence.get_availability(&signer, tip) == Availability::Ready
+    {
+        tracing::info!(%signer, %tip, "a signer failed its Release probe: {error:#}");
+    }
+    presence.record_probe(signer, result.is_ok(), tip);
     result.is_ok()
 }
