@@ -34,6 +34,8 @@ Again at 29ad84b, after the leader's serial work had been shortened:
 
 ## Choice
 
+[A later fix](bug-operator-memory.md) replaced this choice.
+
 Huge pages, with the default purge delay. They cost 70 to 120 MiB a node, and gain about 5% of capacity.
 The first table overstates the gain: that load was at the capacity, where a few percent decide between
 keeping up and refusing.

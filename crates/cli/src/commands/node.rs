@@ -82,6 +82,11 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     // A guard allocates in bursts, on threads that then idle and never run a delayed purge.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    // A huge page is returned only when all of it is free. The replica process inherits this.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
+    }
     let mut options = arguments.options;
     if let Some(path) = &arguments.config {
         options = options.merge_file(path)?;
@@ -104,6 +109,8 @@ pub async fn run(
 }
 
 pub async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
+    // Under load, the default of a second keeps over 100 MiB of freed states resident.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     process::ignore_hangups()?;
     let mut process = ReplicaProcess::connect().await?;
     if let Some(name) = &arguments.misbehave {
