@@ -32,7 +32,9 @@ pub enum Duty {
     Payout,
     Repayment,
     Replica,
+    Role,
     Stake,
+    StakeDeposit,
     Upgrade,
     Sweeps,
 }

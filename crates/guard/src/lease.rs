@@ -27,6 +27,19 @@ pub fn get_lease_end(record: &MemberRecord, parameters: &Parameters) -> Option<B
     is_watcher.then(|| record.last_seen.add_blocks(parameters.cosigner_lease))
 }
 
+/// Returns `None` for a node that has no lease to renew.
+pub fn count_remaining_lease_blocks(guard: &Guard) -> Option<u32> {
+    if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+        let view = guard.settlement.get_view();
+        return Some(registry::find_lease_end(guard, &view)?.count_blocks_since(view.height));
+    }
+    let head = guard.side_chain.get_head();
+    let record = head.get_member(&guard.keys.get_address()).filter(MemberRecord::has_seat)?;
+    Some(
+        get_lease_end(&record, &guard.genesis.parameters)?.count_blocks_since(head.imported_height),
+    )
+}
+
 async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     let interval = guard.genesis.parameters.lease_renewal_interval;
     loop {

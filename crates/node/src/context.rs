@@ -7,14 +7,15 @@ use tokio::sync::Mutex;
 use tokio::task::block_in_place;
 use tovana_chain::HALT_EVIDENCE_FILE;
 use tovana_guard::Guard;
-use tovana_protocol::{Action, Receipt, SignedAction};
+use tovana_protocol::{Action, Receipt, Role, SignedAction};
 use tovana_transport::peer::Peers;
 
 use crate::deposit::Deposits;
 use crate::genesis::{build_genesis_loader, read_balances_file};
 use crate::link::messages::GetNonce;
 use crate::replica_process::get_follower_directory;
-use crate::{Config, ReplicaHandle};
+use crate::treasury::Payments;
+use crate::{Config, NodeKind, ReplicaHandle};
 
 #[derive(Clone)]
 pub struct Context {
@@ -22,7 +23,8 @@ pub struct Context {
     pub replica: ReplicaHandle,
     pub(crate) deposits: Arc<Deposits>,
     /// Held from reading the account's nonce until the action is final.
-    nonce_lock: Arc<Mutex<()>>,
+    pub(crate) nonce_lock: Arc<Mutex<()>>,
+    pub(crate) payments: Arc<Payments>,
 }
 
 impl Context {
@@ -39,7 +41,15 @@ impl Context {
         // The guard is not halted, so whoever deleted its evidence has ended the replica's halt too.
         std::fs::remove_file(get_follower_directory(data_directory).join(HALT_EVIDENCE_FILE)).ok();
         let deposits = Arc::new(Deposits::new(&guard.genesis));
-        Ok(Self { guard, replica, deposits, nonce_lock: Arc::default() })
+        Ok(Self { guard, replica, deposits, nonce_lock: Arc::default(), payments: Arc::default() })
+    }
+
+    /// Returns the role of the seat whose duties this process performs.
+    pub(crate) fn get_role(&self) -> Role {
+        match self.kind {
+            NodeKind::Operator => Role::Operator,
+            NodeKind::Watcher => Role::CosigningWatcher,
+        }
     }
 
     /// Signs `action` with the node's own account, and waits for its receipt. After an error it may

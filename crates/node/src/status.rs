@@ -9,7 +9,7 @@ use tovana_guard::dispute::overview::{
     RecentFalseClaim, RunningGame, list_recent_false_claims, list_running_games,
 };
 use tovana_guard::health::Duty;
-use tovana_guard::lease::get_lease_end;
+use tovana_guard::lease::count_remaining_lease_blocks;
 use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
@@ -34,7 +34,7 @@ pub struct NodeStatus {
     pub import_lag_blocks: u32,
     /// Final base blocks that this node's settlement has not executed.
     pub settlement_lag_blocks: u32,
-    /// For a cosigning watcher, as of the last imported block.
+    /// For a watcher that must renew its lease, as of the last final block that it has read.
     pub lease_remaining_blocks: Option<u32>,
     pub base_balance: Amount,
     /// The base coins that no duty needs.
@@ -91,8 +91,6 @@ impl Context {
         let (member, coins) =
             (self.replica.get_head().get_member(&address), self.broadcaster.get_status());
         let imported_height = replica.imported_height;
-        let lease_end =
-            member.as_ref().and_then(|record| get_lease_end(record, &self.genesis.parameters));
         let (unready_reason, mut failing_duties) =
             (self.find_unready_reason(), self.health.list_failures());
         let running_games = block_in_place(|| list_running_games(self)).unwrap_or_else(|error| {
@@ -115,7 +113,7 @@ impl Context {
             settlement_lag_blocks: heights
                 .finalized
                 .count_blocks_since(self.settlement.get_view().height),
-            lease_remaining_blocks: lease_end.map(|end| end.count_blocks_since(imported_height)),
+            lease_remaining_blocks: count_remaining_lease_blocks(self),
             base_balance: coins.balance.to_protocol(),
             spare_coins: self.get_spare_coins(),
             base_fee_rate: coins.fee_rate,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use tovana_client::{Client, Network};
 use tovana_harness::audit::{Coverage, audit_devnet};
 use tovana_harness::check::check_directory;
@@ -35,6 +35,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         output_directory.display()
     );
     let network = Network::load(&arguments.network)?;
+    // The checker takes the rules from the saved file, and a network file outlives an upgrade.
+    let upgraded = Client::new(network.clone())?.find_upgraded_network().await;
+    let network =
+        upgraded.context("cannot tell whether the network has upgraded")?.unwrap_or(network);
     let history = HistoryWriter::create(output_directory)?;
     arguments.directories.iter().try_for_each(|directory| history.copy_requests(directory))?;
     network.save(&output_directory.join(NETWORK_FILE_NAME))?;

@@ -7,11 +7,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail, ensure};
+use tovana_bridge::{MAX_DEPOSIT_VAULTS, round_up_last_vault};
 use tovana_chain::{BaseKey, ToBitcoin};
+use tovana_ledger::Rules;
 use tovana_node::genesis::{Candidate, GenesisPlan, Participant};
 use tovana_node::key_file::{create_base_key_file, create_key_file};
 use tovana_protocol::base::{OutputKey, TxOut};
-use tovana_protocol::{Amount, Parameters, Role};
+use tovana_protocol::{Amount, Genesis, Parameters, Role};
 
 use crate::base_address::parse_base_address;
 use crate::era_flags::EraFlags;
@@ -114,9 +116,7 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
     if era_2.is_some() {
         parameters.validate_demand_window()?;
     }
-    let (capital, stake) =
-        (arguments.capital, parameters.operator_stake.max(parameters.watcher_stake));
-    ensure!(capital > stake, "--capital is {capital}; expected more than the stake of {stake}");
+    let capital = arguments.capital;
     let plan = GenesisPlan {
         base_url: arguments.base_url,
         base_finality_key: arguments.base_public_key,
@@ -129,8 +129,33 @@ fn assemble_genesis(arguments: Assemble) -> anyhow::Result<()> {
         extra_outputs: arguments.coin.iter().map(ToBitcoin::to_bitcoin).collect(),
     };
     let files = plan.assemble()?;
+    check_stakes(&files.network.genesis, capital)?;
     files.write_to(&arguments.output_dir)?;
     print_result(files.network.genesis.compute_network_id())
+}
+
+/// The ledger opens only once each member has made one deposit of its stake. No deposit is signed
+/// before each watcher has locked a channel bond against every other member.
+fn check_stakes(genesis: &Genesis, capital: Amount) -> anyhow::Result<()> {
+    let parameters = &genesis.parameters;
+    let limit = Amount(parameters.max_vault_amount.0.saturating_mul(MAX_DEPOSIT_VAULTS.into()));
+    let [operator_stake, watcher_stake] = [parameters.operator_stake, parameters.watcher_stake]
+        .map(|stake| round_up_last_vault(stake, parameters, genesis.get_min_vault_amount()));
+    let stake = operator_stake.max(watcher_stake);
+    ensure!(
+        stake <= limit,
+        "a stake is {stake}; expected at most {limit} ({MAX_DEPOSIT_VAULTS} * max_vault_amount)"
+    );
+    ensure!(capital > stake, "--capital is {capital}; expected more than the stake of {stake}");
+    let bond = Rules::from_genesis(genesis).get_root_amount(parameters);
+    let bonds = Amount(bond.0.saturating_mul(genesis.members.len() as u64 - 1));
+    let required = watcher_stake.saturating_add(bonds).saturating_add(parameters.challenge_reward);
+    ensure!(
+        bonds == Amount::ZERO || capital > required,
+        "--capital is {capital}; expected more than {required}, which a watcher needs for its \
+         stake, its channel bonds of {bonds} and its fee reserve"
+    );
+    Ok(())
 }
 
 /// Sorts them, so that the genesis does not depend on the order of `paths`.

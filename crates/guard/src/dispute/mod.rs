@@ -70,6 +70,7 @@ pub use monitor::{ClaimantMonitor, MonitorAction, NodeState};
 pub use records::{
     AcceptedChannel, Channel, ChannelKind, ChannelReceipt, HeldChannel, REPLACEMENT_AGE_BLOCKS,
 };
+pub(crate) use roles::list_signers;
 pub use root_bonds::holds_bonds;
 pub use store::Channels;
 use tovana_circuit::Player;

@@ -13,6 +13,7 @@ use tovana_protocol::{Address, Amount, BaseHeight, Committee, Signature};
 use super::plan::{LeaseStep, list_announceable};
 use super::{build_post, sign_lease};
 use crate::Guard;
+use crate::dispute::list_signers;
 use crate::settlement::SettledView;
 
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -50,6 +51,7 @@ pub async fn enter_as_cosigning(
         );
         bail!("cosigning watcher {watcher} has not approved this node; {remedy}");
     }
+    check_bond_coins(guard).await?;
     finalize_tag(guard, &view, tag, Amount::ZERO).await?;
     let view = guard.settlement.get_view();
     ensure!(
@@ -57,6 +59,39 @@ pub async fn enter_as_cosigning(
         "the cosigning watchers changed before the admission confirmed; collect new approvals"
     );
     Ok(view.height)
+}
+
+/// No deposit is signed while a cosigning watcher lacks a channel against a member.
+async fn check_bond_coins(guard: &Guard) -> anyhow::Result<()> {
+    let status = guard.broadcaster.fetch_status().await;
+    let bond = Rules::from_genesis(&guard.genesis).get_root_amount(&guard.genesis.parameters);
+    let bond_total = bond.0.saturating_mul(list_signers(guard).len() as u64);
+    let required = bond_total.saturating_add(status.required_fee_reserve.to_sat());
+    let balance = status.balance.to_sat();
+    ensure!(
+        balance > required,
+        "the node holds {balance} in base coins, and a cosigning watcher needs more than \
+         {required} for its channel bonds and fee reserve; send more to the base address that \
+         `tovana key show` prints"
+    );
+    Ok(())
+}
+
+/// Ends the admission of a node whose Join has not executed. Returns false if it has none.
+pub async fn retire_without_seat(guard: &Guard) -> anyhow::Result<bool> {
+    let (view, address) = (wait_for_finalized_view(guard).await, guard.keys.get_address());
+    let registry = schedule::get_registry(&view.records);
+    if !registry.is_cosigning(&address) || view.ledger.get_member(&address).is_some() {
+        return Ok(false);
+    }
+    let keys = [&guard.keys.identity];
+    let change = Change::Retire(address).sign(&guard.network_id, registry.get_revision(), keys);
+    finalize_tag(guard, &view, RegistryTag::Change(change), Amount::ZERO).await?;
+    ensure!(
+        !schedule::get_registry(&guard.settlement.get_view().records).is_cosigning(&address),
+        "the cosigning watchers changed before the retirement confirmed; repeat the command"
+    );
+    Ok(true)
 }
 
 /// Returns a final height at which this node has a live lease. That makes an unregistered node a

@@ -15,11 +15,13 @@ use anyhow::{Context as _, bail, ensure};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{Queries, Rules, schedule};
-use tovana_protocol::Amount;
 use tovana_protocol::registry::{Lease, RegistryTag};
+use tovana_protocol::{Amount, BaseHeight};
 
 use self::entrance::wait_for_finalized_view;
-pub use self::entrance::{acquire_lease, approve_admission, enter_as_cosigning};
+pub use self::entrance::{
+    acquire_lease, approve_admission, enter_as_cosigning, retire_without_seat,
+};
 use self::plan::{LeaseStep, MembershipStep, Planner, find_missing_predecessor};
 use crate::health::Duty;
 use crate::lease::confirm_post;
@@ -69,6 +71,11 @@ pub(crate) fn build_renewal(guard: &Guard) -> Option<Post> {
     Some(build_post(guard, tag, if is_member { Amount::ZERO } else { fee }))
 }
 
+/// Returns the last height of the lease, if the watcher has a reason to renew it.
+pub(crate) fn find_lease_end(guard: &Guard, view: &SettledView) -> Option<BaseHeight> {
+    run_planner(guard, view, |planner| planner.find_lease_end(&guard.side_chain.get_head()))
+}
+
 async fn maintain_membership(guard: Guard) -> anyhow::Result<()> {
     loop {
         let view = wait_for_finalized_view(&guard).await;
@@ -103,7 +110,7 @@ fn check_join(guard: &Guard, view: &SettledView) -> anyhow::Result<()> {
     ensure!(
         !run_planner(guard, view, |planner| planner.is_join_overdue()),
         "this watcher is admitted and has no seat, which stops deposits; repeat `member join`, or \
-         stop the node"
+         run `member leave`"
     );
     Ok(())
 }

@@ -60,6 +60,13 @@ impl Planner<'_> {
         }
     }
 
+    /// Returns the last height of the lease, if the watcher has a reason to renew it.
+    pub fn find_lease_end(&self, head: &LedgerSummary) -> Option<BaseHeight> {
+        let entry = self.registry.get_entry(&self.address)?;
+        (self.plan_lease(head) == Some(LeaseStep::Renew))
+            .then(|| entry.lease.height.add_blocks(self.parameters.cosigner_lease))
+    }
+
     /// A vault that a leaver signed can be registered until `certificate_lifetime` after it left.
     fn may_have_vaults(&self, record: &MemberRecord) -> bool {
         let is_recent = |height| {

@@ -63,6 +63,28 @@ fn fork_neither_ends_a_lease_nor_retires_a_watcher() {
 }
 
 #[test]
+fn lease_end_follows_the_renewals_of_every_kind_of_watcher_that_needs_them() {
+    let mut network = start_network();
+    network.mine_renewal(User(0));
+    let endpoint = User(0).build_endpoint();
+    network.execute_action(User(0), Action::BondWatcher { endpoint }).unwrap();
+    network.execute_action(Watcher(0), Action::Leave).unwrap();
+    assert!(mine_planned_step(&mut network, Watcher(0)).is_some());
+    let find_lease_end = |network: &TestNetwork, actor| {
+        let head = LedgerSummary::from_head(&network.state);
+        run_planner(network, actor, |planner| planner.find_lease_end(&head))
+    };
+    for actor in [Watcher(0), Watcher(1), User(0)] {
+        network.mine_blocks(100);
+        let expected = network.get_height().add_blocks(network.config.parameters.cosigner_lease);
+        network.mine_renewal(actor);
+        assert!(find_lease_end(&network, actor) >= Some(expected));
+    }
+    network.execute_action(User(0), Action::Leave).unwrap();
+    assert_eq!(find_lease_end(&network, User(0)), None);
+}
+
+#[test]
 fn leaver_retires_and_renews_for_as_long_as_it_may_have_vaults() {
     let mut network = start_network();
     network.deposit(Watcher(2), network.config.parameters.watcher_stake);

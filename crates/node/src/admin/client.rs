@@ -9,15 +9,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tovana_api::Network;
 use tovana_guard::upgrade::UpgradeStatus;
-use tovana_protocol::{EraParameters, Member, Receipt};
+use tovana_protocol::{EraParameters, Member};
 use tovana_transport::Identity;
 
 use super::token::{TOKEN_DIRECTORY_PATH, TOKEN_FILE_NAME, read_token};
 use super::{STATUS_PATH, upgrade};
 use crate::NodeStatus;
 use crate::membership::{Approval, MembershipChange, MembershipStatus, messages};
-use crate::treasury::messages::{BASE_PAYMENT_PATH, SIDE_PAYMENT_PATH, TREASURY_PATH};
-use crate::treasury::{BasePayment, SentPayment, SidePayment, Treasury};
+use crate::treasury::messages::{ACKNOWLEDGEMENT_PATH, PAYMENT_PATH, TREASURY_PATH};
+use crate::treasury::{PaymentRequest, SentPayment, Treasury};
 
 /// Calls have no timeout, because creating a claim tree root takes 6 base blocks.
 pub struct NodeAdminClient {
@@ -68,13 +68,14 @@ impl NodeAdminClient {
         self.send_command(TREASURY_PATH, &()).await
     }
 
-    pub async fn send_balance(&self, payment: SidePayment) -> anyhow::Result<Receipt> {
-        self.send_command(SIDE_PAYMENT_PATH, &payment).await
+    /// Returns once the payment is final. Until [`Self::acknowledge_payment`], an equal request
+    /// returns the same payment.
+    pub async fn send_payment(&self, request: PaymentRequest) -> anyhow::Result<SentPayment> {
+        self.send_command(PAYMENT_PATH, &request).await
     }
 
-    /// Returns once the payment is final.
-    pub async fn send_coins(&self, payment: BasePayment) -> anyhow::Result<SentPayment> {
-        self.send_command(BASE_PAYMENT_PATH, &payment).await
+    pub async fn acknowledge_payment(&self, request: PaymentRequest) -> anyhow::Result<()> {
+        self.send_command(ACKNOWLEDGEMENT_PATH, &request).await
     }
 
     /// Asks every member what an upgrade to `era_parameters` lacks. Changes nothing.

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tovana_broadcaster::Outcome;
 use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_guard::health::Duty;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Amount, DepositPurpose};
 use tovana_storage::Table;
@@ -32,18 +34,28 @@ impl PeerRequest for WaitUntilReady {
 }
 
 pub(super) async fn run(context: Context) -> anyhow::Result<()> {
+    let result = deposit_stake(&context).await.context("cannot deposit the genesis stake");
+    context.health.report(Duty::StakeDeposit, result.as_ref().copied());
+    result
+}
+
+async fn deposit_stake(context: &Context) -> anyhow::Result<()> {
     context.replica.wait_until_synced().await;
     if let Some(txid) = context.database.get(STAKE_DEPOSIT, &())?
-        && get_unfunded_stake(&context) > Amount::ZERO
+        && get_unfunded_stake(context) > Amount::ZERO
         && let Outcome::Finalized(_) = context.broadcaster.wait_for_outcome(txid.to_bitcoin()).await
     {
         return Ok(());
     }
-    let amount = get_unfunded_stake(&context);
+    let amount = get_unfunded_stake(context);
     if amount > Amount::ZERO {
-        let txid = deposit_funds(&context, amount, DepositPurpose::Stake).await?;
+        let txid = deposit_funds(context, amount, DepositPurpose::Stake).await?;
         context.database.put(STAKE_DEPOSIT, &(), &txid.to_protocol())?;
         tracing::info!(%txid, %amount, "deposited the genesis stake");
+        context.health.report(Duty::StakeDeposit, anyhow::Ok(()));
+        // A watcher revokes its input of a late deposit, and the service's restart makes another.
+        let outcome = context.broadcaster.wait_for_outcome(txid).await;
+        ensure!(outcome != Outcome::Conflicted, "another transaction spent an input of {txid}");
     }
     Ok(())
 }

@@ -16,6 +16,8 @@ pub(crate) enum LedgerCheck {
     Balance(Address, Amount),
     Withdrawal(Box<SignedAction>),
     Registration(Operation),
+    /// A watcher's Join or bond, before it has its registry entry.
+    Admission(Operation),
 }
 
 impl LedgerCheck {
@@ -24,6 +26,7 @@ impl LedgerCheck {
             Self::Balance(address, required) => check_balance(ledger, address, *required),
             Self::Withdrawal(signed) => check_payable(ledger, signed),
             Self::Registration(operation) => check_registration(ledger, operation),
+            Self::Admission(operation) => try_operation(ledger, operation, "not_registered"),
         }
     }
 }
@@ -74,20 +77,24 @@ fn check_payable(ledger: &Tree, signed: &SignedAction) -> Result<(), ApiError> {
     Err(ApiError::new(code, format_args!("nonce is {nonce}; the account's next is {next_nonce}")))
 }
 
-/// Executes the registration on a copy of the ledger.
 fn check_registration(ledger: &Tree, operation: &Operation) -> Result<(), ApiError> {
+    try_operation(ledger, operation, "vault_registered")
+}
+
+/// Executes `operation` on a copy of the ledger. An error with `allowed_code` counts as a success.
+fn try_operation(ledger: &Tree, operation: &Operation, allowed_code: &str) -> Result<(), ApiError> {
     let (config, mut ledger) = (ledger.get_config(), ledger.clone());
     let origin = Origin::ForcedImport(ledger.get_imported_height());
     match Ledger::new(&config, &mut ledger, &mut BlocklessHost).execute_operation(origin, operation)
     {
-        Err(error) if error.get_code() != "vault_registered" => {
+        Err(error) if error.get_code() != allowed_code => {
             Err(ApiError::new(ErrorCode::InvalidOperation, error))
         }
         _ => Ok(()),
     }
 }
 
-/// A registration reads no base block.
+/// Those operations read no base block.
 struct BlocklessHost;
 
 impl Host for BlocklessHost {

@@ -8,15 +8,18 @@ use axum::{Json, Router};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_guard::registry;
-use tovana_ledger::{MemberStatus, Rules};
+use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{Action, Amount, Application, BaseHeight, Member, Role, RootProof};
+use tovana_protocol::{
+    Action, Amount, Application, BaseHeight, Member, Role, RootProof, SignedAction,
+};
 
 use super::directory::{complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
 use super::{Approval, MIN_CHECK_INTERVAL, MembershipChange, MembershipStatus};
 use crate::admin::build_response;
-use crate::link::messages::{GetMembership, GetStandingBond};
+use crate::exits::LedgerCheck;
+use crate::link::messages::{CheckHead, GetMembership, GetNonce, GetStandingBond};
 use crate::{Context, NodeKind};
 
 pub(crate) fn build_admin_routes() -> Router<Context> {
@@ -59,36 +62,61 @@ async fn apply_change(
         "the node is still catching up with the side chain"
     );
     let status = fetch_status(context).await?;
+    if matches!(change, MembershipChange::Leave)
+        && status.member.is_none()
+        && needs_registry_entry(context, context.get_role())
+        && registry::retire_without_seat(context).await?
+        && status.standing_watcher.is_none()
+    {
+        return Ok(status);
+    }
     if is_in_effect(&change, &status) {
         return Ok(status);
     }
     let action = match change {
         MembershipChange::Join { endpoint, mut approvals } => {
-            check_balance(&status, context.genesis.parameters.get_stake(get_role(context)))?;
+            check_balance(&status, context.genesis.parameters.get_stake(context.get_role()))?;
             ensure!(
                 endpoint.consensus_address.is_some() == (context.kind == NodeKind::Operator),
                 "an operator must give a consensus address, and a watcher must not"
             );
             approvals.sort_unstable_by_key(|approval| approval.approver);
             approvals.dedup_by_key(|approval| approval.approver);
+            ensure!(
+                status.standing_watcher.is_none(),
+                "{} is a standing watcher; to take a seat, join with a new key file",
+                status.address
+            );
             let member = build_member(context).await?;
-            if needs_registry_entry(context, member.role) {
-                let signatures = (approvals.drain(..))
-                    .filter_map(|approval| Some((approval.approver, approval.registry_signature?)));
-                let height = registry::enter_as_cosigning(context, signatures.collect()).await?;
+            let needs_entry = needs_registry_entry(context, member.role);
+            let signatures = (approvals.iter())
+                .filter_map(|approval| Some((approval.approver, approval.registry_signature?)))
+                .collect();
+            let approvals = (approvals.iter().filter(|_| !needs_entry))
+                .map(|approval| (approval.approver, approval.signature))
+                .collect();
+            let action =
+                build_join(context, Box::new(Application { member, endpoint, approvals }))?;
+            if needs_entry {
+                check_admission(context, action.clone()).await?;
+                let height = registry::enter_as_cosigning(context, signatures).await?;
                 wait_for_import(context, height).await;
             }
-            let approvals =
-                approvals.iter().map(|approval| (approval.approver, approval.signature)).collect();
-            build_join(context, Box::new(Application { member, endpoint, approvals }))?
+            action
         }
         MembershipChange::Bond { endpoint } => {
             ensure!(context.kind == NodeKind::Watcher, "only a watcher node can post a bond");
             check_balance(&status, context.replica.call(&GetStandingBond {}).await?)?;
-            if needs_registry_entry(context, get_role(context)) {
+            let action = Action::BondWatcher { endpoint };
+            if needs_registry_entry(context, context.get_role()) {
+                check_admission(context, action.clone()).await?;
+                ensure!(
+                    context.replica.get_head().standing_watchers.len() < MAX_STANDING_WATCHERS,
+                    "the ledger already has {MAX_STANDING_WATCHERS} standing watchers"
+                );
                 wait_for_import(context, registry::acquire_lease(context).await?).await;
             }
-            Action::BondWatcher { endpoint }
+            action
         }
         MembershipChange::Announce { endpoint } => {
             Action::Announce { endpoint: complete_endpoint(context, endpoint) }
@@ -153,11 +181,14 @@ fn check_balance(status: &MembershipStatus, required: Amount) -> anyhow::Result<
     Ok(())
 }
 
-fn get_role(context: &Context) -> Role {
-    match context.kind {
-        NodeKind::Operator => Role::Operator,
-        NodeKind::Watcher => Role::CosigningWatcher,
-    }
+/// An `Admit` stops deposits until its watcher has a seat, and a lease burns coins. So the ledger
+/// must lack nothing for `action` but that registry entry.
+async fn check_admission(context: &Context, action: Action) -> anyhow::Result<()> {
+    let nonce = context.replica.call(&GetNonce {}).await?;
+    let signed = SignedAction::sign(&context.network_id, &context.keys.identity, nonce, action);
+    let check = LedgerCheck::Admission(signed.into());
+    let result = context.replica.call(&CheckHead { check }).await?;
+    result.context("the ledger would refuse this node; the watcher registry is unchanged")
 }
 
 /// Returns the keys under which the node joins. Creates its claim tree root if it has none, and
@@ -183,7 +214,7 @@ async fn build_member(context: &Context) -> anyhow::Result<Member> {
             find_claim_root(context).await?.context("the claim tree root is not unspent")?
         }
     };
-    Ok(context.keys.build_member(get_role(context), claim_root))
+    Ok(context.keys.build_member(context.get_role(), claim_root))
 }
 
 /// The oldest final one, so that every call gives the same answer.

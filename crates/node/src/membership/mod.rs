@@ -9,6 +9,7 @@ pub(crate) mod directory;
 mod equivocations;
 mod heartbeat;
 pub(crate) mod messages;
+mod role;
 pub(crate) mod rollover;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub(crate) const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     let mut services = vec![
         directory::build_service(context),
+        Service::from_task("role", role::monitor_role),
         Service::from_task("rollover", rollover::roll_over_vaults),
     ];
     if context.kind == NodeKind::Operator {

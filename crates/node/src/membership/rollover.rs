@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
+use tovana_broadcaster::Outcome;
 use tovana_guard::repayment::{Criteria, FreeVault, FreeVaults, has_repay};
 use tovana_ledger::{Queries, Rules};
 use tovana_protocol::{Address, Amount, DepositPurpose, Digest, MAX_REDEEM_VAULTS, VaultIndex};
@@ -66,8 +67,11 @@ pub(super) async fn roll_over_vaults(context: Context) -> anyhow::Result<()> {
         if amount != Amount::ZERO {
             tracing::info!(%amount, "depositing to roll vaults over");
             let txid = deposit_funds(&context, amount, DepositPurpose::Balance).await?;
-            let height = context.base.wait_for_finality(&txid).await?.position.height;
-            context.replica.wait_for_status(|status| status.imported_height >= height).await;
+            // A watcher revokes its input of a late deposit. The next turn then makes another.
+            if let Outcome::Finalized(found) = context.broadcaster.wait_for_outcome(txid).await {
+                let height = found.position.height;
+                context.replica.wait_for_status(|status| status.imported_height >= height).await;
+            }
         }
     }
 }

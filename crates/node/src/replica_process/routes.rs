@@ -17,8 +17,8 @@ use super::ReplicaContext;
 use crate::checkpoint::draft;
 use crate::link::messages::{
     CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
-    GetPositions, GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus, SubmitOperation,
-    TakeEquivocationReports,
+    GetPositions, GetReceipt, GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus,
+    SubmitOperation, TakeEquivocationReports,
 };
 use crate::membership::{MembershipStatus, rollover};
 use crate::treasury::positions::Positions;
@@ -31,6 +31,9 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
     let routes = [
         route(context, wait_for_head),
         route(context, execute_operation),
+        route(context, async |context: ReplicaContext, GetReceipt { id }| {
+            Ok(context.replica.get_receipt(id).await?)
+        }),
         route(context, async |context: ReplicaContext, SubmitOperation { operation }| {
             Ok(context.replica.submit(operation).await?)
         }),

@@ -3,33 +3,50 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutputKey, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight};
+use tovana_protocol::{Address, Amount, BaseHeight, Receipt};
 
 use crate::membership::MembershipStatus;
 
 pub(crate) const TREASURY_PATH: &str = "/treasury";
-pub(crate) const SIDE_PAYMENT_PATH: &str = "/treasury/side-payments";
-pub(crate) const BASE_PAYMENT_PATH: &str = "/treasury/base-payments";
+pub(crate) const PAYMENT_PATH: &str = "/treasury/payments";
+pub(crate) const ACKNOWLEDGEMENT_PATH: &str = "/treasury/acknowledgements";
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SidePayment {
-    pub recipient: Address,
-    pub amount: Amount,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum PaymentRequest {
+    Side {
+        recipient: Address,
+        amount: Amount,
+    },
+    Base {
+        destination: OutputKey,
+        /// An explicit null sends all spare coins.
+        #[serde(deserialize_with = "Deserialize::deserialize")]
+        amount: Option<Amount>,
+    },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BasePayment {
-    pub destination: OutputKey,
-    /// An explicit null sends all spare coins.
-    #[serde(deserialize_with = "Deserialize::deserialize")]
-    pub amount: Option<Amount>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SentPayment {
-    pub txid: Txid,
+    pub amount: Amount,
+    #[serde(flatten)]
+    pub proof: PaymentProof,
+    /// An earlier command started this payment, and did not report it.
+    pub is_repeat: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentProof {
+    Receipt(Box<Receipt>),
+    Txid(Txid),
+}
+
+/// A payment that may have been made, and that no command has reported.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UnreportedPayment {
+    pub request: PaymentRequest,
     pub amount: Amount,
 }
 
@@ -48,6 +65,8 @@ pub struct Treasury {
     pub coins: Amount,
     pub spare_coins: Amount,
     pub coin_entries: Vec<CoinEntry>,
+    #[serde(default)]
+    pub unreported_payments: Vec<UnreportedPayment>,
 }
 
 /// A part of the node's capital.

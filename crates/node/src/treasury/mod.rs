@@ -11,8 +11,10 @@ use axum::routing::post;
 use axum::{Json, Router};
 
 pub use self::messages::{
-    BasePayment, CoinEntry, CoinFlow, Holding, Location, SentPayment, SidePayment, Treasury,
+    CoinEntry, CoinFlow, Holding, Location, PaymentProof, PaymentRequest, SentPayment, Treasury,
+    UnreportedPayment,
 };
+pub(crate) use self::sending::Payments;
 use crate::Context;
 use crate::admin::build_response;
 use crate::link::messages::GetPositions;
@@ -20,16 +22,16 @@ use crate::link::messages::GetPositions;
 pub(crate) fn build_admin_routes() -> Router<Context> {
     let read =
         async |State(context), Json(()): Json<()>| build_response(read_treasury(&context).await);
-    let send_balance = async |State(context), Json(payment)| {
-        build_response(sending::send_balance(&context, payment).await)
+    let send = async |State(context), Json(request)| {
+        build_response(sending::send_payment(&context, request).await)
     };
-    let send_coins = async |State(context), Json(payment)| {
-        build_response(sending::send_coins(context, payment).await)
+    let acknowledge = async |State(context), Json(request)| {
+        build_response(sending::acknowledge_payment(&context, request))
     };
     Router::new()
         .route(messages::TREASURY_PATH, post(read))
-        .route(messages::SIDE_PAYMENT_PATH, post(send_balance))
-        .route(messages::BASE_PAYMENT_PATH, post(send_coins))
+        .route(messages::PAYMENT_PATH, post(send))
+        .route(messages::ACKNOWLEDGEMENT_PATH, post(acknowledge))
 }
 
 async fn read_treasury(context: &Context) -> anyhow::Result<Treasury> {
@@ -51,5 +53,6 @@ async fn read_treasury(context: &Context) -> anyhow::Result<Treasury> {
         coins: history.balance,
         spare_coins: context.get_spare_coins(),
         coin_entries: history.entries,
+        unreported_payments: sending::list_unreported(context)?,
     })
 }

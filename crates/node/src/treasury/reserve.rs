@@ -5,6 +5,7 @@ use tovana_broadcaster::BroadcasterStatus;
 use tovana_chain::ToProtocol;
 use tovana_guard::dispute::overview::list_running_games;
 use tovana_guard::side_chain::LedgerSummary;
+use tovana_ledger::schedule::{self, Mode};
 use tovana_ledger::{MemberStatus, Queries};
 use tovana_protocol::{Address, Amount, Parameters, Role};
 
@@ -40,12 +41,8 @@ impl Reserve {
                 _ => Self::FEES,
             },
             MemberStatus::Queued | MemberStatus::Seated | MemberStatus::Leaving => {
-                let vault = parameters.max_vault_amount;
-                let exits = match record.member.role {
-                    Role::Operator => Amount::ZERO,
-                    Role::CosigningWatcher => vault.max(pending_exits),
-                };
-                Self::FeesAnd(vault.saturating_add(exits).saturating_add(record.unfunded_stake))
+                let capital = compute_seat_capital(record.member.role, parameters, pending_exits);
+                Self::FeesAnd(capital.saturating_add(record.unfunded_stake))
             }
         }
     }
@@ -55,6 +52,14 @@ impl Reserve {
             Self::None => status.balance.to_protocol(),
             Self::FeesAnd(capital) => status.liquidity.to_protocol().saturating_sub(capital),
         }
+    }
+}
+
+fn compute_seat_capital(role: Role, parameters: &Parameters, pending_exits: Amount) -> Amount {
+    let vault = parameters.max_vault_amount;
+    match role {
+        Role::Operator => vault,
+        Role::CosigningWatcher => vault.saturating_add(vault.max(pending_exits)),
     }
 }
 
@@ -68,14 +73,29 @@ impl Context {
     /// A duty starts when either ledger shows it, and ends only when both do.
     pub(super) fn get_reserve(&self, status: &BroadcasterStatus) -> Reserve {
         let (address, parameters) = (self.keys.get_address(), &self.genesis.parameters);
-        let exits = self.settlement.get_view().ledger.get_totals().pending_withdrawals;
+        // Before the head is read, so that a replica that syncs meanwhile does not count.
+        let is_synced = self.replica.get_status().is_synced;
+        let view = self.settlement.get_view();
+        let exits = view.ledger.get_totals().pending_withdrawals;
         let [settled, head] =
             self.list_ledgers().map(|it| Reserve::from_ledger(&it, &address, parameters, exits));
         let may_be_playing = || {
             let games = block_in_place(|| list_running_games(self));
             !games.is_ok_and(|games| games.iter().all(|game| game.own_party.is_none()))
         };
-        match settled.max(head) {
+        let entry = schedule::get_registry(&view.records).get_entry(&address).copied();
+        // The head may lack a Join that has not settled. An address joins only once.
+        let is_head_stale = !is_synced && view.progress.mode == Mode::Normal;
+        let may_be_joining = view.ledger.get_member(&address).is_none()
+            && (is_head_stale || entry.is_some_and(|it| it.is_cosigning()));
+        let unsettled = if may_be_joining {
+            Reserve::FeesAnd(compute_seat_capital(self.get_role(), parameters, exits))
+        } else if entry.is_some_and(|it| it.has_live_lease(parameters, view.height)) {
+            Reserve::FEES
+        } else {
+            Reserve::None
+        };
+        match settled.max(head).max(unsettled) {
             Reserve::None if status.pending_count > 0 || may_be_playing() => Reserve::FEES,
             reserve => reserve,
         }

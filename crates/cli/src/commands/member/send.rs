@@ -1,11 +1,10 @@
 //! `member send` and `member send-base`, with which the owner takes money out of a node.
 
 use anyhow::ensure;
-use serde_json::json;
 use tovana_client::Client;
 use tovana_keys::parse_recipient;
 use tovana_node::NodeAdminClient;
-use tovana_node::treasury::{BasePayment, SidePayment};
+use tovana_node::treasury::{PaymentProof, PaymentRequest};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount};
 
@@ -56,11 +55,8 @@ pub async fn send_balance(
     if !terms.yes {
         confirm_on_terminal(&format!("Send {amount} of the node's balance to {recipient}?"))?;
     }
-    let receipt = admin.send_balance(SidePayment { recipient, amount }).await?;
-    match is_json {
-        true => print_json(&json!({ "amount": amount, "receipt": receipt })),
-        false => print_result(format!("Sent {amount} to {recipient}.")),
-    }
+    send_payment(admin, PaymentRequest::Side { recipient, amount }, &recipient.to_string(), is_json)
+        .await
 }
 
 async fn find_max_transfer(admin: &NodeAdminClient, recipient: Address) -> anyhow::Result<Amount> {
@@ -82,9 +78,35 @@ pub async fn send_coins(
         confirm_on_terminal(&format!("Send {quantity} base coins of the node to {address}?"))?;
     }
     eprintln!("Waiting until the payment is final, which takes 6 to 12 base blocks.");
-    let sent = admin.send_coins(BasePayment { destination, amount }).await?;
-    if is_json {
-        return print_json(&sent);
+    send_payment(admin, PaymentRequest::Base { destination, amount }, &address, is_json).await
+}
+
+/// The node forgets the payment only once it is printed, so no failure lets a repeat pay again.
+async fn send_payment(
+    admin: &NodeAdminClient,
+    request: PaymentRequest,
+    address: &str,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let sent = admin.send_payment(request).await?;
+    let amount = sent.amount;
+    match sent.proof {
+        _ if is_json => print_json(&sent),
+        PaymentProof::Receipt(_) => print_result(format!("Sent {amount} to {address}.")),
+        PaymentProof::Txid(txid) => {
+            print_result(format!("Sent {amount} to {address} in transaction {txid}."))
+        }
+    }?;
+    if sent.is_repeat {
+        eprintln!(
+            "That is the payment of an earlier command that did not finish. To make a second \
+             one, run the command again."
+        );
     }
-    print_result(format!("Sent {} to {address} in transaction {}.", sent.amount, sent.txid))
+    if let Err(error) = admin.acknowledge_payment(request).await {
+        eprintln!(
+            "warning: the node may answer the next equal command with this payment: {error:#}"
+        );
+    }
+    Ok(())
 }

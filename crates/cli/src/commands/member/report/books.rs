@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 use tovana_client::api::{EntryKind, StatementEntry};
-use tovana_node::treasury::{CoinEntry, CoinFlow, Holding, Location, Treasury};
+use tovana_node::treasury::{CoinEntry, CoinFlow, Holding, Location, Treasury, UnreportedPayment};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Amount, BaseHeight};
 
@@ -34,6 +34,7 @@ pub struct Report {
     pub base_ledger: Movements,
     pub side_ledger: Movements,
     pub reconciliation: Reconciliation,
+    pub unreported_payments: Vec<UnreportedPayment>,
 }
 
 /// The node's balance on one ledger during the period.
@@ -223,6 +224,7 @@ impl Books {
                 unexplained,
                 capital: total,
             },
+            unreported_payments: treasury.unreported_payments,
         }
     }
 

@@ -1,7 +1,12 @@
 //! A report as text and as CSV, which have the same rows.
 
-use tovana_node::treasury::Holding;
+use std::io::Write as _;
+use std::path::Path;
+
+use tovana_keys::format_base_address;
+use tovana_node::treasury::{Holding, PaymentRequest};
 use tovana_protocol::BaseHeight;
+use tovana_storage::{match_prefix, open_output_file};
 
 use super::books::{Movements, Reconciliation, Report, Sums};
 
@@ -44,6 +49,11 @@ pub fn format_csv(report: &Report) -> anyhow::Result<String> {
     Ok(String::from_utf8(writer.into_inner()?)?)
 }
 
+pub fn write_csv(report: &Report, path: &Path) -> anyhow::Result<()> {
+    let text = format_csv(report)?;
+    Ok(open_output_file(path, match_prefix(CSV_COLUMNS.join(",")))?.write_all(text.as_bytes())?)
+}
+
 pub fn describe_next_step(Holding { due_height, next_step, .. }: &Holding) -> String {
     match due_height {
         Some(height) => format!("at base height {height} {next_step}"),
@@ -51,7 +61,7 @@ pub fn describe_next_step(Holding { due_height, next_step, .. }: &Holding) -> St
     }
 }
 
-fn list_sections(report: &Report) -> [Section<'_>; 5] {
+fn list_sections(report: &Report) -> impl Iterator<Item = Section<'_>> {
     let Reconciliation { contributions, income, stake_losses, unexplained, capital } =
         report.reconciliation;
     let holdings = report.capital.iter().map(|holding| Row {
@@ -66,6 +76,18 @@ fn list_sections(report: &Report) -> [Section<'_>; 5] {
         ("unexplained", unexplained),
         ("capital", capital),
     ];
+    let payments = report.unreported_payments.iter().map(|payment| {
+        let address = match payment.request {
+            PaymentRequest::Side { recipient, .. } => recipient.to_string(),
+            PaymentRequest::Base { destination, .. } => format_base_address(destination),
+        };
+        build_row(address, payment.amount.0.into())
+    });
+    let payment_section = Section {
+        name: "unreported_payments",
+        title: "UNREPORTED PAYMENTS, which the same command resumes without paying twice".into(),
+        rows: payments.collect(),
+    };
     [
         (
             "capital",
@@ -86,6 +108,8 @@ fn list_sections(report: &Report) -> [Section<'_>; 5] {
         ),
     ]
     .map(|(name, title, rows)| Section { name, title, rows })
+    .into_iter()
+    .chain(Some(payment_section).filter(|section| !section.rows.is_empty()))
 }
 
 fn list_movements(Movements { opening, changes, closing }: &Movements) -> Vec<Row<'_>> {

@@ -66,7 +66,7 @@ pub async fn show_report(
         Some(path) if path.as_os_str() == "-" => {
             print_result(format::format_csv(&report)?.trim_end())?;
         }
-        Some(path) => std::fs::write(&path, format::format_csv(&report)?)
+        Some(path) => format::write_csv(&report, &path)
             .with_context(|| format!("cannot write {}", path.display()))?,
         None if is_json => print_json(&report)?,
         None => print_result(format::format_text(&report))?,
