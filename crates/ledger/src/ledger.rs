@@ -8,6 +8,7 @@ use tovana_protocol::{
 use tovana_state::{Key, ReadStore, Store};
 
 use crate::import::TaggedTransaction;
+use crate::rules::nonces::NonceUse;
 use crate::storage::TOTALS;
 use crate::{
     Account, BalanceChange, Config, EntryKind, Host, LedgerError, Origin, Pool, Queries,
@@ -64,7 +65,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
 
     /// Executes every step of a segment, and returns the failures with their operation indexes.
     ///
-    /// A failure is a no-op. Settlement ignores it, and an operator does not vote for its block.
+    /// A failure changes at most a nonce. Settlement ignores it, and an operator does not vote for its block.
     pub fn execute_segment(
         &mut self,
         segment_index: u64,
@@ -109,7 +110,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         origin: Origin,
         operation: &Operation,
     ) -> Result<(), LedgerError> {
-        self.dispatch_operation(origin, Route::Segment, operation)?;
+        self.dispatch_operation(origin, Route::Segment, operation, true)?;
         self.charge_proof(Route::Segment, operation);
         Ok(())
     }
@@ -121,7 +122,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         route: Route,
         operation: &Operation,
     ) -> Result<(), LedgerError> {
-        let result = self.dispatch_operation(origin, route, operation);
+        let result = self.dispatch_operation(origin, route, operation, false);
         self.charge_proof(route, operation);
         result
     }
@@ -132,11 +133,12 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         origin: Origin,
         route: Route,
         operation: &Operation,
+        is_candidate: bool,
     ) -> Result<(), LedgerError> {
         self.proof_cost = 0;
         self.config.rules.check_variant(operation).map_err(LedgerError::MalformedOperation)?;
         match operation {
-            Operation::Signed(signed) => self.execute_action(origin, route, signed),
+            Operation::Signed(signed) => self.execute_action(origin, route, signed, is_candidate),
             Operation::RegisterVault(certificate) => self.register_vault(certificate, route),
             &Operation::ProveConnector { sender, nonce, position } => {
                 self.prove_connector(WithdrawalId { sender, nonce }, position, route)
@@ -153,46 +155,46 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         origin: Origin,
         route: Route,
         signed: &SignedAction,
+        is_candidate: bool,
     ) -> Result<(), LedgerError> {
         let SignedAction { sender, nonce, ref action, .. } = *signed;
         let key = get_account_key(&sender);
         let account = Account::read(self.store, &key);
-        self.authorize_action(route, signed, &account)?;
-        let nonce = if nonce == account.nonce { nonce } else { self.get_substitute_nonce() };
-        match action {
+        let nonce_use = self.authorize_action(route, signed, &account)?;
+        let next_nonce = match nonce_use {
+            NonceUse::Advances => nonce.saturating_add(1),
+            NonceUse::Ignored | NonceUse::Shared => account.nonce,
+        };
+        let needs_substitute = nonce_use != NonceUse::Advances && action.get_withdrawal().is_some();
+        let nonce = if needs_substitute { self.get_substitute_nonce() } else { nonce };
+        let result = match action {
             Action::Transfer { recipient, amount } => {
-                let account = Account { nonce: nonce.saturating_add(1), ..account };
-                return self.transfer_funds(
-                    &sender,
-                    key,
-                    account,
-                    recipient,
-                    *amount,
-                    Amount::ZERO,
-                );
+                let account = Account { nonce: next_nonce, ..account };
+                self.transfer_funds(&sender, key, account, recipient, *amount, Amount::ZERO)
             }
             Action::Withdraw(withdrawal) => {
-                self.create_withdrawal(WithdrawalId { sender, nonce }, withdrawal, route)?;
+                self.create_withdrawal(WithdrawalId { sender, nonce }, withdrawal, None, route)
             }
-            Action::Redeem { vault_indexes } => {
-                self.redeem_vaults(sender, vault_indexes, origin)?
-            }
-            Action::Join(application) => self.queue_member(sender, application, None)?,
+            Action::Redeem { vault_indexes } => self.redeem_vaults(sender, vault_indexes, origin),
+            Action::Join(application) => self.queue_member(sender, application, None),
             Action::JoinWithProof { application, key_proof, root_proof } => {
-                self.queue_member(sender, application, Some((key_proof, root_proof)))?;
+                self.queue_member(sender, application, Some((key_proof, root_proof)))
             }
-            Action::Leave => self.give_notice(sender)?,
-            Action::ReleaseStake => self.release_stake(sender)?,
-            Action::BondWatcher { endpoint } => self.bond_watcher(sender, endpoint)?,
-            Action::Announce { endpoint } => self.announce_endpoint(sender, endpoint)?,
-            Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route)?,
+            Action::Leave => self.give_notice(sender),
+            Action::ReleaseStake => self.release_stake(sender),
+            Action::BondWatcher { endpoint } => self.bond_watcher(sender, endpoint),
+            Action::Announce { endpoint } => self.announce_endpoint(sender, endpoint),
+            Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route),
+        };
+        if result.is_ok() || (!is_candidate && self.is_overtaken(route)) {
+            // A transfer that succeeds has written the nonce with the balance.
+            if result.is_err() || !matches!(action, Action::Transfer { .. }) {
+                let account = Account { nonce: next_nonce, ..Account::read(self.store, &key) };
+                self.store.set(key, &account.to_bytes());
+            }
+            self.record_forced_exit(route, signed, nonce_use);
         }
-        if nonce == account.nonce {
-            let account =
-                Account { nonce: nonce.saturating_add(1), ..Account::read(self.store, &key) };
-            self.store.set(key, &account.to_bytes());
-        }
-        Ok(())
+        result
     }
 
     fn authorize_action(
@@ -200,7 +202,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         route: Route,
         signed: &SignedAction,
         account: &Account,
-    ) -> Result<(), LedgerError> {
+    ) -> Result<NonceUse, LedgerError> {
         let network_id = &self.config.network_id;
         let (actual, expected) = (signed.network_prefix, network_id.get_prefix());
         if actual != expected {
@@ -216,17 +218,11 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         if !is_signed {
             return Err(LedgerError::InvalidSignature(signed.sender));
         }
-        let accepts_any_nonce = route == Route::BaseTransaction
-            && self.config.rules.ignores_posted_nonce(&signed.action);
-        match (signed.nonce, account.nonce) {
-            _ if accepts_any_nonce => self.check_open(),
-            (nonce, expected) if nonce < expected => {
-                Err(LedgerError::NonceUsed { nonce, expected })
-            }
-            (nonce, expected) if nonce > expected => Err(LedgerError::NonceGap { nonce, expected }),
-            _ if matches!(signed.action, Action::Announce { .. }) => Ok(()),
-            _ => self.check_open(),
+        let nonce_use = self.check_nonce(route, signed, account.nonce)?;
+        if !matches!(signed.action, Action::Announce { .. }) {
+            self.check_open()?;
         }
+        Ok(nonce_use)
     }
 
     /// Returns the height against which an operation that took `route` expires.

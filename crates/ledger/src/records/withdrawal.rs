@@ -5,7 +5,7 @@ use alloc::boxed::Box;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutputKey, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight, Withdrawal, trailing_option};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest, Withdrawal, trailing_option};
 
 /// The action that requested a withdrawal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,8 +79,17 @@ pub(crate) struct PayoutRecord {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ConnectorUse {
     pub nonce: u64,
-    /// It was posted, and no segment has repeated it yet.
-    pub accepts_copy: bool,
+    /// Identifies its copies, if it was posted and no segment has repeated it yet.
+    pub copy_digest: Option<Digest>,
+}
+
+/// A withdrawal that executed in a forced import.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ForcedExit {
+    /// The last import in the log, which identifies the period of forced progress.
+    pub logged_height: BaseHeight,
+    /// Whether its nonce was its account's next.
+    pub has_used_nonce: bool,
 }
 
 /// What decides the withdrawals that name a spent connector.

@@ -10,6 +10,7 @@ mod deposit;
 mod due_tasks;
 mod equivocation;
 mod membership;
+pub(crate) mod nonces;
 mod payment;
 mod payout;
 mod proofs;

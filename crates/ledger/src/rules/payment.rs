@@ -66,7 +66,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if let PaymentKind::Withdraw(withdrawal) = &payment.kind
             && self.store.find_connector_use(sender, withdrawal.connector.outpoint).is_some()
         {
-            return self.create_withdrawal(id, withdrawal, route);
+            return self.create_withdrawal(id, withdrawal, Some(payment), route);
         }
         let (account, key_fee) =
             (self.store.get_account(&sender), self.check_key(sender, payment)?);
@@ -78,7 +78,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             PaymentKind::Withdraw(withdrawal) => {
                 let total = Amount::checked_sum([withdrawal.amount, withdrawal.fee, key_fee]);
                 subtract_balance(account.balance, total.ok_or(LedgerError::AmountOverflow)?)?;
-                self.create_withdrawal(id, withdrawal, route)?;
+                self.create_withdrawal(id, withdrawal, Some(payment), route)?;
                 self.collect_fee(&sender, key_fee)?;
             }
         }

@@ -3,7 +3,7 @@
 use alloc::boxed::Box;
 
 use tovana_protocol::base::{TransactionPosition, TxOut};
-use tovana_protocol::{Address, Amount, Digest, Domain, Withdrawal};
+use tovana_protocol::{Address, Amount, Digest, Domain, Payment, Withdrawal};
 use tovana_state::Store;
 
 use crate::ledger::Route;
@@ -26,21 +26,26 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         MIN_SUBSTITUTE_NONCE + WITHDRAWAL_COUNT.get(self.store)
     }
 
+    /// `payment` is the `Pay` that holds `withdrawal`, if any.
     pub(crate) fn create_withdrawal(
         &mut self,
         id: WithdrawalId,
         withdrawal: &Withdrawal,
+        payment: Option<&Payment>,
         route: Route,
     ) -> Result<(), LedgerError> {
         let use_key = (id.sender, withdrawal.connector.outpoint);
+        let compute_copy_digest = || hash_request(&id.sender, withdrawal, payment);
         match CONNECTOR_USES.get(self.store, &use_key) {
             // A forced import overtook this copy. It uses its nonce, so later receipts stay valid.
             // It pays no fee, so there is only one.
-            Some(ConnectorUse { nonce, accepts_copy: true }) if route == Route::Segment => {
+            Some(ConnectorUse { nonce, copy_digest: Some(digest) })
+                if route == Route::Segment && digest == compute_copy_digest() =>
+            {
                 CONNECTOR_USES.set(
                     self.store,
                     &use_key,
-                    &ConnectorUse { nonce, accepts_copy: false },
+                    &ConnectorUse { nonce, copy_digest: None },
                 );
                 return Ok(());
             }
@@ -61,7 +66,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             CONNECTOR_USES.set(
                 self.store,
                 &use_key,
-                &ConnectorUse { nonce: id.nonce, accepts_copy: is_forced },
+                &ConnectorUse { nonce: id.nonce, copy_digest: is_forced.then(compute_copy_digest) },
             );
         } else {
             WITHDRAWAL_TERMS.set(self.store, &hash_terms(&id.sender, withdrawal), &id.nonce);
@@ -165,6 +170,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         self.host.emit_event(Event::ConnectorVerified { id });
         Ok(())
     }
+}
+
+/// Covers all that a receipt of the withdrawal attests, but its deadline and nonce.
+fn hash_request(sender: &Address, withdrawal: &Withdrawal, payment: Option<&Payment>) -> Digest {
+    let label = payment.map(|payment| (payment.identity, &payment.reference));
+    Digest::hash_value(Domain::StateKey, &(hash_terms(sender, withdrawal), label))
 }
 
 /// Identifies a withdrawal whatever its nonce, so that a wallet that signs it again is not debited

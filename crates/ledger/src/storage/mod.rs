@@ -11,7 +11,7 @@ use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, Amount, BaseHeight, Committee, Digest, MusigKey, VaultIndex};
 
 use crate::{
-    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, Game, MemberRecord,
+    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, ForcedExit, Game, MemberRecord,
     PaymentRecord, PayoutRecord, Roster, Seats, SignerSet, StandingWatcher, Totals, VaultList,
     VaultOutput, VaultRecord, WithdrawalId, WithdrawalState,
 };
@@ -74,6 +74,7 @@ pub(crate) enum Prefix {
     ExpiredAssignmentTotal,
     OutageHeight,
     ForcedImportCount,
+    ForcedExit,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -131,6 +132,8 @@ pub(crate) const STANDING_WATCHERS: Cell<Vec<StandingWatcher>> =
 pub(crate) const DUE_HEIGHT: Cell<BaseHeight> = Cell::new(Prefix::DueHeight);
 /// The forced imports since the last import in the log.
 pub(crate) const FORCED_IMPORT_COUNT: Cell<u32> = Cell::new(Prefix::ForcedImportCount);
+/// By sender and signed nonce.
+pub(crate) const FORCED_EXITS: Table<(Address, u64), ForcedExit> = Table::new(Prefix::ForcedExit);
 /// By sender and connector.
 pub(crate) const CONNECTOR_USES: Table<(Address, OutPoint), ConnectorUse> =
     Table::new(Prefix::ConnectorUse);

@@ -75,6 +75,8 @@ pub(super) struct Model<'a> {
     pub height: BaseHeight,
     /// The last import that was not forced. In era 1 it equals `height`.
     logged_height: BaseHeight,
+    /// Since `logged_height`, by sender and signed nonce: whether a forced exit used that nonce.
+    forced_exits: HashMap<(Address, u64), bool>,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
@@ -121,6 +123,7 @@ impl<'a> Model<'a> {
             schedule: Schedule::new(genesis),
             height: BaseHeight(0),
             logged_height: BaseHeight(0),
+            forced_exits: HashMap::new(),
             segment_count: 0,
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
@@ -189,6 +192,7 @@ impl<'a> Model<'a> {
         if let Segment::Import(height) = *segment {
             if height == self.height.next() && height < end_height {
                 self.logged_height = height;
+                self.forced_exits.clear();
                 self.import_next_block();
             } else {
                 self.failures.insert((segment_index, 0), "import_out_of_order");
@@ -328,18 +332,41 @@ impl<'a> Model<'a> {
         let SignedAction { sender, nonce, action, .. } = signed;
         let next_nonce = self.get_account(&sender).nonce;
         let is_exit = self.route == Route::Posted && action.get_withdrawal().is_some();
-        if !is_exit || !matches!(action, Action::Pay(_)) {
+        let is_forced = self.logged_height < self.height;
+        let is_overtaken = is_forced && self.route == Route::Logged;
+        let find_exit = |nonce| self.forced_exits.get(&(sender, nonce)).filter(|_| is_overtaken);
+        let is_shared = nonce < next_nonce && find_exit(nonce) == Some(&true);
+        let advances =
+            nonce == next_nonce || (nonce > next_nonce && find_exit(nonce - 1).is_some());
+        let ignores_nonce = is_exit && matches!(action, Action::Pay(_));
+        if !is_shared && !ignores_nonce {
             require(nonce >= next_nonce, "nonce_used")?;
-            require(nonce == next_nonce, "nonce_gap")?;
+            require(advances, "nonce_gap")?;
         }
         require(self.is_open || matches!(action, Action::Announce { .. }), "not_open")?;
-        let nonce =
-            if nonce == next_nonce { nonce } else { self.withdrawals.get_substitute_nonce() };
+        let id_nonce = if advances { nonce } else { self.withdrawals.get_substitute_nonce() };
+        let result = self.apply_action(sender, id_nonce, action);
+        if result.is_err() && !is_overtaken {
+            return result;
+        }
+        self.get_account_mut(sender).nonce =
+            if advances { nonce.saturating_add(1) } else { next_nonce };
+        if is_shared {
+            self.forced_exits.remove(&(sender, nonce));
+        } else if is_exit && is_forced {
+            *self.forced_exits.entry((sender, nonce)).or_default() |= advances;
+        }
+        result
+    }
+
+    fn apply_action(&mut self, sender: Address, nonce: u64, action: Action) -> RuleResult {
         match action {
             Action::Transfer { recipient, amount } => {
                 self.transfer_funds(sender, recipient, amount, 0)?
             }
-            Action::Withdraw(withdrawal) => self.create_withdrawal((sender, nonce), *withdrawal)?,
+            Action::Withdraw(withdrawal) => {
+                self.create_withdrawal((sender, nonce), *withdrawal, None)?
+            }
             Action::Redeem { vault_indexes } => self.redeem_vaults(sender, &vault_indexes)?,
             Action::Join(application) => self.queue_member(sender, *application, None)?,
             Action::JoinWithProof { application, key_proof, root_proof } => {
@@ -351,7 +378,6 @@ impl<'a> Model<'a> {
             Action::Announce { endpoint } => self.record_announcement(&sender, &endpoint)?,
             Action::Pay(payment) => self.execute_payment(sender, nonce, *payment)?,
         }
-        self.get_account_mut(sender).nonce += u64::from(nonce == next_nonce);
         Ok(())
     }
 

@@ -79,7 +79,7 @@ impl Model<'_> {
         if let PaymentKind::Withdraw(withdrawal) = &payment.kind
             && self.has_used_connector(sender, withdrawal)
         {
-            return self.create_withdrawal((sender, nonce), (**withdrawal).clone());
+            return self.create_withdrawal((sender, nonce), (**withdrawal).clone(), Some(&payment));
         }
         let mut key_fee = 0;
         if let PaymentIdentity::Key { key, previous } = payment.identity {
@@ -96,7 +96,7 @@ impl Model<'_> {
                     Amount::checked_sum([withdrawal.amount, withdrawal.fee, Amount(key_fee)]);
                 let balance = self.get_account(&sender).balance;
                 require(total.is_some_and(|total| total.0 <= balance), "insufficient_balance")?;
-                self.create_withdrawal((sender, nonce), *withdrawal)?;
+                self.create_withdrawal((sender, nonce), *withdrawal, Some(&payment))?;
                 self.debit_account(sender, key_fee)?;
                 self.collect_fee(sender, key_fee);
             }

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tovana_chain::ToBitcoin;
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_ledger::{Queries as _, schedule};
+use tovana_ledger::{Ledger, Origin, Queries as _, schedule};
 use tovana_protocol::base::{Tag, Transaction, TransactionPosition, TxOut, WatcherDemand};
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{
@@ -527,6 +527,51 @@ fn model_agrees_with_the_ledger_of_era_2() {
 #[test]
 fn model_agrees_with_the_ledger_across_upgrades() {
     compare_histories(Era::One, true);
+}
+
+/// Forced imports with exits alternate with logged actions whose nonces are near the account's.
+#[test]
+fn model_agrees_with_the_ledger_on_overtaken_actions() {
+    let (mut generator, user) = (Generator::new(Era::Two, 0), Actor::User(0));
+    let (Generator { network, rng, .. }, mut states) = (&mut generator, Vec::new());
+    for _ in 0..2_000 {
+        let nonce = network.state.get_account(&user.get_address()).nonce + rng.random_range(0..5);
+        let amount = Amount(rng.random_range(0..4) * 1_000);
+        let action = match rng.random() {
+            true => TestNetwork::build_exit(&network.build_withdrawal(user, amount).0),
+            false => Action::Transfer { recipient: Actor::User(1).get_address(), amount },
+        };
+        let (network_id, nonce) = (&network.config.network_id, nonce.saturating_sub(2));
+        let operation = SignedAction::sign(network_id, &user.derive_key(), nonce, action).into();
+        match rng.random_range(0..20) {
+            0 => network.mine_blocks(1),
+            1..8 => {
+                let posted = network.build_posted(&[operation]);
+                let height = network.chain.append_block(vec![posted]);
+                let mut ledger =
+                    Ledger::new(&network.config, &mut network.state, &mut network.chain);
+                ledger.import_block(Origin::ForcedImport(height), height).unwrap();
+            }
+            _ => drop(network.log_segment(Segment::Operations(vec![encode(&operation)]))),
+        }
+        let account = network.state.get_account(&user.get_address());
+        states.push((network.quorum.segments.len(), network.get_height(), account));
+    }
+    let (chain, network) = (generator.build_chain(), &generator.network);
+    let balances = HashMap::from_iter(network.balances.clone());
+    let mut model = Model::new(&network.genesis, &balances, &chain);
+    for (segment_count, height, expected) in states {
+        for segment in &network.quorum.segments[model.segment_count as usize..segment_count] {
+            model.execute_segment(segment, false, BaseHeight(u32::MAX));
+        }
+        model.force_imports(height);
+        let account = model.get_account(&user.get_address());
+        assert_eq!(
+            (account.balance, account.nonce),
+            (expected.balance.0, expected.nonce),
+            "height {height}"
+        );
+    }
 }
 
 fn compare_histories(era: Era, has_upgrades: bool) {

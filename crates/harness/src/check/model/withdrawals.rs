@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use tovana_chain::ToProtocol;
 use tovana_client::api::WithdrawalState;
 use tovana_protocol::base::{OutPoint, Tag, TransactionPosition, TxOut};
-use tovana_protocol::{Address, BaseHeight, Era, Role, Withdrawal, encode};
+use tovana_protocol::{Address, BaseHeight, Era, Payment, Role, Withdrawal, encode};
 
 use super::members::StakeLevel;
 use super::proofs::find_input;
@@ -26,8 +26,8 @@ pub(super) struct Withdrawals {
     by_deadline: HashMap<BaseHeight, Queue>,
     /// Era 1: of the withdrawals that were not refunded.
     used_terms: HashSet<Vec<u8>>,
-    /// Era 2: the route by which each sender last used each connector.
-    used_connectors: HashMap<(Address, OutPoint), Route>,
+    /// Era 2: each sender's connectors, with the terms and label of an exit that has no logged copy.
+    used_connectors: HashMap<(Address, OutPoint), Option<Vec<u8>>>,
     /// Era 2: spent connectors that more than one withdrawal names.
     deferred_spends: VecDeque<(OutPoint, Spend)>,
     /// The payer and payment of each connector that a Payout spent, and in era 2 its height.
@@ -98,12 +98,15 @@ impl Model<'_> {
         &mut self,
         id: WithdrawalId,
         withdrawal: Withdrawal,
+        payment: Option<&Payment>,
     ) -> RuleResult {
+        let label = payment.map(|payment| (payment.identity, &payment.reference));
+        let request = [encode_terms(id.0, &withdrawal), encode(&label)].concat();
         let Withdrawal { amount, fee, connector, connector_deadline, .. } = withdrawal;
         match self.withdrawals.used_connectors.get_mut(&(id.0, connector.outpoint)) {
             // The logged copy of an exit only uses its nonce.
-            Some(route @ Route::Posted) if self.route == Route::Logged => {
-                *route = Route::Logged;
+            Some(exit) if self.route == Route::Logged && exit.as_ref() == Some(&request) => {
+                *exit = None;
                 return Ok(());
             }
             Some(_) => return Err("duplicate_withdrawal"),
@@ -133,7 +136,10 @@ impl Model<'_> {
         if self.era == Era::One {
             withdrawals.used_terms.insert(terms);
         } else {
-            withdrawals.used_connectors.insert((id.0, connector.outpoint), self.route);
+            withdrawals.used_connectors.insert(
+                (id.0, connector.outpoint),
+                (self.route == Route::Posted).then_some(request),
+            );
         }
         if let Some((payer, ..)) = payout {
             withdrawals.states.insert(id, WithdrawalState::Paid);

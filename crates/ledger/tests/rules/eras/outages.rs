@@ -5,13 +5,16 @@ use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
 use tovana_ledger::{Ledger, Origin, Queries};
 use tovana_protocol::base::Transaction;
 use tovana_protocol::registry::Change;
-use tovana_protocol::{Action, Amount, DepositPurpose, Era, Operation};
+use tovana_protocol::{
+    Action, Amount, DepositPurpose, Era, Operation, Segment, SignedAction, encode,
+};
 
 use super::{get_code, join_network, start_network};
 
 const AMOUNT: Amount = Amount(70_000);
 const DEPOSITOR: Actor = User(9);
 const OWNER: Actor = User(0);
+const RECIPIENT: Actor = User(10);
 
 fn force_import(network: &mut TestNetwork, transactions: Vec<Transaction>) {
     let height = network.chain.append_block(transactions);
@@ -123,4 +126,71 @@ fn logged_application_of_a_watcher_survives_an_outage() {
     network.mine_admission(Watcher(1));
     simulate_outage(&mut network);
     network.execute_action(Watcher(1), network.build_join(Watcher(1), &[])).unwrap();
+}
+
+fn sign_action(network: &TestNetwork, nonce: u64, action: Action) -> Operation {
+    SignedAction::sign(&network.config.network_id, &OWNER.derive_key(), nonce, action).into()
+}
+
+fn force_exit(network: &mut TestNetwork, nonce: u64, amount: Amount) {
+    let (withdrawal, _) = network.build_withdrawal(OWNER, amount);
+    let exit = sign_action(network, nonce, TestNetwork::build_exit(&withdrawal));
+    let posted = network.build_posted(&[exit]);
+    force_import(network, vec![posted]);
+}
+
+/// Logs one transfer for each nonce and amount, and returns the codes of those that fail.
+fn log_transfers(network: &mut TestNetwork, transfers: &[(u64, u64)]) -> Vec<&'static str> {
+    let sign_transfer = |&(nonce, amount): &(u64, u64)| {
+        let action =
+            Action::Transfer { recipient: RECIPIENT.get_address(), amount: Amount(amount) };
+        encode(&sign_action(network, nonce, action))
+    };
+    let segment = Segment::Operations(transfers.iter().map(sign_transfer).collect());
+    network.log_segment(segment).iter().map(|error| error.get_code()).collect()
+}
+
+#[test]
+fn overtaken_transfer_shares_the_nonce_of_a_forced_exit_once() {
+    let mut network = start_network(Era::Two, 4);
+    force_exit(&mut network, 0, AMOUNT);
+    force_exit(&mut network, 0, AMOUNT);
+    let codes = log_transfers(&mut network, &[(0, 700), (0, 700), (1, 20), (1, 20)]);
+    assert_eq!((codes, network.get_balance(RECIPIENT)), (vec!["nonce_used"; 2], Amount(720)));
+}
+
+#[test]
+fn overtaken_transfer_skips_only_the_nonce_of_a_forced_exit() {
+    let mut network = start_network(Era::Two, 4);
+    force_exit(&mut network, 1, AMOUNT);
+    let codes = log_transfers(&mut network, &[(0, 700), (3, 1), (2, 20), (1, 1), (2, 20)]);
+    assert_eq!(codes, ["nonce_gap", "nonce_used", "nonce_used"]);
+    assert_eq!(network.get_balance(RECIPIENT), Amount(720));
+}
+
+#[test]
+fn exit_with_a_used_nonce_allows_no_replay() {
+    let mut network = start_network(Era::Two, 4);
+    assert!(log_transfers(&mut network, &[(0, 700)]).is_empty());
+    force_exit(&mut network, 0, AMOUNT);
+    assert_eq!(log_transfers(&mut network, &[(0, 700)]), ["nonce_used"]);
+}
+
+#[test]
+fn nonce_of_a_forced_exit_is_not_shared_after_the_log_has_imported_again() {
+    let mut network = start_network(Era::Two, 4);
+    force_exit(&mut network, 0, AMOUNT);
+    network.mine_blocks(1);
+    assert_eq!(log_transfers(&mut network, &[(0, 700)]), ["nonce_used"]);
+    force_import(&mut network, Vec::new());
+    assert_eq!(log_transfers(&mut network, &[(0, 700)]), ["nonce_used"]);
+}
+
+#[test]
+fn transfer_that_lost_its_funds_to_an_exit_voids_no_later_receipt() {
+    let mut network = start_network(Era::Two, 4);
+    let half = STARTING_BALANCE.0 / 2;
+    force_exit(&mut network, 9, Amount(half));
+    assert_eq!(log_transfers(&mut network, &[(0, half), (1, 20)]), ["insufficient_balance"]);
+    assert_eq!(network.get_balance(RECIPIENT), Amount(20));
 }

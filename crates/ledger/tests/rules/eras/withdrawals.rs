@@ -17,14 +17,18 @@ const AMOUNT: Amount = Amount(50_000);
 const OWNER: Actor = User(0);
 
 fn withdraw(network: &mut TestNetwork, withdrawal: &Withdrawal) -> Result<(), LedgerError> {
-    network.execute_action(OWNER, Action::Withdraw(withdrawal.clone().into()))
+    network.execute_action(OWNER, build_action(network, withdrawal))
+}
+
+fn build_action(network: &TestNetwork, withdrawal: &Withdrawal) -> Action {
+    match network.config.rules.get_era() {
+        Era::One => Action::Withdraw(withdrawal.clone().into()),
+        Era::Two => TestNetwork::build_exit(withdrawal),
+    }
 }
 
 fn sign_exit(network: &TestNetwork, withdrawal: &Withdrawal, nonce: u64) -> Operation {
-    let action = match network.config.rules.get_era() {
-        Era::One => Action::Withdraw(withdrawal.clone().into()),
-        Era::Two => TestNetwork::build_exit(withdrawal),
-    };
+    let action = build_action(network, withdrawal);
     SignedAction::sign(&network.config.network_id, &OWNER.derive_key(), nonce, action).into()
 }
 
@@ -355,6 +359,22 @@ fn exit_has_only_one_free_copy_in_the_log() {
     post_exit(&mut network, &exit, 0);
     let results = [(); 2].map(|()| get_code(withdraw(&mut network, &exit)));
     assert_eq!(results, [Ok(()), Err("duplicate_withdrawal")]);
+}
+
+/// Its receipt would attest to a payment that nobody makes.
+#[test]
+fn withdrawal_with_other_terms_is_no_copy_of_an_exit() {
+    let mut network = start_network(Era::Two, 4);
+    let (exit, _) = network.build_withdrawal(OWNER, AMOUNT);
+    post_exit(&mut network, &exit, 0);
+    let Action::Pay(mut labelled) = TestNetwork::build_exit(&exit) else { unreachable!() };
+    labelled.reference = "invoice 7".into();
+    let larger = TestNetwork::build_exit(&Withdrawal { amount: Amount(9_000_000_000), ..exit });
+    for action in [larger, Action::Pay(labelled)] {
+        assert_refused(network.execute_action(OWNER, action), "duplicate_withdrawal");
+    }
+    let connector_deadline = exit.connector_deadline.next();
+    withdraw(&mut network, &Withdrawal { connector_deadline, ..exit }).unwrap();
 }
 
 /// The wallet reports an expired withdrawal as failed, and its user then pays the recipient again.
