@@ -42,6 +42,14 @@ pub fn count_remaining_lease_blocks(guard: &Guard) -> Option<u32> {
 
 async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     let interval = guard.genesis.parameters.lease_renewal_interval;
+    if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+        // A renewal names the settled committee, so it lets a short replay finish first.
+        guard.base.wait_until_synced().await;
+        tokio::select! {
+            _ = guard.settlement.wait_for_height(guard.base.get_finalized_height()) => {}
+            () = guard.base.wait_for_tip(guard.base.get_tip_height().next()) => {}
+        }
+    }
     loop {
         guard.base.wait_until_synced().await;
         let tip = guard.base.get_tip_height();

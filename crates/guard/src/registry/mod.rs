@@ -8,6 +8,7 @@
 mod attestation;
 mod entrance;
 mod plan;
+mod statement;
 #[cfg(test)]
 mod tests;
 
@@ -66,8 +67,8 @@ pub(crate) fn build_renewal(guard: &Guard) -> Option<Post> {
     let (tag, fee) = sign_lease(guard, &view, step);
     // A member that is replaying settlement may not see its entry yet, and must not buy another.
     let address = guard.keys.get_address();
-    let is_member =
-        head.get_member(&address).is_some() && view.ledger.get_standing_watcher(&address).is_none();
+    let is_member = head.get_member(&address).or(view.ledger.get_member(&address)).is_some()
+        && view.ledger.get_standing_watcher(&address).is_none();
     Some(build_post(guard, tag, if is_member { Amount::ZERO } else { fee }))
 }
 
@@ -129,7 +130,10 @@ fn run_planner<T>(guard: &Guard, view: &SettledView, plan: impl FnOnce(&Planner)
 fn sign_lease(guard: &Guard, view: &SettledView, step: LeaseStep) -> (RegistryTag, Amount) {
     let lease = Lease {
         height: guard.base.get_tip_height(),
-        settled: schedule::get_settled_committee(&view.records),
+        settled: statement::select_newest(
+            &guard.database,
+            schedule::get_settled_committee(&view.records),
+        ),
         is_terminated: step == LeaseStep::Terminate,
     };
     let fee = schedule::get_registry(&view.records).compute_lease_fee(
