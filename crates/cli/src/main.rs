@@ -7,6 +7,7 @@ mod files;
 mod http_url;
 mod node_key;
 mod output;
+mod output_queue;
 mod process;
 
 use std::process::ExitCode;
@@ -105,12 +106,5 @@ impl Command {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    match process::run_command(&arguments.process, arguments.command.run(&arguments.process)) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.is::<output::SilentError>() => ExitCode::FAILURE,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    process::run_command(&arguments.process, arguments.command.run(&arguments.process))
 }

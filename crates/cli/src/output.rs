@@ -15,7 +15,7 @@ pub fn print_result(text: impl Display) -> anyhow::Result<()> {
     }
 }
 
-/// Ignores write errors, so that a closed pipe does not end a dispute or a devnet.
+/// Ignores write errors, so that a closed pipe does not end a devnet.
 pub fn print_progress(text: impl Display) {
     let _ = print_result(text);
 }

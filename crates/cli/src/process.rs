@@ -1,10 +1,15 @@
 //! What every command shares: the runtime, logging and shutdown signals.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal};
+use std::process::ExitCode;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+use crate::output::SilentError;
+use crate::output_queue::OutputQueue;
 
 const DEFAULT_LOG_FILTER: &str = "warn,tovana=info,commonware=error,lsm_tree=error";
 
@@ -32,8 +37,24 @@ impl Arguments {
 pub fn run_command(
     arguments: &Arguments,
     command: impl Future<Output = anyhow::Result<()>>,
+) -> ExitCode {
+    let log = OutputQueue::start(io::stderr());
+    start_logging(arguments.log_json, log.clone());
+    install_panic_hook(log.clone());
+    let result = block_on_command(arguments, command);
+    if let Err(error) = &result
+        && !error.is::<SilentError>()
+    {
+        log.push_line(format!("error: {error:#}\n"));
+    }
+    log.flush_lines();
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn block_on_command(
+    arguments: &Arguments,
+    command: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    start_logging(arguments.log_json);
     raise_open_file_limit();
     if arguments.exit_with_stdin {
         std::thread::spawn(|| {
@@ -80,11 +101,24 @@ fn raise_open_file_limit() {
     }
 }
 
-fn start_logging(use_json: bool) {
+/// The default hook would wait for a stalled reader, and the failed service would never restart.
+fn install_panic_hook(log: OutputQueue) {
+    std::panic::set_hook(Box::new(move |panic| {
+        let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
+        log.push_line(format!("thread '{}' {panic}\n", thread.name().unwrap_or("<unnamed>")));
+        if backtrace.status() == BacktraceStatus::Captured {
+            log.push_line(backtrace.to_string());
+        }
+        // An abort may follow.
+        log.flush_lines();
+    }));
+}
+
+fn start_logging(use_json: bool, log: OutputQueue) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    // Reporting a failed log write would panic on a full disk, in whichever task was logging.
+    // Its own error reports would go to standard error directly, and could block.
     let builder = tracing_subscriber::fmt().log_internal_errors(false);
-    let builder = builder.with_env_filter(filter).with_writer(io::stderr);
+    let builder = builder.with_env_filter(filter).with_writer(move || log.clone());
     if use_json {
         builder.json().init();
     } else {

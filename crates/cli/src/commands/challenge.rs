@@ -12,7 +12,7 @@ use tovana_protocol::Address;
 use tovana_protocol::base::Txid;
 
 use crate::node_key::unlock_keys;
-use crate::output::print_progress;
+use crate::output_queue::OutputQueue;
 use crate::process::{self, wait_for_shutdown};
 
 #[derive(clap::Args)]
@@ -55,10 +55,10 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
     .await?;
     node.retain_services(&[BORROWER_SERVICES, &["guard-status"]].concat())?;
     let context = node.get_context().clone();
-    let mut printed_count = 0;
-    let report = |event| print_event(event, &mut printed_count);
+    let (output, mut printed_count) = (OutputQueue::start(std::io::stdout()), 0);
+    let report = |event| print_event(&output, event, &mut printed_count);
     let mut result = None;
-    node.run(async {
+    let node_result = node.run(async {
         tokio::select! {
             finished = challenge_claim(&context, arguments.claim_txid, arguments.lender, report) => {
                 result = Some(finished);
@@ -66,7 +66,9 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
             () = wait_for_shutdown() => {}
         }
     })
-    .await?;
+    .await;
+    tokio::task::block_in_place(|| output.flush_lines());
+    node_result?;
     result.unwrap_or_else(|| {
         anyhow::bail!(
             "interrupted; run the same command again at once, or a missed move loses the bond"
@@ -74,7 +76,8 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
     })
 }
 
-fn print_event(event: BorrowerEvent, printed_count: &mut usize) {
+fn print_event(output: &OutputQueue, event: BorrowerEvent, printed_count: &mut usize) {
+    let print_progress = |text: String| output.push_line(text + "\n");
     match event {
         BorrowerEvent::Verifying { height } => {
             print_progress(format!("Executing both ledgers up to base block {height}"))
@@ -84,10 +87,10 @@ fn print_event(event: BorrowerEvent, printed_count: &mut usize) {
                 "The Claim is false. Posted a bond of {amount} to {lender} in {txid}"
             ));
         }
-        BorrowerEvent::ChannelBorrowed => print_progress("Verified the borrowed channel"),
+        BorrowerEvent::ChannelBorrowed => print_progress("Verified the borrowed channel".into()),
         BorrowerEvent::GameAdvanced(transcript) => {
             let lines = describe_moves(&transcript);
-            lines.iter().skip(*printed_count).for_each(print_progress);
+            lines.iter().skip(*printed_count).cloned().for_each(print_progress);
             *printed_count = lines.len();
         }
         BorrowerEvent::ClaimRejected(reject) => {
