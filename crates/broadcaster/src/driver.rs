@@ -120,7 +120,8 @@ impl Driver {
         if self.tip_hash.replace(block.hash) == Some(block.hash) {
             return None;
         }
-        let mut tip = Tip { block, finalized_height: heights.finalized, fees: None };
+        let server_height = follower.estimate_server_tip();
+        let mut tip = Tip { block, finalized_height: heights.finalized, server_height, fees: None };
         if tip.needs_fees() {
             let request = follower.get_client().get_block_fees(tip.block.hash);
             tip.fees =

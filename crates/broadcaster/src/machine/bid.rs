@@ -35,6 +35,8 @@ pub(super) struct Bid {
     pub rate: Option<u64>,
     /// The tip for which `rate` was chosen.
     pub height: Option<BaseHeight>,
+    /// The base ledger's own tip at that time.
+    server_height: BaseHeight,
     /// Whether the base ledger is known to have received that bid.
     pub is_delivered: bool,
     pub missed_block_count: u32,
@@ -44,18 +46,28 @@ pub(super) struct Bid {
 
 impl Bid {
     /// Chooses the rate for the block after `tip`. `ceiling` is what the class's coins allow.
+    ///
+    /// A bid cannot have missed a block that was mined before it. Counting those would raise it to
+    /// `ceiling` while the node catches up.
     pub fn renew(
         &mut self,
         terms: &Terms,
         market: &Market,
-        tip: BaseHeight,
+        (tip, server_height): (BaseHeight, BaseHeight),
         is_urgent: bool,
         ceiling: u64,
     ) {
-        self.missed_block_count += u32::from(self.height.replace(tip).is_some());
+        let is_new_block =
+            std::mem::replace(&mut self.server_height, server_height) != server_height;
+        let has_missed = self.height.replace(tip).is_some() && is_new_block;
+        self.missed_block_count += u32::from(has_missed);
+        let first_rate = compute_first_rate(terms.class, market, is_urgent, ceiling);
         let rate = match self.rate {
-            Some(rate) => self.compute_next_rate(rate, terms.class, market),
-            None => compute_first_rate(terms.class, market, is_urgent, ceiling),
+            Some(rate) if has_missed => self.compute_next_rate(rate, terms.class, market),
+            // The node has caught up, and now knows the current market.
+            Some(rate) if tip == server_height => rate.max(first_rate),
+            Some(rate) => rate,
+            None => first_rate,
         };
         self.rate = Some(rate.max(terms.min_rate).min(terms.max_rate).min(ceiling));
         self.is_delivered = false;
@@ -122,7 +134,13 @@ mod tests {
         let compute_rate = |class, median_rates: &[u64], clearing_rate, is_urgent, ceiling| {
             let (mut bid, market) =
                 (Bid::default(), Market::from_rates(median_rates, clearing_rate));
-            bid.renew(&build_terms(class), &market, BaseHeight(1), is_urgent, ceiling);
+            bid.renew(
+                &build_terms(class),
+                &market,
+                (BaseHeight(1), BaseHeight(1)),
+                is_urgent,
+                ceiling,
+            );
             bid.rate.unwrap()
         };
         assert_eq!(compute_rate(Class::Move, &[0], None, true, u64::MAX), MIN_MOVE_RATE);
@@ -141,7 +159,13 @@ mod tests {
             let (rate, height) = (Some(4_096), Some(BaseHeight(1)));
             let mut bid = Bid { rate, height, is_delivered, missed_block_count, ..Bid::default() };
             let market = Market::from_rates(&[median_rate], clearing_rate);
-            bid.renew(&build_terms(class), &market, BaseHeight(2), false, u64::MAX);
+            bid.renew(
+                &build_terms(class),
+                &market,
+                (BaseHeight(2), BaseHeight(2)),
+                false,
+                u64::MAX,
+            );
             bid.rate.unwrap()
         };
         assert_eq!(compute_rate(Class::Move, 0, None, true, 0), 8_192);

@@ -45,6 +45,8 @@ pub struct PackageId(pub(super) u64);
 pub struct Tip {
     pub block: Arc<BaseBlock>,
     pub finalized_height: BaseHeight,
+    /// The base ledger's own tip, which is above `block` while the node catches up.
+    pub server_height: BaseHeight,
     /// The fee of each transaction after the coinbase, if they are known.
     pub fees: Option<Vec<u64>>,
 }

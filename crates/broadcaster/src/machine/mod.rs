@@ -59,6 +59,7 @@ pub struct FeeMachine {
     /// `None` until the first [`Event::Tip`].
     finalized_height: Option<BaseHeight>,
     tip: BaseHeight,
+    server_height: BaseHeight,
     market: Market,
     wallet: Wallet,
     queue: Queue,
@@ -86,6 +87,7 @@ impl FeeMachine {
             min_reserve: min_reserve.to_sat(),
             finalized_height: None,
             tip: BaseHeight(0),
+            server_height: BaseHeight(0),
             market: Market::default(),
             wallet: Wallet::new(key.build_script(), coin_index),
             queue: Queue::default(),
@@ -191,6 +193,7 @@ impl FeeMachine {
                     .any(|input| self.wallet.contains(&input.previous_output))
         });
         (self.tip, self.finalized_height) = (tip.block.height, Some(tip.finalized_height));
+        self.server_height = tip.server_height;
         self.wallet.apply_tip(tip, chain, &mut self.output);
         self.detect_invalidated_children(chain);
         self.invalid_move.take_if(|(deadline, _)| *deadline < self.tip);

@@ -131,7 +131,8 @@ impl FeeMachine {
                     // Equal parts could all be below the market, and then none would ever confirm.
                     false => remaining_fees[terms.class] / count_job_slots(id),
                 };
-                job.bid.renew(terms, &self.market, self.tip, is_urgent, ceiling);
+                let heights = (self.tip, self.server_height);
+                job.bid.renew(terms, &self.market, heights, is_urgent, ceiling);
             }
             let fee = job.bid.rate.unwrap_or(0).saturating_mul(count_job_slots(id));
             remaining_fees[terms.class] = remaining_fees[terms.class].saturating_sub(fee);

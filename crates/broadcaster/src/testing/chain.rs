@@ -75,7 +75,8 @@ impl Chain {
     pub fn get_tip(&self) -> Tip {
         let block = Arc::clone(self.blocks.last().unwrap());
         let finalized_height = BaseHeight(block.height.0 - MAX_REORG_DEPTH);
-        Tip { fees: self.ledger.get_block_fees(&block.hash), block, finalized_height }
+        let (fees, server_height) = (self.ledger.get_block_fees(&block.hash), block.height);
+        Tip { block, finalized_height, server_height, fees }
     }
 
     pub fn get_spend_height(&self, outpoint: &OutPoint) -> Option<BaseHeight> {

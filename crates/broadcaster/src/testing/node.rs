@@ -130,6 +130,11 @@ impl Node {
             self.events.push(Event::Tip(tip));
         }
         self.events.push(Event::Retry);
+        self.process_events(chain);
+    }
+
+    /// Applies `events` and the replies to the resulting uploads, and reports no new tip.
+    pub fn process_events(&mut self, chain: &mut Chain) {
         for round_index in 0.. {
             assert!(round_index < 1_000, "the machine does not come to rest");
             for action in self.machine.process_events(std::mem::take(&mut self.events), chain) {

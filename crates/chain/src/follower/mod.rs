@@ -109,6 +109,12 @@ impl Follower {
         self.state.progress.estimate_missing_blocks()
     }
 
+    /// Returns the base ledger's own tip, which does not advance while this follower reads old
+    /// blocks. Without a recent answer, it advances by one for each block interval.
+    pub fn estimate_server_tip(&self) -> BaseHeight {
+        self.state.progress.estimate_server_tip()
+    }
+
     pub fn get_status(&self) -> FollowerStatus {
         self.state.progress.get_status(*self.state.is_corrupt.borrow())
     }

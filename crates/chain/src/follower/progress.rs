@@ -91,6 +91,15 @@ impl Progress {
         observations.server_tip.map(|_| block_count)
     }
 
+    pub fn estimate_server_tip(&self) -> BaseHeight {
+        let observations = self.0.borrow();
+        let age = observations.probe_time.elapsed();
+        match observations.server_tip {
+            Some(tip) if age < MAX_VIEW_AGE => tip.max(observations.heights.tip),
+            tip => tip.unwrap_or_default().add_blocks(age.div_duration_f32(BLOCK_INTERVAL) as u32),
+        }
+    }
+
     pub async fn wait_until_synced(&self) {
         wait_for_value(&self.0, Observations::is_synced).await;
     }
