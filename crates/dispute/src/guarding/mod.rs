@@ -5,17 +5,15 @@
 
 mod turn;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Amount, BaseHeight, Parameters, Signature, VaultIndex};
+use tovana_protocol::{BaseHeight, Parameters, Signature, VaultIndex};
 
 pub use self::turn::RejectTurn;
 use crate::setup::ChannelId;
-use crate::{
-    ChainError, ChannelPhase, FalseClaim, FinalizedChain, Move, MoveKind, Outcome, Rejecter,
-};
+use crate::{ChainError, ChannelPhase, FalseClaim, FinalizedChain, Move, Outcome, Rejecter};
 
 /// What the party knows of the claimant without asking anyone.
 pub trait View {
@@ -23,8 +21,8 @@ pub trait View {
     fn get_finalized_height(&self) -> BaseHeight;
     /// Returns how far settlement is behind the chain, or `None` if the chain itself may be stale.
     fn get_settlement_lag_blocks(&self) -> Option<u32>;
-    /// Returns the amount of a vault that a Claim on `index` could release, now or once funded.
-    fn find_exposed_amount(&self, index: VaultIndex) -> Option<Amount>;
+    /// Whether a Claim on `index` could release a vault, now or once funded.
+    fn is_exposed(&self, index: VaultIndex) -> bool;
     /// Returns a stored signature, which need not be valid.
     fn find_reject_signature(&self, tree: &FanOutTree, index: VaultIndex) -> Option<Signature>;
     /// Returns `None` for a watcher, which never waits for another party.
@@ -53,8 +51,8 @@ pub enum Action {
         channel: ChannelId,
         challenge_deadline: BaseHeight,
     },
-    /// Each Reject comes with the amount of its vault. A tree node serves many vaults.
-    SendRejects(Vec<(Move, Option<Amount>)>),
+    /// Rejects and their tree nodes, parents first.
+    SendRejects(Vec<Move>),
     FetchSignatures(ChannelId, Vec<VaultIndex>),
 }
 
@@ -73,7 +71,6 @@ pub struct ClaimantGuard {
 
 struct OpenClaim {
     claim: FalseClaim,
-    amount: Amount,
     /// All are valid.
     signatures: BTreeMap<ChannelId, Signature>,
     needs_review: bool,
@@ -159,9 +156,8 @@ impl ClaimantGuard {
         let lag_blocks = view.get_settlement_lag_blocks().unwrap_or(u32::MAX);
         for claim in claims {
             let age_blocks = view.get_finalized_height().count_blocks_since(claim.height);
-            if let Some(amount) = view.find_exposed_amount(claim.vault_index) {
-                let open =
-                    OpenClaim { claim, amount, signatures: BTreeMap::new(), needs_review: true };
+            if view.is_exposed(claim.vault_index) {
+                let open = OpenClaim { claim, signatures: BTreeMap::new(), needs_review: true };
                 self.open_claims.insert(claim.vault_index, open);
             } else if age_blocks.saturating_sub(lag_blocks) < max_age_blocks {
                 self.dormant_claims.push(claim);
@@ -244,12 +240,12 @@ impl ClaimantGuard {
         view: &impl View,
         phases: &Phases,
     ) -> Result<Option<Action>, ChainError> {
-        let (mut moves, mut due_amounts) = (Vec::new(), BTreeMap::new());
+        let (mut moves, mut due_indexes) = (Vec::new(), BTreeSet::new());
         let (turn, backlog_count) = (view.get_reject_turn(), self.open_claims.len());
         for (id, phase) in phases {
             let ChannelPhase::Ended(Outcome::Forfeited(forfeit)) = phase else { continue };
             let mut due_claims = Vec::new();
-            for (index, OpenClaim { claim, amount, signatures, .. }) in &self.open_claims {
+            for (index, OpenClaim { claim, signatures, .. }) in &self.open_claims {
                 let start_height = turn.map(|turn| {
                     turn.compute_start_height(
                         &self.parameters,
@@ -260,7 +256,7 @@ impl ClaimantGuard {
                 });
                 if let Some(signature) = signatures.get(id)
                     && start_height.is_none_or(|height| height <= view.get_finalized_height())
-                    && due_amounts.insert(*index, *amount).is_none()
+                    && due_indexes.insert(*index)
                 {
                     due_claims.push(FalseClaim { reject_signature: Some(*signature), ..*claim });
                 }
@@ -268,12 +264,7 @@ impl ClaimantGuard {
             let rejecter = &self.channels[id].rejecter;
             moves.extend(rejecter.plan_rejects(view.get_chain(), due_claims)?.moves);
         }
-        self.open_claims.retain(|index, _| !due_amounts.contains_key(index));
-        let add_amount = |next_move: Move| match next_move.kind {
-            MoveKind::Reject(index) => (next_move, due_amounts.get(&index).copied()),
-            _ => (next_move, None),
-        };
-        let moves: Vec<_> = moves.into_iter().map(add_amount).collect();
+        self.open_claims.retain(|index, _| !due_indexes.contains(index));
         Ok((!moves.is_empty()).then_some(Action::SendRejects(moves)))
     }
 }

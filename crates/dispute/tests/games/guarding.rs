@@ -11,8 +11,6 @@ use tovana_protocol::{Amount, BaseHeight, Signature, VaultIndex};
 
 use crate::support::{Fixture, PARAMETERS, Party, Simulation, get_claimant_keys};
 
-const VAULT_AMOUNT: Amount = Amount(7);
-
 struct TestView {
     simulation: Simulation,
     claims: Vec<FalseClaim>,
@@ -35,8 +33,8 @@ impl View for TestView {
         self.lag_blocks
     }
 
-    fn find_exposed_amount(&self, index: VaultIndex) -> Option<Amount> {
-        self.vault_indexes.contains(&index).then_some(VAULT_AMOUNT)
+    fn is_exposed(&self, index: VaultIndex) -> bool {
+        self.vault_indexes.contains(&index)
     }
 
     fn find_reject_signature(&self, _: &FanOutTree, index: VaultIndex) -> Option<Signature> {
@@ -84,9 +82,8 @@ fn list_rejected_indexes(actions: &[Action]) -> Vec<u32> {
     let mut indexes = Vec::new();
     for action in actions {
         let Action::SendRejects(moves) = action else { continue };
-        for (next_move, amount) in moves {
+        for next_move in moves {
             if let MoveKind::Reject(index) = next_move.kind {
-                assert_eq!(*amount, Some(VAULT_AMOUNT));
                 indexes.push(index.0);
             }
         }

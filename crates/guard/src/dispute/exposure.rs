@@ -7,7 +7,7 @@ use tovana_bridge::presign::{Config, Proposal};
 use tovana_dispute::{ChainError, FinalizedChain};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Amount, Vault, VaultIndex};
+use tovana_protocol::{Vault, VaultIndex};
 
 use super::monitor::NodeState;
 
@@ -29,13 +29,13 @@ impl Exposure {
         Self { claim_tree, signed_vaults: HashMap::new() }
     }
 
-    pub fn find_amount(
+    pub fn has_vault(
         &mut self,
         node: &impl NodeState,
         config: &Config,
         chain: &impl FinalizedChain,
         index: VaultIndex,
-    ) -> anyhow::Result<Option<Amount>> {
+    ) -> anyhow::Result<bool> {
         if !self.signed_vaults.contains_key(&index)
             && let Some(graph) = node.get_graphs().get_graph(index)?
         {
@@ -45,14 +45,14 @@ impl Exposure {
         if let Some(signed) = self.signed_vaults.get(&index)
             && signed.is_exposed(chain)?
         {
-            return Ok(Some(signed.vault.amount));
+            return Ok(true);
         }
         for vault in node.iterate_registered_vaults(self.claim_tree, index) {
             if chain.find_spender(vault.outpoint)?.is_none() {
-                return Ok(Some(vault.amount));
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 }
 

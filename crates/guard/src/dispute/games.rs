@@ -9,7 +9,7 @@ use tovana_dispute::{ChannelPhase, GameError, Move, Outcome};
 use tovana_ledger::Queries;
 use tovana_ledger::Rules;
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Amount, BaseHeight, Parameters};
+use tovana_protocol::{BaseHeight, Parameters};
 use tovana_transport::run_blocking;
 
 use super::chain_view::ChainView;
@@ -92,16 +92,10 @@ pub async fn play_moves(
     }
 }
 
-/// Each Reject comes with the amount of its vault.
-pub fn build_reject_broadcasts(
-    parameters: &Parameters,
-    moves: Vec<(Move, Option<Amount>)>,
-) -> Vec<Broadcast> {
-    let reject_reward = parameters.reject_reward;
-    let broadcasts = moves.into_iter().map(|(next_move, vault_amount)| {
-        to_broadcast(Class::Reject, next_move, vault_amount.map(|it| it.max(reject_reward)))
-    });
-    broadcasts.collect()
+/// It has no fee cap, because the Repay that it races has none: a cap would give the claimant any
+/// vault that is worth less than the market's fees.
+pub fn build_reject_broadcast(reject: Move) -> Broadcast {
+    to_broadcast(Class::Reject, reject)
 }
 
 /// A game decides every vault that its claimant signed, which may be all of them. The second term
@@ -112,16 +106,41 @@ pub fn build_move_broadcast(
     next_move: Move,
 ) -> Broadcast {
     let amount = settled.ledger.get_totals().vaults.saturating_add(parameters.max_vault_amount);
-    to_broadcast(Class::Move, next_move, Some(amount.max(parameters.challenge_reward)))
+    let fee_cap = amount.max(parameters.challenge_reward);
+    to_broadcast(Class::Move, next_move).with_fee_cap(bitcoin::Amount::from_sat(fee_cap.0))
 }
 
-fn to_broadcast(class: Class, next_move: Move, fee_cap: Option<Amount>) -> Broadcast {
+fn to_broadcast(class: Class, next_move: Move) -> Broadcast {
     let Move { transaction, anchor_vout, anchor_key, deadline, .. } = next_move;
-    let broadcast = Broadcast::new(class, transaction)
-        .with_anchor(anchor_vout, anchor_key)
-        .with_deadline(deadline);
-    match fee_cap {
-        Some(fee_cap) => broadcast.with_fee_cap(bitcoin::Amount::from_sat(fee_cap.0)),
-        None => broadcast,
+    Broadcast::new(class, transaction).with_anchor(anchor_vout, anchor_key).with_deadline(deadline)
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_broadcaster::testing::chain::{Chain, build_transaction};
+    use tovana_broadcaster::testing::node::Node;
+    use tovana_dispute::MoveKind;
+    use tovana_protocol::VaultIndex;
+
+    use super::*;
+
+    #[test]
+    fn reject_confirms_while_a_slot_costs_more_than_a_small_vault() {
+        let mut node = Node::new(0);
+        let mut chain = Chain::new(node.build_coins(16, 5_000_000_000));
+        let (connector, anchor_node) = (chain.take_connector(), Node::new(1));
+        node.submit_broadcasts(vec![build_reject_broadcast(Move {
+            kind: MoveKind::Reject(VaultIndex(0)),
+            transaction: build_transaction([connector], anchor_node.build_coins(1, 0)),
+            anchor_vout: 0,
+            anchor_key: anchor_node.key,
+            deadline: chain.get_height().add_blocks(30),
+        })]);
+        for _ in 0..30 {
+            chain.bid_for_block(250_000);
+            node.run_rounds(&mut chain);
+            chain.mine_block();
+        }
+        assert!(chain.get_spend_height(&connector).is_some());
     }
 }

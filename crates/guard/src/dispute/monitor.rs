@@ -15,14 +15,14 @@ use tovana_dispute::{FalseClaim, FinalizedChain, Inclusion, Rejecter};
 use tovana_keys::Keys;
 use tovana_protocol::base::Tag;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
-use tovana_protocol::{Amount, BaseHeight, Signature, Vault, VaultIndex};
+use tovana_protocol::{BaseHeight, Signature, Vault, VaultIndex};
 use tovana_storage::Store;
 
 use super::Channels;
 use super::borrower::has_posted_bond;
 use super::chain_view::{BaseChain, ChainView};
 use super::exposure::Exposure;
-use super::games::build_reject_broadcasts;
+use super::games::build_reject_broadcast;
 use super::records::HeldChannel;
 use super::rejects::find_signature;
 use crate::cosign::GraphStore;
@@ -164,7 +164,7 @@ impl ClaimantMonitor {
                 challenge_deadline,
             },
             Action::SendRejects(moves) => {
-                MonitorAction::Broadcast(build_reject_broadcasts(&self.config.parameters, moves))
+                MonitorAction::Broadcast(moves.into_iter().map(build_reject_broadcast).collect())
             }
             Action::FetchSignatures(channel, indexes) => {
                 MonitorAction::FetchSignatures(self.channels[&channel].clone(), indexes)
@@ -195,12 +195,12 @@ struct NodeView<'a, N, B> {
 }
 
 impl<N: NodeState, B: BaseChain> NodeView<'_, N, B> {
-    fn read_exposed_amount(&self, index: VaultIndex) -> anyhow::Result<Option<Amount>> {
+    fn read_exposure(&self, index: VaultIndex) -> anyhow::Result<bool> {
         let Self { node, config, chain, claim_tree, .. } = self;
-        let amount = self.exposure.borrow_mut().find_amount(*node, config, chain, index)?;
+        let has_vault = self.exposure.borrow_mut().has_vault(*node, config, chain, index)?;
         // A borrower's bond returns only once its Claim is rejected, vault or not.
         let has_bond = self.is_borrower && has_posted_bond(node.get_store(), claim_tree, index)?;
-        Ok(amount.or(has_bond.then_some(config.parameters.channel_bond)))
+        Ok(has_vault || has_bond)
     }
 }
 
@@ -219,10 +219,10 @@ impl<N: NodeState, B: BaseChain> View for NodeView<'_, N, B> {
     }
 
     /// A failed read is never evidence that there is no vault.
-    fn find_exposed_amount(&self, index: VaultIndex) -> Option<Amount> {
-        self.read_exposed_amount(index).unwrap_or_else(|error| {
+    fn is_exposed(&self, index: VaultIndex) -> bool {
+        self.read_exposure(index).unwrap_or_else(|error| {
             tracing::warn!(%index, "cannot look up the vault of a false Claim: {error:#}");
-            Some(self.config.parameters.max_vault_amount)
+            true
         })
     }
 
