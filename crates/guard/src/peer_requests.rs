@@ -3,7 +3,7 @@
 pub use crate::cosign::recovery::GetHighestReservation;
 pub use crate::cosign::{AssignPermits, GetGraph, PresignCall, SignPermits};
 pub use crate::dispute::announcer::AnnounceChannels;
-pub use crate::dispute::backup::{Backup, DeleteBackup, FetchBackup, ListBackups};
+pub use crate::dispute::backup::{Backup, DeleteBackup, FetchBackup, ListBackups, ResendBackups};
 pub use crate::dispute::labels::{FetchLabels, StoreLabels};
 pub use crate::dispute::loan::{BorrowChannel, FindSpare};
 pub use crate::dispute::messages::{ConfirmChannel, OpenChannel, SignRejects};

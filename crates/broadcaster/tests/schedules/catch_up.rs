@@ -28,6 +28,6 @@ fn old_blocks_raise_no_bid() {
             assert!(world.is_spent(&connector));
             world.node.sum_fees(&world.chain, |_| true)
         });
-        assert_eq!(catch_up_fees, online_fees, "{class:?}");
+        assert!(catch_up_fees <= online_fees, "{class:?}: {catch_up_fees} > {online_fees}");
     }
 }

@@ -19,6 +19,7 @@ use tovana_protocol::{Amount, Vault};
 use crate::dispute_steps::{
     BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, find_challenge, get_cheater, restart_as,
 };
+use crate::stored_files::list_files;
 use crate::support::Fixture;
 
 async fn start_devnet(fixture: &Fixture, misbehaviour: &str) -> anyhow::Result<Devnet> {
@@ -75,6 +76,11 @@ async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signatur
     }
     devnet.kill_nodes(&[WATCHER]);
     devnet.erase_data(WATCHER)?;
+    for peer in peers {
+        let mut backups = list_files(&devnet.config.get_data_directory(peer).join("peer-records"));
+        backups.retain(|path| path.to_string_lossy().contains(&hex::encode("reject-page/")));
+        backups.into_iter().try_for_each(std::fs::remove_file)?;
+    }
     restart_as(&mut devnet, WATCHER, "without:reject-prefetcher,presign-start,graph-recovery")?;
     let challenge_txid =
         wait_for("the watcher challenges", TIMEOUT, async || find_challenge(&devnet).await).await?;

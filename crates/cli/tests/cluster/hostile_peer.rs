@@ -65,6 +65,7 @@ peer_requests! {
     PresignSweeps,
     ProbeRelease,
     RelayCall,
+    ResendBackups,
     ShareRepays,
     SignCommit,
     SignPermits,

@@ -13,6 +13,7 @@ use tovana_ledger::Rules;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Address, Member, Signature, VaultIndex};
 
+use super::backup::replicate_accepted;
 use super::chain_view::ChainView;
 use super::fair_queue::FairQueue;
 use super::games::build_statement;
@@ -154,10 +155,10 @@ async fn confirm_channel(
 ) -> anyhow::Result<ChannelReceipt> {
     verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &request.offer).await?;
     let queue = queues.select_setup_queue(&guard, &request.offer);
-    run_signing_job(&guard, queue, sender, move |guard, chain| {
-        Ok(store_channel(guard, chain, request)?.sign_receipt(&guard.network_id, &guard.keys))
-    })
-    .await
+    let store = move |guard: &Guard, chain: &ChainView| store_channel(guard, chain, request);
+    let accepted = run_signing_job(&guard, queue, sender, store).await?;
+    replicate_accepted(&guard, &accepted).await?;
+    Ok(accepted.sign_receipt(&guard.network_id, &guard.keys))
 }
 
 /// A challenger at its limit gets one of its existing channels. To a signer that relays the call,
@@ -202,6 +203,7 @@ fn store_channel(
     }
     let graph = Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes())?;
     let accepted = Arc::new(request.verify(&guard.network_id, guard.keys.get_address(), &graph)?);
+    guard.channels.backups.mark_unreplicated(accepted.channel.id);
     guard.channels.insert_accepted(accepted.clone())?;
     tracing::debug!(channel = %accepted.channel.id, %challenger, ?kind, "accepted a channel");
     Ok(accepted)
@@ -224,6 +226,7 @@ async fn sign_rejects(
     let accepted = channels
         .find(|accepted| accepted.channel.reject_root == reject_root)
         .with_context(|| format!("no channel has reject root {reject_root}"))?;
+    replicate_accepted(&guard, &accepted).await?;
     let end_index = get_unsigned_reject_index(get_next_vault_index(&guard));
     let last_page = RejectPage::from_index(end_index).0 - 1;
     ensure!(page.0 <= last_page, "page {} is beyond page {last_page}", page.0);

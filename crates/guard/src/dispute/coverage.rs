@@ -34,6 +34,7 @@ pub fn list_accepted(guard: &Guard, program_root: Digest) -> anyhow::Result<Vec<
     for accepted in guard.channels.list_accepted() {
         let channel = &accepted.channel;
         if (channel.kind, channel.get_program_root()) == (ChannelKind::Primary, program_root)
+            && guard.channels.backups.is_replicated(&channel.id)
             && may_require_rejects(guard, &channel.get_challenger())
             && chain.is_live(channel)?
         {

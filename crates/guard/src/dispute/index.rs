@@ -12,9 +12,9 @@ use tovana_protocol::BaseHeight;
 use tovana_protocol::base::{Tag, Txid};
 use tovana_storage::Table;
 
+use super::backup::covers_all_vaults;
 use super::chain_view::ChainView;
 use super::loan::read_final_transaction;
-use super::prefetcher::is_prefetched;
 use super::records::ChannelKind;
 use super::roles::find_claimant;
 use crate::{Guard, Service, run_public_read};
@@ -87,7 +87,7 @@ async fn list_channels(State(guard): State<Guard>) -> ApiResult<Vec<ChannelStatu
                 start_height: channel.get_start_height(),
                 is_spare: channel.kind == ChannelKind::Spare,
                 is_unused: chain.is_live(channel)? && !guard.channels.is_lent(&channel.id),
-                covers_all_vaults: is_prefetched(guard, &held),
+                covers_all_vaults: covers_all_vaults(guard, &held),
             });
         }
         Ok(statuses)

@@ -16,6 +16,7 @@ use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Amount, Digest, Member, Role};
 use tovana_transport::run_blocking;
 
+use super::backup::replicate_held;
 use super::calls;
 use super::chain_view::ChainView;
 use super::games::build_statement;
@@ -360,6 +361,7 @@ async fn perform_action(guard: &Guard, action: SetupAction) -> anyhow::Result<Se
             run_blocking(guard, move |it| it.channels.insert_pending(pending, &acceptance)).await?;
         }
         SetupAction::StoreHeld(held) => {
+            replicate_held(guard, held.clone()).await?;
             run_blocking(guard, move |guard| guard.channels.complete_pending(held)).await?;
         }
         SetupAction::RemovePending(id) => {

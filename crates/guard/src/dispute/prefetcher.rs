@@ -9,9 +9,10 @@ use std::time::Duration;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Signature, VaultIndex};
-use tovana_storage::{RecordTable, Store, StoreError};
+use tovana_storage::{RecordTable, Store};
 use tovana_transport::run_blocking;
 
+use super::backup::needs_full_backup;
 use super::calls::request_rejects;
 use super::chain_view::ChainView;
 use super::messages::RejectPage;
@@ -62,14 +63,11 @@ pub fn get_prefetched_signature(
 
 /// Whether the channel's prefetched signatures cover every registered vault.
 pub fn is_prefetched(guard: &Guard, held: &HeldChannel) -> bool {
-    find_missing_page(guard, held.channel.reject_root).get_indexes().start
+    guard.channels.find_missing_page(held.channel.reject_root).get_indexes().start
         >= get_next_vault_index(guard).0
 }
 
 async fn watch_channels(guard: Guard) -> anyhow::Result<()> {
-    let mut keys = run_blocking(&guard, |guard| Ok(guard.store.list_keys(PAGES)?)).await?;
-    keys.sort_unstable();
-    keys.into_iter().for_each(|(reject_root, page)| count_page(&guard, reject_root, page));
     let mut tasks = TaskSet::new();
     let mut changes = guard.channels.subscribe();
     loop {
@@ -93,7 +91,7 @@ async fn prefetch_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<()>
     let reject_root = channel.reject_root;
     let mut heights = guard.base.subscribe();
     while ChainView::new(guard).is_live(channel)? {
-        let page = find_missing_page(guard, reject_root);
+        let page = guard.channels.find_missing_page(reject_root);
         if page > get_last_page(guard) {
             heights.changed().await?;
             continue;
@@ -103,33 +101,17 @@ async fn prefetch_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<()>
             let refusals = &guard.channels.spare_refusals;
             refusals.record_call(guard, claim_tree, channel.get_root(), answer.is_err());
         }
-        run_blocking(guard, move |guard| {
-            let result = guard.store.insert_best_effort(PAGES, &(reject_root, page), &answer?);
-            Ok(result.or_else(StoreError::ignore_conflict)?)
-        })
-        .await?;
-        count_page(guard, reject_root, page);
+        run_blocking(guard, move |guard| guard.channels.insert_page(reject_root, page, &answer?))
+            .await?;
+        if needs_full_backup(guard, held) {
+            guard.channels.notify_change();
+        }
         if guard.kind == NodeKind::Operator {
             let channel_count = guard.channels.list_held().len() as u32;
             tokio::time::sleep(OPERATOR_PAGE_INTERVAL * channel_count).await;
         }
     }
     Ok(())
-}
-
-/// Returns the first page that was never stored, or that has no readable copy.
-fn find_missing_page(guard: &Guard, reject_root: OutPoint) -> RejectPage {
-    let page_count = guard.channels.page_counts.read().get(&reject_root).copied().unwrap_or(0);
-    let lost_keys = guard.store.list_lost_keys(PAGES).into_iter();
-    let lost_pages = lost_keys.filter(|key| key.0 == reject_root).map(|key| key.1);
-    lost_pages.fold(RejectPage(page_count), Ord::min)
-}
-
-/// A page after a gap is not counted, so that the gap is fetched again.
-fn count_page(guard: &Guard, reject_root: OutPoint, page: RejectPage) {
-    let mut page_counts = guard.channels.page_counts.write();
-    let page_count = page_counts.entry(reject_root).or_default();
-    *page_count += u32::from(*page_count == page.0);
 }
 
 #[cfg(test)]

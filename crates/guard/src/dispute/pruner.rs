@@ -4,10 +4,11 @@
 use tovana_broadcaster::Broadcast;
 use tovana_transport::run_blocking;
 
+use super::backup::needs_full_backup;
 use super::chain_view::ChainView;
 use super::coverage::is_unspent;
 use super::lender::build_root_spend;
-use crate::{Guard, NodeKind};
+use crate::Guard;
 
 pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
     let mut heights = guard.base.subscribe();
@@ -42,7 +43,7 @@ fn close_damaged_channels(guard: &Guard) -> anyhow::Result<Vec<Broadcast>> {
     let mut root_spends = Vec::new();
     for held in guard.channels.list_held() {
         let channel = &held.channel;
-        let has_backup = guard.kind == NodeKind::Watcher && held.is_irreplaceable();
+        let has_backup = needs_full_backup(guard, &held);
         if !(has_backup
             || guard.channels.is_intact(&channel.id)
             || guard.channels.is_lent(&channel.id))

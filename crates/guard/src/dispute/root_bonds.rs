@@ -16,9 +16,9 @@ use tovana_protocol::{Amount, BaseHeight, Digest};
 use tovana_storage::RecordTable;
 use tovana_transport::run_blocking;
 
+use super::backup::covers_all_vaults;
 use super::chain_view::ChainView;
 use super::lender::build_sweep;
-use super::prefetcher::is_prefetched;
 use super::records::{ChannelKind, HeldChannel, SeedSource};
 use crate::Guard;
 
@@ -175,7 +175,7 @@ pub fn plan_root_spends(
             used_roots.insert(outpoint);
             if held.is_playable()
                 && guard.channels.is_intact(&channel.id)
-                && is_prefetched(guard, &held)
+                && covers_all_vaults(guard, &held)
             {
                 covered_claim_roots.insert(root.claim_root);
             }

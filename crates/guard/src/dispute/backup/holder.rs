@@ -10,6 +10,7 @@ use tovana_dispute::setup::ChannelId;
 use tovana_protocol::{Address, FormatVersion, NetworkId, decode};
 use tovana_storage::{RecordTable, Store, StoreError, list_directory};
 
+use super::pages::{MAX_PAGES_PER_OWNER, parse_page};
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
 use crate::Guard;
 use crate::dispute::fair_queue::build_blocking_route;
@@ -67,7 +68,7 @@ fn parse_name<T: FromStr>(entry: &DirEntry) -> Option<T> {
 }
 
 /// Being a peer is not enough, because every past applicant remains one.
-fn get_quota_bytes(guard: &Guard, owner: &Address) -> u64 {
+pub fn get_quota_bytes(guard: &Guard, owner: &Address) -> u64 {
     if is_watcher(guard, owner) {
         MAX_BYTES_PER_WATCHER
     } else if is_claimant(guard, owner) {
@@ -84,9 +85,12 @@ fn store_backup(
     quota_bytes: u64,
 ) -> anyhow::Result<()> {
     let keys = list_keys(store, owner)?;
-    let (backup_count, byte_count) = (keys.len(), keys.iter().map(|key| key.2).sum::<u64>());
+    let is_page = parse_page(&backup.id).is_some();
+    let backup_count = keys.iter().filter(|key| parse_page(&key.1).is_some() == is_page).count();
+    let max_count = if is_page { MAX_PAGES_PER_OWNER } else { MAX_BACKUPS_PER_OWNER };
+    let byte_count = keys.iter().map(|key| key.2).sum::<u64>();
     ensure!(
-        backup_count < MAX_BACKUPS_PER_OWNER && byte_count < quota_bytes,
+        backup_count < max_count && byte_count < quota_bytes,
         "{owner} has reached its limit, with {backup_count} backups of {byte_count} bytes"
     );
     Ok(insert_backup(store, owner, backup)?)
@@ -129,6 +133,10 @@ fn read_backup(store: &Store, owner: Address, id: ChannelId) -> anyhow::Result<B
 fn delete_backup(store: &Store, owner: Address, id: ChannelId) -> anyhow::Result<()> {
     let keys = list_keys(store, owner)?;
     Ok(keys.iter().filter(|key| key.1 == id).try_for_each(|key| store.remove(BACKUPS, key))?)
+}
+
+pub fn has_backups(store: &Store) -> anyhow::Result<bool> {
+    Ok(!store.list_keys(BACKUPS)?.is_empty())
 }
 
 fn list_keys(store: &Store, owner: Address) -> Result<Vec<BackupKey>, StoreError> {

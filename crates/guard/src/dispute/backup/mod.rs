@@ -2,24 +2,33 @@
 //!
 //! The data holds no secret, and its owner signs it, so a peer can lose it but not change it. A
 //! claimant's record is small and goes to every member. A watcher's holds megabytes of label
-//! hashes and goes to a few, none of them the claimant. A lost spare is replaced instead.
+//! hashes and goes to a few, none of them the claimant, with its Reject signatures.
+//! A lost spare is replaced instead.
 //!
 //! So is an operator's lost channel. Only its small record goes to its claimant, because the channel
 //! counts toward that claimant's limit until the operator spends its root.
 
 mod holder;
 mod owner;
+mod pages;
+mod replication;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
 use tovana_dispute::setup::ChannelId;
 use tovana_protocol::{Address, Digest, Domain, NetworkId, SecretKey, Signature};
 
 pub(crate) use self::holder::import_backups;
+pub(super) use self::pages::{covers_all_vaults, needs_full_backup};
+pub(super) use self::replication::{replicate_accepted, replicate_held};
 use super::messages::MAX_CHANNEL_BYTES;
 use crate::peer::PeerRequest;
 use crate::{Guard, Service};
 
-/// Also the request to store it. Every request concerns the sender's own backups.
+/// Also the request to store it. It and the next three concern the sender's own backups.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Backup {
     id: ChannelId,
@@ -35,6 +44,35 @@ pub struct FetchBackup(ChannelId);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct DeleteBackup(ChannelId);
+
+/// Asks for the recipient's backups that the sender should hold, and returns once it has them.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ResendBackups;
+
+/// What this process knows of the copies on its peers.
+#[derive(Default)]
+pub struct BackupStatus {
+    /// By holder.
+    stored_page_ids: RwLock<HashMap<Address, HashSet<ChannelId>>>,
+    /// The accepted channels that get no receipt and no Reject signature yet.
+    unreplicated_ids: RwLock<HashSet<ChannelId>>,
+    is_restoring: AtomicBool,
+}
+
+impl BackupStatus {
+    /// Whether this node started with an empty disk, and still waits for its peers' records.
+    pub fn is_restoring(&self) -> bool {
+        self.is_restoring.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn is_replicated(&self, id: &ChannelId) -> bool {
+        !self.unreplicated_ids.read().contains(id)
+    }
+
+    pub(super) fn mark_unreplicated(&self, id: ChannelId) {
+        self.unreplicated_ids.write().insert(id);
+    }
+}
 
 impl Backup {
     fn sign(network_id: &NetworkId, key: &SecretKey, id: ChannelId, record: Vec<u8>) -> Self {
@@ -73,7 +111,12 @@ impl PeerRequest for DeleteBackup {
     type Response = ();
 }
 
+impl PeerRequest for ResendBackups {
+    const NAME: &str = "resend-channel-backups";
+    type Response = ();
+}
+
 pub fn build_service(guard: &Guard) -> Service {
     Service::from_task("channel-backup", owner::synchronize_backups)
-        .with_routes(holder::build_routes(guard))
+        .with_routes(holder::build_routes(guard).merge(replication::build_resend_route(guard)))
 }

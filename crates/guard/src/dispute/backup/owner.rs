@@ -2,6 +2,7 @@
 //! the peer lacks. So an empty disk, a stale disk and a new channel are all the same case.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
@@ -10,32 +11,40 @@ use futures::FutureExt as _;
 use futures::future::join_all;
 use tokio::task::{AbortHandle, JoinSet};
 use tovana_dispute::setup::{Acceptance, ChannelId};
-use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, decode, encode};
+use tovana_protocol::base::OutPoint;
+use tovana_protocol::{Address, Digest, Domain, FormatVersion, Role, Signature, decode, encode};
 use tovana_storage::StoreError;
 
+use super::pages::{
+    MAX_PAGES_PER_OWNER, build_page_id, fetch_pages, needs_full_backup, parse_page,
+};
+use super::replication::request_copies;
 use super::{Backup, DeleteBackup, FetchBackup, ListBackups};
-use crate::dispute::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
+use crate::dispute::messages::{CALL_TIMEOUT, RejectPage, SETUP_TIMEOUT};
+use crate::dispute::prefetcher::PAGES;
 use crate::dispute::records::{AcceptedChannel, HeldChannel};
 use crate::dispute::roles::{is_claimant, is_watcher, list_signers};
 use crate::dispute::tasks::{retry_with_backoff, run_with_soft_timeout};
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
 
-const HELD_COPY_COUNT: usize = 3;
+pub const HELD_COPY_COUNT: usize = 3;
 /// The longest that one peer can delay the opener, and the exchanges with other peers, at a start.
-const RECOVERY_TIMEOUT: Duration = CALL_TIMEOUT;
-/// Restores the copies of a peer that has lost its disk.
+pub const RECOVERY_TIMEOUT: Duration = CALL_TIMEOUT;
+/// Restores the copies that a peer has lost while it runs.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// Collects a burst of new channels into one exchange.
 const BATCH_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Record {
+pub enum Record {
     Accepted(Box<AcceptedChannel>),
     Held(Box<HeldChannel>, Acceptance),
     /// Enough to spend the channel's root, and not to play.
     HeldWithoutAcceptance(Box<HeldChannel>),
+    /// With the channel's reject root.
+    Page(OutPoint, RejectPage, Vec<Signature>),
 }
 
 pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
@@ -44,7 +53,7 @@ pub async fn synchronize_backups(guard: Guard) -> anyhow::Result<()> {
     // A channel that a slower peer restores after the timeout is only redundant.
     let recovery =
         run_with_soft_timeout(fetches, RECOVERY_TIMEOUT, || guard.channels.mark_recovered());
-    tokio::try_join!(recovery.map(Ok), follow_peers(&guard)).map(drop)
+    tokio::try_join!(recovery.map(Ok), follow_peers(&guard), request_copies(&guard)).map(drop)
 }
 
 async fn follow_peers(guard: &Guard) -> anyhow::Result<()> {
@@ -106,11 +115,42 @@ async fn wait_for_lost_record(guard: &Guard) {
     }
 }
 
-async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
+pub async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
     let stored_ids = fetch_backups(guard, peer).await?;
     for id in list_assigned_ids(guard, &peer).into_iter().filter(|id| !stored_ids.contains(id)) {
         let backup = run_blocking(guard, move |guard| build_backup(guard, id)).await?;
         guard.peers.call(&peer, &backup, SETUP_TIMEOUT).await?;
+    }
+    send_pages(guard, peer, &stored_ids).await
+}
+
+/// Sends the lowest pages first, since those are the ones that no graph covers.
+async fn send_pages(
+    guard: &Guard,
+    peer: Address,
+    stored_ids: &HashSet<ChannelId>,
+) -> anyhow::Result<()> {
+    let mut pages = Vec::new();
+    for held in list_assigned_held(guard, &peer).iter().filter(|it| needs_full_backup(guard, it)) {
+        let reject_root = held.channel.reject_root;
+        for page in (0..guard.channels.find_missing_page(reject_root).0).map(RejectPage) {
+            let id = build_page_id(held.channel.id, page);
+            pages.extend((!stored_ids.contains(&id)).then_some((page, id, reject_root)));
+        }
+    }
+    pages.sort_unstable();
+    pages.truncate(
+        MAX_PAGES_PER_OWNER.saturating_sub(stored_ids.iter().filter_map(parse_page).count()),
+    );
+    for (page, id, reject_root) in pages {
+        let backup = run_blocking(guard, move |guard| {
+            let signatures = guard.store.get(PAGES, &(reject_root, page))?;
+            Ok(signatures.map(|it| sign_backup(guard, id, &Record::Page(reject_root, page, it))))
+        });
+        if let Some(backup) = backup.await? {
+            guard.peers.call(&peer, &backup, CALL_TIMEOUT).await?;
+            guard.channels.backups.stored_page_ids.write().entry(peer).or_default().insert(id);
+        }
     }
     Ok(())
 }
@@ -119,45 +159,54 @@ async fn exchange_backups(guard: &Guard, peer: Address) -> anyhow::Result<()> {
 async fn fetch_backups(guard: &Guard, peer: Address) -> anyhow::Result<HashSet<ChannelId>> {
     let ids = guard.peers.call(&peer, &ListBackups, CALL_TIMEOUT).await?;
     let ids = HashSet::from_iter(ids);
-    for &id in &ids {
-        if guard.channels.is_retired(&id) {
-            // A peer of version 0.1.0 does not know this request.
-            guard.peers.call(&peer, &DeleteBackup(id), CALL_TIMEOUT).await.ok();
-        } else if !guard.channels.is_intact(&id) {
-            let backup = guard.peers.call(&peer, &FetchBackup(id), SETUP_TIMEOUT).await?;
-            ensure!(backup.id == id, "peer {peer} sent backup {}; expected {id}", backup.id);
-            run_blocking(guard, move |guard| restore_backup(guard, &backup)).await?;
-        }
+    let is_page = |id: &ChannelId| guard.kind == NodeKind::Watcher && parse_page(id).is_some();
+    let (retired_ids, channel_ids): (Vec<_>, Vec<_>) =
+        ids.iter().filter(|id| !is_page(id)).partition(|id| guard.channels.is_retired(id));
+    for id in channel_ids.into_iter().filter(|id| !guard.channels.is_intact(id)) {
+        fetch_backup(guard, peer, id).await?;
+    }
+    fetch_pages(guard, peer, &ids).await?;
+    // After their pages: a restart finds those only through the channel.
+    for id in retired_ids {
+        // A peer of version 0.1.0 does not know this request.
+        guard.peers.call(&peer, &DeleteBackup(id), CALL_TIMEOUT).await.ok();
     }
     Ok(ids)
 }
 
+pub async fn fetch_backup(guard: &Guard, peer: Address, id: ChannelId) -> anyhow::Result<()> {
+    let backup = guard.peers.call(&peer, &FetchBackup(id), SETUP_TIMEOUT).await?;
+    ensure!(backup.id == id, "peer {peer} sent backup {}; expected {id}", backup.id);
+    run_blocking(guard, move |guard| restore_backup(guard, &backup)).await
+}
+
 /// Lists the channels of which `peer` should have a copy.
 fn list_assigned_ids(guard: &Guard, peer: &Address) -> Vec<ChannelId> {
-    let mut ids: Vec<_> =
-        guard.channels.list_accepted().iter().map(|accepted| accepted.channel.id).collect();
-    if guard.kind != NodeKind::Watcher {
-        let held = guard.channels.list_held().into_iter();
-        let against_peer = held.filter(|held| held.claimant == *peer && held.is_irreplaceable());
-        ids.extend(against_peer.map(|held| held.channel.id));
-        return ids;
-    }
-    let mut signers = list_signers(guard);
-    for held in guard.channels.list_held() {
-        // Other watchers come first, because operators may be the claimant's accomplices.
-        signers.sort_by_cached_key(|signer| {
-            let rank =
-                Digest::hash_value(Domain::ChannelBackup, &(held.channel.id, signer.address));
-            (signer.role == Role::Operator, rank)
-        });
-        let holders = signers.iter().filter(|signer| signer.address != held.claimant);
-        if held.is_irreplaceable()
-            && holders.take(HELD_COPY_COUNT).any(|holder| holder.address == *peer)
-        {
-            ids.push(held.channel.id);
+    let accepted_ids = guard.channels.list_accepted().into_iter().map(|it| it.channel.id);
+    accepted_ids.chain(list_assigned_held(guard, peer).iter().map(|it| it.channel.id)).collect()
+}
+
+fn list_assigned_held(guard: &Guard, peer: &Address) -> Vec<Arc<HeldChannel>> {
+    let mut channels = guard.channels.list_held();
+    channels.retain(|held| match guard.kind {
+        _ if !held.is_irreplaceable() => false,
+        NodeKind::Operator => held.claimant == *peer,
+        NodeKind::Watcher => {
+            rank_holders(guard, held).iter().take(HELD_COPY_COUNT).any(|holder| holder == peer)
         }
-    }
-    ids
+    });
+    channels
+}
+
+/// Other watchers come first, because operators may be the claimant's accomplices.
+pub fn rank_holders(guard: &Guard, held: &HeldChannel) -> Vec<Address> {
+    let mut signers = list_signers(guard);
+    signers.retain(|signer| signer.address != held.claimant);
+    signers.sort_by_cached_key(|signer| {
+        let rank = Digest::hash_value(Domain::ChannelBackup, &(held.channel.id, signer.address));
+        (signer.role == Role::Operator, rank)
+    });
+    signers.iter().map(|signer| signer.address).collect()
 }
 
 fn build_backup(guard: &Guard, id: ChannelId) -> anyhow::Result<Backup> {
@@ -172,16 +221,25 @@ fn build_backup(guard: &Guard, id: ChannelId) -> anyhow::Result<Backup> {
             }
         }
     };
-    let record = encode(&(FormatVersion::V1, record));
-    Ok(Backup::sign(&guard.network_id, &guard.keys.identity, id, record))
+    Ok(sign_backup(guard, id, &record))
+}
+
+pub fn sign_backup(guard: &Guard, id: ChannelId, record: &Record) -> Backup {
+    Backup::sign(&guard.network_id, &guard.keys.identity, id, encode(&(FormatVersion::V1, record)))
 }
 
 fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
     let Backup { id, record, .. } = backup;
     let is_authentic = backup.verify_signature(&guard.network_id, &guard.keys.get_address());
     ensure!(is_authentic, "backup {id} is not signed by this node");
-    tracing::info!(channel = %id, "recovered a channel from a peer");
-    match decode(record)? {
+    let record = decode(record)?;
+    if !matches!(record, (_, Record::Page(..))) {
+        tracing::info!(channel = %id, "recovered a channel from a peer");
+    }
+    match record {
+        (FormatVersion::V1, Record::Page(reject_root, page, signatures)) => {
+            guard.channels.insert_page(reject_root, page, &signatures)
+        }
         (FormatVersion::V1, Record::Accepted(accepted)) => {
             guard.channels.restore_accepted(*accepted)
         }
@@ -196,8 +254,6 @@ fn restore_backup(guard: &Guard, backup: &Backup) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
 
     #[tokio::test]

@@ -15,14 +15,16 @@ use tokio::sync::watch;
 use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
-use tovana_protocol::{Address, Digest};
-use tovana_storage::{Database, RecordTable, Store, Table};
+use tovana_protocol::{Address, Digest, Signature};
+use tovana_storage::{Database, RecordTable, Store, StoreError, Table};
 
 use self::indexed::IndexedTable;
+use super::backup::BackupStatus;
 use super::calls::CallLimits;
 use super::chain_view::{BaseChain, ChainView};
 use super::failures::Failures;
 use super::loan::Loan;
+use super::messages::RejectPage;
 use super::prefetcher::PAGES;
 use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, HeldChannel};
 use super::relay::Refusal;
@@ -58,7 +60,8 @@ pub struct Channels {
     pub(super) refusals: RwLock<BTreeMap<(Address, Address), Refusal>>,
     pub(super) spare_refusals: SpareRefusals,
     /// By reject root: the number of Reject pages that are stored with no gap.
-    pub(super) page_counts: RwLock<BTreeMap<OutPoint, u32>>,
+    page_counts: RwLock<BTreeMap<OutPoint, u32>>,
+    pub backups: BackupStatus,
     pub(super) call_limits: CallLimits,
     pub(super) game_failures: Failures<ChannelId>,
     /// By claim root.
@@ -85,6 +88,7 @@ impl Channels {
             refusals: RwLock::default(),
             spare_refusals: SpareRefusals::default(),
             page_counts: RwLock::default(),
+            backups: BackupStatus::default(),
             call_limits: CallLimits::new(),
             game_failures: Failures::new(Duty::Game),
             reject_failures: Failures::new(Duty::Rejects),
@@ -109,6 +113,9 @@ impl Channels {
             ids.remove(&id);
         }
         *self.damaged_ids.write() = ids;
+        let mut page_keys = self.store.list_keys(PAGES)?;
+        page_keys.sort_unstable();
+        page_keys.into_iter().for_each(|(reject_root, page)| self.count_page(reject_root, page));
         self.changes.send_replace(());
         Ok(())
     }
@@ -129,6 +136,34 @@ impl Channels {
             }
         }
         Ok(())
+    }
+
+    /// `signatures` must be verified.
+    pub(super) fn insert_page(
+        &self,
+        reject_root: OutPoint,
+        page: RejectPage,
+        signatures: &Vec<Signature>,
+    ) -> anyhow::Result<()> {
+        let result = self.store.insert_best_effort(PAGES, &(reject_root, page), signatures);
+        result.or_else(StoreError::ignore_conflict)?;
+        self.count_page(reject_root, page);
+        Ok(())
+    }
+
+    /// Returns the first page that was never stored, or that has no readable copy.
+    pub(super) fn find_missing_page(&self, reject_root: OutPoint) -> RejectPage {
+        let page_count = self.page_counts.read().get(&reject_root).copied().unwrap_or(0);
+        let lost_keys = self.store.list_lost_keys(PAGES).into_iter();
+        let lost_pages = lost_keys.filter(|key| key.0 == reject_root).map(|key| key.1);
+        lost_pages.fold(RejectPage(page_count), Ord::min)
+    }
+
+    /// A page after a gap is not counted, so that the gap is fetched again.
+    fn count_page(&self, reject_root: OutPoint, page: RejectPage) {
+        let mut page_counts = self.page_counts.write();
+        let page_count = page_counts.entry(reject_root).or_default();
+        *page_count += u32::from(*page_count == page.0);
     }
 
     fn remove_pages(&self, reject_root: OutPoint) -> anyhow::Result<()> {
@@ -154,7 +189,11 @@ impl Channels {
         Ok(())
     }
 
-    /// Fires when a channel is added or retired.
+    pub(super) fn notify_change(&self) {
+        self.changes.send_replace(());
+    }
+
+    /// Fires when a channel is added or retired, or gains a page that peers should hold.
     pub fn subscribe(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
     }
@@ -258,7 +297,11 @@ impl Channels {
     }
 
     pub fn read_acceptance(&self, id: &ChannelId) -> anyhow::Result<Acceptance> {
-        self.store.get(ACCEPTANCES, id)?.with_context(|| format!("channel {id} has no acceptance"))
+        self.find_acceptance(id)?.with_context(|| format!("channel {id} has no acceptance"))
+    }
+
+    pub(super) fn find_acceptance(&self, id: &ChannelId) -> anyhow::Result<Option<Acceptance>> {
+        Ok(self.store.get(ACCEPTANCES, id)?)
     }
 
     /// Whether the channel is known, and none of its records was found to be lost.
@@ -281,6 +324,10 @@ impl Channels {
     /// Whether this process has deleted the channel, so that its backups are obsolete.
     pub(super) fn is_retired(&self, id: &ChannelId) -> bool {
         self.retired_ids.read().contains(id)
+    }
+
+    pub(super) fn list_retired_ids(&self) -> Vec<ChannelId> {
+        self.retired_ids.read().iter().copied().collect()
     }
 
     pub(super) fn list_loans(&self) -> Vec<Arc<Loan>> {
