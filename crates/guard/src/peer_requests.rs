@@ -15,5 +15,6 @@ pub use crate::upgrade::calls::{
     CancelAttempt, GetReadiness, InsertSweeps, JoinPlan, PauseSigning, PrepareCommit,
     PresignSweeps, SignCommit, SignSweeps,
 };
+pub use crate::upgrade::recovery::ListSweeps;
 
 pub type JointCall = crate::joint::JointCall<crate::repayment::release::ReleaseProposal>;

@@ -71,6 +71,19 @@ impl SignedSweep {
         Self { first_old_vault, transaction: transaction.encode(), signatures }
     }
 
+    /// `spent` has the output that each input spends.
+    pub fn verify_signatures(&self, spent: &[TxOut]) -> bool {
+        let Ok(transaction) = Transaction::decode(&self.transaction) else { return false };
+        let outputs: Vec<_> = spent.iter().map(ToBitcoin::to_bitcoin).collect();
+        transaction.inputs.get(1).is_some_and(|it| it.previous_output == self.first_old_vault)
+            && [spent.len(), self.signatures.len()] == [transaction.inputs.len(); 2]
+            && (compute_sighashes(&transaction.to_bitcoin(), &outputs).into_iter())
+                .zip(spent.iter().zip(&self.signatures))
+                .all(|(sighash, (output, signature))| {
+                    output.get_key().is_some_and(|key| verify_signature(key, sighash, signature))
+                })
+    }
+
     pub fn to_transaction(&self) -> Result<bitcoin::Transaction, DecodeError> {
         add_witnesses(&self.transaction, &self.signatures)
     }

@@ -41,8 +41,12 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = NodeAdminClient::new(arguments.admin, arguments.token_file);
     if arguments.cancel {
-        client.set_upgrade_consent(None).await?;
+        let era_height = client.set_upgrade_consent(None).await?;
         client.set_full_rollover(false).await?;
+        if let Some(era_height) = era_height {
+            print_progress("This node has signed the commit. Waiting until its abort is final.");
+            wait_for_abort(&client, era_height).await?;
+        }
         return print_result("This node no longer consents to an upgrade.");
     }
     if arguments.roll_over {
@@ -79,6 +83,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     ));
     let height = wait_for_new_era(&client, target, status.era_height).await;
     print_result(format!("The new era began after base block {height}."))
+}
+
+/// The abort races the commit, and can lose.
+async fn wait_for_abort(client: &NodeAdminClient, era_height: BaseHeight) -> anyhow::Result<()> {
+    loop {
+        // The node restarts at the commit.
+        if let Ok(status) = client.get_upgrade_status(build_era_2_parameters()).await {
+            ensure!(
+                status.era_height == era_height,
+                "too late: the commit confirmed in base block {}, and the new era has begun",
+                status.era_height
+            );
+            if !status.has_signed_commit {
+                return Ok(());
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn wait_for_new_era(

@@ -57,6 +57,7 @@ peer_requests! {
     JoinPlan,
     JointCall,
     ListBackups,
+    ListSweeps,
     OpenChannel,
     PauseSigning,
     Ping,

@@ -226,7 +226,7 @@ fn list_missing_vaults(guard: &Guard, state: &Tree) -> BTreeSet<VaultIndex> {
 }
 
 /// Moves a peer that fails to the back of `peers`, so that it costs one timeout, not one a batch.
-async fn fetch_graph(
+pub(crate) async fn fetch_graph(
     guard: &Guard,
     peers: &mut [Address],
     index: VaultIndex,

@@ -22,7 +22,7 @@ use crate::registry::check_cosigning_allowed;
 use crate::{Guard, joint};
 
 /// A plan of the most sweeps, each with the most vaults.
-const MAX_PLAN_BYTES: usize = 80 << 20;
+pub(super) const MAX_PLAN_BYTES: usize = 80 << 20;
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Any member may ask. Every other call is the coordinator's.

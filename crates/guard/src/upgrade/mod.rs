@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `upgrade` | Answers the coordinator, creates the node's coin, and aborts in time |
 //! | `upgrade-coordinator` | On the first live watcher, runs an attempt once everyone is ready |
-//! | `sweeper` | Broadcasts the sweeps after the commit |
+//! | `sweeper` | Broadcasts the sweeps after the commit, and recovers lost ones from peers |
 //!
 //! All other services see one era. The node restarts when [`Guard::wait_for_new_era`] completes.
 
@@ -13,6 +13,7 @@ mod coin;
 mod coordinator;
 mod environment;
 mod inventory;
+pub(crate) mod recovery;
 mod status;
 mod sweeper;
 
@@ -21,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, BaseHeight, Digest, EraParameters, EraStart, Genesis};
@@ -38,6 +39,8 @@ use crate::{Config, Guard, Service};
 const DECISIONS: RecordTable<Txid, Decision> = RecordTable::new("upgrade-decisions");
 /// With the height of the era in which it was given, and with which it ends.
 const CONSENT: Table<(), Option<(BaseHeight, EraParameters)>> = Table::new("upgrade_consent_v1");
+/// The `start_height` of the last decision that this node must abort.
+const CANCELLED_HEIGHT: Table<(), BaseHeight> = Table::new("upgrade_cancelled_height");
 /// If it is lost, the node starts in an earlier era and finds the commit again.
 const ERA_START: Table<(), EraStart> = Table::new("era_start_v1");
 
@@ -55,6 +58,8 @@ pub(crate) struct Upgrader {
     consent: Mutex<Option<EraParameters>>,
     /// That of the participant's decision, for readers that cannot wait for its lock.
     decided_era: Mutex<Option<EraParameters>>,
+    /// An abort must not wait for the next block, which could confirm the commit.
+    consent_change: Notify,
     /// Final and unspent.
     coin: Mutex<Option<OutPoint>>,
     /// Why the last attempt that this node coordinated has failed.
@@ -73,12 +78,15 @@ impl Upgrader {
         let decision = (decisions.max_by_key(|decision| decision.start_height))
             .filter(|decision| decision.start_height > genesis.get_era_height());
         let decided_era = decision.as_ref().map(|it| it.terms.era_parameters).into();
-        let participant = Participant::new(
+        let mut participant = Participant::new(
             genesis.parameters.clone(),
             keys.identity.clone(),
             coin::derive_key(keys),
             decision.map(Arc::new),
         );
+        if let Some(height) = database.get(CANCELLED_HEIGHT, &())? {
+            participant.cancel_attempt(height);
+        }
         let consent = database.get(CONSENT, &())?.flatten();
         let consent = consent.filter(|(era_height, _)| *era_height == genesis.get_era_height());
         Ok(Self {
@@ -86,10 +94,35 @@ impl Upgrader {
             step_permit: Arc::new(Semaphore::new(1)),
             consent: consent.map(|(_, era_parameters)| era_parameters).into(),
             decided_era,
+            consent_change: Notify::new(),
             coin: Mutex::default(),
             last_failure: Mutex::default(),
             is_full_rollover_enabled: AtomicBool::default(),
         })
+    }
+
+    fn set_consent(
+        &self,
+        database: &Database,
+        era_height: BaseHeight,
+        consent: Option<EraParameters>,
+    ) -> anyhow::Result<Option<BaseHeight>> {
+        let mut participant = self.participant.lock();
+        // A renewal runs with no stored consent.
+        let is_cancelled = consent.is_none() || *self.consent.lock() != consent;
+        let decided_height = participant.get_decision().map(|decision| decision.start_height);
+        database.write(|batch| {
+            if let Some(height) = decided_height.filter(|_| is_cancelled) {
+                batch.put(CANCELLED_HEIGHT, &(), &height)?;
+            }
+            batch.put(CONSENT, &(), &consent.map(|it| (era_height, it)))
+        })?;
+        *self.consent.lock() = consent;
+        if is_cancelled {
+            participant.cancel_attempt(BaseHeight(u32::MAX));
+            self.consent_change.notify_one();
+        }
+        Ok(decided_height.map(|_| era_height))
     }
 }
 
@@ -107,20 +140,21 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
     vec![
         Service::from_task("upgrade", follow_attempts).with_routes(calls::build_routes(guard)),
         Service::from_task("upgrade-coordinator", coordinator::coordinate_attempts),
-        Service::from_task("sweeper", sweeper::broadcast_sweeps),
+        Service::from_task("sweeper", sweeper::broadcast_sweeps)
+            .with_routes(recovery::build_route(guard)),
     ]
 }
 
 impl Guard {
     /// Agrees to an upgrade or, with `None`, withdraws that and aborts any attempt. Blocks.
-    pub fn set_upgrade_consent(&self, consent: Option<EraParameters>) -> anyhow::Result<()> {
+    ///
+    /// Returns the height of the current era if a commit that this node has signed may still confirm.
+    pub fn set_upgrade_consent(
+        &self,
+        consent: Option<EraParameters>,
+    ) -> anyhow::Result<Option<BaseHeight>> {
         consent.map(|it| check_era_parameters(&self.genesis, it)).transpose()?;
-        let mut participant = self.upgrader.participant.lock();
-        self.database.put(CONSENT, &(), &consent.map(|it| (self.genesis.get_era_height(), it)))?;
-        if std::mem::replace(&mut *self.upgrader.consent.lock(), consent) != consent {
-            participant.cancel_attempt(self.base.get_tip_height());
-        }
-        Ok(())
+        self.upgrader.set_consent(&self.database, self.genesis.get_era_height(), consent)
     }
 
     /// Makes the node roll over every vault of a former member, until it restarts.
@@ -232,7 +266,10 @@ async fn follow_attempts(guard: Guard) -> anyhow::Result<()> {
             check_era_age(&guard.genesis, tip)
         };
         guard.health.report(Duty::Upgrade, result.await);
-        guard.base.wait_for_tip(tip.next()).await;
+        tokio::select! {
+            () = guard.base.wait_for_tip(tip.next()) => {}
+            () = guard.upgrader.consent_change.notified() => {}
+        }
     }
 }
 
@@ -250,9 +287,55 @@ fn process_tip(guard: &Guard, tip: BaseHeight) -> anyhow::Result<Option<OutPoint
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use futures::FutureExt as _;
+    use tovana_keys::Keys;
     use tovana_ledger::testkit::TestNetwork;
+    use tovana_protocol::{FormatVersion, decode, encode};
+    use tovana_storage::MemoryDisk;
+    use tovana_upgrade::Coin;
 
     use super::*;
+    use crate::NodeKind;
+
+    #[test]
+    fn cancellation_makes_the_abort_due_at_once_and_after_a_restart() {
+        let (mut network, directory) = (TestNetwork::start(), tempfile::tempdir().unwrap());
+        network.mine_commit();
+        let EraStart { terms, commit_txid, height, .. } =
+            schedule::get_era_start(&network.state).unwrap();
+        let config = Config {
+            kind: NodeKind::Operator,
+            network: tovana_api::Network {
+                version: FormatVersion::V1,
+                base_url: String::new(),
+                base_admin_url: None,
+                devnet: None,
+                nodes: Vec::new(),
+                genesis: network.genesis,
+            },
+            keys: Keys::from_seed([1; 32]),
+            data_directory: directory.path().into(),
+            mirror_directory: None,
+        };
+        let database = Database::open(&directory.path().join("node.redb")).unwrap();
+        let store = Store::open(Arc::new(MemoryDisk::new(0)), None);
+        let outpoint = OutPoint { txid: Txid([1; 32]), vout: 0 };
+        let coin = Coin { outpoint, key: config.keys.claim.get_output_key() };
+        let coins = BTreeMap::from([(config.keys.get_address(), coin)]);
+        let decision = encode(&(terms, commit_txid, height, coins, [0_u32; 2]));
+        store.insert(DECISIONS, &commit_txid, &decode(&decision).unwrap()).unwrap();
+
+        let open_upgrader = || Upgrader::open(&config, &database, &store).unwrap();
+        let upgrader = open_upgrader();
+        assert_eq!(upgrader.participant.lock().process_tip(height), None);
+        assert!(upgrader.set_consent(&database, BaseHeight(0), None).unwrap().is_some());
+        assert!(upgrader.consent_change.notified().now_or_never().is_some());
+        for upgrader in [upgrader, open_upgrader()] {
+            assert_eq!(upgrader.participant.lock().process_tip(height), Some(outpoint));
+        }
+    }
 
     #[test]
     fn era_renews_itself_and_then_alerts_long_before_a_channel_expires() {

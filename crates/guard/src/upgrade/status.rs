@@ -38,6 +38,9 @@ pub struct UpgradeStatus {
     pub waiting_for: Vec<String>,
     /// Why the coordinator's last attempt failed.
     pub last_failure: Option<String>,
+    /// Whether a commit that this node has signed has no final abort.
+    #[serde(default)]
+    pub has_signed_commit: bool,
     /// Of the members that are ready.
     #[serde(skip)]
     pub(super) coins: BTreeMap<Address, Coin>,
@@ -97,6 +100,7 @@ pub async fn fetch_status(
     let mut status = UpgradeStatus {
         era_height: guard.genesis.get_era_height(),
         era_parameters: guard.genesis.era_2,
+        has_signed_commit: guard.upgrader.decided_era.lock().is_some(),
         ..UpgradeStatus::default()
     };
     let count_vaults = |guard: &Guard| {

@@ -1,6 +1,9 @@
 //! Broadcasts the stored sweeps once their commit is final.
 
+use std::time::Duration;
+
 use anyhow::ensure;
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_keys::ToBitcoin;
@@ -10,8 +13,11 @@ use tovana_upgrade::SignedSweep;
 
 use super::DECISIONS;
 use super::inventory::read_view;
+use super::recovery::{count_missing_sweeps, fetch_sweeps, list_recovered_sweeps};
 use crate::Guard;
 use crate::health::Duty;
+
+const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// A sweep whose old vault has no final spend.
 struct PendingSweep {
@@ -23,17 +29,54 @@ struct PendingSweep {
 
 /// Sweeps only up to the era in which the node has started, which it enters at the commit.
 pub(super) async fn broadcast_sweeps(guard: Guard) -> anyhow::Result<()> {
-    let sweeps = block_in_place(|| load_sweeps(&guard))?;
-    let to_pending = |sweep| PendingSweep { sweep, funded_height: None, is_submitted: false };
-    let mut pending: Vec<_> = sweeps.into_iter().map(to_pending).collect();
-    while !pending.is_empty() {
-        guard.base.wait_until_synced().await;
-        let tip = guard.base.get_tip_height();
-        let broadcasts = block_in_place(|| take_due_sweeps(&guard, &mut pending, tip))?;
-        guard.broadcaster.submit(broadcasts).await;
-        guard.health.report(Duty::Sweeps, check_delay(&guard, &pending, tip));
-        guard.base.wait_for_tip(tip.next()).await;
+    guard.base.wait_until_synced().await;
+    let missing_count = watch::Sender::new(block_in_place(|| count_missing_sweeps(&guard))?);
+    // The sweeps that it has do not wait for those that it lacks.
+    tokio::try_join!(recover_sweeps(&guard, &missing_count), submit_sweeps(&guard, &missing_count))
+        .map(drop)
+}
+
+async fn recover_sweeps(guard: &Guard, missing_count: &watch::Sender<usize>) -> anyhow::Result<()> {
+    while *missing_count.borrow() > 0 {
+        fetch_sweeps(guard).await?;
+        let count = block_in_place(|| count_missing_sweeps(guard))?;
+        missing_count.send_if_modified(|it| std::mem::replace(it, count) != count);
+        tokio::time::sleep(RECOVERY_RETRY_DELAY).await;
     }
+    Ok(())
+}
+
+async fn submit_sweeps(guard: &Guard, missing_count: &watch::Sender<usize>) -> anyhow::Result<()> {
+    let mut missing_counts = missing_count.subscribe();
+    loop {
+        let missing_count = *missing_counts.borrow_and_update();
+        let sweeps = block_in_place(|| load_sweeps(guard))?;
+        let to_pending = |sweep| PendingSweep { sweep, funded_height: None, is_submitted: false };
+        let mut pending: Vec<_> = sweeps.into_iter().map(to_pending).collect();
+        loop {
+            guard.base.wait_until_synced().await;
+            let tip = guard.base.get_tip_height();
+            let broadcasts = block_in_place(|| take_due_sweeps(guard, &mut pending, tip))?;
+            guard.broadcaster.submit(broadcasts).await;
+            let result = check_complete(missing_count).and(check_delay(guard, &pending, tip));
+            guard.health.report(Duty::Sweeps, result);
+            if pending.is_empty() && missing_count == 0 {
+                return Ok(());
+            }
+            tokio::select! {
+                () = guard.base.wait_for_tip(tip.next()) => {}
+                _ = missing_counts.changed() => break,
+            }
+        }
+    }
+}
+
+fn check_complete(missing_count: usize) -> anyhow::Result<()> {
+    ensure!(
+        missing_count == 0,
+        "this node lacks {missing_count} sweeps of the last upgrade; restore mirror_dir, or bring \
+         back a member that signed it"
+    );
     Ok(())
 }
 
@@ -41,14 +84,14 @@ pub(super) async fn broadcast_sweeps(guard: Guard) -> anyhow::Result<()> {
 /// era is deleted only once none of its sweeps can confirm.
 fn load_sweeps(guard: &Guard) -> anyhow::Result<Vec<SignedSweep>> {
     let Some(start) = guard.genesis.get_era_start() else { return Ok(Vec::new()) };
-    // Unlike `list`, this fails if the record is lost, so the service tries again.
-    let current = guard.store.get(DECISIONS, &start.commit_txid)?;
-    let mut sweeps = current.map_or_else(Vec::new, |decision| decision.sweeps);
+    let mut sweeps = list_recovered_sweeps(guard)?;
     for (txid, decision) in guard.store.list(DECISIONS)? {
-        if txid == start.commit_txid || decision.start_height >= start.height {
+        if txid != start.commit_txid && decision.start_height >= start.height {
             continue;
         }
-        if read_view(guard, |view| decision.is_obsolete(view.find_spender)) {
+        if txid != start.commit_txid
+            && read_view(guard, |view| decision.is_obsolete(view.find_spender))
+        {
             guard.store.remove(DECISIONS, &txid)?;
         } else {
             sweeps.extend(decision.sweeps);

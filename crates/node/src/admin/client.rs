@@ -87,7 +87,11 @@ impl NodeAdminClient {
     }
 
     /// `None` withdraws the consent, and aborts any attempt.
-    pub async fn set_upgrade_consent(&self, consent: Option<EraParameters>) -> anyhow::Result<()> {
+    /// Returns the height of the current era if a commit that the node has signed may still confirm.
+    pub async fn set_upgrade_consent(
+        &self,
+        consent: Option<EraParameters>,
+    ) -> anyhow::Result<Option<tovana_protocol::BaseHeight>> {
         self.send_command(upgrade::CONSENT_PATH, &consent).await
     }
 

@@ -1,0 +1,186 @@
+//! Recovers from peers the sweeps that a lost disk held. One may be needed long after its commit,
+//! because a certified deposit can confirm at any time.
+//!
+//! Peers are not trusted: a sweep must create a vault whose graph this node signed, and each of its
+//! signatures must be valid.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use axum::Router;
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt as _;
+use tovana_bridge::presign::BatchGraph;
+use tovana_dispute::FinalizedChain as _;
+use tovana_keys::{ToBitcoin, ToProtocol};
+use tovana_ledger::{Queries, VaultStatus};
+use tovana_protocol::base::{OutPoint, Tag, Transaction, TxOut};
+use tovana_protocol::{Address, Vault, VaultIndex};
+use tovana_storage::{RecordTable, StoreError};
+use tovana_transport::run_blocking;
+use tovana_upgrade::SignedSweep;
+
+use super::DECISIONS;
+use super::calls::MAX_PLAN_BYTES;
+use crate::Guard;
+use crate::cosign::build_config;
+use crate::cosign::recovery::fetch_graph;
+use crate::dispute::{ChainView, build_blocking_route};
+use crate::peer::PeerRequest;
+
+/// By connector.
+const RECOVERED: RecordTable<OutPoint, SweepRecord> = RecordTable::new("recovered-sweeps");
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const CONCURRENT_CALLS: usize = 3;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct SweepRecord {
+    sweep: SignedSweep,
+    /// The old vault if the chain lacks it, since the signatures cover its key and amount.
+    unfunded_vault: Option<Vault>,
+}
+
+/// Asks for each sweep, of any era, whose connector is final and unspent.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ListSweeps;
+
+impl PeerRequest for ListSweeps {
+    const NAME: &str = "upgrade-list-sweeps";
+    const MAX_BYTES: usize = MAX_PLAN_BYTES;
+    type Response = Vec<SweepRecord>;
+}
+
+pub(super) fn build_route(guard: &Guard) -> Router {
+    build_blocking_route(guard, |guard, _, ListSweeps| list_open_sweeps(guard))
+}
+
+pub(super) fn list_recovered_sweeps(guard: &Guard) -> anyhow::Result<Vec<SignedSweep>> {
+    Ok(guard.store.list(RECOVERED)?.into_iter().map(|(_, record)| record.sweep).collect())
+}
+
+/// Counts the unspent connectors of the era's commit for which this node, as a signer, has no sweep.
+pub(super) fn count_missing_sweeps(guard: &Guard) -> anyhow::Result<usize> {
+    let Some(start) = guard.genesis.get_era_start() else { return Ok(0) };
+    if let Ok(Some(_)) = guard.store.get(DECISIONS, &start.commit_txid) {
+        return Ok(0);
+    }
+    let (chain, txid) = (ChainView::new(guard), start.commit_txid);
+    let transaction = chain.get_transaction(txid)?.to_protocol();
+    let is_signer = matches!(Tag::from_transaction(&transaction), Some(Tag::Commit(commit))
+        if commit.signatures.iter().any(|(signer, _)| *signer == guard.keys.get_address()));
+    let recovered: HashSet<_> = guard.store.list(RECOVERED)?.into_iter().map(|row| row.0).collect();
+    let mut count = 0;
+    for connector in (1..transaction.outputs.len() as u32 - 1).map(|vout| OutPoint { txid, vout }) {
+        let is_missing = is_signer && !recovered.contains(&connector);
+        count += usize::from(is_missing && chain.find_spender(connector)?.is_none());
+    }
+    Ok(count)
+}
+
+/// Asks each peer once, and stops at the first answer that leaves none missing.
+pub(super) async fn fetch_sweeps(guard: &Guard) -> anyhow::Result<()> {
+    let mut peers = guard.peers.list_addresses();
+    let call =
+        |peer: Address| async move { guard.peers.call(&peer, &ListSweeps, CALL_TIMEOUT).await };
+    let mut answers =
+        futures::stream::iter(peers.clone()).map(call).buffer_unordered(CONCURRENT_CALLS);
+    while let Some(answer) = answers.next().await {
+        for record in answer.unwrap_or_default() {
+            if let Err(error) = restore_sweep(guard, &mut peers, record).await {
+                tracing::warn!("cannot recover a sweep: {error:#}");
+                break;
+            }
+        }
+        if run_blocking(guard, count_missing_sweeps).await? == 0 {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Also recovers the graphs of the new vaults, which no ledger lists before the sweep confirms.
+async fn restore_sweep(
+    guard: &Guard,
+    peers: &mut [Address],
+    record: SweepRecord,
+) -> anyhow::Result<()> {
+    let transaction = record.sweep.to_transaction()?.to_protocol();
+    let Some(Tag::Sweep { first_index, .. }) = Tag::from_transaction(&transaction) else {
+        anyhow::bail!("the transaction has no Sweep tag");
+    };
+    let (txid, unfunded_vault) = (transaction.compute_txid(), record.unfunded_vault.clone());
+    let record = run_blocking(guard, move |guard| {
+        let read_spent = |(input_index, outpoint)| match &record.unfunded_vault {
+            Some(vault) if input_index == 1 => Ok(TxOut::to_key(vault.key, vault.amount)),
+            _ => find_output(guard, outpoint)?.with_context(|| format!("no output {outpoint}")),
+        };
+        let outpoints = transaction.inputs.iter().map(|input| input.previous_output);
+        let spent = outpoints.enumerate().map(read_spent).collect::<anyhow::Result<Vec<_>>>()?;
+        anyhow::ensure!(record.sweep.verify_signatures(&spent), "sweep {txid} is not signed");
+        Ok((get_connector(&transaction)?, record))
+    });
+    let (connector, record) = record.await?;
+    // Without the graph, this node did not sign the new vaults, as in an era before its seat.
+    if !fetch_graph(guard, peers, first_index).await? {
+        return Ok(());
+    }
+    if let Some(vault) = unfunded_vault {
+        fetch_graph(guard, peers, vault.index).await?;
+    }
+    run_blocking(guard, move |guard| {
+        let graph = guard.graphs.get_graph(first_index)?.context("its graph is lost")?;
+        let is_certified = list_vaults(guard, &graph).iter().any(|it| it.outpoint.txid == txid);
+        anyhow::ensure!(is_certified, "this node did not certify sweep {txid}");
+        let result = guard.store.insert_best_effort(RECOVERED, &connector, &record);
+        Ok(result.or_else(StoreError::ignore_conflict)?)
+    })
+    .await
+}
+
+fn list_open_sweeps(guard: &Guard) -> anyhow::Result<Vec<SweepRecord>> {
+    let (chain, mut records) =
+        (ChainView::new(guard), BTreeMap::from_iter(guard.store.list(RECOVERED)?));
+    let mut uncredited_vaults = None;
+    for sweep in guard.store.list(DECISIONS)?.into_iter().flat_map(|(_, decision)| decision.sweeps)
+    {
+        let (connector, old) =
+            (get_connector(&sweep.to_transaction()?.to_protocol())?, sweep.first_old_vault);
+        if find_output(guard, connector)?.is_none() || chain.find_spender(connector)?.is_some() {
+            continue;
+        }
+        let mut unfunded_vault = None;
+        if find_output(guard, old)?.is_none() {
+            let vaults = uncredited_vaults.get_or_insert_with(|| list_uncredited_vaults(guard));
+            unfunded_vault = vaults.get(&old).cloned();
+        }
+        records.insert(connector, SweepRecord { sweep, unfunded_vault });
+    }
+    records.retain(|connector, _| !matches!(chain.find_spender(*connector), Ok(Some(_))));
+    Ok(records.into_values().collect())
+}
+
+fn list_uncredited_vaults(guard: &Guard) -> BTreeMap<OutPoint, Vault> {
+    let ledger = &guard.settlement.get_view().ledger;
+    let is_credited = |index| {
+        ledger.get_vault(VaultIndex(index)).is_some_and(|it| it.status != VaultStatus::Registered)
+    };
+    let mut batches = guard.graphs.list_batches(VaultIndex(0));
+    batches.retain(|indexes| !indexes.clone().all(is_credited));
+    let graphs =
+        batches.iter().filter_map(|it| guard.graphs.get_graph(VaultIndex(it.start)).ok()?);
+    graphs.flat_map(|graph| list_vaults(guard, &graph)).map(|it| (it.outpoint, it)).collect()
+}
+
+fn list_vaults(guard: &Guard, graph: &BatchGraph) -> Vec<Vault> {
+    graph.proposal.build_vaults(&build_config(guard)).unwrap_or_default()
+}
+
+fn get_connector(sweep: &Transaction) -> anyhow::Result<OutPoint> {
+    Ok(sweep.inputs.first().context("the sweep has no input")?.previous_output)
+}
+
+fn find_output(guard: &Guard, outpoint: OutPoint) -> anyhow::Result<Option<TxOut>> {
+    let transaction = guard.base.get_transaction(&outpoint.txid.to_bitcoin())?;
+    Ok(transaction.and_then(|it| Some(it.output.get(outpoint.vout as usize)?.to_protocol())))
+}
