@@ -3,6 +3,7 @@
 //! Without that data it could neither judge a Claim nor defend its own.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
@@ -14,10 +15,15 @@ use tovana_protocol::{BaseHeight, Genesis, Parameters};
 use super::{Duty, SettledView, get_round_blocks};
 use crate::Guard;
 
+/// A download that has not failed gets this long before an attested checkpoint is demanded.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same, in the second half of `early_window`.
+const URGENT_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The demand for one checkpoint whose data is missing.
 enum Demand {
-    /// The tip at which it is due.
-    Scheduled(BaseHeight),
+    /// The tip at which it is due, and when the data was first found missing.
+    Scheduled(BaseHeight, Instant),
     Posted {
         _handle: PostHandle,
     },
@@ -28,6 +34,7 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
     guard.base.wait_until_synced().await;
     let mut heights = guard.base.subscribe();
     let mut views = guard.settlement.watch_view();
+    let mut failures = guard.settlement.data.failed_indexes.subscribe();
     let mut demands = BTreeMap::new();
     loop {
         update_demands(&guard, &guard.settlement.get_view(), &mut demands);
@@ -35,6 +42,7 @@ pub(super) async fn run(guard: Guard) -> anyhow::Result<()> {
         tokio::select! {
             result = heights.changed() => result?,
             result = views.changed() => result?,
+            result = failures.changed() => result?,
         }
     }
 }
@@ -94,8 +102,19 @@ fn choose_demand_height(
     })
 }
 
+/// A node that returns after `early_height` gains nothing by haste.
+fn choose_download_timeout(
+    early_height: BaseHeight,
+    tip: BaseHeight,
+    window_blocks: u32,
+) -> Duration {
+    let is_urgent = (1..=window_blocks / 2).contains(&early_height.count_blocks_since(tip.next()));
+    if is_urgent { URGENT_DOWNLOAD_TIMEOUT } else { DOWNLOAD_TIMEOUT }
+}
+
 /// No demand waits for another. Each is cancelled once its data arrives, another node's demand is
-/// final, or its window ends. It is due at once when the last watcher's attestation is final.
+/// final, or its window ends. Once the last watcher's attestation is final, it is due as soon as
+/// its download has failed or timed out.
 fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64, Demand>) {
     let (parameters, tip) = (&guard.genesis.parameters, guard.base.get_tip_height());
     let is_free = schedule::has_free_demands(&view.records, &guard.keys.get_address());
@@ -117,12 +136,18 @@ fn update_demands(guard: &Guard, view: &SettledView, demands: &mut BTreeMap<u64,
         let demand = previous.remove(&checkpoint.index).unwrap_or_else(|| {
             let duty = Duty::new(&view.ledger.get_committee(), &guard.keys.get_address());
             let paid_round = (!is_free).then(|| duty.get_first_round(checkpoint.index));
-            Demand::Scheduled(choose_demand_height(checkpoint.height, tip, parameters, paid_round))
+            let height = choose_demand_height(checkpoint.height, tip, parameters, paid_round);
+            Demand::Scheduled(height, Instant::now())
         });
+        let has_failed = guard.settlement.data.failed_indexes.borrow().contains(&checkpoint.index);
+        let is_early_due = |start: Instant| {
+            find_early_height(&checkpoint).is_some_and(|height| {
+                let window_blocks = guard.genesis.era_2.map_or(0, |era| era.early_window);
+                has_failed || start.elapsed() >= choose_download_timeout(height, tip, window_blocks)
+            })
+        };
         match demand {
-            Demand::Scheduled(height)
-                if height <= tip || find_early_height(&checkpoint).is_some() =>
-            {
+            Demand::Scheduled(height, start) if height <= tip || is_early_due(start) => {
                 due.push(checkpoint)
             }
             demand => drop(demands.insert(checkpoint.index, demand)),
@@ -182,6 +207,14 @@ mod tests {
             choose_demand_height(BaseHeight(0), BaseHeight(6), &parameters, Some(round)).0
         });
         assert_eq!(heights, [540, 552, 612, 630]);
+    }
+
+    #[test]
+    fn download_is_cut_short_only_while_a_demand_can_still_stop_early_settlement() {
+        let is_urgent = |tip| {
+            choose_download_timeout(BaseHeight(100), BaseHeight(tip), 20) == URGENT_DOWNLOAD_TIMEOUT
+        };
+        assert_eq!([86, 89, 98, 99, 120].map(is_urgent), [false, true, true, false, false]);
     }
 
     #[test]

@@ -13,14 +13,14 @@ mod service;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex, RwLock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tovana_ledger::schedule::CheckpointRecord;
 use tovana_protocol::{Digest, NetworkId, Segment, merkle};
 use tovana_prover::ArchivedSegment;
@@ -50,14 +50,25 @@ pub struct CheckpointData {
     requests: Mutex<BTreeMap<Digest, (LogId, u64)>>,
     new_request: Notify,
     completed_request: Condvar,
+    /// The pending checkpoints whose download has failed.
+    pub(super) failed_indexes: watch::Sender<BTreeSet<u64>>,
 }
 
 impl CheckpointData {
     pub fn open(store: &Store, network_id: NetworkId) -> Result<Self, StoreError> {
-        let (index, cache, requests, new_request, completed_request) = Default::default();
+        let (index, cache, requests, new_request, completed_request, failed_indexes) =
+            Default::default();
         let store = store.clone();
-        let data =
-            Self { store, network_id, index, cache, requests, new_request, completed_request };
+        let data = Self {
+            store,
+            network_id,
+            index,
+            cache,
+            requests,
+            new_request,
+            completed_request,
+            failed_indexes,
+        };
         data.load_index()?;
         Ok(data)
     }

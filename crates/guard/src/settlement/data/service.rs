@@ -40,10 +40,16 @@ async fn store_pending_checkpoints(guard: &Guard, downloader: &Downloader) -> an
     loop {
         let mut pending: Vec<_> = views.borrow_and_update().list_pending_checkpoints().collect();
         pending.retain(|checkpoint| !data.is_stored(checkpoint));
+        data.failed_indexes.send_if_modified(|indexes| {
+            indexes.retain(|index| pending.iter().any(|checkpoint| checkpoint.index == *index));
+            false
+        });
         let downloads = futures::stream::iter(pending).map(|checkpoint| async move {
             let (range, weight) = (checkpoint.get_segment_range(), checkpoint.get_data_weight());
             let result = downloader.store_range((&checkpoint).into(), range, weight).await;
             data.complete_requests();
+            data.failed_indexes
+                .send_if_modified(|it| result.is_err() && it.insert(checkpoint.index));
             result.err()
         });
         let errors: Vec<_> = downloads.buffer_unordered(CONCURRENT_DOWNLOADS).collect().await;
