@@ -26,6 +26,13 @@ impl<K: Ord + Display> Failures<K> {
         };
         health.report(self.duty, messages.values().next().map_or(Ok(()), Err));
     }
+
+    /// Forgets the failures of tasks that will never report again.
+    pub fn retain_keys(&self, health: &Health, is_running: impl Fn(&K) -> bool) {
+        let mut messages = self.messages.lock();
+        messages.retain(|key, _| is_running(key));
+        health.report(self.duty, messages.values().next().map_or(Ok(()), Err));
+    }
 }
 
 #[cfg(test)]
@@ -39,6 +46,18 @@ mod tests {
         failures.report_result(&health, 2, Ok::<_, &str>(()));
         assert_eq!(health.list_failures()[&Duty::Game], "1: no trace");
         failures.report_result(&health, 1, Ok::<_, &str>(()));
+        assert!(health.list_failures().is_empty());
+    }
+
+    #[test]
+    fn failure_ends_with_its_task() {
+        let (failures, health) = (Failures::new(Duty::Game), Health::default());
+        [1, 2]
+            .into_iter()
+            .for_each(|key| failures.report_result(&health, key, Err("no acceptance")));
+        failures.retain_keys(&health, |key| *key == 2);
+        assert_eq!(health.list_failures()[&Duty::Game], "2: no acceptance");
+        failures.retain_keys(&health, |_| false);
         assert!(health.list_failures().is_empty());
     }
 }

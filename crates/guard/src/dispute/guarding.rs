@@ -19,9 +19,9 @@ use super::records::{Channel, HeldChannel};
 use super::rejects::fetch_signatures;
 use super::tasks::TaskSet;
 use super::{Channels, roles};
-use crate::Guard;
 use crate::cosign::{GraphStore, build_config};
 use crate::settlement::SettledView;
+use crate::{Guard, NodeKind};
 
 struct Driver {
     guard: Guard,
@@ -77,7 +77,7 @@ impl Driver {
         loop {
             self.perform_actions().await;
             if !needs_scan? {
-                return self.monitor.check_health();
+                return self.monitor.check_health(self.guard.kind);
             }
             needs_scan = block_in_place(|| self.monitor.scan_next_blocks(&self.guard));
         }
@@ -99,6 +99,10 @@ impl Driver {
 
     fn start_game(&mut self, held: Arc<HeldChannel>, challenge_deadline: BaseHeight) {
         let (guard, id) = (self.guard.clone(), held.channel.id);
+        // No peer has an operator's acceptance, so that failure would have no remedy and no end.
+        if guard.kind == NodeKind::Operator && !guard.channels.is_intact(&id) {
+            return;
+        }
         self.games.start(id, async move {
             let statement = held.channel.offer.terms.statement;
             let player = Player::new(statement, guard.settlement.get_prover(&statement));

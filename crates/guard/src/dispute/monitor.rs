@@ -25,6 +25,7 @@ use super::exposure::Exposure;
 use super::games::build_reject_broadcast;
 use super::records::HeldChannel;
 use super::rejects::find_signature;
+use crate::NodeKind;
 use crate::cosign::GraphStore;
 use crate::settlement::SettledView;
 
@@ -134,14 +135,17 @@ impl ClaimantMonitor {
     }
 
     /// Fails while a vault is at risk for a reason that the node's operator must know.
-    pub fn check_health(&self) -> anyhow::Result<()> {
+    ///
+    /// An operator has only the signatures that it prefetched before the Claim, and no vault relies
+    /// on them. If their lack failed a duty, one claimant could make every operator unready.
+    pub fn check_health(&self, kind: NodeKind) -> anyhow::Result<()> {
         ensure!(
             !self.machine.is_challenge_delayed(),
             "the Challenge waits for settlement to catch up with the base ledger"
         );
         let claim_count = self.machine.count_unprotected_claims();
         ensure!(
-            claim_count == 0,
+            claim_count == 0 || kind == NodeKind::Operator,
             "{claim_count} false Claims have no Reject signature in a usable channel; restore the \
              mirror, or run `tovana challenge`"
         );

@@ -20,6 +20,7 @@ pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
                 guard.channels.load_records()?;
             }
             guard.channels.prune_records(&ChainView::new(guard))?;
+            forget_ended_games(guard);
             Ok([close_damaged_channels(guard)?, close_retired_channels(guard)?].concat())
         });
         match result.await {
@@ -34,6 +35,16 @@ pub async fn prune_channels(guard: Guard) -> anyhow::Result<()> {
             result = restores.changed() => needs_reload = result.map(|()| true)?,
         }
     }
+}
+
+/// A game that failed to start never sees its own end.
+fn forget_ended_games(guard: &Guard) {
+    let (chain, channels) = (ChainView::new(guard), &guard.channels);
+    channels.game_failures.retain_keys(&guard.health, |id| {
+        let phase = (channels.get_held(id).map(|held| chain.read_phase(&held.channel)))
+            .or_else(|| Some(chain.read_phase(&channels.get_accepted(id)?.channel)));
+        phase.is_some_and(|phase| phase.map_or(true, |it| it.is_open()))
+    });
 }
 
 /// Returns the root spends of the damaged channels that neither a peer nor the mirror can restore.
