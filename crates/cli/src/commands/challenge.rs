@@ -53,7 +53,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         replica_arguments: process.build_replica_arguments(),
     })
     .await?;
-    node.retain_services(&[BORROWER_SERVICES, &["guard-status"]].concat())?;
+    node.retain_services(&[BORROWER_SERVICES, &["guard-status", "directory"]].concat())?;
     let context = node.get_context().clone();
     let (output, mut printed_count) = (OutputQueue::start(std::io::stdout()), 0);
     let report = |event| print_event(&output, event, &mut printed_count);

@@ -91,13 +91,15 @@ async fn a_watcher_recovers_the_bonds_of_lost_spares_and_of_a_won_game() -> Resu
     std::fs::remove_dir_all(directory.with_extension("mirror"))?;
     std::fs::remove_dir_all(directory.join("records/held-channel-records"))?;
     std::fs::remove_dir_all(directory.join("records/pending-channels"))?;
+    std::fs::remove_dir_all(directory.join("records/bonded-channel-roots"))?;
+    std::fs::remove_file(directory.join("node.redb"))?;
     devnet.start_node(WATCHER)?;
     devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
-    // All the first roots are in one transaction, and the spares come last, before its change.
+    // All the first roots are in one transaction, and the spares come last, before its change and its marker.
     let challenge = devnet.base.get_transaction(txid).await?.context("no Challenge")?;
     let roots_txid = challenge.input[0].previous_output.txid;
     let roots = devnet.base.get_transaction(roots_txid).await?.context("no roots")?;
-    let spare_root = OutPoint::new(roots_txid, roots.output.len() as u32 - 2);
+    let spare_root = OutPoint::new(roots_txid, roots.output.len() as u32 - 3);
     let txid = finalize_spend(&devnet, &[spare_root]).await?;
     let spend = devnet.base.get_transaction(txid).await?.context("no root spend")?;
     assert_eq!(spend.output[0], build_watcher_payment(&devnet));

@@ -4,6 +4,9 @@
 //! as it plays any other. Each step is stored first, so running again resumes and never pays a
 //! second bond.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use anyhow::{Context as _, bail, ensure};
 use tovana_bridge::compute_claim_txid;
 use tovana_broadcaster::{Broadcast, Class};
@@ -12,12 +15,14 @@ use tovana_dispute::{FinalizedChain, Inclusion, Outcome, Transcript, verify_reje
 use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
-use tovana_protocol::{Address, Amount, BaseHeight, Member, Role, VaultIndex};
+use tovana_protocol::{Address, Amount, BaseHeight, Endpoint, Member, Role, VaultIndex};
 use tovana_storage::{RecordTable, Store};
 
 use super::chain_view::ChainView;
 use super::games::build_statement;
-use super::loan::{BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanTerms, get_loan_bond};
+use super::loan::{
+    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, LoanStep, LoanTerms,
+};
 use super::messages::{CALL_TIMEOUT, SETUP_TIMEOUT};
 use super::prefetcher::SINGLES;
 use super::records::{Channel, SeedSource};
@@ -25,6 +30,8 @@ use super::roles::{get_member, list_signers};
 use super::seed_cipher::SeedCipher;
 use super::tasks::retry_with_backoff;
 use crate::Guard;
+use crate::peer::PeerRequest;
+use crate::settlement::SettledView;
 use tovana_transport::run_blocking;
 
 /// The only services that a borrower's node needs.
@@ -44,7 +51,7 @@ pub struct Bond {
 
 #[derive(Clone, Debug)]
 pub enum BorrowerEvent {
-    /// The node is executing the chain up to the Claim.
+    /// The node is executing the chain.
     Verifying {
         height: BaseHeight,
     },
@@ -72,8 +79,8 @@ pub async fn challenge_claim(
     ensure!(is_confirmed, "transaction {claim_txid} is not in the base chain");
     guard.base.wait_for_finality(&claim_txid.to_bitcoin()).await?;
     let claim = FinalClaim::read(guard, claim_txid)?;
-    report(BorrowerEvent::Verifying { height: claim.height });
-    let view = guard.settlement.wait_for_height(claim.height).await;
+    report(BorrowerEvent::Verifying { height: guard.base.get_finalized_height() });
+    let view = wait_for_current_era(guard).await;
     ensure!(
         view.get_claim_verdict(&claim.tree.root, claim.vault_index) == Some(false),
         "Claim {claim_txid} is true: the claimant has redeemed vault {}",
@@ -93,9 +100,43 @@ pub async fn challenge_claim(
     if let Some(bond) = guard.store.get(BONDS, &claim_txid)? {
         let bond_txid = bond.decode_transaction()?.compute_txid().to_protocol();
         let request = BorrowChannel { terms: build_terms(guard, claim_txid), bond_txid };
-        let _ = guard.peers.call(&bond.lender, &request, CALL_TIMEOUT).await;
+        let _ = call_lender(guard, &bond.lender, &request, CALL_TIMEOUT).await;
     }
     Ok(())
+}
+
+/// The bond's amount and the Claim's deadline depend on the era, and a Challenge needs a current
+/// settlement. If a later era has begun, this never returns, because the node restarts in it.
+async fn wait_for_current_era(guard: &Guard) -> Arc<SettledView> {
+    loop {
+        let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
+        if guard.find_new_era().is_some() {
+            return std::future::pending().await;
+        }
+        let lag_blocks = guard.base.get_finalized_height().count_blocks_since(view.height);
+        if lag_blocks <= guard.genesis.parameters.confirmations {
+            return view;
+        }
+    }
+}
+
+/// Tries the directory's URL, and then the one that the lender has announced in the settled ledger.
+async fn call_lender<R: PeerRequest>(
+    guard: &Guard,
+    lender: &Address,
+    request: &R,
+    timeout: Duration,
+) -> anyhow::Result<R::Response> {
+    let result = guard.peers.call(lender, request, timeout).await;
+    let record = guard.settlement.get_view().get_summary().get_member(lender);
+    Ok(match record.and_then(|record| record.endpoint) {
+        Some(Endpoint { url, .. })
+            if result.is_err() && guard.peers.get_api_url(lender).as_ref() != Some(&url) =>
+        {
+            guard.peers.call_at(&url, lender, request, timeout).await?
+        }
+        _ => result?,
+    })
 }
 
 /// Whether this node has borrowed a channel for the Claim on `index`.
@@ -126,25 +167,37 @@ async fn borrow_channel(
     let bond = match guard.store.get(BONDS, &claim_txid)? {
         Some(bond) => bond,
         None => {
-            claim.check_open(guard, claim_txid)?;
+            claim.check_open(guard, claim_txid, LoanStep::BeforeBond)?;
             fund_bond(guard, &terms, &find_lender(guard, claim_txid, claim, lender).await?).await?
         }
     };
     let transaction = bond.decode_transaction()?;
     let (lender, bond_txid) = (bond.lender, transaction.compute_txid().to_protocol());
+    let amount = transaction.output[BOND_VOUT as usize].value.to_protocol();
     let deadline = claim.height.add_blocks(guard.genesis.parameters.challenge_window);
     let broadcast =
         Broadcast::new(Class::Move, transaction).with_anchor(bond.change_vout, guard.keys.payout);
     guard.broadcaster.submit(vec![broadcast.with_deadline(deadline)]).await;
-    let amount = get_loan_bond(guard);
     report(BorrowerEvent::BondPosted { lender, amount, txid: bond_txid });
     guard.base.wait_for_finality(&bond_txid.to_bitcoin()).await?;
 
     let request = BorrowChannel { terms, bond_txid };
-    let call = || async { Ok(guard.peers.call(&lender, &request, SETUP_TIMEOUT).await?) };
-    let Some(mut lent) = retry_with_backoff("borrowing the channel", call).await else {
+    let call = || async {
+        let bond = OutPoint { txid: bond_txid, vout: BOND_VOUT };
+        match ChainView::new(guard).find_spender(bond)? {
+            Some(spend) => Ok(Err(spend.txid)),
+            None => call_lender(guard, &lender, &request, SETUP_TIMEOUT).await.map(Ok),
+        }
+    };
+    let answer = retry_with_backoff("borrowing the channel", call).await;
+    let Ok(Some(mut lent)) = answer else {
         guard.store.remove(BONDS, &claim_txid)?;
-        bail!("lender {lender} has no spare left, and returns bond {bond_txid}");
+        match answer {
+            Err(txid) => {
+                bail!("lender {lender} has settled bond {bond_txid} in transaction {txid}")
+            }
+            Ok(_) => bail!("lender {lender} cannot lend a spare, and returns bond {bond_txid}"),
+        }
     };
     let lender_key = get_member(guard, &lender)?.claim_key;
     let cipher = SeedCipher::new(&guard.keys.payout, lender_key, bond_txid)?;
@@ -167,7 +220,7 @@ async fn find_lender(
     });
     let mut refusals = String::new();
     for member in candidates {
-        match guard.peers.call(&member.address, &FindSpare { claim_txid }, CALL_TIMEOUT).await {
+        match call_lender(guard, &member.address, &FindSpare { claim_txid }, CALL_TIMEOUT).await {
             Ok(()) => return Ok(member),
             Err(error) => refusals += &format!("\n{}: {error}", member.address),
         }

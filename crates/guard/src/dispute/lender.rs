@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, ensure};
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
-use tovana_keys::{BaseKey, ToBitcoin};
+use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Transaction, TxIn, TxOut};
 use tovana_protocol::game::Verdict;
 use tovana_protocol::{Address, Amount, Signature};
@@ -14,8 +14,8 @@ use tovana_transport::run_blocking;
 use super::chain_view::ChainView;
 use super::fair_queue::build_blocking_route;
 use super::loan::{
-    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, Loan, LoanAction, get_loan_bond,
-    read_final_transaction,
+    BOND_VOUT, BorrowChannel, FinalClaim, FindSpare, LentChannel, Loan, LoanAction, LoanStep,
+    get_loan_bond, read_final_transaction,
 };
 use super::prefetcher::get_prefetched_signature;
 use super::records::{Channel, ChannelKind, HeldChannel};
@@ -25,7 +25,11 @@ use crate::{Guard, NodeKind, Service};
 pub fn build_service(guard: &Guard) -> Service {
     let find = build_blocking_route(guard, |guard, _, FindSpare { claim_txid }| {
         let claim = FinalClaim::read(guard, claim_txid)?;
-        claim.check_open(guard, claim_txid)?;
+        claim.check_open(guard, claim_txid, LoanStep::BeforeBond)?;
+        ensure!(
+            guard.store.check_mirror().is_ok(),
+            "its mirror is failing, so it cannot record a loan"
+        );
         ensure!(find_spare(guard, &claim)?.is_some(), "no spare covers Claim {claim_txid}");
         Ok(())
     });
@@ -67,18 +71,16 @@ fn lend_channel(
     ensure!(sender == terms.borrower, "the loan is for {}, not {sender}", terms.borrower);
     let cipher = SeedCipher::new(&guard.keys.claim, terms.refund_key, bond_txid)?;
     let (_, bond) = read_final_transaction(guard, bond_txid)?;
-    let [payment, commitment] = terms.build_bond_outputs(guard, guard.keys.claim.get_output_key());
-    ensure!(
-        (bond.output.first(), bond.output.last()) == (Some(&payment), Some(&commitment)),
-        "transaction {bond_txid} is not a bond for these terms"
-    );
+    let amount = (terms.verify_bond(guard, guard.keys.claim.get_output_key(), &bond))
+        .with_context(|| format!("transaction {bond_txid} is not a bond for these terms"))?;
     let bond_spend =
         guard.base.get_spend(&OutPoint { txid: bond_txid, vout: BOND_VOUT }.to_bitcoin())?;
     ensure!(bond_spend.is_none(), "bond {bond_txid} is already settled");
 
     let claim = FinalClaim::read(guard, terms.claim_txid)?;
     let loan = guard.channels.get_or_insert_loan(bond_txid, || {
-        let is_open = claim.check_open(guard, terms.claim_txid).is_ok();
+        let is_open = amount == get_loan_bond(guard)
+            && claim.check_open(guard, terms.claim_txid, LoanStep::BondFinal).is_ok();
         let spare = find_spare(guard, &claim)?.filter(|_| is_open);
         let challenge_window = guard.genesis.parameters.challenge_window;
         Ok(Loan {
@@ -131,13 +133,16 @@ fn settle_loan(guard: &Guard, loan: &Loan) -> anyhow::Result<Option<Broadcast>> 
     let action = match (loan.claim_txid, &held) {
         (Some(txid), _) => {
             let phase = held.as_ref().map(|held| chain.read_phase(&held.channel)).transpose()?;
+            // An upgrade ends a loan through no fault of its borrower.
+            let is_retired = held.as_ref().is_some_and(|it| it.channel.is_retired(&guard.genesis));
+            let phase = phase.filter(|it| !(is_retired && matches!(it, ChannelPhase::Closed(_))));
             let claim = FinalClaim::read(guard, txid)?.read_status(guard, txid)?;
             LoanAction::decide(phase, claim, is_expired)
         }
         (None, Some(held)) => decide_earlier_loan(guard, &held.channel, is_expired)?,
         (None, None) => Some(LoanAction::ReturnBond),
     };
-    let amount = get_loan_bond(guard);
+    let amount = chain.get_transaction(bond.txid)?.output[BOND_VOUT as usize].value.to_protocol();
     let pay_bond = |recipient| Some(build_sweep(bond, amount, &guard.keys.claim, recipient));
     Ok(action.and_then(|action| match action {
         LoanAction::ReturnBond => pay_bond(loan.refund_key),

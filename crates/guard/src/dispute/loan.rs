@@ -17,7 +17,9 @@ use tovana_dispute::{ChannelPhase, FinalizedChain, Outcome};
 use tovana_ledger::Rules;
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::graph::{CLAIM_CONNECTOR_VOUT, ClaimTree};
-use tovana_protocol::{Address, Amount, BaseHeight, Digest, Domain, Signature, VaultIndex};
+use tovana_protocol::{
+    Address, Amount, BaseHeight, Digest, Domain, Parameters, Signature, VaultIndex,
+};
 
 use super::chain_view::ChainView;
 use super::messages::MAX_CHANNEL_BYTES;
@@ -69,7 +71,8 @@ impl PeerRequest for BorrowChannel {
     const NAME: &str = "borrow-channel";
     const MAX_BYTES: usize = MAX_CHANNEL_BYTES;
     const ALLOWS_STRANGERS: bool = true;
-    /// `None` if the last spare went to someone else. The lender then returns the bond.
+    /// `None` if the lender cannot lend, as when the last spare went to someone else. It then returns
+    /// the bond.
     type Response = Option<LentChannel>;
 }
 
@@ -78,6 +81,22 @@ pub fn get_loan_bond(guard: &Guard) -> Amount {
 }
 
 impl LoanTerms {
+    /// Returns the amount that `transaction` pays `lender_key` under these terms. It may be that of
+    /// an earlier era, for which the lender lends nothing and returns the bond.
+    pub fn verify_bond(
+        &self,
+        guard: &Guard,
+        lender_key: OutputKey,
+        transaction: &bitcoin::Transaction,
+    ) -> Option<Amount> {
+        let [payment, commitment] = self.build_bond_outputs(guard, lender_key);
+        let paid = transaction.output.get(BOND_VOUT as usize)?;
+        let is_bond = paid.script_pubkey == payment.script_pubkey
+            && transaction.output.last() == Some(&commitment);
+        Some(paid.value.to_protocol())
+            .filter(|it| is_bond && *it >= guard.genesis.parameters.channel_bond)
+    }
+
     /// Returns the first and the last output of the bond transaction.
     pub fn build_bond_outputs(&self, guard: &Guard, lender_key: OutputKey) -> [bitcoin::TxOut; 2] {
         let digest = Digest::hash_value(Domain::LoanBond, &(guard.network_id, self));
@@ -143,6 +162,26 @@ impl LoanAction {
     }
 }
 
+/// How far a borrower has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoanStep {
+    BeforeBond,
+    BondFinal,
+}
+
+impl LoanStep {
+    /// Returns the tip from which the remaining transactions could miss the Claim's Repay. Each of
+    /// the bond, Challenge, Forfeit and Reject gets a move's time to confirm, and the next step
+    /// waits for the finality of the bond and of Forfeit.
+    fn compute_last_height(self, parameters: &Parameters, claim_height: BaseHeight) -> BaseHeight {
+        let Parameters { select_timeout, confirmations, game_timeout, claim_timeout, .. } =
+            *parameters;
+        let bond_blocks = if self == Self::BeforeBond { select_timeout + confirmations } else { 0 };
+        let required_blocks = bond_blocks + game_timeout + 3 * select_timeout + confirmations;
+        claim_height.add_blocks(claim_timeout.saturating_sub(required_blocks))
+    }
+}
+
 /// A finalized Claim.
 #[derive(Clone, Copy)]
 pub struct FinalClaim {
@@ -173,16 +212,14 @@ impl FinalClaim {
         })
     }
 
-    /// Refuses a Claim that is true or resolved, or that a game started now could not stop in time.
-    pub fn check_open(&self, guard: &Guard, txid: Txid) -> anyhow::Result<()> {
+    /// Refuses a Claim that is true or resolved, or that a loan at `step` could not stop in time.
+    pub fn check_open(&self, guard: &Guard, txid: Txid, step: LoanStep) -> anyhow::Result<()> {
         ensure!(self.read_status(guard, txid)? != ClaimStatus::True, "Claim {txid} is true");
         let chain = ChainView::new(guard);
         if let Some(spender) = chain.find_spender(OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT })? {
             bail!("Claim {txid} was already resolved by transaction {}", spender.txid);
         }
-        let parameters = &guard.genesis.parameters;
-        let last_height =
-            self.height.add_blocks(parameters.claim_timeout - parameters.game_timeout);
+        let last_height = step.compute_last_height(&guard.genesis.parameters, self.height);
         ensure!(
             guard.base.get_tip_height() < last_height,
             "Claim {txid} had to be challenged before base height {last_height}"
@@ -228,6 +265,19 @@ mod tests {
                 // Otherwise the loan's record would go while its seed could be lent again.
                 assert!(!phase.is_open() || action != Some(LoanAction::KeepBond));
             }
+        }
+    }
+
+    #[test]
+    fn last_accepted_start_leaves_time_for_every_transaction_and_its_finality() {
+        for parameters in [Parameters::default(), Parameters::default().extend_for_era_2()] {
+            let Parameters { select_timeout, confirmations, game_timeout, .. } = parameters;
+            let [start, loan] = [LoanStep::BeforeBond, LoanStep::BondFinal]
+                .map(|step| step.compute_last_height(&parameters, BaseHeight(0)).0);
+            assert!(start + select_timeout + confirmations <= loan);
+            let forfeit = loan + select_timeout + game_timeout + select_timeout;
+            assert!(forfeit + confirmations + select_timeout <= parameters.claim_timeout);
+            assert!(start > parameters.challenge_window);
         }
     }
 

@@ -12,6 +12,7 @@
 //! | `defender` | claimant | defends itself against a Challenge |
 //! | `channel-backup` | both | stores channel data on peers, and recovers it |
 //! | `channel-pruner` | both | deletes finished channels |
+//! | `root-recovery` | challenger | finds the bonded roots of a lost disk on the chain |
 //! | `label-holder` | operator | stores the labels of Asserts that a challenger answers before finality |
 //! | `dispute-index` | anyone | shows each game on the chain |
 //!
@@ -49,6 +50,7 @@ pub(crate) mod rejects;
 pub(crate) mod relay;
 mod roles;
 mod root_bonds;
+mod root_recovery;
 mod seed_cipher;
 pub mod setup;
 mod spare_refusals;
@@ -92,6 +94,7 @@ pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
         }),
         backup::build_service(guard),
         Service::from_task("channel-pruner", pruner::prune_channels),
+        Service::from_task("root-recovery", root_recovery::recover_roots),
         labels::build_service(guard),
         index::build_service(guard),
         Service::from_task("fee-reserve", fee_reserve::watch_fee_reserve),

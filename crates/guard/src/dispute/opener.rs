@@ -13,7 +13,7 @@ use tovana_dispute::setup::{ChannelSeed, Offer, RootBond};
 use tovana_ledger::Rules;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Amount, Digest, Member, Role};
+use tovana_protocol::{Amount, BaseHeight, Digest, Member, Role};
 use tovana_transport::run_blocking;
 
 use super::backup::replicate_held;
@@ -22,7 +22,10 @@ use super::chain_view::ChainView;
 use super::games::build_statement;
 use super::records::{Channel, ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{ChallengerRole, find_role, is_ledger_open, list_targets};
-use super::root_bonds::{ChannelRoot, count_affordable_roots, create_roots, plan_root_spends};
+use super::root_bonds::{
+    ChannelRoot, count_affordable_roots, create_roots, has_retired, plan_root_spends,
+};
+use super::root_recovery::RootSalt;
 use super::setup::{ChannelSetup, LimitReached, OfferedChannel, SetupAction, SetupEvent};
 use super::tasks::{TaskSet, retry_with_backoff, run_with_soft_timeout};
 use crate::health::Duty;
@@ -80,7 +83,8 @@ pub fn build_service(guard: &Guard) -> Service {
 
 async fn maintain_channels(guard: Guard, uncovered_count: Gauge) -> anyhow::Result<()> {
     guard.channels.wait_until_recovered().await;
-    let mut heights = guard.base.subscribe();
+    guard.base.wait_until_synced().await;
+    let (mut heights, start_height) = (guard.base.subscribe(), guard.base.get_tip_height());
     let mut opener = Opener {
         guard: guard.clone(),
         permits: Arc::new(MAX_CONCURRENT_CALLS.map(Semaphore::new)),
@@ -91,22 +95,26 @@ async fn maintain_channels(guard: Guard, uncovered_count: Gauge) -> anyhow::Resu
     loop {
         guard.base.wait_until_synced().await;
         let result = opener.start_setups().await;
-        guard.health.report(Duty::Channels, result.and(opener.recover_bonds().await));
+        guard.health.report(Duty::Channels, result.and(opener.recover_bonds(start_height).await));
         heights.changed().await?;
     }
 }
 
 impl Opener {
-    async fn recover_bonds(&self) -> anyhow::Result<()> {
+    async fn recover_bonds(&self, start_height: BaseHeight) -> anyhow::Result<()> {
         let offered_roots = self.setups.keys().copied().collect();
-        let spends = run_blocking(&self.guard, |guard| plan_root_spends(guard, offered_roots));
+        let spends = run_blocking(&self.guard, move |guard| {
+            plan_root_spends(guard, offered_roots, start_height)
+        });
         self.guard.broadcaster.submit(spends.await?).await;
         Ok(())
     }
 
     async fn start_setups(&mut self) -> anyhow::Result<()> {
         let guard = self.guard.clone();
-        let Some(role) = find_role(&guard, &guard.keys.get_address()) else {
+        let role = find_role(&guard, &guard.keys.get_address());
+        let Some(role) = role.filter(|_| guard.genesis.era_2.is_none() || !has_retired(&guard))
+        else {
             self.resume_setups(&[]);
             self.uncovered_count.set(0);
             return Ok(());
@@ -147,14 +155,14 @@ impl Opener {
         missing.shuffle(&mut rand::rng());
         missing.sort_by_key(|it| (it.kind == ChannelKind::Spare, it.is_background));
         missing.truncate(count_affordable_roots(&guard, amount, required_count, missing.len())?);
-        let build_root = |channel: &MissingChannel| ChannelRoot {
-            nonce: Digest(rand::random()),
-            amount,
-            claim_root: channel.claimant.claim_root,
-            kind: channel.kind,
+        let salt = RootSalt(rand::random());
+        let build_root = |(channel, vout): (&MissingChannel, u32)| {
+            let (claim_root, kind) = (channel.claimant.claim_root, channel.kind);
+            let nonce = salt.derive_nonce(&guard.keys, vout, claim_root, kind);
+            ChannelRoot { nonce, amount, claim_root, kind }
         };
-        let roots: Vec<_> = missing.iter().map(build_root).collect();
-        let txid = create_roots(&guard, roots.clone()).await;
+        let roots: Vec<_> = missing.iter().zip(0..).map(build_root).collect();
+        let txid = create_roots(&guard, salt, roots.clone()).await;
         let txid = txid.context("cannot create channel roots; check the node's base coins")?;
 
         let interval = BACKGROUND_INTERVAL_PER_CLAIMANT * target_count as u32;
@@ -365,7 +373,11 @@ async fn perform_action(guard: &Guard, action: SetupAction) -> anyhow::Result<Se
             run_blocking(guard, move |guard| guard.channels.complete_pending(held)).await?;
         }
         SetupAction::RemovePending(id) => {
-            run_blocking(guard, move |guard| guard.channels.remove_pending(&id)).await?;
+            run_blocking(guard, move |guard| {
+                guard.channels.prune_pending(&ChainView::new(guard))?;
+                guard.channels.remove_pending(&id)
+            })
+            .await?;
         }
     }
     Ok(SetupEvent::StoreUpdated)

@@ -7,10 +7,11 @@ use std::collections::{HashMap, HashSet};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_broadcaster::{Broadcast, Class, Outcome};
+use tovana_chain::Confirmation;
 use tovana_dispute::FinalizedChain as _;
 use tovana_dispute::setup::ChannelSeed;
-use tovana_keys::{BaseKey, ToBitcoin, ToProtocol};
-use tovana_ledger::{MemberRecord, MemberStatus, Queries, Roster};
+use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
+use tovana_ledger::{MemberRecord, MemberStatus, Queries, Roster, schedule};
 use tovana_protocol::base::{OutPoint, TxOut, Txid};
 use tovana_protocol::{Amount, BaseHeight, Digest};
 use tovana_storage::RecordTable;
@@ -20,11 +21,14 @@ use super::backup::covers_all_vaults;
 use super::chain_view::ChainView;
 use super::lender::build_sweep;
 use super::records::{ChannelKind, HeldChannel, SeedSource};
+use super::roles::find_role;
+use super::root_recovery::RootSalt;
 use crate::Guard;
 
 /// The first outputs of each transaction that holds bonds. A record can only close its roots: it
 /// never leads to a second offer for one.
-const BONDED_ROOTS: RecordTable<Txid, Vec<ChannelRoot>> = RecordTable::new("bonded-channel-roots");
+pub const BONDED_ROOTS: RecordTable<Txid, Vec<ChannelRoot>> =
+    RecordTable::new("bonded-channel-roots");
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct ChannelRoot {
@@ -54,8 +58,12 @@ impl ChannelRoot {
         Some(Self { nonce, amount, claim_root: held.channel.get_claim_tree().root, kind })
     }
 
-    fn derive_key(&self, guard: &Guard) -> BaseKey {
-        ChannelSeed::derive(&guard.keys, &self.nonce).derive_key()
+    fn derive_key(&self, keys: &Keys) -> BaseKey {
+        ChannelSeed::derive(keys, &self.nonce).derive_key()
+    }
+
+    pub fn build_output(&self, keys: &Keys) -> TxOut {
+        TxOut::to_key(self.derive_key(keys).get_output_key(), self.amount)
     }
 }
 
@@ -72,9 +80,33 @@ impl RootStatus {
     }
 }
 
-/// Whether this node made the transaction to fund bonded roots. It is false once all are spent.
+/// Whether this node made the transaction to fund bonded roots. It may be false once all are spent.
 pub fn holds_bonds(guard: &Guard, txid: Txid) -> anyhow::Result<bool> {
-    Ok(guard.store.get(BONDED_ROOTS, &txid)?.is_some())
+    let transaction = guard.base.get_transaction(&txid.to_bitcoin())?;
+    Ok(transaction.is_some_and(|it| RootSalt::from_transaction(&guard.keys, &it).is_some())
+        || guard.store.get(BONDED_ROOTS, &txid)?.is_some())
+}
+
+/// Whether the settled ledger shows that this node has left, and has no vault to guard. It then
+/// closes its bonded roots, and so must open none.
+pub fn has_retired(guard: &Guard) -> bool {
+    let (ledger, address) = (&guard.settlement.get_view().ledger, guard.keys.get_address());
+    match ledger.get_member(&address) {
+        Some(record) => is_retired(ledger, &record),
+        None => ledger.get_standing_watcher(&address).is_some_and(|it| it.left_height.is_some()),
+    }
+}
+
+/// Whether this node has no role left, as a standing watcher whose record was deleted after its
+/// notice. The role for which it funded `root` was in a side block from before that, so the settled
+/// ledger cannot merely lag behind it.
+fn is_released(guard: &Guard, root: OutPoint) -> bool {
+    let (settled, address) = (guard.settlement.get_view(), guard.keys.get_address());
+    let is_older = |it: Confirmation| it.position.height < settled.ledger.get_imported_height();
+    settled.ledger.get_member(&address).is_none()
+        && find_role(guard, &address).is_none()
+        && !schedule::get_registry(&settled.records).is_cosigning(&address)
+        && guard.base.get_confirmation(&root.txid.to_bitcoin()).ok().flatten().is_some_and(is_older)
 }
 
 /// Whether the settled ledger has this claimant, and it is not retired.
@@ -130,13 +162,17 @@ pub fn count_affordable_roots(
 
 /// Creates all the roots in one base transaction. A root must be final before any Reject relies
 /// on it, because a channel whose root never confirms cannot be used.
-pub async fn create_roots(guard: &Guard, roots: Vec<ChannelRoot>) -> anyhow::Result<Txid> {
-    let build_output = |root: &ChannelRoot| {
-        TxOut::to_key(root.derive_key(guard).get_output_key(), root.amount).to_bitcoin()
-    };
-    let funded = guard.broadcaster.fund(roots.iter().map(build_output).collect()).await?;
+pub async fn create_roots(
+    guard: &Guard,
+    salt: RootSalt,
+    roots: Vec<ChannelRoot>,
+) -> anyhow::Result<Txid> {
+    let has_bonds = roots.iter().any(|root| root.amount != Amount::ZERO);
+    let outputs = roots.iter().map(|root| root.build_output(&guard.keys).to_bitcoin());
+    let outputs = outputs.chain(has_bonds.then(|| salt.build_marker(&guard.keys)));
+    let funded = guard.broadcaster.fund(outputs.collect()).await?;
     let txid = funded.transaction.compute_txid();
-    if roots.iter().any(|root| root.amount != Amount::ZERO) {
+    if has_bonds {
         let insert = move |guard: &Guard| {
             Ok(guard.store.insert(BONDED_ROOTS, &txid.to_protocol(), &roots)?)
         };
@@ -152,9 +188,11 @@ pub async fn create_roots(guard: &Guard, roots: Vec<ChannelRoot>) -> anyhow::Res
 }
 
 /// Returns a spend of each obsolete root. `used_roots` starts as those with a running setup.
+/// `start_height` is the tip at which this process caught up, so any forgotten loan is older.
 pub fn plan_root_spends(
     guard: &Guard,
     mut used_roots: HashSet<OutPoint>,
+    start_height: BaseHeight,
 ) -> anyhow::Result<Vec<Broadcast>> {
     let (chain, settled) = (ChainView::new(guard), guard.settlement.get_view());
     // Settlement that lags may not know of a false Claim, or of the vaults to cover.
@@ -185,25 +223,29 @@ pub fn plan_root_spends(
         return Ok(Vec::new());
     }
 
-    let (ledger, address) = (&settled.ledger, guard.keys.get_address());
-    let has_retired = match ledger.get_member(&address) {
-        Some(record) => is_retired(ledger, &record),
-        None => ledger.get_standing_watcher(&address).is_some_and(|it| it.left_height.is_some()),
-    };
+    let (ledger, has_retired) = (&settled.ledger, has_retired(guard));
+    let held_roots: HashSet<_> =
+        guard.channels.list_held().iter().map(|it| it.channel.get_root()).collect();
     roots.retain(|outpoint, &mut ChannelRoot { claim_root, kind, .. }| {
         let claimant = find_member(ledger, &claim_root);
+        // The lost record of a spare may have been that of a loan, whose borrower has yet to challenge.
+        let may_be_lent = !held_roots.contains(outpoint)
+            && settled.get_first_false_claim(&claim_root).is_some()
+            && chain.height < start_height.add_blocks(guard.genesis.parameters.challenge_window);
         let status = RootStatus {
             kind,
-            is_in_use: used_roots.contains(outpoint),
+            is_in_use: used_roots.contains(outpoint) || may_be_lent,
             has_replacement: covered_claim_roots.contains(&claim_root),
             is_claimant_guilty: settled.get_first_false_claim(&claim_root).is_some(),
-            is_party_retired: has_retired || claimant.is_some_and(|it| is_retired(ledger, &it)),
+            is_party_retired: has_retired
+                || is_released(guard, *outpoint)
+                || claimant.is_some_and(|it| is_retired(ledger, &it)),
         };
         status.is_obsolete()
     });
     let recipient = guard.keys.payout.get_output_key();
     let build_spend = |(outpoint, root): (_, ChannelRoot)| {
-        build_sweep(outpoint, root.amount, &root.derive_key(guard), recipient)
+        build_sweep(outpoint, root.amount, &root.derive_key(&guard.keys), recipient)
     };
     Ok(roots.into_iter().map(build_spend).collect())
 }

@@ -123,6 +123,7 @@ impl Channels {
     /// Deletes the channels in which this node will never move again.
     pub fn prune_records(&self, chain: &ChainView<impl BaseChain>) -> anyhow::Result<()> {
         self.handle_lost_records()?;
+        self.prune_pending(chain)?;
         for accepted in self.list_accepted() {
             if !chain.read_phase(&accepted.channel)?.is_open() {
                 self.retire_channel(&accepted.channel.id)?;
@@ -133,6 +134,18 @@ impl Channels {
             if !chain.read_phase(channel)?.can_reject() && !self.is_lent(&channel.id) {
                 self.remove_pages(channel.reject_root)?;
                 self.retire_channel(&channel.id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the unfinished setups whose root was closed, with their acceptances.
+    pub(super) fn prune_pending(&self, chain: &ChainView<impl BaseChain>) -> anyhow::Result<()> {
+        for pending in self.list_pending() {
+            let id = &pending.channel.id;
+            if self.held.get(id).is_none() && !chain.read_phase(&pending.channel)?.can_reject() {
+                self.store.remove(ACCEPTANCES, id)?;
+                self.remove_pending(id)?;
             }
         }
         Ok(())
@@ -339,7 +352,8 @@ impl Channels {
         self.list_loans().iter().any(|loan| loan.channel_id == Some(*id))
     }
 
-    /// Returns the loan of `bond_txid`, which `create_loan` supplies the first time.
+    /// Returns the loan of `bond_txid`, which `create_loan` supplies the first time. A new loan that
+    /// cannot be stored in every copy has no channel, so that its bond returns.
     pub(super) fn get_or_insert_loan(
         &self,
         bond_txid: Txid,
@@ -353,8 +367,19 @@ impl Channels {
             lost_count == 0,
             "{lost_count} loans are unreadable, so any spare may be lent"
         );
-        let loan = self.loans.get(&bond_txid).map_or_else(|| create_loan().map(Arc::new), Ok)?;
-        self.loans.insert(bond_txid, loan.clone())?;
+        let stored = self.loans.get(&bond_txid);
+        let mut loan = stored.clone().map_or_else(|| create_loan().map(Arc::new), Ok)?;
+        if loan.channel_id.is_some() {
+            match self.loans.insert(bond_txid, loan.clone()) {
+                Ok(()) => return Ok(loan),
+                // Its borrower may have the seed.
+                Err(error) if stored.is_some() => return Err(error.into()),
+                Err(error) => tracing::warn!(%bond_txid, "cannot record a loan: {error}"),
+            }
+            self.loans.remove(&bond_txid)?;
+            loan = Arc::new(Loan { channel_id: None, ..*loan });
+        }
+        self.loans.insert_best_effort(bond_txid, loan.clone())?;
         Ok(loan)
     }
 

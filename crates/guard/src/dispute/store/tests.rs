@@ -155,3 +155,25 @@ fn a_corrupt_pending_channel_is_removed_unless_the_mirror_may_have_its_acceptanc
     assert_eq!(store.list_keys(PENDING).unwrap(), []);
     assert_eq!(store.list_keys(ACCEPTANCES).unwrap(), []);
 }
+
+#[test]
+fn loan_that_the_mirror_cannot_store_lends_nothing_also_after_the_repair() {
+    let ((directory, database, _), id) = (create_disks(), ChannelId(Digest::ZERO));
+    let [primary, mirror] = [0, 1].map(MemoryDisk::new);
+    let (disk, owner) = (Arc::new(mirror.clone()), (NetworkId([0; 32]), Address([0; 32])));
+    let store =
+        Store::open(Arc::new(primary), Some(MirrorConfig { disk, owner, is_mountable: true }));
+    let channels = Channels::open(&database, directory.path(), &store).unwrap();
+    let loan = Loan {
+        bond_txid: Txid([1; 32]),
+        claim_txid: Some(Txid([2; 32])),
+        channel_id: Some(id),
+        refund_key: Keys::from_seed([1; 32]).payout.get_output_key(),
+        expiry_height: BaseHeight(9),
+    };
+    for write in [1.0, 0.0] {
+        mirror.set_failure_rates(FailureRates { write, ..FailureRates::default() });
+        let stored = channels.get_or_insert_loan(loan.bond_txid, || Ok(loan)).unwrap();
+        assert!(stored.channel_id.is_none() && !channels.is_lent(&id));
+    }
+}
