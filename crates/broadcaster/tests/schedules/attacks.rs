@@ -238,3 +238,23 @@ fn nodes_that_share_a_slot_quota_never_outbid_each_other() {
 fn nodes_that_offer_two_blocks_of_posts_still_pay_the_outside_rate() {
     assert!(measure_posting_fee(15, 30) <= TRAFFIC_RATE * 5 / 4);
 }
+
+/// A known fault: exits may take all coins but the reserve, which lowers the highest bid of a move.
+#[test]
+#[should_panic(expected = "outbidding the move costs only")]
+fn keeping_a_move_out_after_exits_costs_more_than_a_hundred_vaults() {
+    let mut world = World::new(16, 0);
+    let payout = world.build_payout(world.node.machine.get_status().liquidity.to_sat());
+    world.node.submit_post(payout);
+    world.run_blocks(2);
+    world.submit_move();
+    let mut cost = 0;
+    for _ in 0..23 {
+        world.run_node();
+        let rate = world.chain.ledger.get_fee_market().bands[0].fee_rate;
+        world.chain.bid_for_block(rate + 1);
+        world.chain.mine_block();
+        cost += 300 * rate;
+    }
+    assert!(cost > 100 * 10_000_000_000, "outbidding the move costs only {cost}");
+}

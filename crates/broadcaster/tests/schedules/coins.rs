@@ -1,5 +1,6 @@
 //! The wallet under floods of outputs, with too many coins, and with too few.
 
+use bitcoin::Amount;
 use tovana_broadcaster::machine::{Action, Event, Reply};
 use tovana_broadcaster::testing::chain::build_open_output;
 use tovana_broadcaster::testing::node::MIN_RESERVE;
@@ -137,5 +138,20 @@ fn cancelled_post_in_the_mempool_delays_no_later_one() {
         let id = world.node.submit_post(later);
         world.run_blocks(1);
         assert!(world.node.is_confirmed(id), "coin_count is {coin_count}");
+    }
+}
+
+#[test]
+fn post_that_a_restart_forgot_delays_a_move_by_at_most_one_block() {
+    for (coin_count, post_fee) in [(1, 1), (1, CAPITAL / 200), (16, 1), (16, CAPITAL / 200)] {
+        let mut world = World::new(coin_count, 1_000);
+        let payout = world.build_payout(1_000_000).with_min_fee(Amount::from_sat(post_fee));
+        world.node.submit_post(payout);
+        world.run_node();
+        world.node.restart();
+        let connector = world.submit_move();
+        world.run_blocks(2);
+        assert!(world.is_spent(&connector), "coin_count={coin_count}, post_fee={post_fee}");
+        assert!(world.node.sum_fees(&world.chain, |class| class == Class::Move) < 20_000);
     }
 }
