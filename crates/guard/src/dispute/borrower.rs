@@ -75,9 +75,18 @@ pub async fn challenge_claim(
     mut report: impl FnMut(BorrowerEvent),
 ) -> anyhow::Result<()> {
     guard.base.wait_until_synced().await;
-    let is_confirmed = guard.base.get_confirmation(&claim_txid.to_bitcoin())?.is_some();
-    ensure!(is_confirmed, "transaction {claim_txid} is not in the base chain");
-    guard.base.wait_for_finality(&claim_txid.to_bitcoin()).await?;
+    // A reorg can remove the Claim before it is final.
+    loop {
+        let tip = guard.base.get_tip_height();
+        let confirmation = guard.base.get_confirmation(&claim_txid.to_bitcoin())?;
+        if confirmation
+            .with_context(|| format!("transaction {claim_txid} is not in the base chain"))?
+            .is_final
+        {
+            break;
+        }
+        guard.base.wait_for_tip(tip.next()).await;
+    }
     let claim = FinalClaim::read(guard, claim_txid)?;
     report(BorrowerEvent::Verifying { height: guard.base.get_finalized_height() });
     let view = wait_for_current_era(guard).await;
@@ -179,7 +188,14 @@ async fn borrow_channel(
         Broadcast::new(Class::Move, transaction).with_anchor(bond.change_vout, guard.keys.payout);
     guard.broadcaster.submit(vec![broadcast.with_deadline(deadline)]).await;
     report(BorrowerEvent::BondPosted { lender, amount, txid: bond_txid });
-    guard.base.wait_for_finality(&bond_txid.to_bitcoin()).await?;
+    if guard.broadcaster.wait_for_outcome(bond_txid.to_bitcoin()).await
+        == tovana_broadcaster::Outcome::Conflicted
+    {
+        guard.store.remove(BONDS, &claim_txid)?;
+        bail!(
+            "another transaction spent an input of bond {bond_txid}, so none was paid; try again"
+        );
+    }
 
     let request = BorrowChannel { terms, bond_txid };
     let call = || async {
