@@ -141,6 +141,9 @@ routes! {
 
     /// Lists up to 4,096 withdrawals of an account that are debited and not yet paid.
     LIST_WITHDRAWALS: Get "/v1/accounts/{address}/withdrawals" (()) -> Vec<UnpaidWithdrawal>;
+    /// Lists up to 4,096 base transactions that post a withdrawal of an account, and that this
+    /// node's settled ledger has not imported.
+    LIST_EXIT_POSTS: Get "/v1/accounts/{address}/exits" (()) -> Vec<tovana_protocol::base::Txid>;
     /// Returns the state of the withdrawal with this sender and nonce.
     GET_WITHDRAWAL: Get "/v1/accounts/{address}/withdrawals/{nonce}" (()) -> WithdrawalStatus;
     /// Returns the withdrawal in which the account named this connector, or null. One of era 1 must be pending.

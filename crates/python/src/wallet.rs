@@ -170,10 +170,13 @@ impl Wallet {
             Ok(WithdrawalRow { destination, amount: Amount(amount), label })
         };
         let mut rows = rows.into_iter().enumerate().map(build_row).collect::<Result<Vec<_>>>()?;
-        if let Some(key) = key.filter(|_| is_batch) {
-            WithdrawalRow::assign_keys(&mut rows, key);
-        }
-        run_task(py, async || WithdrawalPlan::prepare(&self.shared, &rows, fee.map(Amount)).await)
+        run_task(py, async || {
+            if let Some(key) = key {
+                let (client, sender) = (self.shared.get_client(), self.shared.get_address());
+                client.assign_withdrawal_keys(sender, key, &mut rows, is_batch).await?;
+            }
+            WithdrawalPlan::prepare(&self.shared, &rows, fee.map(Amount)).await
+        })
     }
 
     fn sign_withdrawals(&self, py: Python, plan: &mut WithdrawalPlan) -> Result<String> {

@@ -68,16 +68,15 @@ impl WithdrawalPlan {
     ) -> Result<Self> {
         let client = wallet.get_client();
         let rows = client.split_withdrawals(rows)?;
-        let reads =
-            stream::iter(Vec::from_iter(rows.iter().map(|row| read_recorded_state(wallet, row))));
-        let states: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-        let plan = Self { rows: rows.into_iter().zip(states).collect(), ..Self::default() };
+        let mut plan =
+            Self { rows: rows.into_iter().map(|it| (it, None)).collect(), ..Self::default() };
+        let account = client.get_account(wallet.get_address()).await?;
+        plan.read_states(wallet).await?;
         let due_rows = plan.list_due_rows();
         if due_rows.is_empty() {
             return Ok(plan);
         }
         let fee = client.select_withdrawal_fee(fee, &due_rows).await?;
-        let account = client.get_account(wallet.get_address()).await?;
         wallet.check_withdrawals(&account, &due_rows, fee).await?;
         let obtain_connector =
             async |_| wallet.obtain_connector(&SpareConnector::generate(account.nonce)).await;
@@ -87,10 +86,11 @@ impl WithdrawalPlan {
 
     /// Consumes the connectors, so that none is signed twice.
     pub async fn sign_parts(&mut self, wallet: &mut Wallet) -> Result<Vec<Part>> {
+        // The balance may have fallen, and keys may have been used, during the wait for connectors.
+        let account = wallet.refresh_account().await?;
+        self.read_states(wallet).await?;
         let due_rows = self.list_due_rows();
         let Self { rows, connectors, fee } = take(self);
-        // The balance may have fallen during the wait for the connectors.
-        let account = wallet.refresh_account().await?;
         if !due_rows.is_empty() {
             wallet.check_withdrawals(&account, &due_rows, fee).await?;
         }
@@ -103,6 +103,17 @@ impl WithdrawalPlan {
             state: state.or_else(|| new_states.next()).expect("each due row has a connector"),
         };
         Ok(rows.into_iter().map(build_part).collect())
+    }
+
+    /// Call it after reading the account. The balance has then not been debited for a due row.
+    async fn read_states(&mut self, wallet: &Wallet) -> Result<()> {
+        let due_rows = self.list_due_rows();
+        let reads = Vec::from_iter(due_rows.iter().map(|row| read_recorded_state(wallet, row)));
+        let states: Vec<_> =
+            stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        let unknown = self.rows.iter_mut().filter(|(_, state)| state.is_none());
+        unknown.zip(states).for_each(|((_, state), recorded)| *state = recorded);
+        Ok(())
     }
 
     fn list_due_rows(&self) -> Vec<WithdrawalRow> {

@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 
-use bitcoin::{OutPoint, Transaction, TxIn, TxOut, absolute, transaction};
+use bitcoin::{OutPoint, Sequence, Transaction, TxIn, TxOut, absolute, transaction};
 use tovana_base_client::{Coin, MAX_INPUT_COUNT};
 use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
@@ -66,7 +66,8 @@ impl Wallet {
         Ok((self.clone(), Some(self.sign_base_payment(vec![output], merge_fee, reserved).await?)))
     }
 
-    /// Signs a transaction that pays `outputs` from any of the wallet's coins but `reserved`.
+    /// Signs a transaction that pays `outputs` from any of the wallet's coins but `reserved`. No two
+    /// calls give the same txid, or two devices would both report one payment as their own.
     pub async fn sign_base_payment(
         &self,
         outputs: Vec<TxOut>,
@@ -76,7 +77,9 @@ impl Wallet {
         let mut coins = self.list_owned_coins().await?;
         coins.retain(|owned| !reserved.contains(&owned.coin.outpoint));
         let inputs = select_coins(coins, sum_costs(&outputs, fee), MAX_INPUT_COUNT)?;
-        Ok(self.sign_spend(&inputs, outputs, fee))
+        // The highest bit disables the relative lock time of BIP 68.
+        let sequence = Sequence(rand::random::<u32>() | 1 << 31);
+        Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
     }
 
     /// Broadcasts a transaction with `outputs` at the current base fee.
@@ -109,8 +112,18 @@ impl Wallet {
     pub(super) fn sign_spend(
         &self,
         inputs: &[OwnedCoin],
+        outputs: Vec<TxOut>,
+        fee: Amount,
+    ) -> Transaction {
+        self.sign_spend_with_sequence(inputs, outputs, fee, Sequence::MAX)
+    }
+
+    fn sign_spend_with_sequence(
+        &self,
+        inputs: &[OwnedCoin],
         mut outputs: Vec<TxOut>,
         fee: Amount,
+        sequence: Sequence,
     ) -> Transaction {
         let value = sum_coins(inputs).saturating_sub(sum_costs(&outputs, fee)).to_bitcoin();
         let has_tag = outputs.last().is_some_and(|last| last.script_pubkey.is_op_return());
@@ -118,7 +131,7 @@ impl Wallet {
         outputs.insert(outputs.len() - usize::from(has_tag), change);
         let describe_input = |OwnedCoin { coin, key }: &OwnedCoin| {
             let spent = TxOut { value: coin.amount, script_pubkey: key.build_script() };
-            (TxIn { previous_output: coin.outpoint, ..TxIn::default() }, spent)
+            (TxIn { previous_output: coin.outpoint, sequence, ..TxIn::default() }, spent)
         };
         let (input, spent): (_, Vec<_>) = inputs.iter().map(describe_input).unzip();
         let (version, lock_time) = (transaction::Version::TWO, absolute::LockTime::ZERO);

@@ -6,6 +6,7 @@ use tovana_protocol::{Action, Digest, Domain, Era, MAX_REFERENCE_BYTES, PaymentI
 use crate::{Client, ClientError};
 
 const MAX_KEY_BYTES: usize = 1_024;
+const GENERATED_KEY_PREFIX: [u8; 8] = [0; 8];
 
 /// The digest of a text that the sender chooses for one payment or payroll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,6 +31,18 @@ impl IdempotencyKey {
         Ok(Self(Digest::hash_value(Domain::IdempotencyKey, &(0u8, text))))
     }
 
+    /// Marks a key that a wallet chose. A payment under it says nothing about the user's intent, so
+    /// it may be a row of any payroll.
+    #[must_use]
+    pub fn mark_as_generated(mut self) -> Self {
+        self.0.0[..GENERATED_KEY_PREFIX.len()].copy_from_slice(&GENERATED_KEY_PREFIX);
+        self
+    }
+
+    pub fn is_generated(self) -> bool {
+        self.0.0.starts_with(&GENERATED_KEY_PREFIX)
+    }
+
     /// Returns the key of one withdrawal among several that share this key.
     pub(super) fn derive_child(self, path: impl borsh::BorshSerialize) -> Self {
         Self(Digest::hash_value(Domain::IdempotencyKey, &(1u8, self.0, path)))
@@ -37,7 +50,7 @@ impl IdempotencyKey {
 }
 
 impl PaymentLabel {
-    pub(super) fn from_action(action: &Action) -> Self {
+    pub fn from_action(action: &Action) -> Self {
         let Action::Pay(payment) = action else { return Self::default() };
         let key = match payment.identity {
             PaymentIdentity::Key { key, .. } => Some(IdempotencyKey(key)),

@@ -10,9 +10,9 @@ use tovana_protocol::{
     SignedAction, encode,
 };
 
-use super::{IdempotencyKey, PaymentLabel, PayrollEntry, Wallet};
+use super::{IdempotencyKey, PaymentLabel, PayrollEntry, RandomizedSigner, Wallet};
 use crate::api::batch::MAX_BATCH_OPERATIONS;
-use crate::api::{ErrorCode, PaymentRecord};
+use crate::api::{Account, ErrorCode, PaymentRecord};
 use crate::{Client, ClientError};
 
 /// A row that loses its nonce to another device fails the rest of its submission. So submissions
@@ -26,6 +26,103 @@ pub struct PaymentOutcome {
     pub receipt: Receipt,
     /// Whether the network showed that an earlier call with the same key had made the payment.
     pub is_repeat: bool,
+}
+
+/// The steps of [`Wallet::pay_keyed_payroll`], for a caller that checks or stores the entries
+/// before each signature. It calls them in order, until [`Self::pay_entries`] returns `true`.
+pub struct KeyedPayer {
+    key: IdempotencyKey,
+    /// The end of the key's hash chain, and when it last changed.
+    progress: (Digest, Instant),
+    batch_length: usize,
+    max_nonce_attempts: u32,
+    /// The number of entries that this payer's own operations have paid.
+    pub paid_count: usize,
+    /// The receipt of the last of those operations.
+    pub receipt: Option<Receipt>,
+}
+
+impl KeyedPayer {
+    pub fn new(key: IdempotencyKey) -> Self {
+        Self {
+            key,
+            progress: (Digest::ZERO, Instant::now()),
+            batch_length: MAX_BATCH_OPERATIONS,
+            max_nonce_attempts: MAX_NONCE_ATTEMPTS,
+            paid_count: 0,
+            receipt: None,
+        }
+    }
+
+    /// No entry then executes after a foreign operation whose nonce is at or above the one that
+    /// [`Self::read_progress`] returned. So a search of the history up to that nonce is complete.
+    #[must_use]
+    pub fn with_exact_nonces(self) -> Self {
+        Self { max_nonce_attempts: 1, ..self }
+    }
+
+    /// Marks the entries that are paid under the key, and returns the account.
+    pub async fn read_progress(
+        &mut self,
+        wallet: &mut Wallet,
+        entries: &mut [PayrollEntry],
+    ) -> Result<Account, ClientError> {
+        // In this order, the balance has not been debited for a row that seems unpaid.
+        let account = wallet.refresh_account().await?;
+        let digest = wallet.client.read_paid_entries(account.address, self.key, entries).await?;
+        if digest != self.progress.0 {
+            self.progress = (digest, Instant::now());
+        }
+        Ok(account)
+    }
+
+    /// Fails unless the unpaid entries are valid, and `account` covers them.
+    pub async fn check_entries(
+        &self,
+        wallet: &Wallet,
+        account: &Account,
+        entries: &[PayrollEntry],
+    ) -> Result<(), ClientError> {
+        wallet.check_unsigned_entries(entries)?;
+        let due_entries: Vec<_> = entries.iter().filter(|entry| entry.id.is_none()).collect();
+        let has_new_key = self.progress.0 == Digest::ZERO && !due_entries.is_empty();
+        wallet.check_transfers(account, due_entries, has_new_key).await
+    }
+
+    /// Returns `false` if another process of the sender has interfered. `on_progress` takes the
+    /// number of paid entries.
+    pub async fn pay_entries(
+        &mut self,
+        wallet: &mut Wallet,
+        entries: &mut [PayrollEntry],
+        mut on_progress: impl FnMut(usize),
+    ) -> Result<bool, ClientError> {
+        let unpaid: Vec<_> =
+            (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
+        let (mut remaining, mut previous) = (unpaid.as_slice(), self.progress.0);
+        while let Some(indexes @ [_, ..]) =
+            remaining.split_off(..self.batch_length.min(remaining.len()))
+        {
+            let attempt_count = self.max_nonce_attempts;
+            let result =
+                wallet.pay_chain(self.key, &mut previous, entries, indexes, attempt_count).await;
+            self.paid_count += indexes.iter().filter(|&&index| entries[index].id.is_some()).count();
+            self.receipt = match result {
+                Err(error)
+                    if is_conflict(&error)
+                        && self.progress.1.elapsed() < wallet.client.get_timeout() =>
+                {
+                    self.batch_length = 1;
+                    return Ok(false);
+                }
+                result => result?,
+            };
+            self.progress = (previous, Instant::now());
+            self.batch_length = MAX_BATCH_OPERATIONS.min(GROWTH_FACTOR * self.batch_length);
+            on_progress(entries.len() - remaining.len());
+        }
+        Ok(true)
+    }
 }
 
 impl Wallet {
@@ -57,7 +154,7 @@ impl Wallet {
 
     /// Pays those of `entries` that the network does not show as paid under `key`, or none of them
     /// if the balance is too low. `on_progress` takes the number of paid entries. Returns the
-    /// receipt of the last transfer, unless another call made it.
+    /// receipt of the last transfer that this call made.
     pub async fn pay_keyed_payroll(
         &mut self,
         key: IdempotencyKey,
@@ -65,38 +162,13 @@ impl Wallet {
         mut on_progress: impl FnMut(usize),
     ) -> Result<Option<Receipt>, ClientError> {
         self.check_unsigned_entries(entries)?;
-        let (mut batch_length, mut progress) =
-            (MAX_BATCH_OPERATIONS, (Digest::ZERO, Instant::now()));
-        'attempts: loop {
-            // In this order, the balance has not been debited for a row that seems unpaid.
-            let account = self.refresh_account().await?;
-            let mut previous = self.client.read_paid_entries(account.address, key, entries).await?;
-            if previous != progress.0 {
-                progress = (previous, Instant::now());
+        let mut payer = KeyedPayer::new(key);
+        loop {
+            let account = payer.read_progress(self, entries).await?;
+            payer.check_entries(self, &account, entries).await?;
+            if payer.pay_entries(self, entries, &mut on_progress).await? {
+                return Ok(payer.receipt);
             }
-            let unpaid: Vec<_> =
-                (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
-            let due_entries = unpaid.iter().map(|&index| &entries[index]).collect();
-            self.check_transfers(&account, due_entries, previous == Digest::ZERO).await?;
-            let (mut remaining, mut receipt) = (unpaid.as_slice(), None);
-            while let Some(indexes @ [_, ..]) =
-                remaining.split_off(..batch_length.min(remaining.len()))
-            {
-                receipt = match self.pay_chain(key, &mut previous, entries, indexes).await {
-                    Err(error)
-                        if is_conflict(&error)
-                            && progress.1.elapsed() < self.client.get_timeout() =>
-                    {
-                        batch_length = 1;
-                        continue 'attempts;
-                    }
-                    result => result?,
-                };
-                progress = (previous, Instant::now());
-                batch_length = MAX_BATCH_OPERATIONS.min(GROWTH_FACTOR * batch_length);
-                on_progress(entries.len() - remaining.len());
-            }
-            return Ok(receipt);
         }
     }
 
@@ -108,12 +180,13 @@ impl Wallet {
         previous: &mut Digest,
         entries: &mut [PayrollEntry],
         indexes: &[usize],
+        max_attempt_count: u32,
     ) -> Result<Option<Receipt>, ClientError> {
         let (start, mut attempt_count) = (*previous, 1);
         loop {
             let actions = self.sign_chain(key, previous, entries, indexes).await?;
             let (nonce, may_retry) =
-                (actions[0].nonce, indexes.len() == 1 && attempt_count < MAX_NONCE_ATTEMPTS);
+                (actions[0].nonce, indexes.len() == 1 && attempt_count < max_attempt_count);
             match self.submit_chain(actions, entries, indexes).await {
                 Err(error) if may_retry && error.get_code() == Some(ErrorCode::NonceUsed) => {
                     self.advance_nonce(nonce.saturating_add(1));
@@ -140,7 +213,10 @@ impl Wallet {
         };
         let actions: Vec<_> =
             indexes.iter().zip(self.get_next_nonce().await?..).map(build_action).collect();
-        Ok(actions.into_par_iter().map(|(nonce, action)| self.sign_action(nonce, action)).collect())
+        let (signer, network_id) =
+            (RandomizedSigner::new(&self.keys.identity), self.client.get_network_id());
+        let sign_action = |(nonce, action)| signer.sign_action(network_id, nonce, action);
+        Ok(actions.into_par_iter().map(sign_action).collect())
     }
 
     async fn submit_chain(
@@ -168,6 +244,7 @@ impl Wallet {
 impl Client {
     /// Sets the nonce and identifier of exactly those `entries` that `sender` has paid under `key`.
     /// Fails if it has paid anything else under it. Returns the end of the key's hash chain.
+    /// Entries with `is_outside_key` stay as they are.
     pub async fn read_paid_entries(
         &self,
         sender: Address,
@@ -182,7 +259,9 @@ impl Client {
             None => (Vec::new(), Digest::ZERO),
         };
         if start != known {
-            entries.iter_mut().for_each(|entry| (entry.nonce, entry.id) = (None, None));
+            for entry in entries.iter_mut().filter(|entry| !entry.is_outside_key) {
+                (entry.nonce, entry.id) = (None, None);
+            }
         }
         if !actions.is_empty() {
             mark_paid_entries(entries, actions)?;
@@ -235,7 +314,8 @@ impl Client {
 }
 
 fn hash_paid_entries(IdempotencyKey(key): IdempotencyKey, entries: &[PayrollEntry]) -> Digest {
-    let mut paid: Vec<_> = entries.iter().filter(|entry| entry.id.is_some()).collect();
+    let mut paid: Vec<_> =
+        entries.iter().filter(|entry| entry.id.is_some() && !entry.is_outside_key).collect();
     paid.sort_by_key(|entry| entry.nonce);
     paid.into_iter().fold(Digest::ZERO, |previous, entry| {
         entry.build_payment(PaymentIdentity::Key { key, previous }).compute_chain_digest()

@@ -37,11 +37,15 @@ pub struct PayrollEntry {
     pub nonce: Option<u64>,
     /// Set once the transfer has a verified receipt.
     pub id: Option<OperationId>,
+    /// Whether the transfer was made without the payroll's idempotency key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outside_key: bool,
 }
 
 impl PayrollEntry {
     pub fn new(recipient: Address, amount: Amount) -> Self {
-        Self { recipient, amount, reference: String::new(), salt: None, nonce: None, id: None }
+        let (reference, salt, nonce, id, is_outside_key) = Default::default();
+        Self { recipient, amount, reference, salt, nonce, id, is_outside_key }
     }
 
     /// Returns the action of an entry that has no idempotency key.

@@ -408,7 +408,8 @@ impl Wallet {
         Ok(())
     }
 
-    async fn has_executed(&self, action: &Action) -> Result<bool, ClientError> {
+    /// Whether the ledger of era 2 has debited the withdrawal in `action`, under any nonce.
+    pub async fn has_executed(&self, action: &Action) -> Result<bool, ClientError> {
         let withdrawal = action.get_withdrawal().expect("only withdrawals are submitted");
         let (OutPoint { txid, vout }, sender) = (withdrawal.connector.outpoint, self.get_address());
         let (route, vote_count) = (&route::GET_CONNECTOR_USE, self.client.get_honest_threshold());

@@ -3,10 +3,8 @@
 //! Each has its own idempotency key. A hash chain, as for a payroll, would make an exit depend on
 //! which earlier rows have settled.
 
-use std::collections::HashMap;
-
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Address, Amount, Digest};
+use tovana_protocol::{Action, Address, Amount, Digest, PaymentIdentity, Withdrawal};
 
 use super::{IdempotencyKey, PaymentLabel};
 use crate::api::batch::MAX_BATCH_OPERATIONS;
@@ -27,16 +25,19 @@ impl WithdrawalRow {
         IdempotencyKey(Digest::ZERO).derive_child(terms)
     }
 
-    /// Derives each row's key from `key` and its destination. So the order of `rows` does not
-    /// matter, and a changed amount is a reuse of the row's key.
-    pub fn assign_keys(rows: &mut [Self], key: IdempotencyKey) {
-        let (mut sorted, mut counts) = (Vec::from_iter(rows), HashMap::<_, u32>::new());
-        sorted.sort_unstable();
-        for row in sorted {
-            let count = counts.entry(row.destination).or_default();
-            row.label.key = Some(key.derive_child((row.destination, *count)));
-            *count += 1;
-        }
+    /// Returns `None` unless `action` is a withdrawal.
+    pub fn from_action(action: &Action) -> Option<Self> {
+        let &Withdrawal { destination, amount, .. } = action.get_withdrawal()?;
+        Some(Self { destination, amount, label: PaymentLabel::from_action(action) })
+    }
+
+    /// Returns the digest in the record of `key` once this row is withdrawn under it. `limit` is the
+    /// largest amount of one part.
+    pub(super) fn hash_terms(&self, key: IdempotencyKey, limit: Amount) -> Digest {
+        let count = self.amount.0.div_ceil(limit.0);
+        let part = if count > 1 { &self.build_part(0, count) } else { self };
+        let identity = PaymentIdentity::from_key(key.0);
+        identity.hash_withdrawal(part.destination, part.amount, &part.label.reference)
     }
 
     /// The reference names the part, so the same key with more or fewer parts is an error.
@@ -57,9 +58,22 @@ impl Client {
         &self,
         rows: &[WithdrawalRow],
     ) -> Result<Vec<WithdrawalRow>, ClientError> {
-        let parts =
-            split_rows(rows, self.get_rules().get_max_withdrawal_amount(self.get_parameters()))?;
+        let parts = split_rows(rows, self.get_withdrawal_limit())?;
         parts.iter().try_for_each(|part| self.check_label(&part.label)).map(|()| parts)
+    }
+
+    /// Returns the sorted parts of `rows`, without keys. They are the same for a request and for its
+    /// withdrawals, even if those were signed under era 1, which splits nothing.
+    pub fn list_withdrawal_terms(&self, rows: &[WithdrawalRow]) -> Vec<WithdrawalRow> {
+        let parts = split_rows(rows, self.get_withdrawal_limit());
+        let mut terms = parts.unwrap_or_else(|_| rows.to_vec());
+        terms.iter_mut().for_each(|part| part.label.key = None);
+        terms.sort_unstable();
+        terms
+    }
+
+    pub(super) fn get_withdrawal_limit(&self) -> Amount {
+        self.get_rules().get_max_withdrawal_amount(self.get_parameters())
     }
 
     /// Returns what one withdrawal is debited on top of its amount.
@@ -69,7 +83,7 @@ impl Client {
 
     /// Returns the amount that withdraws all of `balance`, at `fee` for each part.
     pub fn compute_withdrawable_amount(&self, balance: Amount, fee: Amount) -> Amount {
-        let limit = self.get_rules().get_max_withdrawal_amount(self.get_parameters());
+        let limit = self.get_withdrawal_limit();
         let part_debit = limit.saturating_add(fee).0;
         Amount(balance.0 / part_debit * limit.0 + (balance.0 % part_debit).saturating_sub(fee.0))
     }
@@ -80,13 +94,8 @@ impl Client {
         sender: Address,
         row: &WithdrawalRow,
     ) -> Result<Option<u64>, ClientError> {
-        let WithdrawalRow { destination, amount, label } = row;
-        let Some(key) = label.key else { return Ok(None) };
-        let digest = label.get_withdrawal_identity().hash_withdrawal(
-            *destination,
-            *amount,
-            &label.reference,
-        );
+        let Some(key) = row.label.key else { return Ok(None) };
+        let digest = row.hash_terms(key, self.get_withdrawal_limit());
         match self.read_payment_record(sender, key).await? {
             Some(record) if record.chain_digest != digest => {
                 Err(ClientError::KeyReused { nonce: record.nonce })
@@ -114,6 +123,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::wallet::withdrawal_keys::match_slots;
 
     fn plan_rows(amounts: &[u64]) -> Result<BTreeSet<WithdrawalRow>, ClientError> {
         let build_row = |&amount| WithdrawalRow {
@@ -122,7 +132,10 @@ mod tests {
             label: PaymentLabel::default(),
         };
         let mut rows: Vec<_> = amounts.iter().map(build_row).collect();
-        WithdrawalRow::assign_keys(&mut rows, IdempotencyKey::from_text("may")?);
+        let key = IdempotencyKey::from_text("may")?;
+        let build_slot = |index| (key.derive_row_key(OutputKey([1; 32]), index), None);
+        let slots: Vec<_> = (0..rows.len()).map(build_slot).collect();
+        match_slots(rows.iter_mut().collect(), &slots, Amount(10));
         split_rows(&rows, Amount(10)).map(BTreeSet::from_iter)
     }
 

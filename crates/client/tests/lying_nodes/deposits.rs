@@ -346,6 +346,17 @@ async fn deposit_is_credited_only_when_an_honest_node_reports_its_vault() {
 }
 
 #[tokio::test]
+async fn equal_base_payments_have_distinct_txids() {
+    let fixture = Fixture::start().await;
+    let sign_payment = async || {
+        fixture.wallet.sign_base_payment(vec![build_coin(1, 500)], FEE, &[]).await.unwrap()
+    };
+    let (first, second) = (sign_payment().await, sign_payment().await);
+    assert_ne!(first.compute_txid(), second.compute_txid());
+    fixture.confirm_transaction(&first).await;
+}
+
+#[tokio::test]
 async fn deposit_fails_only_when_the_conflicting_spend_is_final() {
     let fixture = Fixture::start().await;
     let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();

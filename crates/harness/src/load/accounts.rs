@@ -3,12 +3,12 @@
 use anyhow::{Context as _, ensure};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rayon::prelude::*;
+use tovana_client::RandomizedSigner;
 use tovana_client::api::MAX_LISTED_ACCOUNTS;
 use tovana_client::{Client, Devnet};
 use tovana_protocol::{Action, Address, Amount, NetworkId, SignedAction};
 
 use super::nonces::Nonces;
-use super::signer::RandomizedSigner;
 use super::{Request, RequestKind};
 
 const CONCURRENT_READ_COUNT: usize = 16;
@@ -72,7 +72,7 @@ impl Accounts {
     }
 
     pub fn get_address(&self, index: u64) -> Address {
-        self.get_signer(index).address
+        self.get_signer(index).get_address()
     }
 
     pub fn sign_action(&self, index: u64, nonce: u64, action: Action) -> SignedAction {

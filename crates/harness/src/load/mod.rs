@@ -8,7 +8,6 @@ mod accounts;
 mod bridge_workload;
 pub mod devices;
 mod nonces;
-mod signer;
 mod trace;
 mod transfers;
 mod users;

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::StreamExt as _;
 use serde_json::json;
-use tovana_client::api::HistoryQuery;
+use tovana_client::api::{HistoryQuery, UnpaidWithdrawal};
 use tovana_client::{AccountRead, Client};
 use tovana_keys::ToProtocol as _;
 use tovana_keys::key_path::build_script;
@@ -46,10 +46,19 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
     };
     let (side, base_balance) =
         tokio::join!(read_side_ledger, read_base_balance(&client, &key_file));
-    let (mut read, unpaid) = side?;
+    let (mut read, mut unpaid) = side?;
     // As `--from-nonce`, a stale nonce would count the last batch's payments as the next one's rows.
     read.account.nonce = read.account.nonce.max(load_min_nonce(&store)?);
     let mut unfinished = store.list_unfinished()?;
+    // While the side ledger runs, it executes a posted exit within a few blocks.
+    if !read.is_proved {
+        let posted = client.list_posted_exits(address).await.map_err(Into::into);
+        for exit in session.console.warn_on_error(posted).unwrap_or_default() {
+            if unpaid.iter().all(|it| it.withdrawal.connector != exit.withdrawal.connector) {
+                unpaid.push(UnpaidWithdrawal { nonce: exit.nonce, withdrawal: exit.withdrawal });
+            }
+        }
+    }
     let untracked = select_untracked(&store, unpaid, |it| (it.nonce, &it.withdrawal))?.into_iter();
     unfinished.extend(untracked.map(|it| format!("withdrawal of {}", it.withdrawal.amount)));
 

@@ -16,7 +16,7 @@ use tovana_spreadsheet::parse_amount;
 use super::fee::select_fee;
 use super::history::{TransactionKind, has_record, report_transaction};
 use super::session::Session;
-use super::store::{BASE_PAYMENTS, DEPOSITS, Store};
+use super::store::{BASE_PAYMENTS, DEPOSITS, LoadedRecord, Store};
 use crate::base_address::format_base_address;
 
 #[derive(clap::Args)]
@@ -51,7 +51,7 @@ impl BasePayment {
 
 pub async fn send_coins(session: &Session, arguments: SendArguments) -> anyhow::Result<()> {
     let (wallet, store) = session.open_wallet()?;
-    let (payment, _lock) = prepare_payment(session, &wallet, &store, arguments).await?;
+    let (payment, _locks) = prepare_payment(session, &wallet, &store, arguments).await?;
     finish_payment(session, &wallet, &store, &payment).await
 }
 
@@ -93,24 +93,31 @@ pub fn show_descriptor(session: &Session) -> anyhow::Result<()> {
     session.console.print_result(&value, descriptor)
 }
 
-/// Returns an equal interrupted payment, or else a new one, with its record's lock.
+/// Returns an equal interrupted payment, or else a new one, with its record's locks.
 async fn prepare_payment(
     session: &Session,
     wallet: &Wallet,
     store: &Store,
     arguments: SendArguments,
-) -> anyhow::Result<(BasePayment, File)> {
+) -> anyhow::Result<(BasePayment, Vec<File>)> {
     let (client, address, amount) =
         (wallet.get_client(), arguments.address.to_string(), arguments.amount);
     let _lock = session.lock_store(store).await?;
-    let is_equal = |(it, _): &(BasePayment, File)| it.address == address && it.amount == amount;
-    if let Some((payment, lock)) = lock_interrupted_payments(store)?.into_iter().find(is_equal) {
+    let is_repeated = |record: &LoadedRecord<BasePayment>| {
+        record.is_interrupted && record.value.address == address && record.value.amount == amount
+    };
+    if let Some(record) = store.lock_records(BASE_PAYMENTS)?.into_iter().find(is_repeated) {
+        let (payment, lock) = (record.value, record.lock);
+        let lock = lock.context(
+            "nothing was sent: another process is finishing an equal interrupted payment; wait for \
+             its result",
+        )?;
         ensure!(
             !has_record(store, TransactionKind::BasePayment, payment.compute_txid()),
             "nothing was sent: an interrupted command made an equal payment, and may have reported \
              it; run `tovana wallet resume` first"
         );
-        return Ok((payment, lock));
+        return Ok((payment, vec![lock]));
     }
     let fee = select_fee(client, arguments.fee, client.quote_base_fee(), amount).await?;
     let output =
@@ -125,8 +132,11 @@ async fn prepare_payment(
     let name = payment.compute_txid().to_string();
     let lock = store.try_lock_record(BASE_PAYMENTS, &name)?;
     let lock = lock.with_context(|| format!("another process is sending transaction {name}"))?;
+    let locks = vec![lock, store.lock_origin(BASE_PAYMENTS, &name)?];
     store.save(BASE_PAYMENTS, &name, &payment)?;
-    Ok((payment, lock))
+    // The next command needs this one's change. `finish_payment` handles every failure.
+    wallet.get_client().broadcast_transaction(&payment.transaction).await.ok();
+    Ok((payment, locks))
 }
 
 /// The caller holds the store's lock.

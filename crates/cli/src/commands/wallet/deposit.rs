@@ -3,6 +3,7 @@
 use anyhow::{Context as _, ensure};
 use futures::future::join_all;
 use serde_json::json;
+use tokio::sync::Notify;
 use tovana_base::AdminClient;
 use tovana_client::api::ErrorCode;
 use tovana_client::{DepositProgress, PendingDeposit, Wallet};
@@ -96,7 +97,6 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
         ..deposit.context("the deposit was not made, and no money has moved")?
     };
     store.save(DEPOSITS, &get_txid(&deposit)?.to_string(), &deposit)?;
-    drop(lock);
 
     let signer_count = deposit.response.signers.len();
     let text = format!(
@@ -106,8 +106,18 @@ pub async fn start_deposit(session: &Session, arguments: DepositArguments) -> an
     session
         .console
         .print_progress(&json!({ "event": "registered", "signer_count": signer_count }), text);
-    let finish = finish_deposit(session, &wallet, &store, &deposit);
-    tokio::join!(finish, ensure_spare(&wallet, &store)).0
+    // The next command needs this one's change, which exists from the first broadcast on.
+    let has_progress = Notify::new();
+    let unlock_store = async {
+        tokio::time::timeout(session.get_timeout(), has_progress.notified()).await.ok();
+        drop(lock);
+        ensure_spare(&wallet, &store).await;
+    };
+    let finish = async {
+        let notify = || has_progress.notify_one();
+        finish_deposit(session, &wallet, &store, &deposit, notify).await.inspect_err(|_| notify())
+    };
+    tokio::join!(finish, unlock_store).0
 }
 
 pub async fn resume_deposits(
@@ -121,8 +131,9 @@ pub async fn resume_deposits(
     for deposit in &mut deposits {
         deposit.max_fee = limits.max_fee.or(deposit.max_fee);
     }
-    let results =
-        join_all(deposits.iter().map(|deposit| finish_deposit(session, wallet, store, deposit)));
+    let results = join_all(
+        deposits.iter().map(|deposit| finish_deposit(session, wallet, store, deposit, || {})),
+    );
     results.await.into_iter().collect()
 }
 
@@ -131,9 +142,11 @@ async fn finish_deposit(
     wallet: &Wallet,
     store: &Store,
     deposit: &PendingDeposit,
+    on_progress: impl Fn(),
 ) -> anyhow::Result<()> {
     let required_count = wallet.get_client().get_parameters().confirmations;
     let print_progress = |progress| {
+        on_progress();
         let text = match &progress {
             DepositProgress::Broadcast { txid } => format!("Broadcast transaction {txid}"),
             DepositProgress::FeeLimited { max_fee } => format!(

@@ -27,6 +27,7 @@ mod spare;
 pub mod statement;
 mod store;
 mod withdraw;
+mod withdrawal_identity;
 mod withdrawal_store;
 
 use std::path::PathBuf;
@@ -80,7 +81,7 @@ struct Options {
 #[derive(clap::Args)]
 struct FileOptions {
     /// Count the account's payments from this nonce on, and no earlier ones, as rows of the file.
-    #[arg(long, value_name = "NONCE", requires = "file", conflicts_with = "idempotency_key")]
+    #[arg(long, value_name = "NONCE", requires = "file")]
     from_nonce: Option<u64>,
     /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
     #[arg(long, value_name = "CHARACTER", requires = "file")]
@@ -175,15 +176,18 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
 async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Result<()> {
     let (address, client) = (session.load_key_file()?.address, session.get_client()?);
     let store = session.open_store(&client);
-    let has_stored_work = !store.list_unfinished()?.is_empty();
+    let posted = client.list_posted_exits(address).await.map_err(Into::into);
+    let posted = session.console.warn_on_error(posted).unwrap_or_default();
+    let posted = withdrawal_store::merge_untracked(&store, posted, Vec::new())?;
+    let has_work = !posted.is_empty() || !store.list_unfinished()?.is_empty();
     let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold()).await;
     let unpaid = match unpaid.context("cannot ask the network for unpaid withdrawals") {
-        result if has_stored_work => session.console.warn_on_error(result).unwrap_or_default(),
+        result if has_work => session.console.warn_on_error(result).unwrap_or_default(),
         result => result?,
     };
     let untracked =
         withdrawal_store::select_untracked(&store, unpaid, |it| (it.nonce, &it.withdrawal))?;
-    if !has_stored_work && untracked.is_empty() {
+    if !has_work && untracked.is_empty() {
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }
     let (wallet, store) = session.open_wallet()?;
@@ -191,7 +195,7 @@ async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Res
         send::resume_transfers(session, wallet.clone(), &store),
         base_coins::resume_payments(session, &wallet, &store),
         deposit::resume_deposits(session, &wallet, &store, limits),
-        payout::resume_withdrawals(session, &wallet, &store, untracked),
+        payout::resume_withdrawals(session, &wallet, &store, untracked, posted),
     );
     transfers.and(payments).and(deposits).and(withdrawals)
 }

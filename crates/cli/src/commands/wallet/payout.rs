@@ -5,15 +5,15 @@ use std::collections::HashMap;
 use anyhow::Context as _;
 use futures::future::join_all;
 use serde_json::json;
-use tovana_client::api::UnpaidWithdrawal;
+use tovana_client::api::{ApiError, ErrorCode, UnpaidWithdrawal, WithdrawalState};
 use tovana_client::{ClientError, PendingWithdrawal, Wallet, WithdrawalProgress};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Operation, Parameters};
 
-use super::history::{TransactionKind, report_transaction};
+use super::history::{TransactionKind, mark_repeated_report, report_transaction};
 use super::session::Session;
 use super::store::Store;
-use super::withdrawal_store::Run;
+use super::withdrawal_store::{Run, RunIdentity, merge_untracked, select_untracked};
 use crate::base_address::format_base_address;
 
 pub async fn load_runs(session: &Session, store: &Store) -> anyhow::Result<Vec<Run>> {
@@ -21,21 +21,35 @@ pub async fn load_runs(session: &Session, store: &Store) -> anyhow::Result<Vec<R
     Run::load_all(store)
 }
 
-/// `untracked` are the unpaid withdrawals that another device or an earlier directory signed.
+/// Lists the unpaid withdrawals that another device or an earlier directory signed.
+pub async fn recover_withdrawals(
+    wallet: &Wallet,
+    store: &Store,
+) -> anyhow::Result<Vec<PendingWithdrawal>> {
+    let (client, address) = (wallet.get_client(), wallet.get_address());
+    let posted = client.list_posted_exits(address).await?;
+    let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold()).await?;
+    let unpaid = select_untracked(store, unpaid, |it| (it.nonce, &it.withdrawal))?;
+    merge_untracked(store, posted, wallet.recover_withdrawals(unpaid).await?)
+}
+
+/// `untracked` and `posted` are those that another device or an earlier directory signed.
 pub async fn resume_withdrawals(
     session: &Session,
     wallet: &Wallet,
     store: &Store,
     untracked: Vec<UnpaidWithdrawal>,
+    posted: Vec<PendingWithdrawal>,
 ) -> anyhow::Result<()> {
     let runs = load_runs(session, store).await?;
-    let (mut interrupted, running): (Vec<_>, _) = runs.into_iter().partition(Run::is_interrupted);
+    let (mut interrupted, running): (Vec<_>, _) = runs.into_iter().partition(Run::is_locked);
     for nonce in running.iter().map(|run| run.withdrawals[0].nonce) {
         let text = format!("Another process is following the withdrawal with nonce {nonce}.");
         session.console.print_warning(text);
     }
-    if !untracked.is_empty() {
-        interrupted.extend(Run::from_network(wallet.recover_withdrawals(untracked).await?));
+    if !untracked.is_empty() || !posted.is_empty() {
+        let untracked = wallet.recover_withdrawals(untracked).await?;
+        interrupted.extend(Run::from_network(merge_untracked(store, posted, untracked)?));
     }
     finish_runs(session, wallet, store, interrupted).await
 }
@@ -54,8 +68,22 @@ async fn finish_run(
     session: &Session,
     wallet: &Wallet,
     store: &Store,
-    run: Run,
+    mut run: Run,
 ) -> anyhow::Result<()> {
+    let mut errors = Vec::new();
+    let repeated_rows = match run.remove_repeated_rows(wallet, store).await {
+        // An exit must not depend on a node's answer.
+        result if run.withdrawals.iter().any(|pending| pending.is_forced) => {
+            session.console.warn_on_error(result).unwrap_or_default()
+        }
+        result => result.context("the withdrawal is unfinished")?,
+    };
+    for (pending, nonce) in repeated_rows {
+        match run.identity {
+            RunIdentity::Key(_) => report_repeat(session, &pending, nonce)?,
+            _ => errors.push(build_repeat_error(&pending, nonce)),
+        }
+    }
     let parameters = wallet.get_client().get_parameters();
     let mut new_nonces = HashMap::new();
     let print_progress = |nonce, progress| {
@@ -72,7 +100,6 @@ async fn finish_run(
         session.console.print_progress(&value, text)
     };
     let results = wallet.complete_withdrawals(&run.withdrawals, print_progress).await;
-    let mut errors = Vec::new();
     for (pending, result) in run.withdrawals.iter().zip(results) {
         match result {
             Ok(txid) => {
@@ -82,8 +109,15 @@ async fn finish_run(
                     store,
                     &PendingWithdrawal { nonce, ..pending.clone() },
                     txid,
+                    run.is_repeat,
                 )?;
             }
+            // Another device has used the key. An error would invite a second payment.
+            Err(error @ ClientError::Refused(_)) => match find_repeat(wallet, pending).await {
+                Ok(Some(nonce)) => report_repeat(session, pending, nonce)?,
+                Err(read_error) if read_error.is_transient() => errors.push(read_error),
+                _ => errors.push(error),
+            },
             Err(error) => errors.push(error),
         }
     }
@@ -102,22 +136,58 @@ async fn finish_run(
     }
 }
 
+/// Returns the nonce of an equal withdrawal under the key of `pending`, unless it was refunded.
+async fn find_repeat(
+    wallet: &Wallet,
+    pending: &PendingWithdrawal,
+) -> Result<Option<u64>, ClientError> {
+    let (client, sender) = (wallet.get_client(), wallet.get_address());
+    let Some(nonce) = client.find_keyed_withdrawal(sender, &pending.get_row()).await? else {
+        return Ok(None);
+    };
+    let state = client.get_withdrawal_state(sender, nonce).await?;
+    Ok((state != WithdrawalState::Refunded).then_some(nonce))
+}
+
+fn report_repeat(session: &Session, pending: &PendingWithdrawal, nonce: u64) -> anyhow::Result<()> {
+    let (amount, destination) = (pending.withdrawal.amount, pending.withdrawal.destination);
+    let address = format_base_address(destination);
+    session.console.print_result(
+        &json!({ "is_repeat": true, "amount": amount, "destination": address, "nonce": nonce }),
+        format!("Another command has withdrawn {amount} to {address}, with nonce {nonce}."),
+    )
+}
+
+fn build_repeat_error(pending: &PendingWithdrawal, nonce: u64) -> ClientError {
+    let (amount, destination) = (pending.withdrawal.amount, pending.withdrawal.destination);
+    let message = format!(
+        "another device has withdrawn {amount} to {} with nonce {nonce}, so the equal stored \
+         withdrawal was dropped; if it is a further payment, withdraw it by itself",
+        format_base_address(destination)
+    );
+    ClientError::Refused(ApiError::new(ErrorCode::DuplicatePayment, message))
+}
+
 fn report_payout(
     session: &Session,
     store: &Store,
     PendingWithdrawal { nonce, withdrawal, label, .. }: &PendingWithdrawal,
     txid: Txid,
+    is_repeat: bool,
 ) -> anyhow::Result<()> {
     let (amount, address) = (withdrawal.amount, format_base_address(withdrawal.destination));
-    let value = json!({
+    let mut value = json!({
         "txid": txid,
         "amount": amount,
-        "fee": withdrawal.fee,
+        "fee": session.get_client()?.compute_withdrawal_fee(withdrawal.fee, label),
         "destination": address,
         "nonce": nonce,
         "reference": label.reference,
     });
-    let text = format!("Paid {amount} to {address} in transaction {txid}");
+    let mut text = format!("Paid {amount} to {address} in transaction {txid}");
+    if is_repeat {
+        mark_repeated_report(&mut value, &mut text);
+    }
     let uses_connector = session.get_client()?.get_rules().identifies_withdrawals_by_connector();
     let connector_key = uses_connector.then_some(withdrawal.connector.key);
     let kind = TransactionKind::Payout { nonce: *nonce, connector_key };

@@ -10,15 +10,18 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 use bitcoin::hashes::{Hash as _, sha256};
 use serde::{Deserialize, Serialize};
-use tovana_client::{Client, PayrollEntry};
+use tovana_client::{Client, ClientError, IdempotencyKey, PayrollEntry};
 use tovana_keys::parse_recipient;
 use tovana_protocol::{Address, Amount, encode};
 
 use super::FileOptions;
 
 const MAX_PAYROLL_ROWS: usize = 200_000;
+const GENERATED_NAME_PREFIX: &str = "unnamed-rows-";
+/// Older wallets named a file after this many digits of [`Payroll::hash_rows`].
+const DIGEST_NAME_LENGTH: usize = 16;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Payroll {
     /// `None` for the single transfer of `wallet send RECIPIENT AMOUNT`.
@@ -27,6 +30,15 @@ pub struct Payroll {
     /// Whether the name is an idempotency key, so that the network's record says what is paid.
     #[serde(default)]
     pub is_keyed: bool,
+    /// Whether it is `wallet send RECIPIENT AMOUNT` with an idempotency key.
+    #[serde(default)]
+    pub is_keyed_transfer: bool,
+    /// The option `--from-nonce`.
+    #[serde(default)]
+    pub from_nonce: Option<u64>,
+    /// No payment with a lower nonce is an unpaid row. `None` until the history has been searched.
+    #[serde(default)]
+    pub start_nonce: Option<u64>,
 }
 
 pub fn read_payroll_file(
@@ -52,7 +64,47 @@ pub fn read_payroll_file(
 
 impl Payroll {
     pub fn new(name: Option<String>, entries: Vec<PayrollEntry>) -> Self {
-        Self { name, entries, is_keyed: false }
+        Self { name, entries, ..Self::default() }
+    }
+
+    pub fn is_file(&self) -> bool {
+        self.name.is_some() && !self.is_keyed_transfer
+    }
+
+    /// Devices that start the same rows at the same nonce get the same name, and so the same key.
+    pub fn generate_name(&mut self, nonce: u64) {
+        let digest = sha256::Hash::hash(&encode(&self.list_terms())).to_string();
+        self.name = Some(format!("{GENERATED_NAME_PREFIX}{digest:.16}-{nonce}"));
+    }
+
+    pub fn has_generated_name(&self) -> bool {
+        self.name.as_ref().is_some_and(|name| name.starts_with(GENERATED_NAME_PREFIX))
+    }
+
+    /// Whether a name from the user tells these rows from equal ones.
+    pub fn has_user_name(&self) -> bool {
+        let is_digest = |name: &str| {
+            name.len() == DIGEST_NAME_LENGTH && self.hash_rows().to_string().starts_with(name)
+        };
+        !self.has_generated_name() && self.name.as_deref().is_some_and(|name| !is_digest(name))
+    }
+
+    pub fn get_key(&self) -> Result<IdempotencyKey, ClientError> {
+        let key = IdempotencyKey::from_text(self.name.as_deref().unwrap_or_default())?;
+        Ok(if self.has_generated_name() { key.mark_as_generated() } else { key })
+    }
+
+    /// In era 2, every named payroll is paid under its key. One that was begun without it changes
+    /// over once no row depends on its nonce.
+    pub fn apply_key(&mut self, client: &Client) {
+        if client.has_payment_identities()
+            && self.name.is_some()
+            && !self.is_keyed
+            && self.count_in_flight() == 0
+        {
+            self.is_keyed = true;
+            self.entries.iter_mut().for_each(|entry| entry.is_outside_key = entry.id.is_some());
+        }
     }
 
     /// The name may be any text, so the file is named after its digest.
@@ -88,12 +140,33 @@ impl Payroll {
         self.entries.iter().any(|entry| entry.nonce.is_none())
     }
 
-    /// Whether an unsigned row equals one that `other` has signed. The two could get the same
-    /// nonce, and would then be one operation with one receipt.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        let signed = other.entries.iter().filter(|entry| entry.nonce.is_some());
+    /// Whether an unsigned row equals one that `other` has signed with `min_nonce` or more. The two
+    /// could get the same nonce, and would then be one operation with one receipt.
+    pub fn overlaps(&self, other: &Self, min_nonce: u64) -> bool {
+        let signed = other.list_unpaid().filter(|entry| entry.nonce >= Some(min_nonce));
         let signed: HashSet<_> = signed.map(get_row).collect();
         self.entries.iter().any(|entry| entry.nonce.is_none() && signed.contains(&get_row(entry)))
+    }
+
+    /// Whether this file may be a corrected version of the unfinished file `other`.
+    pub fn may_replace(&self, other: &Self) -> bool {
+        let payees: HashSet<_> = other.list_unpaid().map(|entry| entry.recipient).collect();
+        self.is_file()
+            && other.is_file()
+            && !(self.has_user_name() && other.has_user_name())
+            && self.list_unpaid().any(|entry| payees.contains(&entry.recipient))
+    }
+
+    /// Compares recipients, amounts and references, in any order.
+    pub fn has_same_terms(&self, other: &Self) -> bool {
+        self.list_terms() == other.list_terms()
+    }
+
+    fn list_terms(&self) -> Vec<((Address, Amount), &str)> {
+        let mut terms: Vec<_> =
+            self.entries.iter().map(|entry| (get_row(entry), entry.reference.as_str())).collect();
+        terms.sort_unstable();
+        terms
     }
 
     /// The digest does not depend on the order of the rows.
@@ -116,8 +189,7 @@ impl Payroll {
                     None => bail!("the {earlier} is unfinished; run `tovana wallet resume` first"),
                     Some(name) => bail!(
                         "payroll {name:?} has already sent {} to {}, and the file no longer \
-                         has that row; restore the row, or pass --name to pay the whole file as a \
-                         new payroll",
+                         has that row; restore the row, and pay any difference by itself",
                         sent.amount,
                         sent.recipient
                     ),
@@ -131,7 +203,7 @@ impl Payroll {
 impl fmt::Display for Payroll {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.name, self.entries.as_slice()) {
-            (None, [entry]) => {
+            (_, [entry]) if !self.is_file() => {
                 write!(formatter, "transfer of {} to {}", entry.amount, entry.recipient)
             }
             (name, _) => write!(formatter, "payroll {:?}", name.as_deref().unwrap_or_default()),

@@ -1,100 +1,205 @@
-//! Decides which rows of a `send` were signed or paid earlier. A file's name plays no part.
+//! Decides which rows of a `send` were signed or paid earlier. A file's path plays no part.
+//!
+//! Three records are compared with the rows: the stored payrolls, the payments under the payroll's
+//! key, and the account's other payments. The last two are read again before each signature.
 
-use anyhow::{bail, ensure};
+use anyhow::{Context as _, bail, ensure};
+use tovana_client::api::{Account, ApiError, ErrorCode};
+use tovana_client::{Client, ClientError};
 
 use super::nonces::{NonceSet, read_own_account};
 use super::payroll::Payroll;
-use super::payroll_store::{find_copy, list_unfinished_payrolls};
+use super::payroll_store::{list_copies, list_unfinished_payrolls};
 use super::repeats::{RowKind, Search};
 use super::session::Session;
 use super::store::{PAYROLLS, Store};
 
-/// Fills in the earlier rows of `payroll`, or fails if that would take a guess. `is_named` says
-/// whether the user chose its name. Returns the account's nonce, if the network's record was read.
+/// Names an unnamed file and fills in the earlier rows of `payroll`, or fails if that would take a
+/// guess. Returns the account's nonce, if the history was searched.
 pub async fn identify_payroll(
     session: &Session,
     store: &Store,
     payroll: &mut Payroll,
-    is_named: bool,
-    from_nonce: Option<u64>,
+    is_unnamed_file: bool,
 ) -> anyhow::Result<Option<u64>> {
-    let is_file = payroll.name.is_some();
-    let (mut earlier, mut paid_copy) = (None, None);
-    if is_named || !is_file {
+    let (mut earlier, mut paid_copy_nonce) = (None, None);
+    if is_unnamed_file {
+        (earlier, paid_copy_nonce) = name_file(session, store, payroll).await?;
+    }
+    if earlier.is_none() {
         earlier = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())?;
-    } else if let Some(copy) = find_copy(store, payroll)? {
-        let first_nonce = copy.entries.iter().filter_map(|entry| entry.nonce).min();
-        match copy.is_unfinished() {
-            true => earlier = (from_nonce <= first_nonce).then_some(copy),
-            false => paid_copy = first_nonce.filter(|_| from_nonce.is_none()),
-        }
     }
     if let Some(earlier) = &earlier {
-        ensure!(
-            is_file || earlier.count_unpaid() > 0,
-            "nothing was sent: an interrupted command paid a {earlier}, and may have reported it; \
-             run `tovana wallet resume` first"
-        );
-        payroll.name.clone_from(&earlier.name);
-        payroll.merge_progress(earlier)?;
+        continue_payroll(payroll, earlier)?;
+    }
+    payroll.apply_key(&session.get_client()?);
+    if payroll.is_keyed {
+        let (client, sender) = (session.connect().await?, session.load_key_file()?.address);
+        let read = client.read_paid_entries(sender, payroll.get_key()?, &mut payroll.entries);
+        read.await.context("nothing was sent")?;
     }
     if !payroll.has_unsigned_rows() {
         return Ok(None);
     }
-    for other in list_unfinished_payrolls(store)? {
-        ensure!(
-            (earlier.is_some() && other.name == payroll.name) || !payroll.overlaps(&other),
-            "nothing was sent: the {other} is unfinished, and has signed an equal transfer; run \
-             `tovana wallet resume` first"
-        );
-    }
-    if !is_file {
+    check_other_payrolls(store, payroll)?;
+    if !payroll.is_file() {
         return Ok(None);
     }
-    let next_nonce = match_network_record(session, store, payroll, is_named, from_nonce).await?;
-    if let Some(first_nonce) = paid_copy {
+    let client = session.connect().await?;
+    let account = read_own_account(session, &client, store).await?;
+    match_network_record(&client, store, &account, payroll, None).await?;
+    if let Some(first_nonce) = paid_copy_nonce {
         bail!(
             "nothing was sent: this wallet has paid the same rows, from nonce {first_nonce} on. To \
-             pay every row again, pass --from-nonce {next_nonce}"
+             pay every row again, pass --from-nonce {}",
+            account.nonce
         );
     }
-    Ok(Some(next_nonce))
+    Ok(Some(account.nonce))
 }
 
-/// Rows lose their nonces to another device's operations. Fails if that device may have paid them.
-pub async fn check_superseded_rows(
+/// Returns the unfinished payroll that the file repeats, and the first nonce of a paid one that it
+/// may repeat.
+async fn name_file(
     session: &Session,
     store: &Store,
     payroll: &mut Payroll,
-) -> anyhow::Result<()> {
-    if payroll.name.is_some() && payroll.has_unsigned_rows() {
-        match_network_record(session, store, payroll, true, None).await?;
+) -> anyhow::Result<(Option<Payroll>, Option<u64>)> {
+    let (from_nonce, mut paid_nonce) = (payroll.from_nonce, None);
+    for copy in list_copies(store, payroll)? {
+        let first_nonce = copy.entries.iter().filter_map(|entry| entry.nonce).min();
+        // A later `--from-nonce` means that the rows are to be paid again.
+        let is_later = |nonce| from_nonce > Some(nonce);
+        if !copy.is_unfinished() {
+            paid_nonce = paid_nonce.max(first_nonce.filter(|_| from_nonce.is_none()));
+        } else if copy.has_same_terms(payroll)
+            && !first_nonce.or(copy.start_nonce).is_some_and(is_later)
+        {
+            payroll.name.clone_from(&copy.name);
+            return Ok((Some(copy), None));
+        }
+    }
+    payroll.generate_name(match from_nonce {
+        Some(nonce) => nonce,
+        None => read_own_account(session, &session.connect().await?, store).await?.nonce,
+    });
+    Ok((None, paid_nonce))
+}
+
+/// `earlier` is the stored payroll with the same name, which `payroll` will replace.
+fn continue_payroll(payroll: &mut Payroll, earlier: &Payroll) -> anyhow::Result<()> {
+    let has_same_terms = payroll.has_same_terms(earlier);
+    ensure!(
+        payroll.name.is_some() || earlier.count_unpaid() > 0,
+        "nothing was sent: an interrupted command paid a {earlier}, and may have reported it; run \
+         `tovana wallet resume` first"
+    );
+    if !has_same_terms && (payroll.is_keyed_transfer || earlier.is_keyed_transfer) {
+        let message = format_args!("nothing was sent: the {earlier} has the same idempotency key");
+        bail!(ClientError::Refused(ApiError::new(ErrorCode::IdempotencyKeyReused, message)));
+    }
+    payroll.merge_progress(earlier)?;
+    payroll.is_keyed = earlier.is_keyed;
+    if has_same_terms && earlier.is_unfinished() {
+        payroll.from_nonce = payroll.from_nonce.or(earlier.from_nonce);
+    }
+    // Only the user's key makes a search for the new rows unnecessary.
+    if has_same_terms || (earlier.is_keyed && earlier.has_user_name()) {
+        payroll.start_nonce = earlier.start_nonce;
     }
     Ok(())
 }
 
-pub async fn match_network_record(
-    session: &Session,
-    store: &Store,
-    payroll: &mut Payroll,
-    is_named: bool,
-    from_nonce: Option<u64>,
-) -> anyhow::Result<u64> {
-    let client = &session.connect().await?;
-    let account = &read_own_account(session, client, store).await?;
-    // A name tells this payroll from the directory's other payments, but not from unknown ones.
-    let mut excluded = if is_named { NonceSet::load(store)? } else { NonceSet::default() };
-    excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
-    let kind = if is_named && payroll.is_keyed {
-        RowKind::UnidentifiedTransfer
-    } else {
-        RowKind::Transfer
-    };
-    let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
-    let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
-    let search = Search { client, account, from_nonce, excluded, kind };
-    for (entry, sent) in unsigned.into_iter().zip(search.match_rows(&rows).await?) {
-        (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
+/// Fails if finishing both `payroll` and another stored one could pay a row twice.
+fn check_other_payrolls(store: &Store, payroll: &Payroll) -> anyhow::Result<()> {
+    for other in list_other_payrolls(store, payroll)? {
+        ensure!(
+            !payroll.overlaps(&other, 0),
+            "nothing was sent: the {other} is unfinished, and has signed an equal transfer; run \
+             `tovana wallet resume` first"
+        );
+        ensure!(
+            !payroll.may_replace(&other),
+            "nothing was sent: the {other} is unfinished, and pays a recipient of this file. If this \
+             file is its corrected version, pass --name {:?}. Otherwise, run `tovana wallet resume` \
+             first",
+            other.name.as_deref().unwrap_or_default()
+        );
     }
-    Ok(account.nonce)
+    Ok(())
+}
+
+fn list_other_payrolls(store: &Store, payroll: &Payroll) -> anyhow::Result<Vec<Payroll>> {
+    let mut payrolls = list_unfinished_payrolls(store)?;
+    payrolls.retain(|other| other.name != payroll.name);
+    Ok(payrolls)
+}
+
+/// Rows lose their nonces to other operations. Fails if one of those may have paid them, or if they
+/// could get the nonce of another payroll's equal row.
+pub async fn check_superseded_rows(
+    client: &Client,
+    store: &Store,
+    account: &Account,
+    payroll: &mut Payroll,
+) -> anyhow::Result<()> {
+    if !payroll.has_unsigned_rows() {
+        return Ok(());
+    }
+    for other in list_other_payrolls(store, payroll)? {
+        ensure!(
+            !payroll.overlaps(&other, account.nonce),
+            "the {payroll} waits for the {other}, which has signed an equal transfer; run `tovana \
+             wallet resume`"
+        );
+    }
+    match_network_record(client, store, account, payroll, None).await
+}
+
+/// Compares a file's unsigned rows with the payments below the nonce of `account`. The caller has
+/// read the payments under the key, and has compared the rows with those below `searched_nonce`.
+pub async fn match_network_record(
+    client: &Client,
+    store: &Store,
+    account: &Account,
+    payroll: &mut Payroll,
+    searched_nonce: Option<u64>,
+) -> anyhow::Result<()> {
+    if !payroll.is_file() || !payroll.has_unsigned_rows() {
+        return Ok(());
+    }
+    let first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
+    if let Some(kind) = select_row_kind(client, payroll) {
+        // A name tells this payroll from the directory's other payments, but not from unknown ones.
+        let mut excluded =
+            if payroll.has_generated_name() { NonceSet::default() } else { NonceSet::load(store)? };
+        excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
+        let (from_nonce, is_keyed) = (payroll.from_nonce, payroll.is_keyed);
+        let key = is_keyed.then(|| payroll.get_key()).transpose()?;
+        let is_stored = store.get_path(PAYROLLS, &payroll.get_file_name()).exists();
+        let name = payroll.name.clone().filter(|_| is_stored);
+        let search = Search { client, account, from_nonce, first_nonce, excluded, kind, key, name };
+        let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
+        let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
+        for (entry, sent) in unsigned.into_iter().zip(search.match_rows(&rows).await?) {
+            entry.is_outside_key = is_keyed && sent.is_some();
+            (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
+        }
+    }
+    payroll.start_nonce = payroll.from_nonce.or(payroll.start_nonce).or(Some(account.nonce));
+    Ok(())
+}
+
+/// Returns which payments outside the key of `payroll` may be its rows.
+fn select_row_kind(client: &Client, payroll: &Payroll) -> Option<RowKind> {
+    let has_begun = payroll.start_nonce.is_some() || payroll.list_paid_nonces().next().is_some();
+    if !payroll.is_keyed || !payroll.has_user_name() || payroll.from_nonce.is_some() {
+        Some(RowKind::Transfer)
+    } else if has_begun {
+        // Another device may have finished it without the name.
+        Some(RowKind::UnnamedTransfer)
+    } else {
+        // Another device may have paid it before the upgrade, when a name was not a key.
+        client.get_network().genesis.upgrade.is_some().then_some(RowKind::UnidentifiedTransfer)
+    }
 }

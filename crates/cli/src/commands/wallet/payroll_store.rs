@@ -25,13 +25,29 @@ pub fn list_unfinished_payrolls(store: &Store) -> anyhow::Result<Vec<Payroll>> {
     Ok(payrolls)
 }
 
-/// Returns a stored payroll file that has the same rows as `payroll`, in any order. It prefers
-/// an unfinished one.
-pub fn find_copy(store: &Store, payroll: &Payroll) -> anyhow::Result<Option<Payroll>> {
+/// Ends the stored work of `payroll`. The ledger's record is enough for a single transfer.
+pub fn finish_keyed_payroll(store: &Store, payroll: &Payroll) -> anyhow::Result<()> {
+    if payroll.is_file() {
+        return save_payroll(store, payroll);
+    }
+    match has_unfinished_record(store, payroll)? {
+        true => store.remove(PAYROLLS, &payroll.get_file_name()),
+        false => Ok(()),
+    }
+}
+
+/// Whether `resume` would pay a payroll with the name of `payroll`.
+pub fn has_unfinished_record(store: &Store, payroll: &Payroll) -> anyhow::Result<bool> {
+    let stored = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())?;
+    Ok(stored.is_some_and(|stored| stored.is_unfinished()))
+}
+
+/// Lists the stored files that have the recipients and amounts of `payroll`, in any order.
+pub fn list_copies(store: &Store, payroll: &Payroll) -> anyhow::Result<Vec<Payroll>> {
     let digest = payroll.hash_rows();
-    let is_copy = |other: &Payroll| other.name.is_some() && other.hash_rows() == digest;
-    let copies = load_payrolls(store, Some(digest))?.into_iter().filter(is_copy);
-    Ok(copies.max_by_key(Payroll::is_unfinished))
+    let mut payrolls = load_payrolls(store, Some(digest))?;
+    payrolls.retain(|other| other.is_file() && other.hash_rows() == digest);
+    Ok(payrolls)
 }
 
 /// Loads the payrolls that have no mark, and those that are marked with `digest`.
@@ -68,11 +84,11 @@ mod tests {
         store.save(PAYROLLS, &payroll.get_file_name(), &payroll)?;
         for _ in 0..2 {
             assert!(list_unfinished_payrolls(&store)?.is_empty());
-            assert!(find_copy(&store, &payroll)?.is_some());
+            assert_eq!(list_copies(&store, &payroll)?.len(), 1);
             save_payroll(&store, &payroll)?;
         }
         payroll.entries.push(unpaid);
-        assert!(find_copy(&store, &payroll)?.is_none());
+        assert!(list_copies(&store, &payroll)?.is_empty());
         save_payroll(&store, &payroll)?;
         assert_eq!(list_unfinished_payrolls(&store)?.len(), 1);
         Ok(())

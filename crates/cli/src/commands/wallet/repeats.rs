@@ -5,22 +5,25 @@
 //! `N` on belong to this file, and the earlier ones do not. That holds on any device, so the same
 //! command can be repeated until it succeeds.
 
-use std::collections::HashMap;
-use std::ops::ControlFlow;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{bail, ensure};
-use tovana_client::api::Account;
-use tovana_client::{Client, SentAction, format_time};
+use anyhow::{Context as _, bail, ensure};
+use tovana_client::api::{Account, EntryKind, StatementEntry};
+use tovana_client::{
+    Client, IdempotencyKey, PaymentLabel, SentAction, StatementFilter, WithdrawalRow, format_time,
+};
+use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Action, Amount};
 
 use super::history::describe_action;
 use super::nonces::NonceSet;
+use crate::base_address::format_base_address;
 
 /// Covers two monthly payrolls.
 const SEARCH_PERIOD: Duration = Duration::from_hours(62 * 24);
-/// Payments further apart are described as separate runs.
-const MAX_RUN_GAP_MS: u64 = 3_600_000;
+/// Nodes may differ by this much in an entry's time.
+const TIME_MARGIN_MS: u64 = 86_400_000;
 
 /// A side address or a base key, and the amount that it is paid.
 pub type Row = ([u8; 32], Amount);
@@ -28,57 +31,92 @@ pub type Row = ([u8; 32], Amount);
 pub struct Search<'a> {
     pub client: &'a Client,
     pub account: &'a Account,
+    /// The user's option. Without it, a payment that equals a row is an error.
     pub from_nonce: Option<u64>,
-    /// Nonces that are known to belong to other payments.
+    /// The lowest nonce to search. `None` stands for [`SEARCH_PERIOD`].
+    pub first_nonce: Option<u64>,
+    /// Nonces that are known to belong to other payments, or to other rows.
     pub excluded: NonceSet,
     pub kind: RowKind,
+    /// The file's own key. Its record decides about the recent payments under it.
+    pub key: Option<IdempotencyKey>,
+    /// The name of the stored payroll, which an advised command must continue.
+    pub name: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RowKind {
     Transfer,
+    /// A transfer without an idempotency key that a user chose.
+    UnnamedTransfer,
     /// A transfer in the format of era 1.
     UnidentifiedTransfer,
     Withdrawal,
 }
 
-impl RowKind {
-    fn get_row(self, action: &Action) -> Option<Row> {
-        match self {
-            Self::UnidentifiedTransfer if matches!(action, Action::Pay(_)) => None,
-            Self::Transfer | Self::UnidentifiedTransfer => {
-                action.get_transfer().map(|(recipient, amount)| (recipient.0, amount))
-            }
-            Self::Withdrawal => action.get_withdrawal().map(|it| (it.destination.0, it.amount)),
-        }
-    }
+/// What a search of the log leaves open. A forced exit has no position in it.
+#[derive(Default)]
+struct Gaps {
+    /// The searched nonces that forced exits have used.
+    nonces: HashSet<u64>,
+    /// The time of the newest action that is older than all searched ones.
+    start_ms: u64,
 }
 
 impl Search<'_> {
     /// Returns, for each of `rows`, the action that has paid it.
     pub async fn match_rows(&self, rows: &[Row]) -> anyhow::Result<Vec<Option<SentAction>>> {
+        Ok(self.match_logged_rows(rows).await?.0)
+    }
+
+    /// Like [`Self::match_rows`], and fails if a forced exit may have paid one of `rows`.
+    /// `keyed_rows` are the file's other rows, which their keys show as withdrawn.
+    pub async fn match_withdrawals(
+        &self,
+        rows: &[Row],
+        keyed_rows: &[Row],
+    ) -> anyhow::Result<Vec<Option<SentAction>>> {
+        let (matches, gaps) = self.match_logged_rows(rows).await?;
+        let due_rows = rows.iter().zip(&matches).filter(|(_, sent)| sent.is_none());
+        let due_rows: Vec<_> = due_rows.map(|(row, _)| *row).collect();
+        // An exit of era 2 need not use a nonce.
+        if !due_rows.is_empty() && (!gaps.nonces.is_empty() || self.client.has_payment_identities())
+        {
+            self.check_exits(&due_rows, keyed_rows, gaps).await?;
+        }
+        Ok(matches)
+    }
+
+    async fn match_logged_rows(
+        &self,
+        rows: &[Row],
+    ) -> anyhow::Result<(Vec<Option<SentAction>>, Gaps)> {
         let next_nonce = self.account.nonce;
         let mut unmatched = HashMap::<_, Vec<_>>::new();
         for (index, row) in rows.iter().enumerate().rev() {
             unmatched.entry(*row).or_default().push(index);
         }
-        let mut matches = vec![None; rows.len()];
-        let Some(from_nonce) = self.from_nonce else {
-            return self.refuse_any_match(unmatched, rows.len()).await.map(|()| matches);
-        };
+        let from_nonce = self.from_nonce.unwrap_or_default();
         ensure!(
             from_nonce <= next_nonce,
             "--from-nonce is {from_nonce}, but the account's next nonce is {next_nonce}"
         );
-        let mut other_payments = HashMap::new();
-        self.visit_payments(|row, sent| {
-            match unmatched.get_mut(&row).and_then(Vec::pop) {
-                Some(index) => matches[index] = Some(sent),
-                None => drop(other_payments.insert(row.0, sent)),
+        let payees: HashSet<_> = rows.iter().map(|(payee, _)| *payee).collect();
+        let (mut matches, mut other_payments) = (vec![None; rows.len()], HashMap::new());
+        let mut has_surplus = false;
+        let visit = |row: Row, sent: &SentAction| match unmatched.get_mut(&row).map(Vec::pop) {
+            Some(Some(index)) => matches[index] = Some(sent.clone()),
+            indexes if payees.contains(&row.0) => {
+                has_surplus |= indexes.is_some();
+                other_payments.insert(row.0, sent.clone());
             }
-            ControlFlow::Continue(())
-        })
-        .await?;
+            _ => {}
+        };
+        let gaps = self.visit_payments(visit).await?;
+        if self.from_nonce.is_none() {
+            self.refuse_any_match(&matches, has_surplus)?;
+            return Ok((matches, gaps));
+        }
         for ((payee, amount), _) in rows.iter().zip(&matches).filter(|(_, paid)| paid.is_none()) {
             if let Some(SentAction { action, .. }) = other_payments.get(payee) {
                 bail!(
@@ -89,75 +127,164 @@ impl Search<'_> {
                 );
             }
         }
-        Ok(matches)
+        Ok((matches, gaps))
     }
 
-    /// Describes the newest run of payments that equal rows of the file.
-    async fn refuse_any_match(
+    /// `has_surplus` says that a row equals further, older payments. Any of them may be the first of
+    /// this file, and a `--from-nonce` above that one would pay rows again, so none is advised.
+    fn refuse_any_match(
         &self,
-        mut unmatched: HashMap<Row, Vec<usize>>,
-        row_count: usize,
+        matches: &[Option<SentAction>],
+        has_surplus: bool,
     ) -> anyhow::Result<()> {
-        let mut run = Vec::<(u64, u64)>::new();
-        self.visit_payments(|row, SentAction { action, timestamp_ms, .. }| {
-            let gap_ms = run.last().map_or(0, |(_, later_ms)| later_ms.abs_diff(timestamp_ms));
-            match unmatched.get_mut(&row).map(Vec::pop) {
-                _ if gap_ms > MAX_RUN_GAP_MS => return ControlFlow::Break(()),
-                Some(None) => return ControlFlow::Break(()),
-                Some(Some(_)) => run.push((action.nonce, timestamp_ms)),
-                None => {}
-            }
-            ControlFlow::Continue(())
-        })
-        .await?;
-        let (Some((last_nonce, last_ms)), Some((first_nonce, _))) = (run.first(), run.last())
+        let list_matches = || matches.iter().flatten().map(|it| (it.action.nonce, it.timestamp_ms));
+        let Some(((first_nonce, first_ms), (last_nonce, last_ms))) =
+            list_matches().min().zip(list_matches().max())
         else {
             return Ok(());
         };
+        let name = self.name.as_ref().map(|name| format!("--name {name:?} ")).unwrap_or_default();
+        let advice = match has_surplus {
+            true => "Some rows also equal older payments. To pay only the other rows, find this \
+                     file's first payment in `tovana wallet statement`, and pass its nonce as \
+                     --from-nonce"
+                .to_owned(),
+            false => format!(
+                "If all those payments belong to this file, pass {name}--from-nonce {first_nonce} \
+                 to pay only the other rows"
+            ),
+        };
         bail!(
-            "this account has already paid {} of these {row_count} rows, with \
-             nonces {first_nonce} to {last_nonce}, at {}, and the wallet cannot tell a repeat from \
-             new payments. If those payments belong to this file, pass --from-nonce {first_nonce} \
-             to pay only the other rows. To pay every row again, pass --from-nonce {}",
-            run.len(),
-            format_time(*last_ms),
+            "this account has already paid {} of these {} rows, with nonces {first_nonce} to \
+             {last_nonce}, from {} to {}, and the wallet cannot tell a repeat from new payments. \
+             {advice}. To pay every row again, pass {name}--from-nonce {}",
+            list_matches().count(),
+            matches.len(),
+            format_time(first_ms),
+            format_time(last_ms),
             self.account.nonce
         )
     }
 
-    /// Visits the account's payments, newest first, down to `from_nonce` or for [`SEARCH_PERIOD`].
-    async fn visit_payments(
+    /// Only the statement shows whom an exit paid.
+    async fn check_exits(
         &self,
-        mut visit: impl FnMut(Row, SentAction) -> ControlFlow<()>,
+        due_rows: &[Row],
+        keyed_rows: &[Row],
+        mut gaps: Gaps,
     ) -> anyhow::Result<()> {
-        let start_ms =
-            UNIX_EPOCH.elapsed()?.saturating_sub(SEARCH_PERIOD).as_millis().try_into()?;
-        let (first_nonce, start_ms) = self.from_nonce.map_or((0, start_ms), |nonce| (nonce, 0));
-        let mut end = self.account.nonce;
-        while let Some(nonce) = self.excluded.find_last_missing(end).filter(|it| *it >= first_nonce)
-        {
-            end = nonce;
-            let actions = self.client.list_sent_actions(self.account.address, nonce).await?;
-            ensure!(
-                !actions.is_empty() || self.kind == RowKind::Transfer,
-                "nothing was sent: nonce {nonce} is a forced exit, whose terms the network does not \
-                 show, so it may have paid a row of this file. Remove the rows that the base ledger \
-                 shows as paid, and pass --from-nonce {}",
-                nonce + 1
-            );
-            for sent in actions {
-                end = sent.action.nonce;
-                if end < first_nonce || sent.timestamp_ms < start_ms {
-                    return Ok(());
+        let exits = self.list_exits(gaps.start_ms.saturating_sub(TIME_MARGIN_MS)).await;
+        let exits = exits.context("nothing was sent: cannot read the account's forced exits")?;
+        let (start_ms, mut keyed_rows) = (self.compute_start_ms()?, keyed_rows.to_vec());
+        for StatementEntry { timestamp_ms, change, cause, .. } in exits {
+            let Some((nonce, destination)) = cause.nonce.zip(cause.destination) else { continue };
+            gaps.nonces.remove(&nonce);
+            if timestamp_ms < start_ms {
+                continue;
+            }
+            for exit in self.split_row(destination, change.debit) {
+                if let Some(index) = keyed_rows.iter().position(|row| *row == exit) {
+                    keyed_rows.swap_remove(index);
+                    continue;
                 }
-                if let Some(row) = self.kind.get_row(&sent.action.action)
-                    && !self.excluded.contains(end)
-                    && visit(row, sent).is_break()
-                {
-                    return Ok(());
+                let is_match =
+                    |row: &Row| *row == exit || (self.from_nonce.is_some() && row.0 == exit.0);
+                ensure!(
+                    !due_rows.iter().any(is_match),
+                    "nothing was sent: a forced exit with nonce {nonce} has withdrawn {} to {}, \
+                     which may be a row of this file. The base ledger may not show its payment \
+                     yet. Remove the row; if it is a further payment, withdraw it by itself",
+                    change.debit,
+                    format_base_address(destination)
+                );
+            }
+        }
+        let Some(nonce) = gaps.nonces.iter().max() else { return Ok(()) };
+        bail!(
+            "nothing was sent: nonce {nonce} is a forced exit that the statement does not show \
+             yet, so it may have paid a row of this file; try again later"
+        )
+    }
+
+    async fn list_exits(&self, start_ms: u64) -> anyhow::Result<Vec<StatementEntry>> {
+        let (account, start_ms) = (Some(self.account.address), (start_ms > 0).then_some(start_ms));
+        let filter = StatementFilter { account, start_ms, ..StatementFilter::default() };
+        let (mut statement, mut exits) = (self.client.open_statement(filter).await?, Vec::new());
+        while let Some(entries) = statement.read_page().await? {
+            // The post of a withdrawal that had executed debits nothing.
+            for entry in entries.into_iter().filter(|entry| entry.change.debit > Amount::ZERO) {
+                // An exit that used no nonce has a very high one, so only its position dates it.
+                if entry.cause.nonce.is_some_and(|nonce| Some(nonce) < self.first_nonce) {
+                    exits.clear();
+                } else if entry.change.kind == EntryKind::Exit {
+                    exits.push(entry);
                 }
             }
         }
-        Ok(())
+        Ok(exits)
     }
+
+    /// Visits the account's payments, newest first.
+    async fn visit_payments(
+        &self,
+        mut visit: impl FnMut(Row, &SentAction),
+    ) -> anyhow::Result<Gaps> {
+        let (first_nonce, start_ms) = (self.first_nonce.unwrap_or(0), self.compute_start_ms()?);
+        let (recent_ms, mut gaps) = (compute_period_start_ms()?, Gaps::default());
+        // The time of one older action bounds the search for exits.
+        let is_needed = |nonce: &u64| *nonce >= first_nonce || self.kind == RowKind::Withdrawal;
+        let mut end = self.account.nonce;
+        while let Some(nonce) = self.excluded.find_last_missing(end).filter(is_needed) {
+            let actions = self.client.list_sent_actions(self.account.address, nonce).await?;
+            end = nonce;
+            if actions.is_empty() && nonce >= first_nonce {
+                gaps.nonces.insert(nonce);
+            }
+            for sent in actions {
+                let skipped = (sent.action.nonce + 1).max(first_nonce)..end;
+                gaps.nonces.extend(skipped.filter(|nonce| !self.excluded.contains(*nonce)));
+                end = sent.action.nonce;
+                if end < first_nonce || sent.timestamp_ms < start_ms {
+                    return Ok(Gaps { start_ms: sent.timestamp_ms, ..gaps });
+                }
+                let key = PaymentLabel::from_action(&sent.action.action).key;
+                let has_own_key = key.is_some() && key == self.key;
+                // The ledger may have forgotten the key of an old payment.
+                if self.excluded.contains(end) || (has_own_key && sent.timestamp_ms >= recent_ms) {
+                    continue;
+                }
+                let has_other_name = !has_own_key && key.is_some_and(|key| !key.is_generated());
+                for row in self.list_rows(&sent.action.action, has_other_name) {
+                    visit(row, &sent);
+                }
+            }
+        }
+        Ok(gaps)
+    }
+
+    fn list_rows(&self, action: &Action, has_other_name: bool) -> Vec<Row> {
+        match self.kind {
+            RowKind::UnidentifiedTransfer if matches!(action, Action::Pay(_)) => Vec::new(),
+            RowKind::UnnamedTransfer if has_other_name => Vec::new(),
+            RowKind::Withdrawal => action
+                .get_withdrawal()
+                .map_or_else(Vec::new, |it| self.split_row(it.destination, it.amount)),
+            _ => Vec::from_iter(action.get_transfer().map(|(payee, amount)| (payee.0, amount))),
+        }
+    }
+
+    /// A file's rows are within the current limit, and a withdrawal of era 1 may be above it.
+    fn split_row(&self, destination: OutputKey, amount: Amount) -> Vec<Row> {
+        let row = WithdrawalRow { destination, amount, label: PaymentLabel::default() };
+        let parts = self.client.list_withdrawal_terms(&[row]);
+        parts.iter().map(|part| (destination.0, part.amount)).collect()
+    }
+
+    fn compute_start_ms(&self) -> anyhow::Result<u64> {
+        self.first_nonce.map_or_else(compute_period_start_ms, |_| Ok(0))
+    }
+}
+
+fn compute_period_start_ms() -> anyhow::Result<u64> {
+    Ok(UNIX_EPOCH.elapsed()?.saturating_sub(SEARCH_PERIOD).as_millis().try_into()?)
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
+use futures::future::OptionFuture;
 use serde_json::json;
 use tovana_client::api::Account;
 use tovana_client::{Client, ClientError, PayrollEntry, TransferQuote, Wallet};
@@ -13,17 +14,21 @@ use tovana_spreadsheet::parse_amount;
 
 use super::FileOptions;
 use super::history::mark_repeated_report;
-use super::keyed_send::{identify_keyed_payroll, pay_keyed_payroll};
+use super::keyed_send::{pay_keyed_payroll, report_keyed_payroll};
 use super::label::LabelOptions;
 use super::nonces::{NonceSet, read_own_account, wait_for_free_nonce};
 use super::payroll::{Payroll, read_payroll_file};
 use super::payroll_identity::{check_superseded_rows, identify_payroll};
-use super::payroll_store::{list_unfinished_payrolls, save_payroll};
+use super::payroll_store::{has_unfinished_record, list_unfinished_payrolls, save_payroll};
 use super::receipts::save_receipt;
 use super::refused_transfers::{check_refused_transfers, record_refusal};
 use super::session::Session;
 use super::spare::skip_nonces;
 use super::store::{PAYROLLS, RECEIPTS, Store};
+
+/// The command that starts a single transfer holds the origin lock of this name. No record has the
+/// name, so the lock's file is never removed.
+const TRANSFER_LOCK_NAME: &str = "new-transfer";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -52,15 +57,19 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
     session.load_key_file()?;
     let (client, is_file) = (session.get_client()?, arguments.file.is_some());
     let (mut payroll, store) = (arguments.build_payroll(&client)?, session.open_store(&client));
+    let is_repeat = arguments.is_unkeyed_transfer() && is_interrupted_transfer(&store, &payroll)?;
     let _lock = session.lock_store(&store).await?;
-    let (is_named, from_nonce) =
-        (arguments.get_name().is_some(), arguments.file_options.from_nonce);
-    let mut checked_nonce = None;
-    if !identify_keyed_payroll(session, &store, &mut payroll, is_file, is_named, from_nonce).await?
-    {
-        checked_nonce =
-            identify_payroll(session, &store, &mut payroll, is_named, from_nonce).await?;
-    }
+    let is_stored = store.get_path(PAYROLLS, &payroll.get_file_name()).exists();
+    ensure!(
+        is_stored || !is_repeat,
+        "nothing was sent: another command has just ended an equal interrupted transfer; see its \
+         result"
+    );
+    let is_new_transfer = arguments.is_unkeyed_transfer() && !is_stored;
+    let _origin_lock =
+        is_new_transfer.then(|| store.lock_origin(PAYROLLS, TRANSFER_LOCK_NAME)).transpose()?;
+    let is_unnamed_file = is_file && payroll.name.is_none();
+    let checked_nonce = identify_payroll(session, &store, &mut payroll, is_unnamed_file).await?;
     if arguments.dry_run {
         let (mut quote, text, _) = build_quote(session, &payroll, is_file).await?;
         let describe_row =
@@ -69,14 +78,12 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         quote["rows"] = json!(payroll.entries);
         return session.console.print_result(&quote, rows + &text);
     }
-    if !payroll.is_unfinished() && !is_file {
-        return report_transfer(session, &store, &payroll, None, true, None).await;
-    }
     if !payroll.is_unfinished() {
-        if checked_nonce.is_some() || payroll.is_keyed {
-            NonceSet::record_paid(&store, &payroll)?;
-            save_payroll(&store, &payroll)?;
+        NonceSet::record_paid(&store, &payroll)?;
+        if payroll.is_keyed {
+            return report_keyed_payroll(session, &store, &payroll, None, None).await;
         }
+        save_payroll(&store, &payroll)?;
         return report_payroll(session, &payroll, 0);
     }
     let mut fee = None;
@@ -86,13 +93,13 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
             session.console.confirm_payment(&quote, text)?;
             fee = payroll.has_unsigned_rows().then_some(quoted_fee);
         }
-        read_payer_account(session, &store, &payroll).await
+        let read = (!payroll.is_keyed).then(|| read_payer_account(session, &store, &payroll));
+        OptionFuture::from(read).await.transpose()
     };
     let (wallet, account) = session.open_wallet_during(confirm_and_read).await?;
-    if payroll.is_keyed {
-        return pay_keyed_payroll(session, wallet, &store, account.nonce, payroll, is_file, fee)
-            .await;
-    }
+    let Some(account) = account else {
+        return pay_keyed_payroll(session, wallet, &store, payroll, checked_nonce, fee).await;
+    };
     // Rows that are in flight move the nonce too.
     ensure!(
         payroll.count_in_flight() > 0 || checked_nonce.is_none_or(|nonce| nonce == account.nonce),
@@ -102,29 +109,65 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
     pay_payroll(session, wallet, &store, account, payroll, fee).await
 }
 
+/// Whether the stored single transfer equals `transfer`, and its first command has ended. `resume`
+/// may hold the store's lock until it is paid, after which a repeat would look like a new payment.
+fn is_interrupted_transfer(store: &Store, transfer: &Payroll) -> anyhow::Result<bool> {
+    if !store.get_path(PAYROLLS, &transfer.get_file_name()).exists() {
+        return Ok(false);
+    }
+    let Some(_lock) = store.try_share_origin(PAYROLLS, TRANSFER_LOCK_NAME)? else {
+        return Ok(false);
+    };
+    let stored = store.load::<Payroll>(PAYROLLS, &transfer.get_file_name())?;
+    Ok(stored.is_some_and(|stored| stored.has_same_terms(transfer)))
+}
+
+/// A payroll that fails does not stop the others. Signed rows go first, since they hold nonces.
 pub async fn resume_transfers(
     session: &Session,
     wallet: Wallet,
     store: &Store,
 ) -> anyhow::Result<()> {
     let _lock = session.lock_store(store).await?;
-    for mut payroll in list_unfinished_payrolls(store)? {
-        if payroll.is_keyed {
-            let nonce = read_payer_account(session, store, &payroll).await?.nonce;
-            pay_keyed_payroll(session, wallet.clone(), store, nonce, payroll, true, None).await?;
-            continue;
+    let mut payrolls = list_unfinished_payrolls(store)?;
+    payrolls.sort_by_cached_key(|payroll| {
+        let first_nonce = payroll.list_unpaid().filter_map(|entry| entry.nonce).min();
+        (payroll.has_unsigned_rows(), first_nonce.unwrap_or(u64::MAX))
+    });
+    let mut last_error = None;
+    for payroll in payrolls {
+        if let Err(error) = resume_payroll(session, wallet.clone(), store, payroll).await
+            && let Some(earlier_error) = last_error.replace(error)
+        {
+            session.console.print_warning(format_args!("{earlier_error:#}"));
         }
-        check_superseded_rows(session, store, &mut payroll).await?;
-        let account = read_payer_account(session, store, &payroll).await?;
-        pay_payroll(session, wallet.clone(), store, account, payroll, None).await?;
     }
-    Ok(())
+    last_error.map_or(Ok(()), Err)
+}
+
+async fn resume_payroll(
+    session: &Session,
+    wallet: Wallet,
+    store: &Store,
+    mut payroll: Payroll,
+) -> anyhow::Result<()> {
+    payroll.apply_key(wallet.get_client());
+    if payroll.is_keyed {
+        return pay_keyed_payroll(session, wallet, store, payroll, None, None).await;
+    }
+    let account = read_payer_account(session, store, &payroll).await?;
+    check_superseded_rows(wallet.get_client(), store, &account, &mut payroll).await?;
+    pay_payroll(session, wallet, store, account, payroll, None).await
 }
 
 impl Arguments {
     /// Whether it is the same operation in every era.
     pub fn is_plain_transfer(&self) -> bool {
-        self.file.is_none() && self.get_name().is_none() && self.label.reference.is_none()
+        self.is_unkeyed_transfer() && self.label.reference.is_none()
+    }
+
+    fn is_unkeyed_transfer(&self) -> bool {
+        self.file.is_none() && self.get_name().is_none()
     }
 
     fn get_name(&self) -> Option<String> {
@@ -137,12 +180,12 @@ impl Arguments {
             let (recipient, amount) =
                 self.recipient.zip(self.amount).context("expected RECIPIENT and AMOUNT")?;
             let entry = PayrollEntry { reference, ..PayrollEntry::new(recipient, amount) };
-            return Ok(Payroll::new(self.get_name(), vec![entry]));
+            let (name, is_keyed_transfer) = (self.get_name(), self.get_name().is_some());
+            return Ok(Payroll { is_keyed_transfer, ..Payroll::new(name, vec![entry]) });
         };
-        let payroll =
-            Payroll::new(None, read_payroll_file(client, path, &self.file_options, &reference)?);
-        let name = self.get_name().unwrap_or_else(|| format!("{:.16}", payroll.hash_rows()));
-        Ok(Payroll { name: Some(name), ..payroll })
+        let entries = read_payroll_file(client, path, &self.file_options, &reference)?;
+        let from_nonce = self.file_options.from_nonce;
+        Ok(Payroll { from_nonce, ..Payroll::new(self.get_name(), entries) })
     }
 }
 
@@ -167,7 +210,8 @@ async fn build_quote(
     let total = total.with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
     let (unpaid_count, row_count) = (payroll.count_unpaid(), payroll.entries.len());
     let recipients: Vec<_> = payroll.list_unpaid().map(|entry| entry.recipient).collect();
-    let has_new_key = payroll.is_keyed && unpaid_count == row_count;
+    let has_new_key =
+        payroll.is_keyed && payroll.entries.iter().all(|it| it.id.is_none() || it.is_outside_key);
     let TransferQuote { fee, new_account_count } =
         session.connect().await?.quote_transfers(&recipients, has_new_key).await?;
     let mut text = match is_file {
@@ -222,7 +266,7 @@ async fn pay_payroll(
             record_refusal(store, &payroll)?;
             return Err(error.into());
         }
-        Err(error) if payroll.entries.iter().all(|entry| entry.nonce.is_none()) => {
+        Err(error) if !has_unfinished_record(store, &payroll)? => {
             return Err(error.into());
         }
         Err(error) => {
@@ -256,10 +300,11 @@ async fn submit_rows(
     mut account: Account,
     payroll: &mut Payroll,
 ) -> anyhow::Result<Result<Option<Receipt>, ClientError>> {
+    let mut saved = payroll.clone();
     loop {
         let mut is_superseded = false;
         let save = |entries: &[PayrollEntry]| {
-            let saved = Payroll::new(payroll.name.clone(), entries.to_vec());
+            saved.entries = entries.to_vec();
             print_payroll_progress(session, entries.len() - saved.count_unpaid(), entries.len());
             // Once all is paid, a failed write must not hide that, so the caller does the last one.
             if saved.count_unpaid() > 0 {
@@ -274,7 +319,7 @@ async fn submit_rows(
             return Ok(result);
         }
         account = read_payer_account(session, store, payroll).await?;
-        check_superseded_rows(session, store, payroll).await?;
+        check_superseded_rows(wallet.get_client(), store, &account, payroll).await?;
     }
 }
 
@@ -338,6 +383,7 @@ pub fn report_payroll(
     let skipped_count = row_count - paid_count;
     let value = json!({
         "name": payroll.name,
+        "is_repeat": paid_count == 0,
         "paid_count": paid_count,
         "skipped_count": skipped_count,
         "rows": payroll.entries,

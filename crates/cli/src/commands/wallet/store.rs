@@ -33,6 +33,7 @@ pub const PAID_PAYROLLS: Collection = Collection("paid-payrolls");
 pub const TRANSACTIONS: Collection = Collection("transactions");
 pub const RECEIPTS: Collection = Collection("receipts");
 const LOCK_EXTENSION: &str = "lock";
+const ORIGIN_EXTENSION: &str = "origin";
 
 pub struct Store {
     directory: PathBuf,
@@ -43,6 +44,8 @@ pub struct LoadedRecord<T> {
     pub value: T,
     /// `None` if another process holds it.
     pub lock: Option<File>,
+    /// Whether the command that created it has ended. Another process may be finishing it.
+    pub is_interrupted: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,13 +74,35 @@ impl Store {
         collection: Collection,
         name: &str,
     ) -> anyhow::Result<Option<File>> {
+        let file = self.open_lock_file(collection, name, LOCK_EXTENSION)?;
+        Ok(is_acquired(file.try_lock())?.then_some(file))
+    }
+
+    /// The command that creates a record holds this lock until it ends. An equal command is a second
+    /// payment only during that time. The caller holds the store's lock.
+    pub fn lock_origin(&self, collection: Collection, name: &str) -> anyhow::Result<File> {
+        let file = self.open_lock_file(collection, name, ORIGIN_EXTENSION)?;
+        Ok(file.lock().map(|()| file)?)
+    }
+
+    /// Returns `None` while a command holds the lock of [`Self::lock_origin`].
+    pub fn try_share_origin(
+        &self,
+        collection: Collection,
+        name: &str,
+    ) -> anyhow::Result<Option<File>> {
+        let file = self.open_lock_file(collection, name, ORIGIN_EXTENSION)?;
+        Ok(is_acquired(file.try_lock_shared())?.then_some(file))
+    }
+
+    fn open_lock_file(
+        &self,
+        collection: Collection,
+        name: &str,
+        extension: &str,
+    ) -> anyhow::Result<File> {
         create_private_directory(&self.directory.join(collection.0))?;
-        let file = File::create(self.get_path(collection, name).with_extension(LOCK_EXTENSION))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Some(file)),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error.into()),
-        }
+        Ok(File::create(self.get_path(collection, name).with_extension(extension))?)
     }
 
     /// Loads every record, and locks those that no other process follows.
@@ -89,10 +114,13 @@ impl Store {
         for name in self.list_names(collection)? {
             // In this order, work that has just finished is not taken for interrupted work.
             let lock = self.try_lock_record(collection, &name)?;
+            let is_interrupted =
+                lock.is_some() || self.try_share_origin(collection, &name)?.is_some();
             records.extend(self.load(collection, &name)?.map(|value| LoadedRecord {
                 name,
                 value,
                 lock,
+                is_interrupted,
             }));
         }
         Ok(records)
@@ -142,7 +170,7 @@ impl Store {
     /// Another process may have finished the same work, so a missing file is no error.
     pub fn remove(&self, collection: Collection, name: &str) -> anyhow::Result<()> {
         let path = self.get_path(collection, name);
-        for path in [&path, &path.with_extension(LOCK_EXTENSION)] {
+        for path in ["json", LOCK_EXTENSION, ORIGIN_EXTENSION].map(|it| path.with_extension(it)) {
             match std::fs::remove_file(path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
@@ -164,6 +192,14 @@ impl Store {
                 withdrawals.map(|pending| format!("withdrawal of {}", pending.withdrawal.amount)),
             )
             .collect())
+    }
+}
+
+fn is_acquired(result: Result<(), TryLockError>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
     }
 }
 

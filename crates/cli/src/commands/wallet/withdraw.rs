@@ -1,34 +1,35 @@
 //! `withdraw` and `exit`, up to the signatures.
 
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use serde_json::json;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
-use tovana_client::api::{Account, UnpaidWithdrawal, WithdrawalState};
+use tovana_client::api::{Account, WithdrawalState};
 use tovana_client::{
-    Client, FinalConnector, PaymentLabel, PendingWithdrawal, SpareConnector, Wallet,
-    WatcherAccount, WithdrawalRow,
+    Client, FinalConnector, IdempotencyKey, PaymentLabel, PendingWithdrawal, SpareConnector,
+    Wallet, WatcherAccount, WithdrawalRow,
 };
+use tovana_protocol::Amount;
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Amount, Withdrawal};
 use tovana_spreadsheet::parse_amount;
 
 use super::FileOptions;
 use super::fee::explain_fee_error;
-use super::history::has_payout_record;
 use super::label::LabelOptions;
 use super::nonces::{NonceSet, wait_for_free_nonce};
-use super::payout::{finish_runs, load_runs};
+use super::payout::{finish_runs, load_runs, recover_withdrawals};
 use super::receipts::load_newest_receipt;
 use super::repeats::{Row, RowKind, Search};
 use super::session::{Session, build_wallet};
 use super::spare::{ensure_spare, skip_nonces, take_spare};
 use super::store::Store;
-use super::withdrawal_store::{Run, list_withdrawals, select_untracked};
+use super::withdrawal_identity::{Request, check_untracked_rows};
+use super::withdrawal_store::{Run, list_withdrawals, merge_untracked};
 use crate::base_address::{format_base_address, parse_base_address};
 
 const CONCURRENT_READ_COUNT: usize = 16;
@@ -68,27 +69,17 @@ struct Terms {
     label: LabelOptions,
 }
 
-/// How the wallet tells a repeat from a new withdrawal.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Request {
-    Single,
-    WholeBalance,
-    File {
-        from_nonce: Option<u64>,
-    },
-    /// The user gave an idempotency key.
-    Keyed,
-}
-
 struct Order<'a> {
     session: &'a Session,
     wallet: Wallet,
     store: Store,
     request: Request,
-    /// Within the ledger's limit. For the whole balance, one row whose amount is not yet known.
+    /// Not split, and without keys. For the whole balance, one row whose amount is not yet known.
     rows: Vec<WithdrawalRow>,
     fee: Amount,
     is_forced: bool,
+    /// The nonces with which earlier commands have withdrawn rows.
+    earlier_nonces: RefCell<HashSet<u64>>,
 }
 
 pub async fn start_withdrawal(
@@ -99,19 +90,24 @@ pub async fn start_withdrawal(
     let label = terms.label.build_label(&client)?;
     let file_rows =
         file.map(|path| read_file(&client, &path, &file_options, &label)).transpose()?;
+    ensure!(
+        label.key.is_none() || file_options.from_nonce.is_none(),
+        "--idempotency-key decides which rows are withdrawn; omit --from-nonce"
+    );
     let (wallet, store) = session.open_wallet()?;
     let request = match (label.key, &file_rows) {
-        (Some(_), _) => Request::Keyed,
+        (Some(key), _) => Request::Keyed { key, is_file: file_rows.is_some() },
         (None, Some(_)) => Request::File { from_nonce: file_options.from_nonce },
         (None, None) => Request::Single,
     };
+    let label = PaymentLabel { key: None, ..label };
     let build_row =
         |amount| vec![WithdrawalRow { destination: terms.get_destination(&wallet), amount, label }];
-    let rows = client.split_withdrawals(
-        &file_rows.or(amount.map(build_row)).context("expected AMOUNT or --file")?,
-    )?;
-    let fee = client.select_withdrawal_fee(terms.fee, &rows).await.map_err(explain_fee_error)?;
-    Order { session, wallet, store, request, rows, fee, is_forced: false }.execute().await
+    let rows = file_rows.or(amount.map(build_row)).context("expected AMOUNT or --file")?;
+    let parts = client.split_withdrawals(&rows)?;
+    let fee = client.select_withdrawal_fee(terms.fee, &parts).await.map_err(explain_fee_error)?;
+    let (is_forced, earlier_nonces) = (false, RefCell::default());
+    Order { session, wallet, store, request, rows, fee, is_forced, earlier_nonces }.execute().await
 }
 
 pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::Result<()> {
@@ -125,19 +121,17 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     let fee = arguments.terms.fee.unwrap_or(client.get_parameters().min_withdrawal_fee);
     let label = arguments.terms.label.build_label(&client)?;
     let request = match arguments.amount {
-        Some(_) if label.key.is_some() => Request::Keyed,
-        Some(_) => Request::Single,
+        Some(_) => label.key.map_or(Request::Single, |key| Request::Keyed { key, is_file: false }),
         None => {
             ensure!(label.key.is_none(), "--idempotency-key needs an AMOUNT");
             let mut runs = load_runs(session, &store).await?;
-            let unpaid = wallet.recover_from_watchers().await;
-            let unpaid = match unpaid.context("cannot ask the watchers for unpaid withdrawals") {
-                result if runs.is_empty() => result?,
-                result => session.console.warn_on_error(result).unwrap_or_default(),
-            };
-            runs.extend(Run::from_network(select_untracked(&store, unpaid, |it| {
-                (it.nonce, &it.withdrawal)
-            })?));
+            let untracked = recover_exits(&wallet, &store).await;
+            let untracked =
+                match untracked.context("cannot ask the watchers for unpaid withdrawals") {
+                    result if runs.is_empty() => result?,
+                    result => session.console.warn_on_error(result).unwrap_or_default(),
+                };
+            runs.extend(Run::from_network(untracked));
             if !runs.is_empty() {
                 runs.iter_mut().try_for_each(|run| run.force_exit(&store))?;
                 return finish_runs(session, &wallet, &store, runs).await;
@@ -146,8 +140,16 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
         }
     };
     let amount = arguments.amount.unwrap_or_default();
-    let rows = client.split_withdrawals(&[WithdrawalRow { destination, amount, label }])?;
-    Order { session, wallet, store, request, rows, fee, is_forced: true }.execute().await
+    let rows =
+        vec![WithdrawalRow { destination, amount, label: PaymentLabel { key: None, ..label } }];
+    let (is_forced, earlier_nonces) = (true, RefCell::default());
+    Order { session, wallet, store, request, rows, fee, is_forced, earlier_nonces }.execute().await
+}
+
+/// Lists the unpaid withdrawals of other directories, with only the watchers' help.
+async fn recover_exits(wallet: &Wallet, store: &Store) -> anyhow::Result<Vec<PendingWithdrawal>> {
+    let posted = wallet.get_client().list_posted_exits(wallet.get_address()).await?;
+    merge_untracked(store, posted, wallet.recover_from_watchers().await?)
 }
 
 impl Terms {
@@ -159,12 +161,43 @@ impl Terms {
 impl Order<'_> {
     async fn execute(&self) -> anyhow::Result<()> {
         let Self { session, wallet, store, .. } = self;
-        let Some(run) = self.prepare_run().await? else {
-            return session
-                .console
-                .print_result(&json!({ "is_repeat": true }), "Every row was withdrawn earlier.");
-        };
-        tokio::join!(finish_runs(session, wallet, store, vec![run]), ensure_spare(wallet, store)).0
+        let mut has_result = false;
+        while let Some(run) = self.prepare_run().await? {
+            // The file may have gained rows since the interrupted command.
+            let list_terms = |rows: &[_]| wallet.get_client().list_withdrawal_terms(rows);
+            let is_last =
+                !run.is_interrupted || list_terms(&run.list_rows()) == list_terms(&self.rows);
+            let finish = finish_runs(session, wallet, store, vec![run]);
+            tokio::join!(finish, ensure_spare(wallet, store)).0?;
+            has_result = true;
+            if is_last {
+                break;
+            }
+        }
+        if let Some(run) = self.recover_earlier_rows().await? {
+            return finish_runs(session, wallet, store, vec![run]).await;
+        }
+        let (value, text) = (json!({ "is_repeat": true }), "Every row was withdrawn earlier.");
+        if has_result { Ok(()) } else { session.console.print_result(&value, text) }
+    }
+
+    /// Returns the rows that another directory has withdrawn, and that are not paid yet. No process
+    /// may be left to force their exits.
+    async fn recover_earlier_rows(&self) -> anyhow::Result<Option<Run>> {
+        if self.earlier_nonces.borrow().is_empty() {
+            return Ok(None);
+        }
+        let mut unpaid = self.recover_untracked().await?;
+        unpaid.retain(|pending| self.earlier_nonces.borrow().contains(&pending.nonce));
+        unpaid.iter_mut().for_each(|pending| pending.is_forced = self.is_forced);
+        Ok(Run::from_network(unpaid).map(Run::mark_as_repeat))
+    }
+
+    async fn recover_untracked(&self) -> anyhow::Result<Vec<PendingWithdrawal>> {
+        match self.is_forced {
+            true => recover_exits(&self.wallet, &self.store).await,
+            false => recover_withdrawals(&self.wallet, &self.store).await,
+        }
     }
 
     /// The store is unlocked during the wait for connectors, so that other commands go on.
@@ -197,49 +230,30 @@ impl Order<'_> {
 
     /// Repeating an interrupted command finishes it.
     fn find_interrupted_run(&self) -> anyhow::Result<Option<Run>> {
-        if self.request == Request::WholeBalance {
+        let Self { session, wallet, store, .. } = self;
+        let Some(mut run) = self.request.find_repeated_run(wallet, store, &self.rows)? else {
             return Ok(None);
+        };
+        session.console.print_progress(
+            &json!({ "event": "resuming", "nonce": run.withdrawals[0].nonce }),
+            "An interrupted command signed the same. Finishing it, and paying it once.",
+        );
+        if self.is_forced {
+            run.force_exit(store)?;
         }
-        let mut rows = self.rows.clone();
-        rows.sort_unstable();
-        let row_set: HashSet<_> = rows.iter().map(get_terms).collect();
-        for mut run in Run::load_all(&self.store)? {
-            let mut signed: Vec<_> =
-                run.withdrawals.iter().map(PendingWithdrawal::get_row).collect();
-            signed.sort_unstable();
-            let PendingWithdrawal { nonce, ref withdrawal, .. } = run.withdrawals[0];
-            if run.is_interrupted()
-                && signed == rows
-                && !has_payout_record(&self.store, nonce, withdrawal)
-            {
-                self.session.console.print_progress(
-                    &json!({ "event": "resuming", "nonce": nonce }),
-                    "An interrupted command signed the same. Finishing it, and paying nothing more.",
-                );
-                if self.is_forced {
-                    run.force_exit(&self.store)?;
-                }
-                return Ok(Some(run));
-            }
-            let may_be_repeat = match self.request {
-                Request::Keyed => false,
-                Request::File { .. } => true,
-                // Two single withdrawals that run side by side are two payments.
-                Request::Single | Request::WholeBalance => run.is_interrupted(),
-            };
-            ensure!(
-                !(may_be_repeat && signed.iter().any(|it| row_set.contains(&get_terms(it)))),
-                "nothing was sent: an unfinished command has signed an equal withdrawal, from nonce \
-                 {nonce} on; run `tovana wallet resume` first"
-            );
-        }
-        Ok(None)
+        Ok(Some(run))
     }
 
+    /// Returns the parts that are not withdrawn yet, with their keys.
     async fn list_due_rows(&self, account: &Account) -> anyhow::Result<Vec<WithdrawalRow>> {
-        let (client, rows) = (self.wallet.get_client(), &self.rows);
+        let (client, mut rows) = (self.wallet.get_client(), self.rows.clone());
         match self.request {
-            Request::Keyed => self.list_rows_with_unused_keys().await,
+            Request::Keyed { key, is_file } => {
+                let assign =
+                    client.assign_withdrawal_keys(account.address, key, &mut rows, is_file);
+                assign.await.context("nothing was sent")?;
+                Ok(self.partition_by_key_use(&rows).await?.0)
+            }
             Request::WholeBalance => {
                 let WatcherAccount { account, min_balance } =
                     client.read_watcher_account(account.address).await?;
@@ -249,88 +263,97 @@ impl Order<'_> {
                      the AMOUNT",
                     account.balance
                 );
-                let amount =
+                rows[0].amount =
                     client.compute_withdrawable_amount(account.balance, self.fee).max(Amount(1));
-                Ok(client.split_withdrawals(&[WithdrawalRow { amount, ..rows[0].clone() }])?)
+                Ok(client.split_withdrawals(&rows)?)
             }
             Request::Single => {
-                let unpaid = self.list_unpaid_withdrawals().await?;
-                let untracked =
-                    select_untracked(&self.store, unpaid, |it| (it.nonce, &it.withdrawal))?;
-                let is_equal =
-                    |it: &Withdrawal| (it.destination.0, it.amount) == get_terms(&rows[0]);
-                if let Some(equal) = untracked.iter().find(|it| is_equal(&it.withdrawal)) {
-                    bail!(
-                        "nothing was sent: the network has an equal withdrawal with nonce {}, which \
-                         is not paid yet; run `tovana wallet resume` first",
-                        equal.nonce
-                    );
-                }
-                Ok(rows.clone())
+                let parts = client.split_withdrawals(&rows)?;
+                let untracked = self.recover_untracked().await?;
+                check_untracked_rows(&self.wallet, &parts, &untracked).map(|()| parts)
             }
-            Request::File { from_nonce } => {
-                let (terms, excluded) =
-                    (Vec::from_iter(rows.iter().map(get_terms)), NonceSet::default());
-                let search =
-                    Search { client, account, from_nonce, excluded, kind: RowKind::Withdrawal };
-                let mut due_rows = Vec::new();
-                for (row, sent) in rows.iter().zip(search.match_rows(&terms).await?) {
-                    match sent {
-                        Some(sent) if !self.is_refunded(sent.action.nonce).await? => {}
-                        _ => due_rows.push(row.clone()),
-                    }
-                }
-                ensure!(
-                    self.list_rows_with_unused_keys().await?.len() == rows.len(),
-                    "nothing was sent: this account has withdrawn the same rows before; to pay them \
-                     again, pass a new --idempotency-key"
-                );
-                Ok(due_rows)
-            }
+            Request::File { from_nonce } => self.list_due_file_rows(account, from_nonce).await,
         }
     }
 
-    async fn list_rows_with_unused_keys(&self) -> anyhow::Result<Vec<WithdrawalRow>> {
+    async fn list_due_file_rows(
+        &self,
+        account: &Account,
+        from_nonce: Option<u64>,
+    ) -> anyhow::Result<Vec<WithdrawalRow>> {
+        let (client, mut rows) = (self.wallet.get_client(), self.rows.clone());
+        // A withdrawal of era 2 outlives its nonce, so only a key stops devices that start at once.
+        if client.has_payment_identities() {
+            let key = from_nonce
+                .map_or_else(|| WithdrawalRow::hash_rows(&rows), IdempotencyKey::from_first_nonce);
+            let assign = client.assign_slots(account.address, key, &mut rows);
+            assign.await.context("nothing was sent")?;
+        }
+        let (parts, keyed_parts, excluded) = match from_nonce {
+            Some(_) => self.partition_by_key_use(&rows).await?,
+            None => (client.split_withdrawals(&rows)?, Vec::new(), NonceSet::default()),
+        };
+        let posted = client.list_posted_exits(account.address).await?;
+        let (first_nonce, kind, key, name) = (from_nonce, RowKind::Withdrawal, None, None);
+        let search = Search { client, account, from_nonce, first_nonce, excluded, kind, key, name };
+        let list_terms = |parts: &[WithdrawalRow]| Vec::from_iter(parts.iter().map(get_terms));
+        let matches =
+            search.match_withdrawals(&list_terms(&parts), &list_terms(&keyed_parts)).await?;
+        let mut due_rows = Vec::new();
+        for (part, sent) in parts.iter().zip(matches) {
+            match sent {
+                Some(sent) if !self.is_refunded(sent.action.nonce).await? => {
+                    self.earlier_nonces.borrow_mut().insert(sent.action.nonce);
+                }
+                _ => due_rows.push(part.clone()),
+            }
+        }
+        ensure!(
+            from_nonce.is_some() || self.partition_by_key_use(&rows).await?.1.is_empty(),
+            "nothing was sent: this account has withdrawn the same rows before; to pay them again, \
+             pass a new --idempotency-key"
+        );
+        let untracked = merge_untracked(&self.store, posted, Vec::new())?;
+        check_untracked_rows(&self.wallet, &due_rows, &untracked).map(|()| due_rows)
+    }
+
+    /// Splits `rows`. Returns the parts whose keys are unused, the others, and the others' nonces.
+    async fn partition_by_key_use(
+        &self,
+        rows: &[WithdrawalRow],
+    ) -> anyhow::Result<(Vec<WithdrawalRow>, Vec<WithdrawalRow>, NonceSet)> {
         let (client, sender) = (self.wallet.get_client(), self.wallet.get_address());
-        let reads =
-            Vec::from_iter(self.rows.iter().map(|row| client.find_keyed_withdrawal(sender, row)));
+        let parts = client.split_withdrawals(rows)?;
+        let reads = Vec::from_iter(parts.iter().map(|it| client.find_keyed_withdrawal(sender, it)));
         let nonces: Vec<_> = stream::iter(reads)
             .buffered(CONCURRENT_READ_COUNT)
             .try_collect()
             .await
             .context("nothing was sent")?;
-        let mut due_rows = Vec::new();
-        for (row, nonce) in self.rows.iter().zip(nonces) {
+        let (mut due_parts, mut keyed_parts) = (Vec::new(), Vec::new());
+        for (part, &nonce) in parts.into_iter().zip(&nonces) {
             let Some(nonce) = nonce else {
-                due_rows.push(row.clone());
+                due_parts.push(part);
                 continue;
             };
             ensure!(
                 !self.is_refunded(nonce).await?,
-                "nothing was sent: the withdrawal with this key and nonce {nonce} was refunded; \
-                 withdraw it by itself, under a new key"
+                "nothing was sent: the withdrawal of {} with nonce {nonce} was refunded; withdraw \
+                 it by itself, under a new key",
+                part.amount
             );
             let value =
-                json!({ "event": "withdrawn_earlier", "nonce": nonce, "amount": row.amount });
+                json!({ "event": "withdrawn_earlier", "nonce": nonce, "amount": part.amount });
             self.session.console.print_progress(
                 &value,
-                format!("Nonce {nonce} has withdrawn {} under this key.", row.amount),
+                format!("Nonce {nonce} has withdrawn {} under this key.", part.amount),
             );
+            self.earlier_nonces.borrow_mut().insert(nonce);
+            keyed_parts.push(part);
         }
-        Ok(due_rows)
-    }
-
-    async fn list_unpaid_withdrawals(&self) -> anyhow::Result<Vec<UnpaidWithdrawal>> {
-        let (client, address) = (self.wallet.get_client(), self.wallet.get_address());
-        if !self.is_forced {
-            return Ok(client
-                .list_unpaid_withdrawals(address, client.get_honest_threshold())
-                .await?);
-        }
-        let recovered = self.wallet.recover_from_watchers().await?.into_iter();
-        Ok(recovered
-            .map(|it| UnpaidWithdrawal { nonce: it.nonce, withdrawal: it.withdrawal })
-            .collect())
+        let mut used_nonces = NonceSet::default();
+        used_nonces.insert_all(nonces.into_iter().flatten());
+        Ok((due_parts, keyed_parts, used_nonces))
     }
 
     async fn is_refunded(&self, nonce: u64) -> anyhow::Result<bool> {
@@ -388,7 +411,7 @@ impl Order<'_> {
         let mut withdrawals =
             self.wallet.sign_rows(rows, connectors, self.fee, first_nonce).await?;
         withdrawals.iter_mut().for_each(|pending| pending.is_forced = self.is_forced);
-        let run = Run::create(&self.store, withdrawals)?;
+        let run = Run::create(&self.store, withdrawals, self.request.get_identity())?;
         let console = &self.session.console;
         let nonces = first_nonce..first_nonce + rows.len() as u64;
         console.warn_on_error(skip_nonces(&self.store, nonces));
@@ -416,16 +439,11 @@ fn read_file(
         amount,
         label: PaymentLabel { reference, key: None },
     };
-    let mut rows: Vec<_> = rows.into_iter().map(build_row).collect();
+    let rows: Vec<_> = rows.into_iter().map(build_row).collect();
     let (path, row_count) = (path.display(), rows.len());
     ensure!(
         (1..=MAX_BATCH_OPERATIONS).contains(&row_count),
         "{path} has {row_count} rows; expected 1 to {MAX_BATCH_OPERATIONS}"
     );
-    // With no key from the user, the rows are the key, which stops two devices that start at once.
-    let is_keyed = client.has_payment_identities() && options.from_nonce.is_none();
-    if let Some(key) = label.key.or(is_keyed.then(|| WithdrawalRow::hash_rows(&rows))) {
-        WithdrawalRow::assign_keys(&mut rows, key);
-    }
     Ok(rows)
 }

@@ -1,12 +1,12 @@
 //! Unfinished withdrawals. The ones that a command signed together are one *run*, in one file. The
-//! process that follows a run holds its lock, so a run without one was interrupted.
+//! process that follows a run holds its lock.
 
 use std::collections::HashSet;
 use std::fs::File;
 
 use anyhow::Context as _;
-use serde::Deserialize;
-use tovana_client::PendingWithdrawal;
+use serde::{Deserialize, Serialize};
+use tovana_client::{IdempotencyKey, PendingWithdrawal, WithdrawalRow};
 use tovana_protocol::Withdrawal;
 
 use super::history::has_payout_record;
@@ -16,73 +16,132 @@ pub struct Run {
     /// `None` if the run is not stored.
     name: Option<String>,
     pub withdrawals: Vec<PendingWithdrawal>,
+    pub identity: RunIdentity,
     /// `None` if another process follows the run.
     lock: Option<File>,
+    /// Held by the command that signed the run.
+    origin_lock: Option<File>,
+    /// Whether that command has ended. Another process may be finishing the run.
+    pub is_interrupted: bool,
+    /// Whether another directory's command made these withdrawals for the same request.
+    pub is_repeat: bool,
 }
 
-#[derive(Deserialize)]
+/// What tells a run's rows from equal withdrawals.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunIdentity {
+    /// Each command without a file or a key is a payment of its own.
+    Command,
+    /// Nothing does: a file without a key from the user, or any run of an older wallet.
+    Unknown,
+    Key(IdempotencyKey),
+}
+
+#[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Record {
+    Identified {
+        withdrawals: Vec<PendingWithdrawal>,
+        identity: RunIdentity,
+    },
+    /// The forms of older wallets.
     Run(Vec<PendingWithdrawal>),
-    /// The form of older wallets.
     Single(Box<PendingWithdrawal>),
 }
 
 impl Run {
     /// `withdrawals` is not empty. The caller holds the store's lock.
-    pub fn create(store: &Store, withdrawals: Vec<PendingWithdrawal>) -> anyhow::Result<Self> {
+    pub fn create(
+        store: &Store,
+        withdrawals: Vec<PendingWithdrawal>,
+        identity: RunIdentity,
+    ) -> anyhow::Result<Self> {
         // An unfunded withdrawal does not hold its nonce, so the nonce alone is not unique.
         let PendingWithdrawal { nonce, withdrawal, .. } = &withdrawals[0];
         let name = format!("{nonce}-{}", withdrawal.connector.key);
         let lock = store.try_lock_record(WITHDRAWALS, &name)?;
-        let lock = lock.with_context(|| format!("another process is using nonce {nonce}"))?;
-        store.save(WITHDRAWALS, &name, &withdrawals)?;
-        Ok(Self { name: Some(name), withdrawals, lock: Some(lock) })
+        let lock = Some(lock.with_context(|| format!("another process is using nonce {nonce}"))?);
+        let origin_lock = Some(store.lock_origin(WITHDRAWALS, &name)?);
+        let (name, is_interrupted, is_repeat) = (Some(name), false, false);
+        let run =
+            Self { name, withdrawals, identity, lock, origin_lock, is_interrupted, is_repeat };
+        run.save(store).map(|()| run)
     }
 
     /// A node may have invented `withdrawals`, so they are not stored, and hold no nonce.
     pub fn from_network(withdrawals: Vec<PendingWithdrawal>) -> Option<Self> {
-        (!withdrawals.is_empty()).then_some(Self { name: None, withdrawals, lock: None })
+        let (name, lock, origin_lock, is_interrupted, is_repeat) = Default::default();
+        let identity = RunIdentity::Command;
+        let run =
+            Self { name, withdrawals, identity, lock, origin_lock, is_interrupted, is_repeat };
+        (!run.withdrawals.is_empty()).then_some(run)
     }
 
-    /// Loads every run, and locks the interrupted ones. The caller holds the store's lock.
+    /// Loads every run, and locks those that no process follows. The caller holds the store's lock.
     pub fn load_all(store: &Store) -> anyhow::Result<Vec<Self>> {
-        let build_run = |LoadedRecord::<Record> { name, value, lock }| Self {
-            name: Some(name),
-            withdrawals: value.into(),
-            lock,
+        let build_run = |LoadedRecord::<Record> { name, value, lock, is_interrupted }| {
+            let (withdrawals, identity) = value.into_parts();
+            Self {
+                name: Some(name),
+                withdrawals,
+                identity,
+                lock,
+                origin_lock: None,
+                is_interrupted,
+                is_repeat: false,
+            }
         };
         Ok(store.lock_records(WITHDRAWALS)?.into_iter().map(build_run).collect())
     }
 
-    pub fn is_interrupted(&self) -> bool {
+    pub fn mark_as_repeat(self) -> Self {
+        Self { is_repeat: true, ..self }
+    }
+
+    /// Whether this process follows the run.
+    pub fn is_locked(&self) -> bool {
         self.lock.is_some()
+    }
+
+    pub fn list_rows(&self) -> Vec<WithdrawalRow> {
+        self.withdrawals.iter().map(PendingWithdrawal::get_row).collect()
     }
 
     pub fn force_exit(&mut self, store: &Store) -> anyhow::Result<()> {
         self.withdrawals.iter_mut().for_each(|pending| pending.is_forced = true);
-        match &self.name {
-            Some(name) if self.is_interrupted() => store.save(WITHDRAWALS, name, &self.withdrawals),
-            _ => Ok(()),
-        }
+        self.save(store)
     }
 
     pub fn remove(self, store: &Store) -> anyhow::Result<()> {
-        self.name.map_or(Ok(()), |name| store.remove(WITHDRAWALS, &name))
+        let result = self.name.map_or(Ok(()), |name| store.remove(WITHDRAWALS, &name));
+        drop(self.origin_lock);
+        result
+    }
+
+    fn save(&self, store: &Store) -> anyhow::Result<()> {
+        let Some(name) = self.name.as_ref().filter(|_| self.is_locked()) else { return Ok(()) };
+        let (withdrawals, identity) = (self.withdrawals.clone(), self.identity);
+        store.save(WITHDRAWALS, name, &Record::Identified { withdrawals, identity })
     }
 }
 
-impl From<Record> for Vec<PendingWithdrawal> {
-    fn from(record: Record) -> Self {
-        match record {
-            Record::Run(withdrawals) => withdrawals,
-            Record::Single(pending) => vec![*pending],
+impl Record {
+    fn into_parts(self) -> (Vec<PendingWithdrawal>, RunIdentity) {
+        match self {
+            Self::Identified { withdrawals, identity } => (withdrawals, identity),
+            Self::Run(withdrawals) => (withdrawals, RunIdentity::Unknown),
+            Self::Single(pending) => (vec![*pending], RunIdentity::Unknown),
         }
     }
 }
 
 pub fn list_withdrawals(store: &Store) -> anyhow::Result<Vec<PendingWithdrawal>> {
-    Ok(store.list::<Record>(WITHDRAWALS)?.into_iter().flat_map(Vec::from).collect())
+    Ok(store
+        .list::<Record>(WITHDRAWALS)?
+        .into_iter()
+        .flat_map(|record| record.into_parts().0)
+        .collect())
 }
 
 /// Keeps those of `unpaid` that this directory neither follows nor has seen paid.
@@ -99,4 +158,16 @@ pub fn select_untracked<T>(
             && !has_payout_record(store, nonce, withdrawal)
     });
     Ok(unpaid)
+}
+
+/// Like [`select_untracked`], for `posted` exits and `unpaid` withdrawals, which may overlap.
+pub fn merge_untracked(
+    store: &Store,
+    mut posted: Vec<PendingWithdrawal>,
+    mut unpaid: Vec<PendingWithdrawal>,
+) -> anyhow::Result<Vec<PendingWithdrawal>> {
+    let connectors: HashSet<_> = unpaid.iter().map(|it| it.withdrawal.connector.outpoint).collect();
+    posted.retain(|it| !connectors.contains(&it.withdrawal.connector.outpoint));
+    unpaid.append(&mut posted);
+    select_untracked(store, unpaid, |it| (it.nonce, &it.withdrawal))
 }

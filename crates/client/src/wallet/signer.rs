@@ -1,9 +1,7 @@
-//! Signatures that make every transfer of a load a new operation.
+//! Signatures that make every action a new operation.
 //!
-//! Plain Ed25519 is deterministic, so two equal transfers with one nonce are one operation, and the
-//! second gets the receipt of the first. The checker would see it execute before it was sent. That
-//! happens when a nonce is used again: after a refusal, or by a run that starts while mempools
-//! still hold the transfers of the previous one.
+//! Plain Ed25519 is deterministic, so two equal actions with one nonce and no salt are one
+//! operation. Each sender would take its receipt for proof that it made the payment.
 
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
@@ -13,14 +11,18 @@ use tovana_protocol::{
 };
 
 /// It holds only the seed, because a load keeps millions.
-pub(super) struct RandomizedSigner {
-    pub address: Address,
+pub struct RandomizedSigner {
+    address: Address,
     seed: [u8; 32],
 }
 
 impl RandomizedSigner {
     pub fn new(key: &SecretKey) -> Self {
         Self { address: key.get_address(), seed: key.to_seed() }
+    }
+
+    pub fn get_address(&self) -> Address {
+        self.address
     }
 
     pub fn sign_action(&self, network_id: &NetworkId, nonce: u64, action: Action) -> SignedAction {
@@ -33,7 +35,10 @@ impl RandomizedSigner {
             signature: Signature([0; 64]),
         };
         let mut secret_key = ExpandedSecretKey::from(&self.seed);
-        secret_key.hash_prefix = rand::random();
+        // The prefix stays secret even if the random bytes do not, as in hedged Ed25519.
+        for (byte, mask) in secret_key.hash_prefix.iter_mut().zip(rand::random::<[u8; 32]>()) {
+            *byte ^= mask;
+        }
         let public_key = VerifyingKey::from_bytes(&self.address.0).expect("a derived key is valid");
         let message = signed.build_signed_message(network_id);
         signed.signature.0 = raw_sign::<Sha512>(&secret_key, &message, &public_key).to_bytes();

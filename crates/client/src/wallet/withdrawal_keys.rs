@@ -1,0 +1,243 @@
+//! The idempotency keys of a batch of withdrawals.
+//!
+//! A batch's key gives each destination a sequence of keys, its *slots*. A row whose terms are in the
+//! record of a slot keeps that slot, and the other rows take unused ones. So adding, removing or
+//! sorting rows never gives a withdrawn row a second key.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::{StreamExt as _, TryStreamExt as _, stream};
+use tovana_protocol::base::OutputKey;
+use tovana_protocol::{Address, Amount, Digest, SignedAction};
+
+use super::{IdempotencyKey, WithdrawalRow};
+use crate::api::{PaymentRecord, WithdrawalState};
+use crate::{Client, ClientError};
+
+const CONCURRENT_READ_COUNT: usize = 16;
+const KEY_LIFETIME: Duration = Duration::from_hours(91 * 24);
+/// [`IdempotencyKey::list_row_keys`] allows for this many slots of a destination that it cannot see.
+const MAX_UNSEEN_SLOTS: usize = 64;
+
+type Slot = (IdempotencyKey, Option<PaymentRecord>);
+
+impl IdempotencyKey {
+    /// Returns the key of the batch that begins at `nonce`, for a caller that has no name for it.
+    pub fn from_first_nonce(nonce: u64) -> Self {
+        Self(Digest::ZERO).derive_child(("first nonce", nonce))
+    }
+
+    pub(super) fn derive_row_key(self, destination: OutputKey, index: usize) -> Self {
+        self.derive_child((destination, index as u32))
+    }
+
+    /// Returns the keys that those of `rows` have which belong to the batch with this key.
+    pub fn list_row_keys(self, rows: &[WithdrawalRow]) -> HashSet<Self> {
+        let mut counts = HashMap::new();
+        for row in rows {
+            *counts.entry(row.destination).or_insert(MAX_UNSEEN_SLOTS) += 1;
+        }
+        let used: HashSet<_> = rows.iter().filter_map(|row| row.label.key).collect();
+        let list_slots = |(destination, count)| {
+            (0..count).map(move |index| self.derive_row_key(destination, index))
+        };
+        let slots = counts.into_iter().flat_map(list_slots).chain([self]);
+        slots.filter(|key| used.contains(key)).collect()
+    }
+}
+
+impl Client {
+    /// Gives each of `rows`, which are not split yet, its key under the user's `key`. Unless
+    /// `is_batch`, `rows` is a single withdrawal. Fails if a row is new while a withdrawal under
+    /// `key` equals no row, because the new row may be its corrected version.
+    pub async fn assign_withdrawal_keys(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        rows: &mut [WithdrawalRow],
+        is_batch: bool,
+    ) -> Result<(), ClientError> {
+        if !is_batch {
+            for row in rows {
+                // A batch of this one row may have used the key.
+                let (slot, record) =
+                    self.read_slot(sender, key.derive_row_key(row.destination, 0)).await?;
+                row.label.key = Some(if record.is_some() { slot } else { key });
+            }
+            return Ok(());
+        }
+        if !self.assign_slots(sender, key, rows).await? {
+            return Ok(());
+        }
+        // No record lists a batch's destinations.
+        let start = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(KEY_LIFETIME);
+        let sent = self.list_sent_withdrawals(sender, 0, start.as_secs() * 1_000).await?;
+        let sent_rows: Vec<_> =
+            sent.iter().filter_map(|it| WithdrawalRow::from_action(&it.action)).collect();
+        let mut omitted_keys = key.list_row_keys(&sent_rows);
+        for assigned in rows.iter().filter_map(|row| row.label.key) {
+            omitted_keys.remove(&assigned);
+        }
+        for (signed, row) in sent.iter().zip(sent_rows) {
+            if row.label.key.is_some_and(|key| omitted_keys.contains(&key)) {
+                self.require_refund(sender, signed.nonce).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::assign_withdrawal_keys`], but ignores what `key` has paid to other destinations.
+    /// Returns whether any row is new.
+    pub async fn assign_slots(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        rows: &mut [WithdrawalRow],
+    ) -> Result<bool, ClientError> {
+        let limit = self.get_withdrawal_limit();
+        // A single withdrawal uses the key itself.
+        let mut single = self.read_payment_record(sender, key).await?;
+        let mut groups = HashMap::<_, Vec<_>>::new();
+        for row in rows {
+            match single.take_if(|record| record.chain_digest == row.hash_terms(key, limit)) {
+                Some(_) => row.label.key = Some(key),
+                None => groups.entry(row.destination).or_default().push(row),
+            }
+        }
+        let (groups, mut reads) = (Vec::from_iter(groups), Vec::new());
+        for (destination, rows) in &groups {
+            for index in 0..=rows.len() {
+                reads.push(self.read_slot(sender, key.derive_row_key(*destination, index)));
+            }
+        }
+        let slots: Vec<_> =
+            stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        let (mut unread_slots, mut has_new_row) = (slots.into_iter(), false);
+        for (destination, rows) in groups {
+            let mut slots: Vec<_> = unread_slots.by_ref().take(rows.len() + 1).collect();
+            while slots.last().is_some_and(|(_, record)| record.is_some())
+                || slots.iter().filter(|(_, record)| record.is_none()).count() < rows.len()
+            {
+                let slot = key.derive_row_key(destination, slots.len());
+                slots.push(self.read_slot(sender, slot).await?);
+            }
+            if let Some(omitted) = match_slots(rows, &slots, limit) {
+                has_new_row = true;
+                for record in omitted.into_iter().chain(single.take()) {
+                    self.require_refund(sender, record.nonce).await?;
+                }
+            }
+        }
+        Ok(has_new_row)
+    }
+
+    /// Lists the withdrawals in the log from `first_nonce` and `start_ms` on, newest first. Forced
+    /// exits are not in the log.
+    pub async fn list_sent_withdrawals(
+        &self,
+        sender: Address,
+        first_nonce: u64,
+        start_ms: u64,
+    ) -> Result<Vec<SignedAction>, ClientError> {
+        let (mut end, mut withdrawals) = (self.get_account(sender).await?.nonce, Vec::new());
+        while end > first_nonce {
+            end -= 1;
+            for sent in self.list_sent_actions(sender, end).await? {
+                end = sent.action.nonce;
+                if end < first_nonce || sent.timestamp_ms < start_ms {
+                    return Ok(withdrawals);
+                }
+                if sent.action.action.get_withdrawal().is_some() {
+                    withdrawals.push(sent.action);
+                }
+            }
+        }
+        Ok(withdrawals)
+    }
+
+    async fn read_slot(&self, sender: Address, key: IdempotencyKey) -> Result<Slot, ClientError> {
+        Ok((key, self.read_payment_record(sender, key).await?))
+    }
+
+    /// A batch may omit a row that was refunded, and no other that was withdrawn.
+    async fn require_refund(&self, sender: Address, nonce: u64) -> Result<(), ClientError> {
+        match self.get_withdrawal_state(sender, nonce).await {
+            Ok(WithdrawalState::Refunded) => Ok(()),
+            Err(error) if error.is_transient() => Err(error),
+            _ => Err(ClientError::KeyReused { nonce }),
+        }
+    }
+}
+
+/// Gives each of one destination's `rows` one of its `slots`, of which enough are unused. If any row
+/// is new, returns the records that equal no row.
+pub(super) fn match_slots(
+    mut rows: Vec<&mut WithdrawalRow>,
+    slots: &[Slot],
+    limit: Amount,
+) -> Option<Vec<PaymentRecord>> {
+    // Devices with the same rows must select the same slots, whatever their order.
+    rows.iter_mut().for_each(|row| row.label.key = None);
+    rows.sort_unstable();
+    let (mut unused_keys, mut omitted) = (Vec::new(), Vec::new());
+    for &(key, record) in slots {
+        let Some(record) = record else {
+            unused_keys.push(key);
+            continue;
+        };
+        match rows.iter().position(|row| row.hash_terms(key, limit) == record.chain_digest) {
+            Some(index) => rows.remove(index).label.key = Some(key),
+            None => omitted.push(record),
+        }
+    }
+    rows.iter_mut().zip(unused_keys).for_each(|(row, key)| row.label.key = Some(key));
+    (!rows.is_empty()).then_some(omitted)
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_protocol::BaseHeight;
+
+    use super::*;
+    use crate::PaymentLabel;
+
+    const DESTINATION: OutputKey = OutputKey([1; 32]);
+    const LIMIT: Amount = Amount(10);
+
+    fn build_row(amount: u64) -> WithdrawalRow {
+        let label = PaymentLabel::default();
+        WithdrawalRow { destination: DESTINATION, amount: Amount(amount), label }
+    }
+
+    /// Returns each row's slot index, and the nonces of the omitted records. `withdrawn` has the
+    /// amount of each slot, or 0 if it is unused.
+    fn assign_amounts(amounts: &[u64], withdrawn: [u64; 4]) -> (Vec<usize>, Option<Vec<u64>>) {
+        let batch_key = IdempotencyKey::from_text("may").unwrap();
+        let build_slot = |(index, amount)| {
+            let key = batch_key.derive_row_key(DESTINATION, index);
+            let (chain_digest, height) = (build_row(amount).hash_terms(key, LIMIT), BaseHeight(0));
+            (
+                key,
+                (amount > 0).then_some(PaymentRecord { nonce: index as u64, chain_digest, height }),
+            )
+        };
+        let slots: Vec<_> = withdrawn.into_iter().enumerate().map(build_slot).collect();
+        let mut rows: Vec<_> = amounts.iter().copied().map(build_row).collect();
+        let omitted = match_slots(rows.iter_mut().collect(), &slots, LIMIT);
+        let find_index =
+            |row: &WithdrawalRow| slots.iter().position(|it| Some(it.0) == row.label.key).unwrap();
+        let list_nonces = |records: Vec<PaymentRecord>| records.iter().map(|it| it.nonce).collect();
+        (rows.iter().map(find_index).collect(), omitted.map(list_nonces))
+    }
+
+    #[test]
+    fn withdrawn_row_keeps_its_key_when_other_rows_change() {
+        assert_eq!(assign_amounts(&[5, 3], [0; 4]), (vec![1, 0], Some(vec![])));
+        assert_eq!(assign_amounts(&[5], [3, 5, 0, 0]), (vec![1], None));
+        assert_eq!(assign_amounts(&[5], [0, 5, 0, 0]), (vec![1], None));
+        assert_eq!(assign_amounts(&[25, 3], [25, 0, 0, 0]), (vec![0, 1], Some(vec![])));
+        assert_eq!(assign_amounts(&[5, 5], [0, 5, 0, 0]), (vec![1, 0], Some(vec![])));
+        assert_eq!(assign_amounts(&[6], [5, 0, 0, 0]), (vec![1], Some(vec![0])));
+    }
+}
