@@ -9,6 +9,7 @@ mod node_key;
 mod output;
 mod output_queue;
 mod process;
+mod time_argument;
 
 use std::process::ExitCode;
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
-use humantime::{parse_duration, parse_rfc3339_weak};
+use humantime::parse_duration;
 use tovana_client::{Client, Devnet, Network};
 use tovana_harness::audit::{Coverage, audit_devnet};
 use tovana_harness::check::{check_directory, mark_unaudited};
@@ -69,7 +69,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 0)]
     instance_index: u64,
     /// Start at this UTC time, such as 2027-01-07T12:00:00, so that instances overlap.
-    #[arg(long, value_name = "TIME", value_parser = parse_rfc3339_weak)]
+    #[arg(long, value_name = "TIME", value_parser = crate::time_argument::parse_time)]
     start_time: Option<SystemTime>,
     /// Afterwards, prove each acknowledged operation against the newest state root, and check
     /// deposits, withdrawals and claims against the base chain.

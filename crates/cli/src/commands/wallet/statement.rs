@@ -2,7 +2,6 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context as _, ensure};
 use serde_json::json;
@@ -16,6 +15,7 @@ use super::account::resolve_address;
 use super::console::Console;
 use super::history::describe_reference;
 use super::session::Session;
+use crate::time_argument::parse_time_ms;
 
 pub const DAY_MS: u64 = 86_400_000;
 
@@ -26,7 +26,7 @@ pub struct Arguments {
     /// List the entries of all accounts.
     #[arg(long, conflicts_with = "address")]
     all: bool,
-    /// Start on this day or at this time, in UTC: 2027-05-01 or 2027-05-01T08:00:00Z.
+    /// Start on this day or at this time, in UTC unless it has an offset: 2027-05-01 or 2027-05-01T08:00:00Z.
     #[arg(long = "from", value_name = "DATE", value_parser = |text: &str| parse_time_ms(text, 0))]
     start_ms: Option<u64>,
     /// End after this day, or before this time.
@@ -106,14 +106,4 @@ fn describe_entry(StatementEntry { timestamp_ms, change, cause, .. }: &Statement
     format!(
         "{time}  {account:.12}  {kind:<13} {amount:>+12}  fee {fee:<5} balance {balance}{details}"
     )
-}
-
-/// A date with no time stands for `day_offset_ms` after the start of that day.
-pub fn parse_time_ms(text: &str, day_offset_ms: u64) -> anyhow::Result<u64> {
-    let (time, offset_ms) = match humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")) {
-        Ok(time) => (Ok(time), day_offset_ms),
-        Err(_) => (humantime::parse_rfc3339_weak(text), 0),
-    };
-    let time = time.context("expected a date such as 2027-05-01, or 2027-05-01T08:00:00Z")?;
-    Ok(u64::try_from(time.duration_since(UNIX_EPOCH)?.as_millis())? + offset_ms)
 }

@@ -13,8 +13,9 @@ use tovana_node::NodeAdminClient;
 use self::books::{Books, Boundary};
 pub use self::format::describe_next_step;
 use super::print_json;
-use crate::commands::wallet::statement::{DAY_MS, parse_time_ms};
+use crate::commands::wallet::statement::DAY_MS;
 use crate::output::print_result;
+use crate::time_argument::parse_time_ms;
 
 #[derive(clap::Args)]
 pub struct Arguments {
