@@ -1,6 +1,7 @@
 //! The handle through which a node uses the side chain, and the tasks behind it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
@@ -143,6 +144,11 @@ impl Replica {
     /// Whether the replica is synced, and its newest block is about as recent as the chain's.
     pub fn is_current(&self) -> bool {
         self.participation.is_current(&self.chain)
+    }
+
+    /// Whether the log has the final blocks that the consensus journal held at the start.
+    pub fn has_recovered_journal(&self) -> bool {
+        self.participation.has_recovered_journal.load(Ordering::Relaxed)
     }
 
     /// Whether the replica is current, and has just exchanged votes with other operators.

@@ -73,8 +73,8 @@ async fn start_forced_progress(context: Context) -> anyhow::Result<()> {
     }
 }
 
-/// A takeover abandons whatever has not settled. So an operator votes only once its replica has run
-/// for long enough to recover its blocks and follow its peers', and no checkpoint of them is possible.
+/// A takeover abandons whatever has not settled. So an operator votes only once its replica has
+/// recovered its blocks and had time to follow its peers', and no checkpoint of them is possible.
 async fn cast_votes(
     context: Context,
     votes: watch::Sender<Option<Signature>>,
@@ -84,6 +84,7 @@ async fn cast_votes(
         let (view, tip) = (wait_for_current_view(&context).await, context.base.get_tip_height());
         let mut vote = None;
         if let Some(takeover) = draft_own_takeover(&context, &view)
+            && context.replica.get_status().has_recovered_journal
             && let Ok(checkpoint) = prove_backlog(&context, &view).await
             && !checkpoint.is_some_and(|it| is_admissible(&view.records, &view.ledger, tip, it))
         {

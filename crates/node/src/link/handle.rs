@@ -102,6 +102,7 @@ impl ReplicaHandle {
         self.0.send_modify(|State { client, status, .. }| {
             *client = None;
             (status.is_synced, status.is_current, status.is_voting) = (false, false, false);
+            status.has_recovered_journal = false;
         });
     }
 

@@ -114,10 +114,11 @@ pub struct ReplicaStatus {
     pub vault_total: Amount,
     /// Of the node's own account.
     pub balance: Amount,
-    /// These three are those of [`tovana_replica::Replica`], and false while it does not answer.
+    /// These four are those of [`tovana_replica::Replica`], and false while it does not answer.
     pub is_synced: bool,
     pub is_current: bool,
     pub is_voting: bool,
+    pub has_recovered_journal: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -109,6 +109,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
     let replica = &context.replica;
     let (is_synced, is_current, is_voting) =
         (replica.is_synced(), replica.is_current(), replica.is_voting());
+    let has_recovered_journal = replica.has_recovered_journal();
     let view = replica.get_view();
     let status = ReplicaStatus {
         height: view.header.height,
@@ -120,6 +121,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
         is_synced,
         is_current,
         is_voting,
+        has_recovered_journal,
     };
     (status, view)
 }

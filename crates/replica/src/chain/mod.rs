@@ -23,7 +23,7 @@ use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
 use crate::consensus::EquivocationLog;
 use crate::execution::{Executor, HeadState};
-use crate::mempool::{Mempool, UnsettledData, list_action_sizes};
+use crate::mempool::{Carryover, Mempool, UnsettledData, list_action_sizes};
 use crate::metrics::Metrics;
 use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::runtime::Instant;
@@ -51,6 +51,7 @@ pub struct Chain {
     pub index: Index,
     pub statements: Statements,
     pub mempool: Mempool,
+    pub carryover: Carryover,
     pub metrics: Metrics,
     pub snapshots: Snapshots,
     pub proposal_feed: ProposalFeed,
@@ -107,6 +108,7 @@ impl Chain {
             genesis: Arc::clone(&config.genesis),
             network_id,
             mempool: Mempool::new(config.tuning.max_pending_operations),
+            carryover: Carryover::default(),
             tuning: config.tuning.clone(),
             metrics: Metrics::new(executor.failed_operations.clone()),
             equivocations: EquivocationLog::open(

@@ -45,6 +45,14 @@ impl Chain {
         }
     }
 
+    /// Lists the headers of the takeovers in the log, oldest first.
+    pub fn list_takeover_headers(&self) -> Vec<Header> {
+        self.read_committee_changes(|changes| {
+            let headers = changes.iter().map(|change| &change.certified_header);
+            headers.filter(|it| it.is_takeover()).map(|it| it.header.clone()).collect()
+        })
+    }
+
     /// No task may be running.
     pub async fn apply_takeover(
         self: &Arc<Self>,

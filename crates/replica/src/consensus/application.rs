@@ -129,23 +129,27 @@ impl Application {
         let parameters = &self.chain.genesis.parameters;
         let is_open = parent.check_receipts_allowed(&state, parameters).is_ok()
             && self.estimate_total_lag(state.tree.get_imported_height()) <= self.get_max_lag() / 2;
-        if !is_open || self.chain.mempool.count_operations() == 0 {
-            return Ok((state, segments));
-        }
+        let has_operations =
+            self.chain.mempool.count_operations() > 0 || self.chain.carryover.has_operations();
+        let carried = (is_open && has_operations).then(|| self.chain.carryover.list_candidates());
+        let Some(mut carried) = carried.flatten() else { return Ok((state, segments)) };
         let (chain, interceptor) = (Arc::clone(&self.chain), Arc::clone(&self.interceptor));
         let (leftover, views) =
             (self.take_leftover(parent), self.speculation.list_ancestor_views(&parent.header));
         let select = move || {
+            let mut select_from = |candidates: &mut Candidates| {
+                let admits = |operation: &_| interceptor.admits(operation);
+                let max_bytes = MAX_OPERATION_BYTES_PER_BLOCK;
+                select_operations(&chain, &mut state, candidates, max_bytes, admits)
+            };
+            // A new operation could take the nonce or the funds of one that has a receipt.
+            let selected = if carried.is_empty() { Vec::new() } else { select_from(&mut carried)? };
+            if !selected.is_empty() {
+                segments.extend(selected);
+                return Ok(((state, segments), carried));
+            }
             let mut candidates = leftover.unwrap_or_else(|| chain.mempool.list_candidates(&views));
-            let admits = |operation: &_| interceptor.admits(operation);
-            let max_bytes = MAX_OPERATION_BYTES_PER_BLOCK;
-            segments.extend(select_operations(
-                &chain,
-                &mut state,
-                &mut candidates,
-                max_bytes,
-                admits,
-            )?);
+            segments.extend(select_from(&mut candidates)?);
             Ok::<_, StoreError>(((state, segments), candidates))
         };
         let (body, candidates) = self.chain.executor.run(select).await?;

@@ -14,22 +14,27 @@ use super::blocks::BlockId;
 /// More than proposals run ahead of certificates, and than the engine keeps behind them.
 const MARGIN_VIEWS: u64 = 128;
 
+#[derive(Default)]
 pub struct DuplicateDetector {
     history: Mutex<History>,
     detected_view: SetOnce<u64>,
 }
 
+#[derive(Default)]
 struct History {
+    is_started: bool,
     first_view: u64,
     /// The blocks of this operator's views that this process has built, or seen certified.
     blocks: BTreeSet<BlockId>,
 }
 
 impl DuplicateDetector {
-    /// `start_view` is the highest view that an earlier process is known to have reached.
-    pub fn new(start_view: u64) -> Self {
-        let history = History { first_view: start_view + MARGIN_VIEWS, blocks: BTreeSet::new() };
-        Self { history: history.into(), detected_view: SetOnce::new() }
+    /// Begins to detect. The block of `start_view` was proposed after this process started. No
+    /// stored view will do, because a lost disk hides how far an earlier process had voted.
+    pub fn start_detection(&self, start_view: u64) {
+        let mut history = self.history.lock();
+        history.first_view = history.first_view.max(start_view + MARGIN_VIEWS);
+        history.is_started = true;
     }
 
     pub fn record_proposal(&self, block: BlockId) {
@@ -38,8 +43,8 @@ impl DuplicateDetector {
 
     /// `block` is of a view that this operator leads.
     pub fn record_certificate(&self, block: BlockId, has_own_signature: bool) {
-        let History { first_view, blocks } = &mut *self.history.lock();
-        if blocks.insert(block) && has_own_signature && block.view >= *first_view {
+        let History { is_started, first_view, blocks } = &mut *self.history.lock();
+        if blocks.insert(block) && has_own_signature && *is_started && block.view >= *first_view {
             self.detected_view.set(block.view).ok();
         }
         *first_view = block.view.saturating_sub(MARGIN_VIEWS).max(*first_view);
@@ -60,7 +65,10 @@ mod tests {
 
     #[test]
     fn only_a_signature_that_this_process_cannot_have_made_shows_a_duplicate() {
-        let detector = DuplicateDetector::new(1_000);
+        let detector = DuplicateDetector::default();
+        // A peer's head has the vote of an earlier process, whose disk is lost.
+        detector.record_certificate(BlockId { view: 999, digest: Digest::ZERO }, true);
+        detector.start_detection(1_000);
         let build_id = |offset, byte| BlockId {
             view: 999 + MARGIN_VIEWS + offset,
             digest: Digest([byte; 32]),

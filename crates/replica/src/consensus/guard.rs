@@ -10,7 +10,6 @@
 //! that the journal lacks. Peers that lie, or that restarted too, can hide a lost vote. So an
 //! operator that lost its journal counts among the tolerated faults until it has caught up.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,17 +19,14 @@ use commonware_consensus::types::View as ConsensusView;
 use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_parallel::Sequential;
-use commonware_runtime::Supervisor;
 
 use super::activity::{Certificate, Vote};
-use super::clock::EngineClock;
-use super::context::Context;
-use super::journal::{JournalEntry, Sections};
+use super::convert::to_finalization;
+use super::journal::JournalEntry;
 use super::session::TERM_LENGTH;
-use super::storage::{Storage, describe_failure};
 use super::{Operator, Participation, Scheme};
+use crate::View;
 use crate::runtime::{self, Instant};
-use crate::{Failure, View};
 
 /// One term for a certificate that the quorum voted for but has not seen, one for the term that
 /// it opens, and one for the first proposal of the next.
@@ -56,25 +52,27 @@ struct Evidence {
 }
 
 impl Participation {
-    pub fn build_vote_report(&self, epoch: u64, committee_index: u32) -> VoteReport {
-        self.votes.build_report(epoch, committee_index)
+    /// Before its engine runs, a node has only the certificate of its head.
+    pub fn build_vote_report(&self, view: &View, committee_index: u32) -> VoteReport {
+        let mut report = self.votes.build_report(view.epoch, committee_index);
+        report.highest_certificate = report.highest_certificate.or_else(|| {
+            let finalization = to_finalization(view.get_head_in_epoch()?, &view.committee)?;
+            Some(Certificate::Finalization(finalization).encode().to_vec())
+        });
+        report
     }
 }
 
 /// Returns once this operator may vote in the epoch of `view`, above the finalized head.
 pub async fn wait_until_safe(
-    context: &Context,
     operator: &Operator,
     view: &View,
     scheme: &Scheme,
-    storage: &Storage,
-) -> Result<(), Failure> {
-    let sections = Arc::clone(&storage.sections);
-    let context = context.child("guard").into_engine_context(EngineClock::default(), sections);
-    let journal = Sections::read_entries(context, scheme).await.map_err(describe_failure)?;
+    journal: &[JournalEntry],
+) {
     let evidence = collect_evidence(operator, view, scheme).await;
-    if evidence.highest_view.is_zero() && evidence.is_known_to(&journal, 0) {
-        return Ok(());
+    if evidence.highest_view.is_zero() && evidence.is_known_to(journal, 0) {
+        return;
     }
     let term_end = evidence.highest_view.term_end(TERM_LENGTH).get();
     let safe_view = term_end + MARGIN_TERMS * TERM_LENGTH.get();
@@ -91,16 +89,15 @@ pub async fn wait_until_safe(
             progress = (final_view, Instant::now());
         } else if progress.1.elapsed() >= timeout {
             let latest = collect_evidence(operator, view, scheme).await;
-            if [&evidence, &latest].iter().all(|each| each.is_known_to(&journal, final_view)) {
+            if [&evidence, &latest].iter().all(|each| each.is_known_to(journal, final_view)) {
                 tracing::info!(%journal_view, "the chain is stalled; resuming from the journal");
-                return Ok(());
+                return;
             }
             tracing::warn!(%journal_view, "the journal lacks votes that peers saw; not voting");
             operator.chain.metrics.withheld_resumptions.inc();
             progress.1 = Instant::now();
         }
     }
-    Ok(())
 }
 
 fn get_final_view(operator: &Operator) -> u64 {

@@ -34,6 +34,7 @@ mod network;
 mod pacemaker;
 mod pacing;
 mod participation;
+mod recovery;
 mod session;
 mod shards;
 #[cfg(test)]
@@ -41,8 +42,9 @@ mod simulation;
 mod speculation;
 mod storage;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use commonware_consensus::simplex;
 use commonware_runtime::Supervisor;
@@ -57,13 +59,14 @@ pub use self::interceptor::Interceptor;
 pub use self::manifest::Manifest;
 use self::network::Network;
 pub use self::participation::Participation;
+use self::recovery::{JournalContents, list_dropped_operations};
 pub use self::shards::{Coding, Commitment, ShardSets};
 use self::storage::{Storage, describe_failure};
 use crate::chain::Chain;
 use crate::runtime;
-use crate::sync::Peers;
+use crate::sync::{Peers, collect_carryover};
 use crate::tasks::FailureSignal;
-use crate::{ConsensusConfig, Failure};
+use crate::{ConsensusConfig, Failure, View, run_blocking};
 
 type Scheme = simplex::scheme::ed25519::Scheme;
 
@@ -97,8 +100,13 @@ pub async fn run_operator(
         let run = async {
             // The journal may hold a fork, which the engine would commit again.
             operator.chain.wait_for_settled_log().await;
+            std::fs::create_dir_all(&directory).map_err(describe_failure)?;
+            let takeover_epoch = operator.start_carryover(&context, &directory).await?;
             let network = Network::start(context.child("p2p"), &operator, listen_address);
-            operator.run_sessions(&context, network, directory).await
+            runtime::select! {
+                result = operator.run_sessions(&context, network, &directory) => result,
+                Err(failure) = operator.finish_carryover(takeover_epoch, &directory) => Err(failure),
+            }
         };
         if let Some(Err(failure)) = cancellation.run_until_cancelled(run).await {
             operator.failure.report(failure);
@@ -109,31 +117,80 @@ pub async fn run_operator(
 }
 
 impl Operator {
+    /// Returns the epoch of the last takeover, if the log has one.
+    async fn start_carryover(
+        &self,
+        context: &Context,
+        directory: &Path,
+    ) -> Result<Option<u64>, Failure> {
+        let Some(header) = self.chain.list_takeover_headers().pop() else { return Ok(None) };
+        let (chain, epoch) = (Arc::clone(&self.chain), header.epoch);
+        let operations = list_dropped_operations(context, self, directory).await?;
+        run_blocking(move || chain.carryover.start(&chain.network_id, epoch, operations)).await;
+        Ok(Some(epoch))
+    }
+
+    async fn finish_carryover(&self, epoch: Option<u64>, directory: &Path) -> Result<(), Failure> {
+        let Some(epoch) = epoch else { return Ok(()) };
+        collect_carryover(&self.chain, &self.peers, epoch).await;
+        self.remove_old_journals(directory)
+    }
+
+    /// The journals from before a takeover hold the only durable copy of what it dropped.
+    fn remove_old_journals(&self, directory: &Path) -> Result<(), Failure> {
+        if !self.chain.carryover.is_finished() {
+            return Ok(());
+        }
+        journal::remove_old_epochs(directory, self.chain.get_view().epoch).map_err(describe_failure)
+    }
+
+    /// Commits what the journal shows to be final, and returns once this operator may vote.
+    async fn recover_journal(
+        &self,
+        context: &Context,
+        view: &View,
+        scheme: &Scheme,
+        storage: &Storage,
+    ) -> Result<(), Failure> {
+        let head_view = view.get_head_in_epoch().map_or(0, |head| head.header.view);
+        let journal = JournalContents::read(context, storage, head_view).await?;
+        let recover = async {
+            journal.commit_final_blocks(&self.chain).await?;
+            self.participation.has_recovered_journal.store(true, Ordering::Relaxed);
+            guard::wait_until_safe(self, view, scheme, &journal.entries).await;
+            Ok(())
+        };
+        runtime::select! {
+            result = recover => result,
+            error = journal.commit_checkpointed_blocks(&self.chain) => Err(error.into()),
+        }
+    }
+
     async fn run_sessions(
         self: &Arc<Self>,
         context: &Context,
         mut network: Network,
-        directory: PathBuf,
+        directory: &Path,
     ) -> Result<(), Failure> {
         // A process that has seen the cluster in an epoch cannot have voted in a later one.
         let mut is_cleared = false;
-        std::fs::create_dir_all(&directory).map_err(describe_failure)?;
         loop {
             let view = self.chain.get_view();
             let epoch = view.epoch;
             let epoch_end = self.chain.wait_for_view(|next| next.epoch > epoch);
-            journal::remove_old_epochs(&directory, view.epoch).map_err(describe_failure)?;
+            self.remove_old_journals(directory)?;
             let Some(scheme) = build_scheme(&self.chain.network_id, &view.committee, &self.key)
             else {
                 drop(view);
+                self.participation.has_recovered_journal.store(true, Ordering::Relaxed);
                 epoch_end.await;
                 continue;
             };
             let context = context.child("epoch").with_attribute("epoch", view.epoch);
-            let storage = Storage::open(self, &directory, view.epoch).await?;
+            let storage = Storage::open(self, directory, view.epoch).await?;
             let participate = async {
                 if !is_cleared {
-                    guard::wait_until_safe(&context, self, &view, &scheme, &storage).await?;
+                    self.recover_journal(&context, &view, &scheme, &storage).await?;
                     is_cleared = true;
                 }
                 self.set_engine_running(true);

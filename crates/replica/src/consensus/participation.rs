@@ -18,6 +18,8 @@ const SYNCS_PER_BLOCK: u32 = 6;
 #[derive(Default)]
 pub struct Participation {
     is_engine_running: AtomicBool,
+    /// Set once the log has the final blocks that the journal held at the start.
+    pub has_recovered_journal: AtomicBool,
     /// When consensus last delivered a block that was not far behind the chain.
     pub(super) last_delivery: Mutex<Option<Instant>>,
     last_own_vote: Mutex<Option<Instant>>,
@@ -46,6 +48,7 @@ impl Participation {
         let view = chain.get_view();
         chain.is_synced(&view)
             && !chain.is_forked()
+            && !chain.carryover.is_missing_from(&view)
             && view.get_age() <= self.get_max_age(&chain.tuning)
     }
 

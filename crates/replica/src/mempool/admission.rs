@@ -214,7 +214,11 @@ pub fn check_operation(
     execute_on_copy(chain, view, operation).map(|()| Readiness::Executable)
 }
 
-fn execute_on_copy(chain: &Chain, view: &View, operation: &Operation) -> Result<(), SubmitError> {
+pub(super) fn execute_on_copy(
+    chain: &Chain,
+    view: &View,
+    operation: &Operation,
+) -> Result<(), SubmitError> {
     let segment_index = view.header.segment_count;
     (chain.executor)
         .execute_operations(&mut Overlay::new(view.state.clone()), |execute| {

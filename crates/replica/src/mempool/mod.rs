@@ -6,6 +6,7 @@
 mod admission;
 mod batches;
 mod budgets;
+mod carryover;
 mod congestion;
 mod eviction;
 mod insertion;
@@ -33,6 +34,7 @@ pub use self::admission::{admit_forwarded, has_executable};
 pub use self::batches::Batch;
 use self::batches::BatchCache;
 use self::budgets::PeerBudgets;
+pub use self::carryover::{Carryover, MAX_CARRYOVER_BYTES};
 use self::congestion::{CommitSample, Congestion};
 pub use self::eviction::evict_stale_operations;
 use self::pending::{Outcome, Slot, Waiter, get_slot};

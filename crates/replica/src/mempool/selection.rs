@@ -36,6 +36,10 @@ pub struct Candidates {
 }
 
 impl Candidates {
+    pub fn is_empty(&self) -> bool {
+        self.operations.is_empty()
+    }
+
     /// Whether a new list would begin with the same `count` operations.
     pub fn has_settled(&self, count: usize) -> bool {
         self.settled_count >= count

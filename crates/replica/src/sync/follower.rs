@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tovana_protocol::{CertifiedHeader, Header, SideHeight};
+use tovana_protocol::{CertifiedHeader, Header, Segment, SideHeight};
 use tovana_signatures::verify_certificates;
 
 use super::download::{SyncError, verify_response};
@@ -17,9 +17,9 @@ use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::execution::{ChainState, HeadState, Violation};
 use crate::runtime::{self, Instant};
-use crate::segment::CheckedSegment;
-use crate::store::{Commit, Cursor};
-use crate::{Peer, StoreError, run_blocking};
+use crate::segment::{CheckedSegment, HashedSegment};
+use crate::store::{Commit, Cursor, HeaderRecord};
+use crate::{Peer, StoreError, View, run_blocking};
 
 /// How long consensus may deliver nothing before an operator asks its peers.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -67,15 +67,41 @@ pub async fn commit_proposals(
 ) -> Result<(), SyncError> {
     let _exclusive = chain.proposals.commit_lock.lock().await;
     let (view, reader) = (chain.get_view(), Arc::clone(chain));
-    let (cursor, committee) = (view.get_cursor(), view.committee.clone());
+    let committee = view.committee.clone();
     let segment_count = view.header.segment_count;
     let assemble = move || {
         verify_certificates([&certified], &reader.network_id, &committee)
             .map(|()| reader.proposals.assemble_commit(certified, &committee, segment_count))
     };
     let Some((record, segments)) = run_blocking(assemble).await? else { return Ok(()) };
-    let response = vec![EncodedCommit { record, segments }];
-    let (commits, _) = verify_response(chain.network_id, cursor, response).await?;
+    commit_encoded(chain, &view, EncodedCommit { record, segments }).await
+}
+
+/// Commits the block of `certified` after `view`. `ancestors` are the segments between the two.
+pub async fn commit_segments(
+    chain: &Arc<Chain>,
+    view: &View,
+    certified: CertifiedHeader,
+    ancestors: Vec<Arc<HashedSegment>>,
+    own_segments: Vec<Segment>,
+) -> Result<(), SyncError> {
+    let (network_id, state) = (chain.network_id, view.get_chain_state());
+    let segments = ancestors.iter().map(|it| it.segment.clone()).chain(own_segments).collect();
+    let check = move || CheckedSegment::check_all(&network_id, &ancestors, |_| Vec::new());
+    let ancestors = run_blocking(check).await;
+    wait_for_imports(chain, &state, &ancestors).await?;
+    let parent = chain.executor.execute(state, &ancestors).await?.state;
+    let parent_state = run_blocking(move || parent.compute_commitment()).await;
+    let record = HeaderRecord { certified, parent_state };
+    commit_encoded(chain, view, EncodedCommit { record, segments }).await
+}
+
+async fn commit_encoded(
+    chain: &Arc<Chain>,
+    view: &View,
+    commit: EncodedCommit,
+) -> Result<(), SyncError> {
+    let (commits, _) = verify_response(chain.network_id, view.get_cursor(), vec![commit]).await?;
     let head = execute_commits(chain, view.get_chain_state(), &commits).await?;
     chain.commit(view.header.height, None, commits, head).await?;
     Ok(())

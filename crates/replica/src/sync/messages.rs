@@ -16,6 +16,8 @@ pub const EPOCHS_PATH: &str = "/v1/sync/epochs";
 pub const SNAPSHOT_PATH: &str = "/v1/sync/snapshot";
 /// [`VoteQuery`] to a `VoteReport`.
 pub const VOTES_PATH: &str = "/v1/sync/votes";
+/// [`EpochQuery`] of the last takeover to the encoded operations that it dropped from the log.
+pub const CARRYOVER_PATH: &str = "/v1/sync/carryover";
 
 /// A server stops adding commits to a response once it has this size. A follower executes each
 /// response as a whole, and a larger one shares more of the state tree (journal/catch-up.md).

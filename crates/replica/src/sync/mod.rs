@@ -4,6 +4,7 @@
 //! against certificates, and segments against the log root that the caller names.
 
 mod backfill;
+mod carryover;
 mod checkpoint;
 mod download;
 mod follower;
@@ -19,8 +20,9 @@ mod snapshot;
 use std::time::Duration;
 
 pub use self::backfill::fill_gaps;
+pub use self::carryover::collect_carryover;
 pub use self::download::{SyncError, verify_first_page};
-pub use self::follower::{commit_proposals, follow_peers};
+pub use self::follower::{commit_proposals, commit_segments, follow_peers};
 pub use self::forwarder::forward_operations;
 pub use self::peers::Peers;
 pub use self::posted_certificates::follow_checkpoints;

@@ -12,10 +12,11 @@ use tokio::sync::{mpsc, watch};
 use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_api::{BodyError, read_body};
 use tovana_protocol::{Address, DecodeError, decode};
-use tovana_transport::{MemberClients, PageError};
+use tovana_transport::{MemberClients, PageError, decode_prefix};
 
-use super::messages::{MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
+use super::messages::{CARRYOVER_PATH, EpochQuery, MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
 use crate::consensus::guard::VoteReport;
+use crate::mempool::MAX_CARRYOVER_BYTES;
 use crate::runtime::{self, Instant};
 use crate::{Peer, run_blocking};
 
@@ -27,6 +28,7 @@ const MAX_STREAM_BYTES: usize = 4_000_000_000;
 const MAX_QUEUED_CHUNKS: usize = 16;
 const MIN_BYTES_PER_SECOND: usize = 1_000_000;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const CARRYOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REPORT_BYTES: usize = 4_096;
 
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +74,10 @@ impl Peers {
     /// Whether this node has a consensus key.
     pub fn is_operator(&self) -> bool {
         self.is_operator
+    }
+
+    pub fn get_own_address(&self) -> Address {
+        self.own_address
     }
 
     pub fn watch_directory(&self) -> watch::Receiver<Vec<Peer>> {
@@ -131,6 +137,15 @@ impl Peers {
         };
         let requests: Vec<_> = addresses.iter().map(fetch).collect();
         futures::future::join_all(requests).await.into_iter().flatten().collect()
+    }
+
+    /// Returns the operations that `peer` carries over the takeover of `epoch`, if all arrive.
+    pub async fn fetch_carryover(&self, peer: &Peer, epoch: u64) -> Option<Vec<Vec<u8>>> {
+        let query = EpochQuery { start: epoch };
+        let request = self.build_request(Method::GET, peer, CARRYOVER_PATH).query(&query);
+        let response = runtime::send_request(request.timeout(CARRYOVER_TIMEOUT)).await.ok()?;
+        let body = read_body(response.error_for_status().ok()?, MAX_CARRYOVER_BYTES).await.ok()?;
+        run_blocking(move || decode_prefix(&body).ok()).await
     }
 
     /// Opens a response that does not end.

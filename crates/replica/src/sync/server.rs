@@ -10,11 +10,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::routing::get;
 use borsh::BorshSerialize;
+use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
-use tovana_api::ApiError;
 use tovana_api::server::Query;
+use tovana_api::{ApiError, ErrorCode};
 use tovana_protocol::{Segment, encode, merkle};
 
 use super::messages::*;
@@ -42,6 +43,7 @@ pub fn build_sync_router() -> Router<Replica> {
         .route(EPOCHS_PATH, get(list_epochs))
         .route(SNAPSHOT_PATH, get(send_snapshot))
         .route(VOTES_PATH, get(report_votes))
+        .route(CARRYOVER_PATH, get(send_carryover))
 }
 
 /// Serves `segments` as a whole log, to a node that fetches the data of a checkpoint.
@@ -164,7 +166,14 @@ async fn send_snapshot(State(replica): State<Replica>, Query(query): Query<Snaps
 }
 
 async fn report_votes(State(replica): State<Replica>, Query(query): Query<VoteQuery>) -> Vec<u8> {
-    encode(
-        &replica.participation.build_vote_report(replica.get_view().epoch, query.committee_index),
-    )
+    encode(&replica.participation.build_vote_report(&replica.get_view(), query.committee_index))
+}
+
+async fn send_carryover(
+    State(replica): State<Replica>,
+    Query(EpochQuery { start }): Query<EpochQuery>,
+) -> Result<Bytes, ApiError> {
+    let message = format!("this node has no list for a takeover of epoch {start}");
+    let list = replica.chain.carryover.get_own_list(start);
+    list.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))
 }

@@ -45,7 +45,7 @@ impl Interceptor for SlowVerifier {
 }
 
 /// Also returns the header of a block with a transfer, which only two operators vote to finalize.
-async fn stall_transfer() -> (Cluster, Header) {
+pub async fn stall_transfer() -> (Cluster, Header) {
     let mut cluster = Cluster::configure(Parameters::default(), 4).await;
     let verifier =
         Arc::new(SlowVerifier { started_verdicts: Semaphore::new(0), header: OnceLock::new() });

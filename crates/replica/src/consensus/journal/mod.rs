@@ -9,7 +9,7 @@ mod files;
 mod gate;
 mod sections;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, io};
@@ -128,16 +128,23 @@ async fn execute_commands(
 
 /// Deletes what the epochs before the previous one stored. Its tasks may still be writing.
 pub fn remove_old_epochs(directory: &Path, epoch: u64) -> io::Result<()> {
+    let mut old_epochs = list_epochs(directory)?;
+    old_epochs.retain(|(number, _)| number + 1 < epoch);
+    old_epochs.into_iter().try_for_each(|(_, path)| fs::remove_dir_all(path))
+}
+
+/// Lists each stored epoch with its path, oldest first.
+pub fn list_epochs(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut epochs = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name();
         let suffix = name.to_str().and_then(|name| name.strip_prefix(DIRECTORY_PREFIX));
         let number = suffix.and_then(|suffix| suffix.split('-').next()?.parse::<u64>().ok());
-        if number.is_some_and(|number| number + 1 < epoch) {
-            fs::remove_dir_all(entry.path())?;
-        }
+        epochs.extend(number.map(|number| (number, entry.path())));
     }
-    Ok(())
+    epochs.sort_unstable();
+    Ok(epochs)
 }
 
 #[cfg(test)]

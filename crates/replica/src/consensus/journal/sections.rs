@@ -81,12 +81,11 @@ impl Sections {
     /// Decodes the votes and certificates in `context`'s storage. The engine must not be running.
     pub async fn read_entries(
         context: impl Storage + Metrics,
-        scheme: &Scheme,
     ) -> Result<Vec<JournalEntry>, journal::Error> {
         let config = variable::Config {
             partition: Self::PARTITION.to_owned(),
             compression: None,
-            codec_config: scheme.certificate_codec_config(),
+            codec_config: Scheme::certificate_codec_config_unbounded(),
             page_cache: build_page_cache(),
             write_buffer: BUFFER_BYTES,
         };

@@ -49,7 +49,9 @@ impl Schedule<'_> {
         let index =
             head.committee.get_operators().binary_search(&host.get_actor().get_address()).ok()?;
         let (view, encoded) = (self.list_honest_replicas())
-            .flat_map(|peer| peer.participation.build_vote_report(0, index as u32).recent_votes)
+            .flat_map(|peer| {
+                peer.participation.build_vote_report(&peer.get_view(), index as u32).recent_votes
+            })
             .map(|encoded| (Vote::decode(encoded.clone()).unwrap().view().get(), encoded))
             .filter(|(view, _)| *view > head.header.view)
             .max()?;

@@ -1,0 +1,89 @@
+//! Acknowledged blocks that only the consensus journals hold when the quorum vanishes.
+
+use std::fs;
+use std::future::ready;
+use std::sync::Arc;
+
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{TakeoverRecord, build_takeover_state};
+use tovana_protocol::base::Takeover;
+use tovana_protocol::{Header, Segment, SideHeight, merkle};
+
+use crate::cluster::{Cluster, wait_for};
+use crate::outage::stall_transfer;
+
+const TAKEOVER_EPOCH: u64 = 360;
+
+/// Makes the node at `index` continue from the settled `log`, under the same committee.
+pub async fn apply_takeover(cluster: &Cluster, index: usize, log: &[Segment]) {
+    let mut settled = cluster.ledger.clone();
+    log.iter().for_each(|segment| drop(settled.log_segment(segment.clone())));
+    let tree: merkle::Tree = log.iter().map(Segment::compute_digest).collect();
+    let (log_root, segment_count) = (tree.compute_root(), tree.get_leaf_count());
+    let header = Header {
+        height: SideHeight(TAKEOVER_EPOCH << 24),
+        epoch: TAKEOVER_EPOCH,
+        timestamp_ms: 0,
+        segment_count,
+        byte_count: log.iter().map(|segment| segment.count_bytes() as u64).sum(),
+        log_root,
+        parent_state_root: build_takeover_state(log_root, segment_count).compute_root(),
+        ..Header::from_genesis(&settled.genesis)
+    };
+    let takeover = Takeover::new(header, settled.state.get_committee());
+    let record = TakeoverRecord { height: settled.get_height().next(), takeover };
+    let (replica, log) = (cluster.get_replica(index), log.to_vec());
+    replica.set_settled_ledger(Arc::new(move |_| Box::pin(ready(settled.state.clone()))));
+    replica.set_settled_segments(Arc::new(move |_, range| {
+        Box::pin(ready(log[range.start as usize..].to_vec()))
+    }));
+    replica.set_takeovers(vec![record]);
+    wait_for(replica.wait_for_view(|view| view.epoch > TAKEOVER_EPOCH)).await;
+}
+
+/// The log is deleted, as if a power loss had dropped it.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_commits_the_final_blocks_of_its_journal_without_a_quorum() {
+    let mut cluster = Cluster::start().await;
+    let receipts = cluster.execute_transfers(0, 3).await;
+    for index in 0..5 {
+        cluster.stop_node(index).await;
+    }
+    fs::remove_dir_all(cluster.get_directory(0).join("log")).unwrap();
+    cluster.start_node(0).await;
+    let (replica, header) = (cluster.get_replica(0), &receipts[2].certified_header.header);
+    wait_for(replica.wait_for_view(|view| view.header.height >= header.height)).await;
+    for receipt in &receipts {
+        assert!(replica.get_receipt(receipt.operation.compute_id()).await.unwrap().is_some());
+    }
+}
+
+/// Operators 2 and 3 could have completed the certificate, and issued a receipt.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_takeover_executes_a_block_with_finalize_votes_before_any_new_operation() {
+    let (mut cluster, _) = stall_transfer().await;
+    for index in 1..5 {
+        cluster.stop_node(index).await;
+        cluster.nodes[index].interceptor = None;
+    }
+    cluster.stop_node(0).await;
+    for index in [0, 1] {
+        cluster.start_node(index).await;
+        apply_takeover(&cluster, index, &[]).await;
+        // The operations must outlast a restart between the takeover and the first block.
+        cluster.stop_node(index).await;
+    }
+    for index in [2, 3] {
+        fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+        cluster.start_node(index).await;
+        apply_takeover(&cluster, index, &[]).await;
+    }
+    cluster.start_node(0).await;
+    let replica = cluster.get_replica(2);
+    wait_for(replica.wait_until_synced()).await;
+    let conflicting = wait_for(replica.execute(cluster.sign_transfer(0, 2))).await;
+    assert!(conflicting.is_err(), "another transfer with nonce 0 has a receipt");
+    let view = wait_for(replica.wait_for_view(|view| view.header.segment_count > 0)).await;
+    let receipt = replica.get_receipt(cluster.sign_transfer(0, 1).compute_id()).await.unwrap();
+    assert!(receipt.is_some(), "the log of {} segments lacks it", view.header.segment_count);
+}
