@@ -1,6 +1,5 @@
 //! Failures of the local copy of the base chain.
 
-use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use bitcoin::BlockHash;
@@ -29,15 +28,8 @@ pub enum StoreError {
 impl StoreError {
     /// Whether a new copy of the files would help, unlike for a full disk or a held lock.
     pub(crate) fn is_corruption(&self) -> bool {
-        const EIO: i32 = 5;
         match self {
-            Self::Blocks(
-                fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)),
-            ) => {
-                matches!(error.raw_os_error(), None | Some(EIO))
-                    || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists)
-            }
-            Self::Blocks(error) => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
+            Self::Blocks(error) => crate::is_corruption(error),
             error => matches!(error, Self::Corrupt(_)),
         }
     }

@@ -3,10 +3,12 @@
 //! - [`BaseClient`] makes single requests, which is all that a wallet needs.
 //! - [`Follower`] keeps a verified local copy of the chain.
 
+mod database;
 mod error;
 mod follower;
 mod task;
 
+pub use database::{is_corruption, remove_directory, rotate_full_memtable};
 pub use error::StoreError;
 pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, HALT_EVIDENCE_FILE, Heights};
 pub use task::{TaskGuard, run_blocking};

@@ -80,6 +80,7 @@ impl Context {
             (!self.base.is_synced(), "catching up with the base ledger"),
             (!replica.is_current, "catching up with the side ledger, or no quorum is up"),
             (self.channels.backups.is_restoring(), "restoring the backups that it holds for peers"),
+            (replica.is_rebuilding_history, "rebuilding the history"),
             (must_vote && !replica.is_voting, "seated, but not exchanging votes"),
         ]
         .into_iter()

@@ -54,6 +54,15 @@ pub enum StoreError {
     /// Not a fault: the node has just caught up.
     #[error("the history index is {segment_count} segments behind the log")]
     IndexBehind { segment_count: u64 },
+    /// A failure of the index itself, which makes the replica rebuild it.
+    #[error("history index: {0}")]
+    Index(Box<Self>),
+    #[error("the history index is damaged, and is being rebuilt")]
+    IndexDamaged,
+    #[error("the headers before a takeover are being downloaded")]
+    HeadersMissing,
+    #[error("side chain database has lost writes to keyspace {keyspace}")]
+    LostWrites { keyspace: String },
     #[error("base chain store: {0}")]
     Base(String),
 }
@@ -69,6 +78,17 @@ pub enum Failure {
     DuplicateOperator { view: u64 },
     #[error("replica task {task} stopped: {reason}")]
     Task { task: &'static str, reason: String },
+}
+
+impl StoreError {
+    /// Whether stored data is damaged or missing, as opposed to a failure of the device.
+    pub(crate) fn is_corruption(&self) -> bool {
+        match self {
+            Self::Database(error) => tovana_chain::is_corruption(error),
+            Self::Decode(_) | Self::Missing { .. } | Self::LostWrites { .. } => true,
+            _ => false,
+        }
+    }
 }
 
 impl From<fjall::Error> for StoreError {

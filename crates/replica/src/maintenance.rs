@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::chain::Chain;
 use crate::runtime::{self, Instant};
+use crate::store::Index;
 use crate::{StoreError, run_blocking};
 
 /// The index waits for this many segments, or for a reader, because large sorted runs are cheap.
@@ -53,11 +54,11 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
             () = wait_for_run => {}
             _ = requests.wait_for(|count| *count > start) => {}
         }
-        let end = chain.log.get_extent().count_contiguous().min(max_end);
-        match chain
-            .run_write(move |chain| chain.index.insert_segments(&chain.log, start..end))
-            .await
-        {
+        let end = wait_for_end(start + 1).await.count_contiguous().min(max_end);
+        let write = move |chain: &Chain| {
+            chain.index.access(|index| index.insert_segments(&chain.log, start..end))
+        };
+        match chain.run_write(write).await {
             Ok(()) => chain.indexed_count.send_replace(end),
             Err(error) => return error,
         };
@@ -68,7 +69,8 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
 pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
     loop {
         let (header, start) = (chain.get_view().header.clone(), Instant::now());
-        match chain.run_write(|chain| chain.log.sync().and(chain.index.flush())).await {
+        match chain.run_write(|chain| chain.log.sync().and(chain.index.access(Index::flush))).await
+        {
             Ok(()) => chain.durable_header.send_replace(Some(header)),
             Err(error) => return error,
         };

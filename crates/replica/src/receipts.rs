@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tovana_api::batch::{BlockReceipts, SegmentReceipts};
 use tovana_protocol::{
@@ -10,16 +11,19 @@ use tovana_protocol::{
 
 use crate::chain::Chain;
 use crate::segment::{HashedSegment, Position};
-use crate::{StoreError, View, run_blocking};
+use crate::store::Index;
+use crate::{StoreError, View, run_blocking, runtime};
 
 /// A reader waits for the index unless it is further behind than this.
-const MAX_INDEX_LAG_SEGMENTS: u64 = 4_096;
+pub const MAX_INDEX_LAG_SEGMENTS: u64 = 4_096;
+/// A rollback can remove the segments that a reader waits for.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Chain {
     /// Runs `read` off the async threads, once the index covers the view that it receives.
     pub async fn read_index<T: Send + 'static>(
         self: &Arc<Self>,
-        read: impl FnOnce(&Self, &View) -> Result<T, StoreError> + Send + 'static,
+        read: impl FnOnce(&Self, &Index, &View) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, StoreError> {
         let (chain, view) = (Arc::clone(self), self.get_view());
         let mut indexed_count = self.indexed_count.subscribe();
@@ -29,8 +33,19 @@ impl Chain {
         }
         let segment_count = view.header.segment_count;
         self.requested_count.send_modify(|count| *count = segment_count.max(*count));
-        indexed_count.wait_for(|count| *count >= view.header.segment_count).await.ok();
-        run_blocking(move || read(&chain, &view)).await
+        let coverage = indexed_count.wait_for(|count| *count >= segment_count);
+        runtime::timeout(INDEX_TIMEOUT, coverage).await.ok();
+        run_blocking(move || {
+            chain.index.access(|index| {
+                // The index may have been replaced meanwhile.
+                let lag = segment_count.saturating_sub(*chain.indexed_count.borrow());
+                if lag > 0 {
+                    return Err(StoreError::IndexBehind { segment_count: lag });
+                }
+                read(&chain, index, &view)
+            })
+        })
+        .await
     }
 
     pub async fn find_operation(
@@ -66,21 +81,23 @@ impl Chain {
         if ids.is_empty() {
             return Ok(found);
         }
-        found.extend(self.read_index(move |chain, view| chain.find_in_index(ids, view)).await?);
+        found.extend(
+            self.read_index(|chain, index, view| chain.find_in_index(index, ids, view)).await?,
+        );
         Ok(found)
     }
 
     /// Reads each segment once, because the operations of one request are mostly neighbours.
     fn find_in_index(
         &self,
+        index: &Index,
         ids: HashSet<OperationId>,
         view: &View,
     ) -> Result<Vec<(OperationId, Position)>, StoreError> {
         let mut candidates = Vec::new();
         for id in ids {
-            candidates.extend(
-                self.index.list_candidates(&id)?.into_iter().map(|position| (id, position)),
-            );
+            candidates
+                .extend(index.list_candidates(&id)?.into_iter().map(|position| (id, position)));
         }
         candidates.retain(|(_, position)| *position < view.get_end_position());
         // The first execution counts, so it goes into the caller's map last.

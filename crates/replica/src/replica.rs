@@ -146,6 +146,11 @@ impl Replica {
         self.participation.is_current(&self.chain)
     }
 
+    /// Whether the replica cannot answer history queries, because it rebuilds its index.
+    pub fn is_rebuilding_history(&self) -> bool {
+        self.chain.is_rebuilding_history()
+    }
+
     /// Whether the log has the final blocks that the consensus journal held at the start.
     pub fn has_recovered_journal(&self) -> bool {
         self.participation.has_recovered_journal.load(Ordering::Relaxed)
@@ -206,10 +211,7 @@ impl Replica {
     }
 
     pub fn get_committee(&self, epoch: u64) -> Option<Committee> {
-        match epoch.checked_sub(1) {
-            Some(previous) => self.get_epoch_end(previous).map(|change| change.next_committee),
-            None => Some(self.chain.genesis.get_committee()),
-        }
+        self.chain.get_committee(epoch)
     }
 
     /// Returns the last header of `epoch`, and the next committee. A checkpoint must stop there.

@@ -1,5 +1,5 @@
-//! The tasks of a replica. They stop together for a rollback or a takeover, and then start from the
-//! new head.
+//! The tasks of a replica. They stop together for a rollback, a takeover or a repair of the index,
+//! and then start from the new head.
 
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
@@ -31,6 +31,7 @@ pub struct Tasks {
 enum Interruption {
     Fork { settled_height: SideHeight },
     Takeover(Box<TakeoverRecord>),
+    DamagedIndex,
 }
 
 /// The tasks between two interruptions.
@@ -67,7 +68,11 @@ impl FailureSignal {
     ) -> Option<T> {
         let result =
             cancellation.run_until_cancelled(AssertUnwindSafe(task).catch_unwind()).await?;
-        self.check(result.map_err(|_| self.report_panic(name)).ok()?)
+        match result.map_err(|_| self.report_panic(name)).ok()? {
+            // The supervisor replaces the index, and starts the task again.
+            Err(StoreError::IndexDamaged) => None,
+            result => self.check(result),
+        }
     }
 
     fn report_panic(&self, task: &'static str) {
@@ -94,6 +99,7 @@ impl Tasks {
                     self.chain.roll_back(settled_height).boxed()
                 }
                 Interruption::Takeover(record) => self.chain.apply_takeover(*record).boxed(),
+                Interruption::DamagedIndex => self.chain.repair_index().boxed(),
             };
             self.failure.run_task("rollback", &cancellation, recovery).await?;
         }
@@ -105,6 +111,7 @@ impl Tasks {
                 Interruption::Fork { settled_height: height? }
             }
             record = self.chain.wait_for_takeover() => Interruption::Takeover(record.into()),
+            result = self.chain.index.wait_for_damage() => result.map(|()| Interruption::DamagedIndex)?,
         })
     }
 
@@ -115,6 +122,7 @@ impl Tasks {
         tasks.spawn("forwarder", sync::forward_operations(chain(), peers(), participation()));
         tasks.spawn("checkpoints", sync::follow_checkpoints(chain()));
         tasks.spawn("backfill", sync::fill_gaps(chain(), peers()));
+        tasks.spawn("old headers", sync::fill_header_gaps(chain(), peers()));
         tasks.spawn("eviction", mempool::evict_stale_operations(chain()));
         tasks.spawn("release", maintenance::release_states(chain()));
         tasks.spawn("indexer", maintenance::update_index(chain()));

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,8 +20,8 @@ use super::state::{STORE_DIRECTORY, State};
 use super::store::Store;
 use super::sync::{MIN_INDEXED_ROWS, SyncError};
 use super::{BaseBlock, FinalBlock, wait_for_value};
-use crate::StoreError;
 use crate::task::run_blocking;
+use crate::{StoreError, remove_directory};
 
 pub(super) const REPAIR_DIRECTORY: &str = "base-blocks-repair";
 
@@ -186,17 +185,4 @@ fn install_replacement(directory: &Path) -> Result<Store, StoreError> {
     remove_directory(&store_directory)?;
     std::fs::rename(directory.join(REPAIR_DIRECTORY), &store_directory)?;
     Store::open(&store_directory)
-}
-
-/// Renames `directory` first, so that a crash never leaves part of a store under its name.
-pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
-    let renamed = directory.with_extension("removed");
-    if renamed.try_exists()? {
-        std::fs::remove_dir_all(&renamed)?;
-    }
-    if directory.try_exists()? {
-        std::fs::rename(directory, &renamed)?;
-        std::fs::remove_dir_all(renamed)?;
-    }
-    Ok(())
 }

@@ -10,10 +10,11 @@ use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutputKey;
 
 use super::progress::Progress;
-use super::repair::{REPAIR_DIRECTORY, remove_directory};
+use super::repair::REPAIR_DIRECTORY;
 use super::store::Store;
 use super::view::{BlockLocation, View};
 use super::{FinalBlock, Heights, halt, wait_for_value};
+use crate::remove_directory;
 use crate::{BaseClient, StoreError};
 
 pub(super) const STORE_DIRECTORY: &str = "base-blocks";

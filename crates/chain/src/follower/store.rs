@@ -19,7 +19,7 @@ use tovana_storage::create_atomically;
 
 use super::index::RecentIndex;
 use super::{BaseBlock, Confirmation, FinalBlock};
-use crate::{StoreError, ToBitcoin, ToProtocol};
+use crate::{StoreError, ToBitcoin, ToProtocol, rotate_full_memtable};
 
 const CACHE_BYTES: u64 = 8 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
@@ -82,16 +82,21 @@ impl Store {
     pub fn append_block(&self, block: &FinalBlock) -> Result<(), StoreError> {
         let record =
             [encode(&(FormatVersion::V1, block.finality)), serialize(&block.block)].concat();
+        // A reader takes a missing row for the end of the block, so the rows are written atomically.
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         if record.len() > MAX_UNSPLIT_BLOCK_BYTES {
             for (index, transaction) in (0..).zip(&block.block.txdata) {
                 let key = build_position_key(TransactionPosition { height: block.height, index });
-                self.transactions.insert(key, transaction.to_protocol().encode())?;
+                batch.insert(&self.transactions, key, transaction.to_protocol().encode());
                 let witnesses: Vec<_> =
                     transaction.input.iter().map(|input| serialize(&input.witness)).collect();
-                self.witnesses.insert(key, witnesses.concat())?;
+                batch.insert(&self.witnesses, key, witnesses.concat());
             }
         }
-        Ok(self.blocks.insert(block.height.0.to_be_bytes(), record)?)
+        batch.insert(&self.blocks, block.height.0.to_be_bytes(), record);
+        batch.commit()?;
+        let keyspaces = [&self.blocks, &self.transactions, &self.witnesses];
+        Ok(keyspaces.into_iter().try_for_each(|it| rotate_full_memtable(it, MEMTABLE_BYTES))?)
     }
 
     /// Returns the first height that the index on disk does not cover.

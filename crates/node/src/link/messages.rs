@@ -119,6 +119,7 @@ pub struct ReplicaStatus {
     pub is_current: bool,
     pub is_voting: bool,
     pub has_recovered_journal: bool,
+    pub is_rebuilding_history: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

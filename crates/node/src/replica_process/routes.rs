@@ -122,6 +122,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
         is_current,
         is_voting,
         has_recovered_journal,
+        is_rebuilding_history: replica.is_rebuilding_history(),
     };
     (status, view)
 }

@@ -18,7 +18,7 @@ use tovana_protocol::{Address, Digest, Operation, Receipt};
 use super::LedgerSource;
 use crate::chain::Chain;
 use crate::segment::Position;
-use crate::store::Direction;
+use crate::store::{Direction, Index};
 use crate::{Replica, StoreError, View};
 
 const MAX_PAYMENT_STREAMS: usize = 1_024;
@@ -66,9 +66,8 @@ pub async fn get_receipt(
     State(replica): State<Replica>,
     Path((sender, nonce)): Path<(Address, u64)>,
 ) -> ApiResult<Receipt> {
-    let find = move |chain: &Chain, view: &View| {
-        let Some(position) = chain.index.find_nonce(&sender, nonce, view.get_end_position())?
-        else {
+    let find = move |chain: &Chain, index: &Index, view: &View| {
+        let Some(position) = index.find_nonce(&sender, nonce, view.get_end_position())? else {
             return Ok(None);
         };
         let is_match = involves_account(&chain.read_operation(position)?, &sender, Direction::Sent);
@@ -91,21 +90,23 @@ pub async fn list_history(
         return Err(ApiError::new(ErrorCode::MalformedRequest, message));
     }
     replica.get_synced_view()?;
-    let read = move |chain: &Chain, view: &View| {
+    let read = move |chain: &Chain, index: &Index, view: &View| {
+        chain.check_headers()?;
         let end = view.get_end_position().0.min(query.before.unwrap_or(u64::MAX));
-        read_history(chain, &address, end, limit)
+        read_history(chain, index, &address, end, limit)
     };
     Ok(Json(replica.chain.read_index(read).await?))
 }
 
 fn read_history(
     chain: &Chain,
+    index: &Index,
     address: &Address,
     end: u64,
     limit: usize,
 ) -> Result<HistoryPage, StoreError> {
     let list_newest =
-        |direction| chain.index.list_positions(address, direction, 0..end).rev().take(limit + 1);
+        |direction| index.list_positions(address, direction, 0..end).rev().take(limit + 1);
     let positions = list_newest(Direction::Sent).chain(list_newest(Direction::Received));
     let mut positions: Vec<Position> = positions.collect::<Result<_, _>>()?;
     positions.sort_unstable_by(|left, right| right.cmp(left));
@@ -114,10 +115,9 @@ fn read_history(
     positions.truncate(limit);
     let mut entries = Vec::new();
     for run in positions.chunk_by(|a, b| a.get_segment_index() == b.get_segment_index()) {
-        let Some(record) = chain.log.list_headers(run[0].get_segment_index()).next() else {
-            continue;
-        };
-        let header = record?.certified.header;
+        let segment_index = run[0].get_segment_index();
+        let missing = StoreError::Missing { kind: "header of segment", index: segment_index };
+        let header = chain.log.list_headers(segment_index).next().ok_or(missing)??.certified.header;
         for (position, operation) in run.iter().zip(chain.read_operations(run)?) {
             let directions = [Direction::Sent, Direction::Received];
             if directions
@@ -177,9 +177,9 @@ async fn read_payments(
     start: u64,
 ) -> Result<(Vec<Result<Event, ApiError>>, u64), StoreError> {
     chain.wait_for_view(|view| view.get_end_position().0 > start).await;
-    let read_page = move |chain: &Chain, view: &View| {
+    let read_page = move |chain: &Chain, index: &Index, view: &View| {
         let end = view.get_end_position().0;
-        let positions = chain.index.list_positions(&address, Direction::Received, start..end);
+        let positions = index.list_positions(&address, Direction::Received, start..end);
         let positions: Vec<_> = positions.take(STREAM_PAGE_ENTRIES).collect::<Result<_, _>>()?;
         let next_start =
             positions.get(STREAM_PAGE_ENTRIES - 1).map_or(end, |last: &Position| last.0 + 1);

@@ -26,7 +26,9 @@ impl From<SubmitError> for ApiError {
 impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::IndexBehind { .. } => Self::new(ErrorCode::Unavailable, error),
+            StoreError::IndexBehind { .. }
+            | StoreError::IndexDamaged
+            | StoreError::HeadersMissing => Self::new(ErrorCode::Unavailable, error),
             _ => Self::new(ErrorCode::Internal, error),
         }
     }

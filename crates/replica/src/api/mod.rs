@@ -13,7 +13,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
 use tovana_api::batch::MAX_BATCH_BYTES;
-use tovana_api::server::{Json, Query};
+use tovana_api::server::{ApiResult, Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
 use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 
@@ -74,12 +74,13 @@ async fn get_genesis(State(replica): State<Replica>) -> Json<Genesis> {
 async fn list_committee_changes(
     State(replica): State<Replica>,
     Query(query): Query<CommitteeQuery>,
-) -> Json<Vec<CommitteeChange>> {
-    Json(replica.chain.read_committee_changes(|changes| {
+) -> ApiResult<Vec<CommitteeChange>> {
+    replica.chain.check_headers()?;
+    Ok(Json(replica.chain.read_committee_changes(|changes| {
         let start = changes
             .partition_point(|change| change.certified_header.header.height < query.from_height);
         changes[start..].iter().take(MAX_COMMITTEE_CHANGES).cloned().collect()
-    }))
+    })))
 }
 
 async fn list_equivocations(State(replica): State<Replica>) -> Json<Vec<Equivocation>> {

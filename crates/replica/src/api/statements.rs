@@ -16,6 +16,7 @@ use tovana_api::{
 use tovana_protocol::{Address, Amount, CertifiedHeader};
 
 use crate::chain::Chain;
+use crate::store::Index;
 use crate::{Replica, StoreError, View, statements};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,8 +41,10 @@ async fn list_entries(
         Some(end) => end,
         None => replica.get_synced_view()?.header.segment_count * CURSORS_PER_SEGMENT,
     };
-    read_at_cursor(&replica.chain, end, move |chain, _| statements::read_page(chain, &query, end))
-        .await
+    read_at_cursor(&replica.chain, end, move |chain, index, _| {
+        statements::read_page(chain, index, &query, end)
+    })
+    .await
 }
 
 async fn get_digest(
@@ -56,8 +59,9 @@ async fn get_balance(
     Path(address): Path<Address>,
     Query(BalanceQuery { cursor }): Query<BalanceQuery>,
 ) -> ApiResult<Amount> {
-    let read =
-        move |chain: &Chain, view: &View| statements::read_balance(chain, view, address, cursor);
+    let read = move |chain: &Chain, index: &Index, view: &View| {
+        statements::read_balance(chain, index, view, address, cursor)
+    };
     read_at_cursor(&replica.chain, cursor, read).await
 }
 
@@ -67,7 +71,9 @@ async fn find_header(
 ) -> ApiResult<Option<CertifiedHeader>> {
     replica.get_synced_view()?;
     let before_ms = before_ms.unwrap_or(u64::MAX);
-    let read = move |chain: &Chain, view: &View| statements::find_header(chain, view, before_ms);
+    let read = move |chain: &Chain, _: &Index, view: &View| {
+        statements::find_header(chain, view, before_ms)
+    };
     read_at_cursor(&replica.chain, 0, read).await
 }
 
@@ -75,7 +81,7 @@ async fn find_header(
 async fn read_at_cursor<T: Send + 'static>(
     chain: &Arc<Chain>,
     cursor: u64,
-    read: impl FnOnce(&Chain, &View) -> Result<T, StoreError> + Send + 'static,
+    read: impl FnOnce(&Chain, &Index, &View) -> Result<T, StoreError> + Send + 'static,
 ) -> ApiResult<T> {
     let segment_count = cursor.div_ceil(CURSORS_PER_SEGMENT);
     let wait_for_entries = async {
@@ -94,6 +100,15 @@ async fn read_at_cursor<T: Send + 'static>(
     let permit = timeout(WAIT_TIMEOUT, READ_PERMITS.acquire()).await.map_err(|_| {
         ApiError::new(ErrorCode::Overloaded, "too many statement requests are queued")
     })?;
-    // The read keeps its permit even if the client cancels the request.
-    Ok(Json(chain.read_index(move |chain, _| (read(chain, &view), permit).0).await?))
+    let read = move |chain: &Chain, index: &Index, _: &View| {
+        // The read keeps its permit even if the client cancels the request.
+        let _permit = permit;
+        chain.check_headers()?;
+        // The index may have been replaced meanwhile.
+        match view.header.segment_count.saturating_sub(chain.statements.get_count()) {
+            0 => read(chain, index, &view),
+            segment_count => Err(StoreError::IndexBehind { segment_count }),
+        }
+    };
+    Ok(Json(chain.read_index(read).await?))
 }

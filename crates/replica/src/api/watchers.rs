@@ -15,7 +15,7 @@ use tovana_protocol::{Action, Address, Operation, Role, SignedAction};
 
 use crate::chain::Chain;
 use crate::segment::Position;
-use crate::store::Direction;
+use crate::store::{Direction, Index};
 use crate::{Replica, StoreError, View};
 
 /// Each of a watcher's operations is read from the log once.
@@ -34,21 +34,26 @@ async fn list_actions(
     State(replica): State<Replica>,
     Extension(cache): Extension<Arc<Mutex<WatcherActions>>>,
 ) -> ApiResult<Vec<SignedAction>> {
-    let read = move |chain: &Chain, view: &View| {
+    let read = move |chain: &Chain, index: &Index, view: &View| {
         let mut cache = cache.lock();
-        cache.read_new_actions(chain, view)?;
+        cache.read_new_actions(chain, index, view)?;
         Ok(cache.actions.values().take(MAX_WATCHER_ACTIONS).cloned().collect())
     };
     Ok(Json(replica.chain.read_index(read).await?))
 }
 
 impl WatcherActions {
-    fn read_new_actions(&mut self, chain: &Chain, view: &View) -> Result<(), StoreError> {
+    fn read_new_actions(
+        &mut self,
+        chain: &Chain,
+        index: &Index,
+        view: &View,
+    ) -> Result<(), StoreError> {
         let members = view.state.list_members().map(|record| record.member);
         for watcher in members.filter(|member| member.role == Role::CosigningWatcher) {
             let cursor = self.cursors.entry(watcher.address).or_default();
             let unread = *cursor..view.get_end_position().0.max(*cursor);
-            for position in chain.index.list_positions(&watcher.address, Direction::Sent, unread) {
+            for position in index.list_positions(&watcher.address, Direction::Sent, unread) {
                 let position = position?;
                 if let Operation::Signed(signed) = chain.read_operation(position)?
                     && signed.sender == watcher.address

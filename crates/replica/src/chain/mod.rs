@@ -8,7 +8,7 @@ mod snapshots;
 mod takeover;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, broadcast, watch};
@@ -16,7 +16,7 @@ use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
-use tovana_protocol::{CertifiedHeader, Genesis, Header, NetworkId, SideHeight};
+use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, NetworkId, SideHeight};
 
 use self::recovery::recover_state;
 use self::snapshots::Snapshots;
@@ -29,7 +29,7 @@ use crate::proposals::{ProposalFeed, ProposalPool};
 use crate::runtime::Instant;
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
-use crate::store::{Commit, Cursor, Gap, Index, Log, LogBatch};
+use crate::store::{Commit, Cursor, Gap, Index, IndexHandle, Log, LogBatch};
 use crate::{Config, GenesisLoader, SettledSegments, StoreError, Tuning, View, run_blocking};
 
 const MAX_QUEUED_CERTIFICATES: usize = 1_024;
@@ -48,7 +48,7 @@ pub struct Chain {
     pub tuning: Tuning,
     pub executor: Arc<Executor>,
     pub log: Arc<Log>,
-    pub index: Index,
+    pub index: IndexHandle,
     pub statements: Statements,
     pub mempool: Mempool,
     pub carryover: Carryover,
@@ -61,6 +61,10 @@ pub struct Chain {
     pub indexed_count: watch::Sender<u64>,
     /// The number of segments that readers of `index` wait for.
     pub requested_count: watch::Sender<u64>,
+    /// The length of the log at the start, or when `index` was replaced.
+    index_backlog_end: AtomicU64,
+    /// Whether peers may yet supply the headers of segments that a takeover took from settlement.
+    pub lacks_headers: watch::Sender<bool>,
     /// The head as of the last sync of the log.
     pub durable_header: watch::Sender<Option<Header>>,
     /// The end of the settled log, once settlement has named it.
@@ -88,23 +92,23 @@ impl Chain {
         let log = Arc::new(Log::open(&directory.join("log"))?);
         // The log's lock shows that no other process writes here.
         tovana_storage::remove_partial_files(&directory)?;
-        let index = Index::open(&directory.join("index"))?;
+        let index = IndexHandle::open(directory.join("index"), &log)?;
         let network_id = config.genesis.compute_network_id();
         let snapshot_path = directory.join("snapshot");
         let executor = Arc::new(Executor::new(network_id, base, Arc::clone(&log), directory)?);
 
         let snapshots = Snapshots::new(snapshot_path, config.tuning.snapshot_interval_operations);
         let load_genesis_state = Arc::clone(&config.load_genesis_state);
-        let statements = Statements::new(index.count_statement_segments()?);
+        let statements = Statements::new(index.access(Index::count_statement_segments)?);
         let state =
             recover_state(&executor, &log, &snapshots, &statements, &load_genesis_state).await?;
-        let head = log.get_head()?;
+        let (head, segment_count) = (log.get_head()?, state.log.get_segment_count());
         executor.has_replayed_log.store(true, Ordering::Release);
 
         let committee_changes = log.list_committee_changes()?;
         let view =
             View::new(&config.genesis, head, state.into(), get_next_epoch(&committee_changes));
-        Ok(Arc::new(Self {
+        let chain = Self {
             genesis: Arc::clone(&config.genesis),
             network_id,
             mempool: Mempool::new(config.tuning.max_pending_operations),
@@ -115,8 +119,9 @@ impl Chain {
                 config.data_directory.join("equivocations"),
                 network_id,
             ),
-            // After a power loss the index may be ahead. The log grows back to the same segments.
-            indexed_count: watch::Sender::new(index.get_segment_count()?),
+            indexed_count: watch::Sender::new(index.access(Index::get_segment_count)?),
+            index_backlog_end: segment_count.into(),
+            lacks_headers: watch::Sender::default(),
             requested_count: watch::Sender::new(0),
             durable_header: watch::Sender::default(),
             settled_position: watch::Sender::default(),
@@ -136,7 +141,13 @@ impl Chain {
             proposal_feed: ProposalFeed::new(config.own_address),
             proposals: ProposalPool::open(config.data_directory.join("proposals")),
             commit_lock: Mutex::default(),
-        }))
+        };
+        // Recovery may have shortened the log.
+        if chain.indexed_count.borrow().max(chain.statements.get_count()) > segment_count {
+            chain.replace_index()?;
+        }
+        chain.lacks_headers.send_replace(!chain.list_header_gaps()?.is_empty());
+        Ok(Arc::new(chain))
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -164,6 +175,13 @@ impl Chain {
         let changes = self.committee_changes.read();
         let index = changes.binary_search_by_key(&epoch, |it| it.certified_header.header.epoch);
         Some(changes[index.ok()?].clone())
+    }
+
+    pub fn get_committee(&self, epoch: u64) -> Option<Committee> {
+        match epoch.checked_sub(1) {
+            Some(previous) => self.get_committee_change(previous).map(|it| it.next_committee),
+            None => Some(self.genesis.get_committee()),
+        }
     }
 
     pub fn read_committee_changes<T>(&self, read: impl FnOnce(&[CommitteeChange]) -> T) -> T {

@@ -3,12 +3,14 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tovana_protocol::SideHeight;
 
 use super::snapshots::Snapshots;
 use super::{Chain, get_next_epoch};
 use crate::execution::{ChainState, Executor, LogState};
+use crate::receipts::MAX_INDEX_LAG_SEGMENTS;
 use crate::runtime::Instant;
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
@@ -29,16 +31,38 @@ impl Chain {
         let state = replay_log(&self.executor, &self.statements, state, segment_count).await?;
         self.run_write(move |chain| {
             // What derives from the fork goes first, so that a crash leaves none of it behind.
-            chain.index.clear()?;
-            chain.statements.reset_progress();
-            chain.indexed_count.send_replace(0);
-            chain.requested_count.send_replace(0);
+            chain.replace_index()?;
             chain.log.truncate(head.as_ref())?;
             chain.replace_head(head, state)?;
             chain.metrics.rollbacks.inc();
             Ok(())
         })
         .await
+    }
+
+    /// Replaces a damaged index. No task may be running.
+    pub async fn repair_index(self: &Arc<Self>) -> Result<(), StoreError> {
+        drop(self.writes.write().await);
+        self.run_write(Self::replace_index).await
+    }
+
+    pub(super) fn replace_index(&self) -> Result<(), StoreError> {
+        self.index.replace_index(|| {
+            self.statements.reset_progress();
+            self.indexed_count.send_replace(0);
+            self.requested_count.send_replace(0);
+            self.index_backlog_end.store(self.log.get_extent().segment_count, Ordering::Relaxed);
+        })
+    }
+
+    /// Whether history queries fail until a repair or a long replay is complete.
+    pub fn is_rebuilding_history(&self) -> bool {
+        let backlog_end = self.index_backlog_end.load(Ordering::Relaxed);
+        let end = backlog_end.min(self.log.get_extent().segment_count);
+        let covered_count = self.indexed_count.borrow().min(self.statements.get_count());
+        self.index.is_damaged()
+            || *self.lacks_headers.borrow()
+            || end.saturating_sub(covered_count) > MAX_INDEX_LAG_SEGMENTS
     }
 
     /// Publishes a stored `head` that does not descend from the current view.
@@ -51,6 +75,7 @@ impl Chain {
         let view = View::new(&self.genesis, head, state.into(), get_next_epoch(&changes));
         *self.committee_changes.write() = changes;
         *self.start.lock() = Instant::now();
+        self.lacks_headers.send_replace(!self.list_header_gaps()?.is_empty());
         self.publish_view(view);
         self.metrics.is_forked.set(0);
         Ok(())

@@ -11,8 +11,8 @@ use tovana_ledger::Queries;
 use super::Chain;
 use crate::execution::LogState;
 use crate::runtime::{self, Instant};
-use crate::store::HeaderRecord;
 use crate::store::snapshot::Snapshot;
+use crate::store::{HeaderRecord, Index};
 use crate::{StoreError, View};
 
 /// What replaying a segment costs besides its operations, in operations.
@@ -106,7 +106,7 @@ pub async fn write_snapshots(chain: Arc<Chain>) -> StoreError {
         let write = move |chain: &Chain| {
             // A snapshot that is ahead of the log would be useless after a power loss.
             chain.log.sync()?;
-            chain.index.sync()?;
+            chain.index.access(Index::sync)?;
             chain.snapshots.save_snapshot(&snapshot)?;
             chain.executor.remove_settled_ledgers(snapshot.state.tree.get_imported_height())
         };

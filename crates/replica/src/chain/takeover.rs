@@ -53,6 +53,40 @@ impl Chain {
         })
     }
 
+    /// Lists the last header before each range of segments that a takeover took from settlement
+    /// without headers, and the header of that takeover.
+    pub fn list_header_gaps(&self) -> Result<Vec<(Header, Header)>, StoreError> {
+        let mut gaps = Vec::new();
+        for takeover in self.list_takeover_headers() {
+            let Some(index) = takeover.segment_count.checked_sub(1) else { continue };
+            let covering = self.log.list_headers(index).next().transpose()?;
+            if covering.is_some_and(|record| record.certified.header == takeover) {
+                let last = self.log.find_last_header(index, SideHeight(u64::MAX))?;
+                let genesis_header = || Header::from_genesis(&self.genesis);
+                gaps.push((last.map_or_else(genesis_header, |it| it.certified.header), takeover));
+            }
+        }
+        Ok(gaps)
+    }
+
+    /// Stores a verified change from before a takeover. Blocks the thread.
+    pub fn insert_committee_change(&self, change: &CommitteeChange) -> Result<(), StoreError> {
+        let _guard = self.commit_lock.lock();
+        let mut batch = LogBatch::new(&self.log);
+        batch.insert_committee_change(change);
+        batch.write()?;
+        let mut changes = self.committee_changes.write();
+        let epoch = change.certified_header.header.epoch;
+        let index = changes.partition_point(|it| it.certified_header.header.epoch < epoch);
+        changes.insert(index, change.clone());
+        Ok(())
+    }
+
+    /// Fails while the heights, times and committees of some segments are unknown.
+    pub fn check_headers(&self) -> Result<(), StoreError> {
+        if *self.lacks_headers.borrow() { Err(StoreError::HeadersMissing) } else { Ok(()) }
+    }
+
     /// No task may be running.
     pub async fn apply_takeover(
         self: &Arc<Self>,

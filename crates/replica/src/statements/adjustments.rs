@@ -30,7 +30,7 @@ pub fn record_resumption(
     for index in unsettled.start..unsettled.end + run.len() as u64 {
         match index.checked_sub(unsettled.end) {
             Some(offset) => accounts.insert_entries(&run[offset as usize]),
-            None => accounts.insert_entries(&chain.index.read_statements(index)?),
+            None => accounts.insert_entries(&chain.index.access(|it| it.read_statements(index))?),
         }
         match chain.log.read_segment(index)? {
             Segment::Operations(operations) => accounts.insert_operations(&operations),

@@ -73,7 +73,7 @@ impl Statements {
         }
     }
 
-    /// For an index that has been cleared.
+    /// For an index that has been replaced.
     pub fn reset_progress(&self) {
         self.count.send_replace(0);
         *self.start.lock() = Start::Genesis;
@@ -96,9 +96,8 @@ async fn follow_log(chain: &Arc<Chain>) -> Result<std::convert::Infallible, Stor
         let (stored_count, end) = (chain.statements.get_count(), state.log.get_segment_count());
         if end > stored_count {
             let write = move |chain: &Chain| {
-                chain
-                    .index
-                    .insert_statements(stored_count, &entries[(stored_count - start) as usize..])
+                let entries = &entries[(stored_count - start) as usize..];
+                chain.index.access(|it| it.insert_statements(&chain.log, stored_count, entries))
             };
             chain.run_write(write).await?;
             chain.statements.count.send_replace(end);

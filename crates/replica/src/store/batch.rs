@@ -101,7 +101,7 @@ impl<'a> LogBatch<'a> {
     }
 
     pub fn write(self) -> Result<(), StoreError> {
-        self.batch.commit()?;
+        self.log.continuity.commit_batch(self.batch)?;
         if self.segment_count.is_some() {
             let mut recent = self.log.recent_segments.write();
             recent.extend(self.segments);

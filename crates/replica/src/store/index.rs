@@ -14,8 +14,9 @@ use fjall::{CompressionType, Database, Guard, Keyspace, PersistMode, Slice};
 use itertools::Itertools as _;
 use tovana_ledger::statement::{Entry, SegmentEntries};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Address, Operation, OperationId, decode, encode};
+use tovana_protocol::{Address, Digest, Operation, OperationId, decode, encode};
 
+use super::continuity::Continuity;
 use super::{Log, MIB, build_keyspace_options, open_database, read_value};
 use crate::StoreError;
 use crate::segment::Position;
@@ -46,19 +47,11 @@ pub struct Index {
     statements: Keyspace,
     /// The keys of the accounts and base transactions in `statements`.
     subjects: Keyspace,
+    continuity: Continuity,
 }
 
 impl Index {
-    /// Starts again from an empty index if the stored one is unreadable. The caller must hold the log.
-    pub fn open(directory: &Path) -> Result<Self, StoreError> {
-        Self::open_stored(directory).or_else(|error| {
-            tracing::warn!(%error, "rebuilding the history index");
-            std::fs::remove_dir_all(directory)?;
-            Self::open_stored(directory)
-        })
-    }
-
-    fn open_stored(directory: &Path) -> Result<Self, StoreError> {
+    pub(super) fn open(directory: &Path) -> Result<Self, StoreError> {
         let database = open_database(directory)?;
         let build_options = || build_keyspace_options().compaction_strategy(build_strategy());
         let entries = database.keyspace("entries", build_options)?;
@@ -67,29 +60,36 @@ impl Index {
                 .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         })?;
         let subjects = database.keyspace("statement-subjects-1", build_keyspace_options)?;
-        let index = Self { database, entries, statements, subjects };
-        index.get_segment_count().and(index.count_statement_segments()).map(|_| index)
+        let continuity = Continuity::open(&[&entries, &statements, &subjects])?;
+        Ok(Self { database, entries, statements, subjects, continuity })
+    }
+
+    /// Fails unless both parts describe a prefix of `log`. A part that is ahead of it after a power
+    /// loss may describe blocks that a takeover drops.
+    pub(super) fn check_cursors(&self, log: &Log) -> Result<(), StoreError> {
+        for keyspace in [&self.entries, &self.subjects] {
+            let (segment_count, log_root) = read_cursor(keyspace)?;
+            if segment_count > log.get_extent().count_contiguous()
+                || log.compute_root(segment_count)? != log_root
+            {
+                return Err(StoreError::Missing { kind: "indexed segment", index: segment_count });
+            }
+        }
+        Ok(())
     }
 
     /// Fails if any earlier write or compaction has failed.
     pub fn flush(&self) -> Result<(), StoreError> {
-        Ok(self.database.persist(PersistMode::Buffer)?)
-    }
-
-    pub fn clear(&self) -> Result<(), StoreError> {
-        self.statements.clear()?;
-        self.subjects.clear()?;
-        self.entries.clear()?;
-        self.sync()
+        self.database.persist(PersistMode::Buffer).map_err(blame_index)
     }
 
     pub fn sync(&self) -> Result<(), StoreError> {
-        Ok(self.database.persist(PersistMode::SyncData)?)
+        self.database.persist(PersistMode::SyncData).map_err(blame_index)
     }
 
     /// Returns the number of indexed segments.
     pub fn get_segment_count(&self) -> Result<u64, StoreError> {
-        Ok(read_value(&self.entries, CURSOR_KEY)?.unwrap_or(0))
+        Ok(read_cursor(&self.entries)?.0)
     }
 
     pub fn insert_segments(&self, log: &Log, range: Range<u64>) -> Result<(), StoreError> {
@@ -117,16 +117,16 @@ impl Index {
                 true => (Slice::from(key), nonce.into()),
                 false => (Slice::from(key), Slice::empty()),
             })
-            .chain([(CURSOR_KEY.into(), range.end.to_le_bytes().into())]);
+            .chain([(CURSOR_KEY.into(), encode_cursor(log, range.end)?.into())]);
         if is_large {
             // A sorted table goes straight to disk, past the journal and the memtable.
-            let mut table = self.entries.start_ingestion()?;
-            entries.try_for_each(|(key, value)| table.write(key, value))?;
-            return Ok(table.finish()?);
+            let mut table = self.entries.start_ingestion().map_err(blame_index)?;
+            entries.try_for_each(|(key, value)| table.write(key, value)).map_err(blame_index)?;
+            return table.finish().map_err(blame_index);
         }
         let mut batch = self.database.batch();
         entries.for_each(|(key, value)| batch.insert(&self.entries, key, value));
-        Ok(batch.commit()?)
+        self.continuity.commit_batch(batch).map_err(blame_index)
     }
 
     /// Lists the positions that may hold the operation.
@@ -159,8 +159,8 @@ impl Index {
                 range.end = middle;
                 continue;
             };
-            let (key, value) = entry.into_inner()?;
-            match decode::<u64>(&value)?.cmp(&nonce) {
+            let (key, value) = entry.into_inner().map_err(blame_index)?;
+            match decode::<u64>(&value).map_err(blame_index)?.cmp(&nonce) {
                 std::cmp::Ordering::Equal => return Ok(Some(parse_position(&key))),
                 std::cmp::Ordering::Less => range.start = parse_position(&key).0 + 1,
                 std::cmp::Ordering::Greater => range.end = middle,
@@ -179,12 +179,12 @@ impl Index {
 /// Statements. The keys of operations already lead to the entries of logged transfers.
 impl Index {
     pub fn count_statement_segments(&self) -> Result<u64, StoreError> {
-        let last = self.statements.last_key_value().map(decode_position).transpose()?;
-        Ok(last.map_or(0, |position| position.get_segment_index() + 1))
+        Ok(read_cursor(&self.subjects)?.0)
     }
 
     pub fn insert_statements(
         &self,
+        log: &Log,
         first_index: u64,
         segments: &[SegmentEntries],
     ) -> Result<(), StoreError> {
@@ -198,12 +198,15 @@ impl Index {
             }
         }
         keys.into_iter().for_each(|key| batch.insert(&self.subjects, key, Slice::empty()));
-        Ok(batch.commit()?)
+        let cursor = encode_cursor(log, first_index + segments.len() as u64)?;
+        batch.insert(&self.subjects, CURSOR_KEY, cursor);
+        self.continuity.commit_batch(batch).map_err(blame_index)
     }
 
     pub fn read_statements(&self, index: u64) -> Result<SegmentEntries, StoreError> {
-        read_value(&self.statements, Position::new(index, 0).0.to_be_bytes())?
-            .ok_or(StoreError::Missing { kind: "statement entries of segment", index })
+        let missing = StoreError::Missing { kind: "statement entries of segment", index };
+        let entries = read_value(&self.statements, Position::new(index, 0).0.to_be_bytes());
+        entries.and_then(|entries| entries.ok_or(missing)).map_err(blame_index)
     }
 
     /// Lists the segments in `range` that may have an entry of `account`.
@@ -263,5 +266,19 @@ fn parse_position(key: &[u8]) -> Position {
 }
 
 fn decode_position(entry: Guard) -> Result<Position, StoreError> {
-    Ok(parse_position(&entry.key()?))
+    Ok(parse_position(&entry.key().map_err(blame_index)?))
+}
+
+/// Returns the number of segments that `keyspace` covers, and their root.
+fn read_cursor(keyspace: &Keyspace) -> Result<(u64, Digest), StoreError> {
+    Ok(read_value(keyspace, CURSOR_KEY).map_err(blame_index)?.unwrap_or((0, Digest::ZERO)))
+}
+
+fn encode_cursor(log: &Log, segment_count: u64) -> Result<Vec<u8>, StoreError> {
+    Ok(encode(&(segment_count, log.compute_root(segment_count)?)))
+}
+
+/// Tells a failure of the index from one of the log, which most readers use too.
+fn blame_index(error: impl Into<StoreError>) -> StoreError {
+    StoreError::Index(Box::new(error.into()))
 }

@@ -10,11 +10,13 @@ use fjall::{Database, Keyspace, KvSeparationOptions, PersistMode};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tovana_api::CommitteeChange;
+use tovana_chain::remove_directory;
 use tovana_protocol::{
     BaseHeight, CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode,
     merkle,
 };
 
+use super::continuity::{Continuity, MARKER_PREFIX};
 use super::{build_keyspace_options, decode_entry, open_database, read_value};
 use crate::StoreError;
 use crate::execution::LogState;
@@ -92,22 +94,45 @@ pub struct Log {
     pub(super) metadata: Keyspace,
     /// Log root, segment count and index to the segment and its proof.
     forks: Keyspace,
+    pub(super) continuity: Continuity,
     pub(super) extent: watch::Sender<Extent>,
     pub(super) recent_segments: RwLock<VecDeque<(u64, Arc<HashedSegment>)>>,
 }
 
 impl Log {
+    /// Starts from an empty log if the stored one is damaged, because peers and the consensus
+    /// journal supply it again. The damaged one is renamed.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        // The library panics on some corrupt files.
+        let error = match std::panic::catch_unwind(|| Self::open_stored(directory)) {
+            Ok(Err(error)) if error.is_corruption() => Some(error.to_string()),
+            Ok(result) => return result,
+            Err(_) => None,
+        };
+        let damaged_directory = directory.with_extension("corrupt");
+        tracing::warn!(error, path = %damaged_directory.display(), "moving the damaged log aside");
+        remove_directory(&damaged_directory)?;
+        std::fs::rename(directory, damaged_directory)?;
+        Self::open_stored(directory)
+    }
+
+    fn open_stored(directory: &Path) -> Result<Self, StoreError> {
         let database = open_database(directory)?;
         // Compaction then moves only keys, and never rewrites a segment.
         let build_blob_options =
             || build_keyspace_options().with_kv_separation(Some(KvSeparationOptions::default()));
+        let segments = database.keyspace("segments", build_blob_options)?;
+        let nodes = database.keyspace("nodes", build_keyspace_options)?;
+        let headers = database.keyspace("headers", build_keyspace_options)?;
+        let epochs = database.keyspace("epochs", build_keyspace_options)?;
+        let metadata = database.keyspace("metadata", build_keyspace_options)?;
         let log = Self {
-            segments: database.keyspace("segments", build_blob_options)?,
-            nodes: database.keyspace("nodes", build_keyspace_options)?,
-            headers: database.keyspace("headers", build_keyspace_options)?,
-            epochs: database.keyspace("epochs", build_keyspace_options)?,
-            metadata: database.keyspace("metadata", build_keyspace_options)?,
+            continuity: Continuity::open(&[&segments, &nodes, &headers, &epochs, &metadata])?,
+            segments,
+            nodes,
+            headers,
+            epochs,
+            metadata,
             forks: database.keyspace("forks", build_blob_options)?,
             recent_segments: RwLock::default(),
             extent: watch::Sender::default(),
@@ -140,7 +165,7 @@ impl Log {
         &self,
         index: u64,
     ) -> impl Iterator<Item = Result<HeaderRecord, StoreError>> + use<> {
-        self.headers.range(index.saturating_add(1).to_be_bytes()..).map(decode_entry)
+        self.headers.range(index.saturating_add(1).to_be_bytes()..MARKER_PREFIX).map(decode_entry)
     }
 
     /// Returns the newest header that adds a segment, and is within both limits and before any gap.
@@ -165,7 +190,9 @@ impl Log {
     }
 
     pub fn set_settled_count(&self, segment_count: u64) -> Result<(), StoreError> {
-        Ok(self.metadata.insert(SETTLED_KEY, encode(&segment_count))?)
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        batch.insert(&self.metadata, SETTLED_KEY, encode(&segment_count));
+        self.continuity.commit_batch(batch)
     }
 
     /// Durably removes all that follows `head`, which [`Self::find_last_header`] returned.
@@ -174,12 +201,12 @@ impl Log {
         let epoch = head.map_or(0, |head| head.certified.header.epoch);
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         // Merkle nodes stay, because no reader reaches one before it is overwritten.
-        for entry in self.segments.range(segment_count.to_be_bytes()..) {
+        for entry in self.segments.range(segment_count.to_be_bytes()..MARKER_PREFIX) {
             let key = entry.key()?;
             batch.remove(&self.metadata, key.clone());
             batch.remove(&self.segments, key);
         }
-        for entry in self.headers.range((segment_count + 1).to_be_bytes()..) {
+        for entry in self.headers.range((segment_count + 1).to_be_bytes()..MARKER_PREFIX) {
             batch.remove(&self.headers, entry.key()?);
         }
         for CommitteeChange { certified_header, .. } in self.list_committee_changes()? {
@@ -196,7 +223,7 @@ impl Log {
             Some(head) => batch.insert(&self.metadata, HEAD_KEY, encode(head)),
             None => batch.remove(&self.metadata, HEAD_KEY),
         }
-        batch.commit()?;
+        self.continuity.commit_batch(batch)?;
         self.recent_segments.write().clear();
         self.extent.send_replace(Extent { segment_count, gap: None });
         Ok(())
@@ -217,7 +244,7 @@ impl Log {
     }
 
     pub fn list_committee_changes(&self) -> Result<Vec<CommitteeChange>, StoreError> {
-        self.epochs.iter().map(decode_entry).collect()
+        self.epochs.range(..MARKER_PREFIX).map(decode_entry).collect()
     }
 
     pub fn get_segment(&self, index: u64) -> Result<Option<Segment>, StoreError> {

@@ -1,7 +1,9 @@
 //! Everything that a replica keeps on disk, except the consensus engine's own journals.
 
 mod batch;
+mod continuity;
 mod index;
+mod index_handle;
 mod log;
 mod repair;
 pub mod snapshot;
@@ -16,10 +18,12 @@ use tovana_storage::create_atomically;
 
 pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index};
+pub use self::index_handle::IndexHandle;
 pub use self::log::{Cursor, Extent, Gap, HeaderRecord, Log, TakeoverStart};
 use crate::StoreError;
 
 const MIB: u64 = 1024 * 1024;
+const MAX_MEMTABLE_BYTES: u64 = 6 * MIB;
 
 fn open_database(directory: &Path) -> Result<Database, StoreError> {
     create_atomically(directory, |path| {
@@ -44,7 +48,7 @@ fn open_database(directory: &Path) -> Result<Database, StoreError> {
 fn build_keyspace_options() -> KeyspaceCreateOptions {
     // Nearly every read finds its key or scans a range, so filters would only take memory.
     KeyspaceCreateOptions::default()
-        .max_memtable_size(6 * MIB)
+        .max_memtable_size(MAX_MEMTABLE_BYTES)
         .data_block_compression_policy(CompressionPolicy::disabled())
         .filter_policy(FilterPolicy::disabled())
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
