@@ -7,6 +7,7 @@ use tovana_api::server::{ApiResult, Json, Path};
 use tovana_api::{self as api, ApiError, ErrorCode, route};
 use tovana_guard::lease::get_lease_end;
 use tovana_guard::run_public_read;
+use tovana_ledger::schedule::get_settled_position;
 use tovana_ledger::{
     MemberStatus, Queries, StandingWatcher, VaultStatus, WithdrawalId, WithdrawalState,
 };
@@ -35,10 +36,22 @@ pub(crate) const LEDGER_PATHS: [&str; 12] = [
     route::LIST_CLAIMS.path,
 ];
 
+/// Those whose answers say whether a payment has happened.
+pub(crate) const PAYMENT_PATHS: [&str; 7] = [
+    route::GET_ACCOUNT.path,
+    route::LIST_ACCOUNTS.path,
+    route::LIST_WITHDRAWALS.path,
+    route::GET_WITHDRAWAL.path,
+    route::GET_CONNECTOR_USE.path,
+    route::GET_PAYMENT_RECORD.path,
+    route::GET_VAULT.path,
+];
+
 pub(crate) fn build_services(context: &Context) -> Vec<Service> {
-    let (settlement, replica) = (context.settlement.clone(), context.replica.clone());
+    let settlement = context.settlement.clone();
     let source = LedgerSource::new(move || {
-        Ok((settlement.get_view().ledger.clone(), replica.get_status().height))
+        let view = settlement.get_view();
+        Ok((view.ledger.clone(), get_settled_position(&view.records).side_height))
     });
     let refuse_proof = async || {
         let reason = "the ledger advances without a quorum, so no root is certified";

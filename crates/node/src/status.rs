@@ -10,6 +10,7 @@ use tovana_guard::dispute::overview::{
 };
 use tovana_guard::health::Duty;
 use tovana_guard::lease::count_remaining_lease_blocks;
+use tovana_guard::settlement::SettledView;
 use tovana_ledger::MemberStatus;
 use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
 
@@ -70,6 +71,12 @@ pub struct NodeStatus {
 }
 
 impl Context {
+    /// Whether settlement lags by more than the time that a dispute leaves for a move.
+    pub(crate) fn is_settlement_behind(&self, settled: &SettledView) -> bool {
+        let lag_blocks = self.base.get_finalized_height().count_blocks_since(settled.height);
+        lag_blocks > self.genesis.parameters.select_timeout
+    }
+
     /// The reason is public, so it does not say which duty is failing.
     pub fn find_unready_reason(&self) -> Option<&'static str> {
         let replica = self.replica.get_status();
@@ -78,6 +85,7 @@ impl Context {
         [
             (!self.health.list_failures().is_empty(), "a duty is failing"),
             (!self.base.is_synced(), "catching up with the base ledger"),
+            (self.is_settlement_behind(&self.settlement.get_view()), "settlement is catching up"),
             (!replica.is_current, "catching up with the side ledger, or no quorum is up"),
             (self.channels.backups.is_restoring(), "restoring the backups that it holds for peers"),
             (replica.is_rebuilding_history, "rebuilding the history"),

@@ -28,7 +28,7 @@ pub enum SubmitError {
         "unsettled data is near its limit, and the sender has used its share of this base block"
     )]
     Throttled,
-    #[error("this node is catching up with the side chain")]
+    #[error("this node is catching up with the side chain, or reaches no quorum")]
     NotSynced,
     #[error("receipts are suspended: {0}")]
     ReceiptsSuspended(String),

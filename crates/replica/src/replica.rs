@@ -56,6 +56,10 @@ impl Replica {
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
             cancellation,
         };
+        replica
+            .participation
+            .has_recovered_journal
+            .store(config.consensus.is_none(), Ordering::Relaxed);
         let tasks = Tasks {
             chain,
             peers,
@@ -144,6 +148,11 @@ impl Replica {
     /// Whether the replica is synced, and its newest block is about as recent as the chain's.
     pub fn is_current(&self) -> bool {
         self.participation.is_current(&self.chain)
+    }
+
+    /// Whether the replica has committed no block for `duration`, or since it started.
+    pub fn is_stalled(&self, duration: Duration) -> bool {
+        self.get_view().commit_time.elapsed() >= duration
     }
 
     /// Whether the replica cannot answer history queries, because it rebuilds its index.

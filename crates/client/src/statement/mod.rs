@@ -5,7 +5,7 @@
 
 mod export;
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{Stream, TryStreamExt as _, stream};
 use parking_lot::Mutex;
@@ -42,7 +42,7 @@ pub struct StatementFilter {
 /// Reads a statement page by page, oldest first, so its memory does not grow with the length.
 pub struct Statement {
     client: Client,
-    /// Its cursor advances with each page.
+    /// Its cursor advances with each page. It keeps `start_ms` only until that time.
     filter: StatementFilter,
     end_cursor: u64,
     balance: Option<Amount>,
@@ -54,10 +54,15 @@ impl Client {
         &self,
         mut filter: StatementFilter,
     ) -> Result<Statement, ClientError> {
-        if filter.start_ms.is_some() {
-            filter.cursor = filter.cursor.max(self.find_cursor(filter.start_ms).await?);
+        if let Some(start_ms) = filter.start_ms {
+            // Blocks before a future `start_ms` are yet to come, so its cursor is not final.
+            filter.start_ms = filter.start_ms.filter(|_| start_ms > get_unix_time_ms());
+            filter.cursor = filter.cursor.max(self.find_cursor(Some(start_ms)).await?);
         }
-        let end_cursor = self.find_cursor(filter.end_ms).await?;
+        let end_cursor = match filter.start_ms {
+            Some(_) => filter.cursor,
+            None => self.find_cursor(filter.end_ms).await?,
+        };
         let mut balance = None;
         if let (Some(account), None) = (filter.account, filter.txid) {
             let query = BalanceQuery { cursor: filter.cursor };
@@ -155,6 +160,12 @@ impl Statement {
 
     /// Waits until the log has grown, and moves the end of the statement there.
     pub async fn wait_for_blocks(&mut self) -> Result<(), ClientError> {
+        while self.filter.start_ms.is_some_and(|start_ms| start_ms > get_unix_time_ms()) {
+            tokio::time::sleep(FOLLOW_INTERVAL).await;
+        }
+        if self.filter.start_ms.is_some() {
+            *self = self.client.open_statement(self.filter).await?;
+        }
         while self.end_cursor <= self.filter.cursor {
             tokio::time::sleep(FOLLOW_INTERVAL).await;
             self.end_cursor = self.client.find_cursor(self.filter.end_ms).await?;
@@ -172,6 +183,10 @@ impl Statement {
         });
         pages.try_flatten()
     }
+}
+
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn apply_entry(balance: Amount, entry: &StatementEntry) -> Result<Amount, ClientError> {

@@ -67,9 +67,7 @@ async fn wait_for_status(context: Context, request: GetGuardStatus) -> anyhow::R
 
 fn read_status(context: &Context) -> GuardStatus {
     let settled = context.settlement.get_view();
-    let lag_blocks = context.base.get_finalized_height().count_blocks_since(settled.height);
-    let is_current =
-        context.base.is_synced() && lag_blocks <= context.genesis.parameters.select_timeout;
+    let is_current = context.base.is_synced() && !context.is_settlement_behind(&settled);
     let has_settled_all =
         settled.progress.segment_count > 0 && settled.list_pending_checkpoints().next().is_none();
     GuardStatus {

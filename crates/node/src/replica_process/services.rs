@@ -1,5 +1,7 @@
 //! The services of an honest replica process.
 
+use std::time::Duration;
+
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
@@ -11,6 +13,9 @@ use super::{ReplicaContext, ReplicaService, stake_release};
 use crate::fronting::{handover, proofs, vaults, withdrawals};
 use crate::link::messages::SettledPrecedence;
 use crate::{NodeKind, base_query, explorer, query};
+
+/// A replica that starts gets a block within this time, unless it reaches no quorum.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 
 type BuildService = fn(&'static str, &ReplicaContext) -> ReplicaService;
 
@@ -65,15 +70,30 @@ async fn forward_without_quorum(
     if query::LEDGER_PATHS.contains(&path.as_str()) && has_no_quorum(&context) {
         return context.guard.forward_request(request).await.into_response();
     }
+    // A watcher answers from an old head too, because exits need that while no quorum is up.
+    if context.kind == NodeKind::Operator
+        && query::PAYMENT_PATHS.contains(&path.as_str())
+        && let Err(error) = context.replica.wait_for_recent_view().await
+    {
+        return error.into_response();
+    }
     next.run(request).await
 }
 
 fn has_no_quorum(context: &ReplicaContext) -> bool {
-    match context.guard_status.borrow().precedence {
+    let (replica, status) = (&context.replica, context.guard_status.borrow());
+    match status.precedence {
         SettledPrecedence::Never => false,
-        SettledPrecedence::UntilSynced => !context.replica.is_synced(),
+        SettledPrecedence::UntilSynced => {
+            // Operators issue receipts before the first checkpoint after an outage is final.
+            !replica.is_synced()
+                && replica.is_stalled(QUORUM_TIMEOUT)
+                && replica.has_recovered_journal()
+                && replica.get_view().header.segment_count
+                    <= status.settled_position.log.get_leaf_count()
+        }
         SettledPrecedence::UntilImported(height) => {
-            context.replica.get_view().state.get_imported_height() < height
+            replica.get_view().state.get_imported_height() < height
         }
     }
 }

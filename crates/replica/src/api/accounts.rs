@@ -73,9 +73,8 @@ pub async fn get_receipt(
         let is_match = involves_account(&chain.read_operation(position)?, &sender, Direction::Sent);
         Ok(is_match.then_some(position))
     };
-    let position = replica.chain.read_index(find).await?.ok_or_else(|| {
-        replica.report_not_found(format!("the log has no action by {sender} with nonce {nonce}"))
-    })?;
+    let message = format!("the log has no action by {sender} with nonce {nonce}");
+    let position = replica.find_in_log(|| replica.chain.read_index(find), message).await?;
     Ok(Json(replica.chain.build_receipt(position).await?))
 }
 
@@ -89,7 +88,7 @@ pub async fn list_history(
         let message = format!("limit is {limit}; expected 1 to {MAX_PAGE_ENTRIES}");
         return Err(ApiError::new(ErrorCode::MalformedRequest, message));
     }
-    replica.get_synced_view()?;
+    replica.wait_for_recent_view().await?;
     let read = move |chain: &Chain, index: &Index, view: &View| {
         chain.check_headers()?;
         let end = view.get_end_position().0.min(query.before.unwrap_or(u64::MAX));
@@ -158,7 +157,7 @@ pub async fn stream_payments(
     let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let start = match last_event_id.or(query.after) {
         Some(position) => position.saturating_add(1),
-        None => replica.get_synced_view()?.get_end_position().0,
+        None => replica.wait_for_recent_view().await?.get_end_position().0,
     };
     let pages = stream::try_unfold(
         (replica.chain, start, permit),

@@ -58,7 +58,23 @@ impl Replica {
         self.chain.is_synced(&view).then_some(view).ok_or_else(|| SubmitError::NotSynced.into())
     }
 
-    pub(super) fn report_not_found(&self, message: String) -> ApiError {
-        self.get_synced_view().err().unwrap_or_else(|| ApiError::new(ErrorCode::NotFound, message))
+    /// Nor does a node whose head is old say that something is absent, or that a list is complete.
+    pub async fn wait_for_recent_view(&self) -> Result<Arc<View>, ApiError> {
+        self.chain.wait_for_recent_view().await.ok_or_else(|| SubmitError::NotSynced.into())
+    }
+
+    /// Returns what `find` finds at any time, and `not_found` only if it ran on a recent view.
+    pub(super) async fn find_in_log<T, F: Future<Output = Result<Option<T>, StoreError>>>(
+        &self,
+        find: impl Fn() -> F,
+        message: String,
+    ) -> Result<T, ApiError> {
+        let is_recent = self.chain.is_recent(&self.get_view());
+        let mut found = find().await?;
+        if found.is_none() && (!is_recent || self.chain.carryover.has_operations()) {
+            self.wait_for_recent_view().await?;
+            found = find().await?;
+        }
+        found.ok_or_else(|| ApiError::new(ErrorCode::NotFound, message))
     }
 }

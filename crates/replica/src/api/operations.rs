@@ -155,6 +155,6 @@ pub async fn get_state_proof(
 }
 
 async fn find_operation(replica: &Replica, id: OperationId) -> Result<Position, ApiError> {
-    let position = replica.chain.find_operation(id).await?;
-    position.ok_or_else(|| replica.report_not_found(format!("operation {id} is not in the log")))
+    let message = format!("operation {id} is not in the log");
+    replica.find_in_log(|| replica.chain.find_operation(id), message).await
 }

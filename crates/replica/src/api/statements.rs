@@ -17,7 +17,7 @@ use tovana_protocol::{Address, Amount, CertifiedHeader};
 
 use crate::chain::Chain;
 use crate::store::Index;
-use crate::{Replica, StoreError, View, statements};
+use crate::{Replica, StoreError, View, get_unix_time_ms, statements};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The other cores stay free for consensus, however many statements clients request.
@@ -39,7 +39,7 @@ async fn list_entries(
 ) -> ApiResult<StatementPage> {
     let end = match query.end {
         Some(end) => end,
-        None => replica.get_synced_view()?.header.segment_count * CURSORS_PER_SEGMENT,
+        None => replica.wait_for_recent_view().await?.header.segment_count * CURSORS_PER_SEGMENT,
     };
     read_at_cursor(&replica.chain, end, move |chain, index, _| {
         statements::read_page(chain, index, &query, end)
@@ -69,8 +69,18 @@ async fn find_header(
     State(replica): State<Replica>,
     Query(HeaderQuery { before_ms }): Query<HeaderQuery>,
 ) -> ApiResult<Option<CertifiedHeader>> {
-    replica.get_synced_view()?;
     let before_ms = before_ms.unwrap_or(u64::MAX);
+    // Only a later block shows that a past period has no further one.
+    let min_timestamp_ms = if before_ms <= get_unix_time_ms() {
+        before_ms
+    } else {
+        replica.wait_for_recent_view().await?.header.timestamp_ms
+    };
+    let is_complete = |view: &View| view.header.timestamp_ms >= min_timestamp_ms;
+    timeout(WAIT_TIMEOUT, replica.wait_for_view(is_complete)).await.map_err(|_| {
+        let message = format!("this node has no block from {before_ms} ms or later");
+        ApiError::new(ErrorCode::Unavailable, message)
+    })?;
     let read = move |chain: &Chain, _: &Index, view: &View| {
         statements::find_header(chain, view, before_ms)
     };

@@ -9,6 +9,7 @@ mod takeover;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, broadcast, watch};
@@ -26,13 +27,15 @@ use crate::execution::{Executor, HeadState};
 use crate::mempool::{Carryover, Mempool, UnsettledData, list_action_sizes};
 use crate::metrics::Metrics;
 use crate::proposals::{ProposalFeed, ProposalPool};
-use crate::runtime::Instant;
+use crate::runtime::{self, Instant};
 use crate::statements::Statements;
 use crate::store::snapshot::Snapshot;
 use crate::store::{Commit, Cursor, Gap, Index, IndexHandle, Log, LogBatch};
 use crate::{Config, GenesisLoader, SettledSegments, StoreError, Tuning, View, run_blocking};
 
 const MAX_QUEUED_CERTIFICATES: usize = 1_024;
+/// Clients accept a proved balance of this age too.
+const MAX_VIEW_AGE: Duration = Duration::from_secs(5);
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -168,6 +171,22 @@ impl Chain {
     pub fn is_synced(&self, view: &View) -> bool {
         // The system clock may have been wrong at the start.
         view.get_age() <= self.start.lock().elapsed()
+    }
+
+    /// Whether the chain can have grown only for a few seconds since `view`. A node that is cut off
+    /// cannot tell that from a stopped chain, so only a recent view shows that something is absent.
+    pub fn is_recent(&self, view: &View) -> bool {
+        self.is_synced(view) && view.get_age() <= MAX_VIEW_AGE && !self.is_forked()
+    }
+
+    /// Returns the head if it is recent. Waits out a short stall, but no outage or catch-up.
+    pub async fn wait_for_recent_view(&self) -> Option<Arc<View>> {
+        let head = Some(self.get_view()).filter(|view| self.is_synced(view))?;
+        let timeout = (2 * MAX_VIEW_AGE).checked_sub(head.get_age())?;
+        drop(head);
+        let is_complete =
+            |view: &View| self.is_recent(view) && !self.carryover.is_missing_from(view);
+        runtime::timeout(timeout, self.wait_for_view(is_complete)).await.ok()
     }
 
     /// Returns the change that ended `epoch`.

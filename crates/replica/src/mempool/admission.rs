@@ -61,7 +61,12 @@ pub fn admit_owned(
     for ((pending, waiter), is_valid) in decoded.into_iter().zip(verdicts) {
         let result = match &pending.operation {
             Operation::Signed(action) if !is_valid => Err(describe_forgery(chain, action)),
-            operation => check_operation(chain, &view, operation),
+            operation => check_operation(chain, &view, operation).map_err(|error| match error {
+                SubmitError::Rejected(LedgerError::NonceUsed { .. }) => error,
+                // The operation may have executed since, or its funds may have arrived.
+                SubmitError::Rejected(_) if !chain.is_recent(&view) => SubmitError::NotSynced,
+                error => error,
+            }),
         };
         match result.and_then(|readiness| check_pressure(chain, &pending, readiness)) {
             Ok(readiness) => candidates.push(Candidate { pending, waiter, readiness }),

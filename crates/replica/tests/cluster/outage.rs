@@ -9,12 +9,15 @@ use axum::body::Body;
 use axum::routing::get;
 use futures::future::BoxFuture;
 use tokio::sync::{Semaphore, watch};
-use tovana_api::route;
+use tovana_api::{ErrorCode, HeaderQuery, HistoryQuery, route};
+use tovana_client::NodeError;
+use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Checkpoint;
 use tovana_protocol::{Header, Operation, Parameters, Receipt};
 use tovana_replica::{Block, Interceptor, View};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::damage::assert_unavailable;
 use crate::resumption::broadcast_checkpoint;
 
 const WATCHER: usize = 4;
@@ -124,6 +127,41 @@ async fn a_block_that_half_had_certified_is_final_after_a_long_outage() {
     cluster.start_all().await;
     let receipts = cluster.execute_transfers(2, 1).await;
     cluster.assert_proved(4, &receipts).await;
+}
+
+/// The watcher cannot tell this outage from a partition.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_an_old_head_denies_nothing_that_a_later_block_may_hold() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_all().await;
+    let receipts = cluster.execute_transfers(0, 1).await;
+    cluster.assert_proved(1, &receipts).await;
+    cluster.stop_node(0).await;
+    let node = cluster.build_client([1]).get_nodes()[0].clone();
+    let (id, sender) = (cluster.sign_transfer(1, 1).compute_id(), Actor::User(0).get_address());
+    let error = wait_for(async {
+        loop {
+            match node.call(&route::GET_RECEIPT, &[&id], &()).await.unwrap_err() {
+                NodeError::Refused(error) if error.code == ErrorCode::NotFound => {}
+                error => return error,
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    assert_unavailable(&error.await);
+
+    let query = HistoryQuery { before: None, limit: None };
+    assert_unavailable(&node.call(&route::LIST_HISTORY, &[&sender], &query).await.unwrap_err());
+    let unaffordable = cluster.sign_transfer(1, 2 * STARTING_BALANCE.0);
+    assert_unavailable(&node.call(&route::SUBMIT_OPERATION, &[], &unaffordable).await.unwrap_err());
+    let head_ms = cluster.get_replica(1).get_view().header.timestamp_ms;
+    let find_header =
+        async |before_ms| node.call(&route::FIND_HEADER, &[], &HeaderQuery { before_ms }).await;
+    assert_unavailable(&find_header(Some(head_ms + 1)).await.unwrap_err());
+    assert_unavailable(&find_header(None).await.unwrap_err());
+    assert!(find_header(Some(head_ms)).await.unwrap().is_some());
+    assert_eq!(node.call(&route::GET_ACCOUNT, &[&sender], &()).await.unwrap().nonce, 1);
+    node.call(&route::GET_RECEIPT, &[&receipts[0].operation.compute_id()], &()).await.unwrap();
 }
 
 /// Forwards only the proposals of the node at `url`. Returns its own URL.

@@ -23,6 +23,22 @@ pub async fn read_statement(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_followed_statement_has_no_entry_before_its_future_start() {
+    let mut cluster = Cluster::configure(Default::default(), 1).await;
+    cluster.start_all().await;
+    let start_ms = cluster.get_replica(0).get_view().header.timestamp_ms + 3_000;
+    let account = Some(Actor::User(1).get_address());
+    let filter = StatementFilter { account, start_ms: Some(start_ms), ..Default::default() };
+    let statement = cluster.build_client([0]).open_statement(filter).await.unwrap();
+    cluster.execute_transfers(0, 1).await;
+    let replica = cluster.get_replica(0);
+    wait_for(replica.wait_for_view(|view| view.header.timestamp_ms >= start_ms)).await;
+    cluster.execute_transfers(0, 1).await;
+    let entries: Vec<_> = wait_for(statement.stream_entries().take(1).try_collect()).await.unwrap();
+    assert!(entries[0].timestamp_ms >= start_ms, "{entries:?} is before {start_ms}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn statement_is_paged_filtered_streamed_and_rebuilt_from_the_log() {
     const COUNT: u64 = MAX_STATEMENT_ENTRIES as u64 / 2 + 10;
     let mut cluster = Cluster::configure(Default::default(), 1).await;
