@@ -19,8 +19,12 @@ pub fn is_corruption(error: &fjall::Error) -> bool {
     const EIO: i32 = 5;
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
+            // `InvalidInput` is a seek before the start of a truncated file.
             matches!(error.raw_os_error(), None | Some(EIO))
-                || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists)
+                || matches!(
+                    error.kind(),
+                    ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput
+                )
         }
         error => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
     }
@@ -37,4 +41,36 @@ pub fn remove_directory(directory: &Path) -> io::Result<()> {
         std::fs::remove_dir_all(renamed)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use fjall::{Database, KeyspaceCreateOptions};
+
+    use super::*;
+
+    #[test]
+    fn writes_that_outrun_the_worker_do_not_deadlock_it() {
+        const MAX_MEMTABLE_BYTES: u64 = 1 << 20;
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::builder(directory.path()).worker_threads(1).open().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        std::thread::spawn(move || {
+            let options = KeyspaceCreateOptions::default().max_memtable_size(MAX_MEMTABLE_BYTES);
+            let keyspace = database.keyspace("rows", || options).unwrap();
+            for index in 0..60_000u32 {
+                // A large row fills the memtable while the worker flushes the previous one.
+                let length = if index % 3_000 == 0 { MAX_MEMTABLE_BYTES as usize } else { 0 };
+                keyspace.insert(index.to_be_bytes(), vec![0; length]).unwrap();
+                rotate_full_memtable(&keyspace, MAX_MEMTABLE_BYTES).unwrap();
+            }
+            keyspace.insert("last", []).unwrap();
+            keyspace.rotate_memtable_and_wait().unwrap();
+            sender.send(()).unwrap();
+        });
+        receiver.recv_timeout(Duration::from_secs(120)).expect("the worker flushes nothing");
+    }
 }

@@ -150,6 +150,11 @@ impl Replica {
         self.participation.is_current(&self.chain)
     }
 
+    /// Whether this operator holds acknowledged operations that a takeover dropped from the log.
+    pub fn has_dropped_operations(&self) -> bool {
+        self.chain.carryover.has_operations()
+    }
+
     /// Whether the replica has committed no block for `duration`, or since it started.
     pub fn is_stalled(&self, duration: Duration) -> bool {
         self.get_view().commit_time.elapsed() >= duration

@@ -132,7 +132,7 @@ pub struct Database {
     failure: Arc<SetOnce<String>>,
 }
 
-/// Changes that commit together, with one sync.
+/// Changes that commit together.
 pub struct Batch(redb::WriteTransaction);
 
 impl Database {
@@ -248,6 +248,8 @@ impl Database {
     ) -> Result<T, StorageError> {
         self.record_failure(|| {
             let mut batch = Batch(self.file.begin_write()?);
+            // The library otherwise takes a corrupt last commit for an interrupted one, and drops it.
+            batch.0.set_two_phase_commit(true);
             let result = change(&mut batch)?;
             batch.0.commit()?;
             Ok(result)

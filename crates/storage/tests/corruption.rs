@@ -45,6 +45,18 @@ fn a_corrupt_file_opens_with_all_rows_or_none() {
     assert!(matches!(&error, StorageError::Corrupt { path: named, .. } if *named == path));
 }
 
+#[test]
+fn a_corrupt_last_commit_before_a_kill_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, copy_path] = ["test.redb", "copy.redb"].map(|name| directory.path().join(name));
+    let database = Database::open(&path).unwrap();
+    database.put(ROWS, &0, &vec![1]).unwrap();
+    write_rows(&database, 1, 250_000);
+    fs::copy(path, &copy_path).unwrap();
+    flip_bit_in_each_value(&copy_path);
+    assert!(matches!(Database::open(&copy_path), Err(StorageError::Corrupt { .. })));
+}
+
 fn flip_bit_in_each_value(path: &Path) {
     let file = fs::File::options().write(true).open(path).unwrap();
     let bytes = fs::read(path).unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bitcoin::consensus::deserialize;
@@ -19,6 +19,8 @@ use crate::ledger::block::verify_commitments;
 use crate::ledger::rows::Rows;
 
 const BLOCKS: TableDefinition<u32, &[u8]> = TableDefinition::new("blocks");
+/// Exists once a block has been stored.
+const MARKER_FILE: &str = "blocks.created";
 /// Blocks are read only once, at start-up.
 const CACHE_BYTES: usize = 16 << 20;
 /// The chain's rows in memory move to the index at this size.
@@ -27,6 +29,7 @@ const MAX_CHANGED_BYTES: usize = 16 << 20;
 pub(super) struct Store {
     blocks: Database,
     index: Arc<Index>,
+    marker_path: PathBuf,
 }
 
 impl Store {
@@ -44,8 +47,8 @@ impl Store {
     }
 
     fn open_once(directory: &Path, genesis: &Block) -> Result<(Self, Ledger), NodeError> {
-        let store =
-            Self { blocks: open_blocks(directory)?, index: Arc::new(Index::open(directory)?) };
+        let (blocks, marker_path) = (open_blocks(directory)?, directory.join(MARKER_FILE));
+        let store = Self { blocks, index: Arc::new(Index::open(directory)?), marker_path };
         store.write_blocks([])?;
         let ledger = RwLock::new(Ledger::from_rows(Rows::from_stored(store.index.clone())));
         let block_count = store.restore_blocks(&ledger, genesis.block_hash())?;
@@ -93,13 +96,20 @@ impl Store {
         &self,
         blocks: impl IntoIterator<Item = (u32, Bytes)>,
     ) -> Result<(), redb::Error> {
-        let transaction = self.blocks.begin_write()?;
+        let mut transaction = self.blocks.begin_write()?;
+        // The library otherwise takes a corrupt last commit for an interrupted one, and drops it.
+        transaction.set_two_phase_commit(true);
         let mut table = transaction.open_table(BLOCKS)?;
         for (height, bytes) in blocks {
             table.insert(height, &bytes[..])?;
         }
+        let has_blocks = table.first()?.is_some();
         drop(table);
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        if has_blocks && !self.marker_path.try_exists()? {
+            File::create(&self.marker_path)?.sync_all()?;
+        }
+        Ok(())
     }
 
     pub fn is_flush_due(ledger: &RwLock<Ledger>) -> bool {
@@ -121,6 +131,14 @@ impl Store {
 fn open_blocks(directory: &Path) -> Result<Database, redb::Error> {
     std::fs::create_dir_all(directory)?;
     let path = directory.join("blocks.redb");
+    // A new chain would get other finality signatures for the same heights.
+    let is_lost = match path.try_exists()? {
+        true => path.metadata()?.len() == 0,
+        false => directory.join(MARKER_FILE).try_exists()?,
+    };
+    if is_lost {
+        return Err(redb::Error::Corrupted("the file is missing or empty".to_owned()));
+    }
     if !path.try_exists()? {
         // The library cannot open a file whose creation was interrupted.
         let staged_path = path.with_extension("new");

@@ -37,6 +37,33 @@ async fn flipped_bit_in_the_block_file_is_refused() {
     assert!(matches!(BaseNode::start(config).await, Err(NodeError::CorruptStore(_))));
 }
 
+#[tokio::test]
+async fn empty_or_missing_block_file_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let (config, path) = (build_config(&directory), directory.path().join("blocks.redb"));
+    store_payment(&config).await;
+    std::fs::write(&path, []).unwrap();
+    assert!(matches!(BaseNode::start(config.clone()).await, Err(NodeError::CorruptStore(_))));
+    std::fs::remove_file(&path).unwrap();
+    assert!(matches!(BaseNode::start(config).await, Err(NodeError::CorruptStore(_))));
+}
+
+#[tokio::test]
+async fn corrupt_last_commit_of_a_killed_node_is_refused() {
+    let directory = TempDir::new().unwrap();
+    let (config, path) = (build_config(&directory), directory.path().join("blocks.redb"));
+    let node = BaseNode::start(config.clone()).await.unwrap();
+    node.get_admin().request_coins(vec![build_output(VALUE)]).await.unwrap();
+    node.get_admin().mine_blocks(8).await.unwrap();
+    // A copy of the open file is what a kill leaves.
+    let mut bytes = std::fs::read(&path).unwrap();
+    node.stop().await;
+    let offset = bytes.windows(8).position(|window| window == VALUE.to_le_bytes()).unwrap();
+    bytes[offset + 5] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert!(matches!(BaseNode::start(config).await, Err(NodeError::CorruptStore(_))));
+}
+
 /// Flips one bit under a valid checksum. Returns whether the block has a byte at `offset`.
 fn flip_block_bit(directory: &TempDir, height: u32, offset: usize) -> bool {
     let database = Database::open(directory.path().join("blocks.redb")).unwrap();

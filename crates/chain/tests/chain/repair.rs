@@ -114,8 +114,8 @@ async fn flipped_bit_or_missing_file_never_gives_a_wrong_answer() {
     let files = read_files(directory.path(), &directory.path().join("base-blocks"));
 
     for (corrupt_path, original) in files.iter().filter(|(_, bytes)| !bytes.is_empty()) {
-        for is_missing in [false, true] {
-            println!("{}, is_missing: {is_missing}", corrupt_path.display());
+        for (is_missing, is_empty) in [(false, false), (true, false), (false, true)] {
+            println!("{}, is_missing: {is_missing}, is_empty: {is_empty}", corrupt_path.display());
             let copy = TempDir::new().unwrap();
             for (path, bytes) in &files {
                 std::fs::create_dir_all(copy.path().join(path).parent().unwrap()).unwrap();
@@ -123,6 +123,7 @@ async fn flipped_bit_or_missing_file_never_gives_a_wrong_answer() {
             }
             let mut bytes = original.clone();
             bytes[original.len() / 2] ^= 1;
+            bytes.truncate(if is_empty { 0 } else { original.len() });
             std::fs::write(copy.path().join(corrupt_path), bytes).unwrap();
             if is_missing {
                 std::fs::remove_file(copy.path().join(corrupt_path)).unwrap();

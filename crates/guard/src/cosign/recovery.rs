@@ -71,8 +71,7 @@ async fn read_highest_reservation(guard: &Guard) -> anyhow::Result<Option<Reserv
 }
 
 async fn write_reservation(guard: &Guard, reservation: Reservation) -> anyhow::Result<()> {
-    let record = Record::Reservation(reservation);
-    run_blocking(guard, move |guard| Ok(guard.graphs.write_record(&record)?)).await
+    run_blocking(guard, move |guard| Ok(guard.graphs.recover_reservation(&reservation)?)).await
 }
 
 pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {

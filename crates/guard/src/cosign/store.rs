@@ -122,6 +122,15 @@ impl GraphStore {
         }
     }
 
+    /// Stores a verified `reservation` below which the signer will not sign, even if the file of
+    /// that very reservation is unreadable.
+    pub(super) fn recover_reservation(&self, reservation: &Reservation) -> Result<(), StoreError> {
+        if self.store.list_lost_keys(RESERVATIONS).contains(&build_reservation_key(reservation)) {
+            self.restore_record(&Record::Reservation(reservation.clone()))?;
+        }
+        self.raise_reservation(reservation)
+    }
+
     /// Writes the highest reservation again if its file is lost.
     pub(super) fn repair_reservation(&self) -> Result<(), StoreError> {
         match &*self.highest_reservation.lock() {
@@ -180,4 +189,35 @@ fn build_graph_key(graph: &BatchGraph) -> (u32, u32) {
 
 fn build_reservation_key(reservation: &Reservation) -> (u32, Signature) {
     (reservation.get_indexes().end, reservation.signature)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tovana_protocol::{NetworkId, SecretKey};
+    use tovana_storage::FileSystem;
+
+    use super::*;
+
+    #[test]
+    fn a_peers_copy_replaces_the_corrupt_file_of_the_highest_reservation() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || {
+            let store = Store::open(Arc::new(FileSystem::new(directory.path())), None);
+            GraphStore::open(directory.path(), &store).unwrap()
+        };
+        let key = SecretKey::from_seed([1; 32]);
+        let reservation =
+            Reservation::sign(&NetworkId([0; 32]), &key, key.get_address(), VaultIndex(7), 1);
+        open().write_record(&Record::Reservation(reservation.clone())).unwrap();
+        for entry in fs::read_dir(directory.path().join("reservations")).unwrap() {
+            fs::write(entry.unwrap().path(), [0; 64]).unwrap();
+        }
+
+        let graphs = open();
+        assert_eq!(graphs.get_highest_reservation(), None);
+        graphs.recover_reservation(&reservation).unwrap();
+        assert_eq!(open().get_highest_reservation(), Some(reservation));
+    }
 }

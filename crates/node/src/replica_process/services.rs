@@ -67,12 +67,16 @@ async fn forward_without_quorum(
     request: Request,
     next: Next,
 ) -> Response {
-    if query::LEDGER_PATHS.contains(&path.as_str()) && has_no_quorum(&context) {
+    let is_payment_query = query::PAYMENT_PATHS.contains(&path.as_str());
+    if query::LEDGER_PATHS.contains(&path.as_str())
+        && has_no_quorum(&context)
+        && !(is_payment_query && context.replica.has_dropped_operations())
+    {
         return context.guard.forward_request(request).await.into_response();
     }
     // A watcher answers from an old head too, because exits need that while no quorum is up.
     if context.kind == NodeKind::Operator
-        && query::PAYMENT_PATHS.contains(&path.as_str())
+        && is_payment_query
         && let Err(error) = context.replica.wait_for_recent_view().await
     {
         return error.into_response();

@@ -71,7 +71,7 @@ impl Replica {
     ) -> Result<T, ApiError> {
         let is_recent = self.chain.is_recent(&self.get_view());
         let mut found = find().await?;
-        if found.is_none() && (!is_recent || self.chain.carryover.has_operations()) {
+        if found.is_none() && (!is_recent || self.chain.carryover.is_pending()) {
             self.wait_for_recent_view().await?;
             found = find().await?;
         }

@@ -184,8 +184,7 @@ impl Chain {
         let head = Some(self.get_view()).filter(|view| self.is_synced(view))?;
         let timeout = (2 * MAX_VIEW_AGE).checked_sub(head.get_age())?;
         drop(head);
-        let is_complete =
-            |view: &View| self.is_recent(view) && !self.carryover.is_missing_from(view);
+        let is_complete = |view: &View| self.is_recent(view) && !self.carryover.is_pending();
         runtime::timeout(timeout, self.wait_for_view(is_complete)).await.ok()
     }
 

@@ -98,6 +98,12 @@ impl Carryover {
         !self.0.lock().operations.is_empty()
     }
 
+    /// Whether the log may lack acknowledged operations.
+    pub fn is_pending(&self) -> bool {
+        let state = self.0.lock();
+        state.phase == Phase::Collecting || !state.operations.is_empty()
+    }
+
     /// Whether `view` follows the end of forced progress, and may lack acknowledged operations.
     pub fn is_missing_from(&self, view: &View) -> bool {
         self.has_operations() && schedule::get_progress(&view.state).mode == schedule::Mode::Normal

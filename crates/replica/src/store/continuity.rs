@@ -84,7 +84,7 @@ mod tests {
     #[test]
     fn a_lost_manifest_or_the_lost_end_of_a_journal_is_reported() {
         let damages: [fn(&Path); 3] = [
-            |path| fs::remove_file(path.join("keyspaces/1/current")).unwrap(),
+            |path| fs::remove_file(path.join("keyspaces/2/current")).unwrap(),
             |path| fs::remove_file(path.join("0.jnl")).unwrap(),
             |path| {
                 let journal = fs::File::options().write(true).open(path.join("0.jnl")).unwrap();
