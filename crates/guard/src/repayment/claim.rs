@@ -27,9 +27,17 @@ pub(super) async fn collect_vaults(
     let parameters = &guard.genesis.parameters;
     let max_delay_blocks = parameters.claim_timeout + parameters.availability_window;
     let mut due_heights = VecDeque::new();
+    // A replay passes assignments that have ended, and may reveal that the rules have changed.
+    guard.base.wait_until_synced().await;
+    guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
     loop {
         guard.base.wait_until_synced().await;
         let view = views.borrow_and_update().clone();
+        if guard.find_new_era().is_some() {
+            // The node restarts in that era.
+            drop(view);
+            return std::future::pending().await;
+        }
         let Some(MemberRecord { member, .. }) = view.ledger.get_member(&address) else {
             drop(view);
             views.changed().await?;

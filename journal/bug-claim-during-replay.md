@@ -1,0 +1,9 @@
+# A restored node claimed under the rules of era 1
+
+Found by a model that did not write the code.
+
+- **Showed:** on an upgraded network, an operator lost `node.redb`. It filed a Claim instead of asking for a Release, and waited 13,600 blocks.
+- **Cause:** the node learns its era again by executing settlement, and the claimant acted on each assignment that this replay passed.
+- **Fix:** the claimant starts once settlement has caught up, and stops if that reveals a new era.
+- **Cost:** Claims wait for the replay after a start.
+- **Test:** none in the repository. A script on real processes showed the fault, and passes now.
