@@ -194,3 +194,25 @@ fn transfer_that_lost_its_funds_to_an_exit_voids_no_later_receipt() {
     assert_eq!(log_transfers(&mut network, &[(0, half), (1, 20)]), ["insufficient_balance"]);
     assert_eq!(network.get_balance(RECIPIENT), Amount(20));
 }
+
+#[test]
+#[should_panic(expected = "the deposit is lost")]
+fn logged_registration_survives_an_outage_in_era_1() {
+    let mut network = start_network(Era::One, 4);
+    let (registration, deposit) = certify_deposit(&mut network);
+    force_import(&mut network, vec![deposit]);
+    simulate_outage(&mut network);
+    network.execute_operation(&registration).expect("the deposit is lost");
+}
+
+#[test]
+#[should_panic(expected = "the withdrawal is refunded and paid")]
+fn late_payout_debits_its_sender_in_era_1() {
+    let mut network = start_network(Era::One, 4);
+    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+    network.execute_action(OWNER, Action::Withdraw(withdrawal.clone().into())).unwrap();
+    network.mine_until(withdrawal.connector_deadline);
+    let payout = network.build_payout(Operator(0), &[withdrawal]);
+    network.mine_block(vec![payout]);
+    assert!(network.get_balance(OWNER) < STARTING_BALANCE, "the withdrawal is refunded and paid");
+}
