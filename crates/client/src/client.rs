@@ -219,8 +219,26 @@ impl Client {
         Ok(())
     }
 
-    /// If the known committee did not certify the header, learns the changes from its `node`.
+    /// If the known committee did not certify the header, learns the changes from its `node`. In
+    /// era 2 it fails without a copy of the watcher registry that is at most [`MAX_REGISTRY_AGE`] old.
     pub async fn verify_header(
+        &self,
+        node: &NodeClient,
+        certified: &CertifiedHeader,
+    ) -> Result<Arc<CertifiedHeader>, NodeError> {
+        self.refresh_registry().await?;
+        match self.follow_committee_changes(node, certified).await {
+            Err(NodeError::InvalidProof(VerificationError::UnconfirmedTakeover {
+                height, ..
+            })) => {
+                self.confirm_takeover(height).await?;
+                Ok(self.verifier.verify_header(certified)?)
+            }
+            result => result,
+        }
+    }
+
+    async fn follow_committee_changes(
         &self,
         node: &NodeClient,
         certified: &CertifiedHeader,

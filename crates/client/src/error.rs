@@ -21,6 +21,10 @@ pub enum NodeError {
     InvalidResponse(String),
     #[error("invalid proof: {0}")]
     InvalidProof(#[from] VerificationError),
+    #[error(
+        "no proof can be verified, because the watcher registry is unreadable on the base ledger: {0}"
+    )]
+    UnreadableRegistry(String),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +79,11 @@ pub enum ClientError {
          {deadline}"
     )]
     Unfunded { deadline: BaseHeight },
+    #[error(
+        "the withdrawal did not execute by base height {deadline}, and the operators' unsettled \
+         log may hold it; resuming it renews its deadline if the balance covers it"
+    )]
+    DeadlinePassed { deadline: BaseHeight },
     #[error("the deposit cannot confirm: {0}")]
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]
@@ -114,7 +123,7 @@ impl ClientError {
         match self {
             Self::Refused(error) => Some(error.code),
             Self::Unavailable { .. } => Some(ErrorCode::Unavailable),
-            Self::Unacknowledged { .. } => Some(ErrorCode::Timeout),
+            Self::Unacknowledged { .. } | Self::DeadlinePassed { .. } => Some(ErrorCode::Timeout),
             Self::Superseded { .. } => Some(ErrorCode::NonceUsed),
             Self::InsufficientBalance { .. }
             | Self::Unfunded { .. }

@@ -4,16 +4,22 @@
 //! at the end, it applies only each watcher's newest lease. So the number of requests grows with
 //! the changes of the cosigning set, and not with the age of the network.
 
+use std::time::{Duration, SystemTime};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt as _;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use tovana_base_client::{BaseClient, ClientError as BaseError, HistoryEntry, ScriptHistory};
 use tovana_keys::{ToBitcoin as _, ToProtocol};
 use tovana_ledger::Rules;
 use tovana_protocol::base::{Tag, TxOut};
 use tovana_protocol::registry::{Entry, Marker, Registry, RegistryTag, TagContext};
-use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis};
+use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis, SideHeight};
 
-use crate::{Client, ClientError};
+use crate::api::{CommitteeQuery, route};
+use crate::poll::READ_TIMEOUT;
+use crate::{Client, ClientError, MAX_REGISTRY_AGE, NodeClient, NodeError};
 
 /// The cosigning and retired watchers after the final block at `height`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +48,8 @@ struct PostedTag {
 
 pub(crate) struct RegistryCache {
     snapshot: parking_lot::Mutex<RegistrySnapshot>,
+    /// When `snapshot` was last known to be current.
+    read_time: parking_lot::Mutex<Option<SystemTime>>,
     reader_lock: tokio::sync::Mutex<()>,
 }
 
@@ -53,7 +61,7 @@ impl RegistryCache {
             height: registry.get_start_height(),
             registry,
         };
-        Self { snapshot: snapshot.into(), reader_lock: ().into() }
+        Self { snapshot: snapshot.into(), read_time: None.into(), reader_lock: ().into() }
     }
 }
 
@@ -64,17 +72,56 @@ impl Client {
         if !Rules::from_genesis(&self.get_network().genesis).has_watcher_registry() {
             return Ok(None);
         }
-        let tip = self.get_base_tip().await?;
+        let (read_time, tip) = (SystemTime::now(), self.get_base_tip().await?);
         let height = BaseHeight(tip.0.saturating_sub(self.get_parameters().get_finality_depth()));
         // Concurrent deposits share one read.
         let _guard = self.registry.reader_lock.lock().await;
-        let snapshot = self.get_registry_snapshot();
+        let mut snapshot = self.get_registry_snapshot();
         if height > snapshot.height {
             let read_tags = || Reader::new(self, snapshot.clone(), height).read_tags();
             let registry = self.retry_base_request(read_tags).await?;
-            self.restore_registry(RegistrySnapshot { height, registry, ..snapshot });
+            snapshot = RegistrySnapshot { height, registry, ..snapshot };
         }
+        self.restore_recent_registry(snapshot, read_time);
         Ok(Some(self.get_registry_snapshot()))
+    }
+
+    /// Fails unless the copy is recent, because a retired committee could otherwise forge any proof.
+    pub(crate) async fn refresh_registry(&self) -> Result<(), NodeError> {
+        let age = self.registry.read_time.lock().and_then(|time| time.elapsed().ok());
+        if self.get_rules().has_watcher_registry() && age.is_none_or(|age| age > MAX_REGISTRY_AGE) {
+            self.read_registry_once().await?;
+        }
+        Ok(())
+    }
+
+    /// The caller's own loop retries, and reports the cause.
+    async fn read_registry_once(&self) -> Result<(), NodeError> {
+        let result = self.clone().with_timeout(Duration::ZERO).read_registry().await;
+        result.map(drop).map_err(|error| NodeError::UnreadableRegistry(error.to_string()))
+    }
+
+    /// Asks the cosigning watchers for the takeover at `height`. A node lists only those that its
+    /// own settlement admitted. If none does, their leases may show that it has settled.
+    pub(crate) async fn confirm_takeover(&self, height: SideHeight) -> Result<(), NodeError> {
+        self.read_registry_once().await?;
+        let registry = self.get_registry_snapshot().registry;
+        let ask = async |node: &NodeClient| {
+            let query = CommitteeQuery { from_height: height };
+            let call = node.call(&route::LIST_COMMITTEE_CHANGES, &[], &query);
+            let changes = tokio::time::timeout(READ_TIMEOUT, call).await.ok()?.ok()?;
+            changes.into_iter().next().filter(|it| it.certified_header.header.height == height)
+        };
+        let watchers =
+            self.get_network().nodes.iter().filter(|it| registry.is_cosigning(&it.address));
+        let watchers: Vec<_> = watchers.cloned().map(NodeClient::new).collect();
+        let mut answers: FuturesUnordered<_> = watchers.iter().map(ask).collect();
+        while let Some(answer) = answers.next().await {
+            if answer.is_some_and(|change| self.get_verifier().confirm_takeover(&change)) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns what the client has read so far, for a later one to restore.
@@ -83,14 +130,21 @@ impl Client {
     }
 
     /// Trusts `snapshot`, which must come from a client of the same network. An older one than the
-    /// client's own has no effect.
+    /// client's own has no effect. The client still reads what has changed since.
     pub fn restore_registry(&self, snapshot: RegistrySnapshot) {
         let mut current = self.registry.snapshot.lock();
-        if snapshot.height > current.height {
+        if snapshot.height >= current.height {
             let statements = snapshot.registry.list_settled_committees(self.get_parameters());
             self.get_verifier().set_settled_committees(statements);
             *current = snapshot;
         }
+    }
+
+    /// Like [`Self::restore_registry`], but the client needs no base ledger for its proofs until
+    /// [`MAX_REGISTRY_AGE`] after `read_time`.
+    pub fn restore_recent_registry(&self, snapshot: RegistrySnapshot, read_time: SystemTime) {
+        self.restore_registry(snapshot);
+        *self.registry.read_time.lock() = Some(read_time);
     }
 }
 

@@ -34,6 +34,10 @@ pub enum VerificationError {
     UntrustedTakeover(Digest),
     #[error("the header at height {0} follows no settled committee that a watcher signed")]
     RetiredCommittee(SideHeight),
+    #[error(
+        "no cosigning watcher confirms the takeover by committee {committee} at height {height}"
+    )]
+    UnconfirmedTakeover { height: SideHeight, committee: Digest },
     #[error("the header names state root {expected}, not {actual}")]
     StateRootMismatch { expected: Digest, actual: Digest },
 }
@@ -54,6 +58,8 @@ pub struct Verifier {
     accepts_takeovers: bool,
     changes: RwLock<BTreeMap<SideHeight, CommitteeChange>>,
     trusted_committees: RwLock<BTreeSet<Digest>>,
+    /// The digests of the takeover headers that a cosigning watcher has listed.
+    confirmed_takeovers: RwLock<BTreeSet<Digest>>,
     /// Empty until the watcher registry has been read.
     settled_committees: RwLock<Vec<SettledCommittee>>,
     /// Newest first. A block's receipts share a header, so its votes are checked once.
@@ -69,6 +75,7 @@ impl Verifier {
             accepts_takeovers: Rules::from_genesis(genesis).lets_ledger_committee_resume(),
             changes: RwLock::default(),
             trusted_committees: RwLock::default(),
+            confirmed_takeovers: RwLock::default(),
             settled_committees: RwLock::default(),
             verified_headers: Mutex::default(),
             newest_height: AtomicU64::new(0),
@@ -142,6 +149,18 @@ impl Verifier {
         self.trusted_committees.write().insert(digest);
     }
 
+    /// `listed` is a cosigning watcher's answer. Returns whether it is a change that this verifier has.
+    pub(crate) fn confirm_takeover(&self, listed: &CommitteeChange) -> bool {
+        let header = &listed.certified_header.header;
+        let known =
+            self.changes.read().get(&header.height).map(|it| it.certified_header.header.clone());
+        let is_known = known.as_ref() == Some(header);
+        if is_known {
+            self.confirmed_takeovers.write().insert(header.compute_digest());
+        }
+        is_known
+    }
+
     /// An honest operator votes only for the takeover that its own settlement has made due. The base
     /// ledger may never have admitted it, so it does not raise the newest height.
     fn verify_takeover(
@@ -193,12 +212,34 @@ impl Verifier {
     /// One watcher's statement is enough, or a single liar could make wallets refuse every receipt.
     fn check_settled_committee(&self, height: SideHeight) -> Result<(), VerificationError> {
         let statements = self.settled_committees.read();
-        let is_followed = |&SettledCommittee { side_height, committee }: &SettledCommittee| {
+        let is_followed = |&&SettledCommittee { side_height, committee }: &&SettledCommittee| {
             let (_, known) = self.get_committee(height.min(side_height.next()));
             height >= side_height && known.compute_digest() == committee
         };
-        let is_accepted = statements.is_empty() || statements.iter().any(is_followed);
-        is_accepted.then_some(()).ok_or(VerificationError::RetiredCommittee(height))
+        match statements.iter().filter(is_followed).map(|it| it.side_height).max() {
+            Some(settled_height) => self.check_takeovers(settled_height, height),
+            None if statements.is_empty() => Ok(()),
+            None => Err(VerificationError::RetiredCommittee(height)),
+        }
+    }
+
+    /// A third of a committee can sign a takeover that no base block holds. So the last one below
+    /// `height` must have settled, or have the word of a watcher or the user.
+    fn check_takeovers(
+        &self,
+        settled_height: SideHeight,
+        height: SideHeight,
+    ) -> Result<(), VerificationError> {
+        let changes = self.changes.read();
+        let last = changes.range(..height).rfind(|(_, it)| it.certified_header.is_takeover());
+        let Some((&height, change)) = last else { return Ok(()) };
+        let header = &change.certified_header.header;
+        let is_confirmed = height <= settled_height
+            || self.confirmed_takeovers.read().contains(&header.compute_digest())
+            || self.trusted_committees.read().contains(&header.next_committee);
+        let error =
+            VerificationError::UnconfirmedTakeover { height, committee: header.next_committee };
+        is_confirmed.then_some(()).ok_or(error)
     }
 
     pub fn verify_state_proof(

@@ -212,7 +212,10 @@ impl Submission {
         let entries = indexes.iter().map(|&index| &self.entries[index]);
         let body = encode(&entries.map(|entry| &entry.encoded).collect::<Vec<_>>());
         let node = directory.get_nodes()[selection.index].clone();
-        let events = node.submit_batch(body);
+        // An operation whose receipt the client could not verify is not sent.
+        let (client, events) = (self.client.clone(), node.submit_batch(body));
+        let events = stream::once(async move { client.refresh_registry().await.map(|()| events) })
+            .try_flatten();
         let requested = indexes.iter().map(|&index| (index, self.entries[index].id)).collect();
         let attempt = Arc::new(Attempt { client: self.client.clone(), node, requested });
         // An honest node answers each operation once, so this bounds what a liar can send.

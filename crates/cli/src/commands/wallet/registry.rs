@@ -20,8 +20,10 @@ struct RegistryFile {
 }
 
 pub fn restore_registry(client: &Client, store: &Store) {
-    if let Some(snapshot) = load_file(store).and_then(|file| decode(&file.snapshot).ok()) {
-        client.restore_registry(snapshot);
+    if let Some(file) = load_file(store)
+        && let Ok(snapshot) = decode(&file.snapshot)
+    {
+        client.restore_recent_registry(snapshot, file.read_time);
     }
 }
 
