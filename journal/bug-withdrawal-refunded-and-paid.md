@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 - **Cause:** the refund did not spend the connector. It was safe only if no payer was away for longer than `challenge_window`.
   The same expiry let a quorum turn a resumed exit into a refund, by executing the version with the earlier deadline.
 - **Fix (era 2):** a pending withdrawal never expires, so nodes send no connector proofs. An unsettled one executes again whatever was force-imported,
-  and so a wallet renews the deadline of a funded withdrawal instead of reporting that it expired.
+  so a wallet reports an expiry only once the log itself has passed the deadline.
 - **Cost:** a withdrawal that names a connector that never confirms stays debited. Wallets sign only final connectors.
 - **Test:** `payout_that_confirms_after_an_outage_debits_its_sender_and_credits_its_payer`.

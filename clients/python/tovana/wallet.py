@@ -270,6 +270,7 @@ class Wallet:
         self, operation: Operation, on_progress: ProgressCallback | None
     ) -> list[Payout]:
         if not operation.is_finished:
+            self._store.save_state(operation, self._native.renew_withdrawals(operation.state))
             parts = self._native.complete_withdrawals(
                 operation.state, partial(_report_event, on_progress)
             )

@@ -56,6 +56,9 @@ pub struct MemberStatus {
 pub struct Totals {
     /// The last imported base block.
     pub base_height: BaseHeight,
+    /// Era 2: how many of the last imports were forced. They do not expire the unsettled log.
+    #[serde(default)]
+    pub forced_import_count: u32,
     /// Whether deposits have funded the genesis stakes and balances. Transfers wait for that.
     pub is_open: bool,
     pub balances: Amount,

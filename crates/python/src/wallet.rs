@@ -195,6 +195,14 @@ impl Wallet {
         })
     }
 
+    fn renew_withdrawals(&self, py: Python, parts: &str) -> Result<String> {
+        run_task(py, async || {
+            let mut parts: Vec<_> = from_str(parts)?;
+            withdrawal::renew_parts(&self.shared, &mut parts).await;
+            Ok(to_string(&parts)?)
+        })
+    }
+
     fn complete_withdrawals(
         &self,
         py: Python,

@@ -138,6 +138,18 @@ pub async fn submit_parts(wallet: &mut Wallet, parts: &[Part]) {
     }
 }
 
+/// Extends the deadlines that are near. The caller stores `parts` before [`complete_parts`].
+pub async fn renew_parts(wallet: &Wallet, parts: &mut [Part]) {
+    let withdrawals: Vec<_> = parts.iter().filter_map(Part::get_pending).cloned().collect();
+    let unfinished = parts.iter_mut().filter_map(|part| match &mut part.state {
+        PartState::Pending(pending) | PartState::Unresolved(pending, _) => Some(pending),
+        PartState::Paid(_) | PartState::Failed(_) => None,
+    });
+    for (pending, renewed) in unfinished.zip(wallet.renew_withdrawals(&withdrawals).await) {
+        **pending = renewed;
+    }
+}
+
 /// Leaves no part in the state `Pending`.
 pub async fn complete_parts(wallet: &Wallet, parts: &mut [Part], progress: ProgressSender) {
     follow_parts(wallet, parts.iter_mut(), &progress).await;
@@ -161,7 +173,7 @@ async fn follow_parts(
         event["nonce"] = json!(nonce);
         progress.send_event(event);
     };
-    let results = wallet.complete_withdrawals(&withdrawals, report_progress).await;
+    let results = wallet.follow_withdrawals(&withdrawals, report_progress).await;
     let update_part = async |((pending, part), result): ((_, &mut Part), _)| {
         part.state = match result {
             Ok(txid) => PartState::Paid(Some(txid)),

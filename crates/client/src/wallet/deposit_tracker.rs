@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tovana_protocol::Parameters;
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_protocol::base::Tag;
+use tovana_protocol::{BaseHeight, Parameters};
 
 use super::Wallet;
 use super::deposit::{DepositProgress, PendingDeposit, list_registrations};
@@ -91,7 +93,35 @@ impl<'a, OnProgress: FnMut(DepositProgress)> DepositTracker<'a, OnProgress> {
     /// One node is enough to say "not yet", so one is asked first.
     async fn is_credited(&self) -> Result<bool, ClientError> {
         let vote_count = self.wallet.client.get_honest_threshold();
+        if let Some(height) = self.find_sweep_height().await? {
+            let ask = |node: NodeClient| async move {
+                Ok(node.call(&route::GET_TOTALS, &[], &()).await?.base_height >= height)
+            };
+            let client = &self.wallet.client;
+            return Poll::for_single_pass(client, vote_count).run(client, ask, bool::eq).await;
+        }
         Ok(self.read_credit(1).await? && self.read_credit(vote_count).await?)
+    }
+
+    /// Returns the last block with a sweep of the deposit's vaults, if an upgrade has swept all of
+    /// them. A sweep credits a vault that the ledger never registered, under another index.
+    async fn find_sweep_height(&self) -> Result<Option<BaseHeight>, ClientError> {
+        let (client, mut last_height) = (&self.wallet.client, None);
+        for vault in self.deposit.list_vaults() {
+            if vault.index >= client.get_network().genesis.get_first_vault_index() {
+                return Ok(None);
+            }
+            let Some(spend) = client.get_spend(vault.outpoint.to_bitcoin()).await? else {
+                return Ok(None);
+            };
+            let spender = client.get_base_client().get_transaction(spend.txid).await?;
+            let tag = spender.and_then(|spender| Tag::from_transaction(&spender.to_protocol()));
+            let (Some(Tag::Sweep { .. }), Some(height)) = (tag, spend.height) else {
+                return Ok(None);
+            };
+            last_height = last_height.max(Some(height));
+        }
+        Ok(last_height)
     }
 
     /// The vaults of one transaction are credited together.

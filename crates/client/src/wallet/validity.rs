@@ -39,6 +39,9 @@ impl Validity {
 pub(super) struct ValidityReport {
     /// Each has a base height that the watcher's ledger had imported.
     pub answers: Vec<(Validity, BaseHeight)>,
+    /// The lowest base height that a watcher's log had imported. In era 2 a logged copy of the
+    /// withdrawal can execute until that passes its deadline, whatever was force-imported.
+    pub logged_height: Option<BaseHeight>,
     /// Whether every watcher answered.
     pub is_complete: bool,
 }
@@ -61,12 +64,14 @@ impl Wallet {
         let required = pending.withdrawal.amount.saturating_add(fee);
         let ask = |node: NodeClient| async move {
             // In this order, a withdrawal that executes in between is not taken for a failed one.
-            let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
+            let totals = node.call(&route::GET_TOTALS, &[], &()).await?;
+            let imported = totals.base_height;
+            let logged = BaseHeight(imported.0.saturating_sub(totals.forced_import_count));
             let account = node.call(&route::GET_ACCOUNT, &[&address], &()).await?;
             if self.client.get_rules().identifies_withdrawals_by_connector() {
                 let is_funded = account.balance >= required;
                 let validity = self.read_by_connector(&node, pending, is_funded, imported).await?;
-                return Ok((validity, imported));
+                return Ok(((validity, imported), logged));
             }
             let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
                 Ok(status) => match status.state {
@@ -84,10 +89,11 @@ impl Wallet {
                 }
                 Err(error) => return Err(error),
             };
-            Ok((validity, imported))
+            Ok(((validity, imported), logged))
         };
         let watchers = self.client.restrict_to_watchers()?;
-        let mut answers = watchers.ask_all(READ_TIMEOUT, ask).await;
+        let (mut answers, logged_heights): (Vec<_>, Vec<_>) =
+            watchers.ask_all(READ_TIMEOUT, ask).await.into_iter().unzip();
         // A withdrawal that executed in era 1 has no record by connector once it is paid.
         let is_refusal = |validity: &Validity| Validity::REFUSALS.contains(validity);
         if self.client.get_network().genesis.upgrade.is_some()
@@ -97,7 +103,8 @@ impl Wallet {
         {
             answers.iter_mut().for_each(|(validity, _)| *validity = Validity::Closed);
         }
-        Ok(ValidityReport { is_complete: answers.len() == watchers.get_nodes().len(), answers })
+        let is_complete = answers.len() == watchers.get_nodes().len();
+        Ok(ValidityReport { answers, logged_height: logged_heights.into_iter().min(), is_complete })
     }
 
     async fn read_by_connector(

@@ -279,13 +279,31 @@ impl Wallet {
     }
 
     /// Like [`Self::complete_withdrawal`], for up to 4,096 `withdrawals` in order of nonce.
-    /// `on_progress` also takes the nonce.
+    /// `on_progress` also takes the nonce. A caller that stores withdrawals uses
+    /// [`Self::renew_withdrawals`] and [`Self::follow_withdrawals`] instead.
     pub async fn complete_withdrawals(
         &self,
         withdrawals: &[PendingWithdrawal],
         on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
     ) -> Vec<Result<Txid, ClientError>> {
-        let withdrawals = join_all(withdrawals.iter().map(|it| self.renew_deadline(it))).await;
+        self.follow_withdrawals(&self.renew_withdrawals(withdrawals).await, on_progress).await
+    }
+
+    /// Extends the deadlines that are near. Store the result before following it: a later process
+    /// would otherwise report a failure at the old deadline, while the new version can still execute.
+    pub async fn renew_withdrawals(
+        &self,
+        withdrawals: &[PendingWithdrawal],
+    ) -> Vec<PendingWithdrawal> {
+        join_all(withdrawals.iter().map(|it| self.renew_deadline(it))).await
+    }
+
+    /// Like [`Self::complete_withdrawals`], but signs only the given deadlines.
+    pub async fn follow_withdrawals(
+        &self,
+        withdrawals: &[PendingWithdrawal],
+        on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
+    ) -> Vec<Result<Txid, ClientError>> {
         let (on_progress, order) = (&Mutex::new(on_progress), &PostingOrder::default());
         let (mut submitted, mut payouts) = (Vec::new(), Vec::new());
         for (index, pending) in withdrawals.iter().enumerate() {
@@ -296,7 +314,7 @@ impl Wallet {
             payouts.push(async move {
                 let on_progress = |progress| on_progress.lock()(pending.nonce, progress);
                 let turn = PostingTurn { index, order };
-                let mut tracker = WithdrawalTracker::new(self, pending.clone(), &on_progress, turn);
+                let tracker = WithdrawalTracker::new(self, pending, &on_progress, turn);
                 let result = tokio::select! {
                     result = tracker.wait_for_payout() => result,
                     Some(refusal) = self.receive_answer(pending, answer, &on_progress, turn) => {
@@ -305,7 +323,7 @@ impl Wallet {
                 };
                 turn.record_result(&result);
                 match result {
-                    Err(error) => Err(self.classify_failure(&tracker.pending, error).await),
+                    Err(error) => Err(self.classify_failure(pending, error).await),
                     result => result,
                 }
             });
@@ -317,7 +335,7 @@ impl Wallet {
     }
 
     /// A forced exit executes up to `inclusion_timeout` later, and must not have expired.
-    pub(super) fn get_lifetime_blocks(&self) -> u32 {
+    fn get_lifetime_blocks(&self) -> u32 {
         self.client.get_parameters().inclusion_timeout.saturating_mul(2)
     }
 
@@ -351,7 +369,9 @@ impl Wallet {
         let deadline = pending.withdrawal.connector_deadline;
         let may_execute = self.client.get_rules().identifies_withdrawals_by_connector()
             && error.get_code() == Some(ErrorCode::InsufficientBalance)
-            && !self.client.get_base_tip().await.is_ok_and(|tip| tip >= deadline);
+            && !(self.client.get_base_tip().await.is_ok_and(|tip| tip >= deadline)
+                && (self.read_validity(pending).await)
+                    .is_ok_and(|it| it.logged_height >= Some(deadline)));
         if may_execute { ClientError::Unfunded { deadline } } else { error }
     }
 

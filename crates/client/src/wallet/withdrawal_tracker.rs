@@ -64,8 +64,7 @@ impl PostingTurn<'_> {
 
 pub(super) struct WithdrawalTracker<'a> {
     wallet: &'a Wallet,
-    /// With the latest deadline that the wallet has signed.
-    pub pending: PendingWithdrawal,
+    pending: &'a PendingWithdrawal,
     on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
     turn: PostingTurn<'a>,
     posting: Option<Posting>,
@@ -80,7 +79,7 @@ pub(super) struct WithdrawalTracker<'a> {
 impl<'a> WithdrawalTracker<'a> {
     pub fn new(
         wallet: &'a Wallet,
-        pending: PendingWithdrawal,
+        pending: &'a PendingWithdrawal,
         on_progress: &'a (dyn Fn(WithdrawalProgress) + Sync),
         turn: PostingTurn<'a>,
     ) -> Self {
@@ -99,7 +98,7 @@ impl<'a> WithdrawalTracker<'a> {
     }
 
     /// Returns the txid of the final Payout.
-    pub async fn wait_for_payout(&mut self) -> Result<Txid, ClientError> {
+    pub async fn wait_for_payout(mut self) -> Result<Txid, ClientError> {
         let timer = PollTimer::start(&self.wallet.client);
         loop {
             if let Some(txid) = timer.finish_poll(self.poll_payout().await).await? {
@@ -175,7 +174,7 @@ impl<'a> WithdrawalTracker<'a> {
         } else if self.turn.is_due() || !self.depends_on_nonce() {
             let posting = self.posting.get_or_insert_with(|| {
                 (self.on_progress)(WithdrawalProgress::Escalating { tip });
-                Posting::new(self.wallet.sign_withdrawal(&self.pending).into())
+                Posting::new(self.wallet.sign_withdrawal(self.pending).into())
             });
             if let Some(txid) = posting.advance(self.wallet, tip).await? {
                 (self.on_progress)(WithdrawalProgress::Posted { txid: txid.to_protocol() });
@@ -195,19 +194,12 @@ impl<'a> WithdrawalTracker<'a> {
     /// Fails once no watcher says that the withdrawal can still be paid. After a false failure the
     /// user would withdraw again, and pay twice.
     async fn check_validity(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let Ok(report) = self.wallet.read_validity(&self.pending).await else { return Ok(()) };
-        // In era 2 a logged copy outlives an outage, so the deadline is no proof of a failure.
-        if !self.depends_on_nonce()
-            && tip >= self.pending.withdrawal.connector_deadline
-            && report.is_unanimous(&[Validity::Executable])
-        {
-            let deadline = tip.add_blocks(self.wallet.get_lifetime_blocks());
-            (self.pending.withdrawal.connector_deadline, self.posting) = (deadline, None);
-            return Ok(());
-        }
+        let Ok(report) = self.wallet.read_validity(self.pending).await else { return Ok(()) };
+        let deadline = self.pending.withdrawal.connector_deadline;
+        let may_be_logged = !self.depends_on_nonce() && report.logged_height < Some(deadline);
         let mut results = Vec::new();
         for (validity, imported) in report.answers {
-            match self.apply_answer(validity, imported, tip).await {
+            match self.apply_answer(validity, imported, tip, may_be_logged).await {
                 Err(error) if error.is_transient() => return Err(error),
                 result => results.push(result),
             }
@@ -223,8 +215,9 @@ impl<'a> WithdrawalTracker<'a> {
         validity: Validity,
         imported: BaseHeight,
         tip: BaseHeight,
+        may_be_logged: bool,
     ) -> Result<(), ClientError> {
-        let PendingWithdrawal { nonce, ref withdrawal, .. } = self.pending;
+        let PendingWithdrawal { nonce, ref withdrawal, .. } = *self.pending;
         let deadline = withdrawal.connector_deadline;
         let posted_height = self.posting.as_ref().and_then(|posting| posting.height);
         let has_post_failed = posted_height.is_some_and(|height| height < imported);
@@ -257,6 +250,9 @@ impl<'a> WithdrawalTracker<'a> {
                     withdrawal.amount
                 ),
             )),
+            _ if imported.min(tip) >= deadline && may_be_logged => {
+                Err(ClientError::DeadlinePassed { deadline })
+            }
             _ if imported.min(tip) >= deadline => Err(build_refusal(
                 ErrorCode::InvalidOperation,
                 format_args!("the withdrawal expired unexecuted at base height {deadline}"),

@@ -27,6 +27,8 @@ use tovana_protocol::*;
 use tovana_state::{Store as _, Tree};
 use tovana_transport::serve_router;
 
+use crate::forged_proofs::sign_takeover;
+
 pub const STARTING_BALANCE: Amount = Amount(1_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +77,7 @@ pub struct Chain {
     frozen_proof: Option<AccountProof>,
     last_vault: Option<Vault>,
     pub imported_height: BaseHeight,
+    pub forced_import_count: u32,
     /// Bodies that replace a node's own responses, by node index and route path.
     responses: HashMap<(usize, String), String>,
     pub replaced_response_count: usize,
@@ -126,6 +129,7 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         frozen_proof: None,
         last_vault: None,
         imported_height: BaseHeight(0),
+        forced_import_count: 0,
         responses: HashMap::new(),
         replaced_response_count: 0,
         relay_indexes: Vec::new(),
@@ -212,6 +216,13 @@ impl Chain {
         let certified_header = self.certify_block(next_committee.compute_digest());
         self.changes.push(CommitteeChange { certified_header, next_committee });
         self.operators = operators;
+    }
+
+    /// The first `operator_count` operators take over, and all nodes list that.
+    pub fn take_over(&mut self, operator_count: usize) {
+        self.operators.truncate(operator_count);
+        self.height = self.height.next();
+        self.changes.push(sign_takeover(&self.genesis, self.height, self.operators.clone()));
     }
 
     pub fn get_account(&self, address: Address) -> (Amount, u64) {
@@ -465,8 +476,10 @@ async fn get_vault(State(node): State<Node>) -> ApiResult<VaultStatus> {
 }
 
 async fn get_totals(State(node): State<Node>) -> Json<Totals> {
+    let chain = node.chain.lock();
     Json(Totals {
-        base_height: node.chain.lock().imported_height,
+        base_height: chain.imported_height,
+        forced_import_count: chain.forced_import_count,
         is_open: true,
         balances: Amount::ZERO,
         stakes: Amount::ZERO,

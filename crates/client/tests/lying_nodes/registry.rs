@@ -3,8 +3,10 @@
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use tovana_client::api::CommitteeChange;
-use tovana_client::{Client, ClientError, PendingDeposit, UnsafeVault, VerificationError, Wallet};
+use tovana_client::api::{CommitteeChange, route};
+use tovana_client::{
+    Client, ClientError, Network, PendingDeposit, UnsafeVault, VerificationError, Wallet,
+};
 use tovana_keys::ToBitcoin;
 use tovana_protocol::registry::*;
 use tovana_protocol::*;
@@ -153,11 +155,50 @@ async fn receipt_of_a_retired_committee_is_refused() {
     for last_side_height in [1, 1_000] {
         let fixture = start_fixture(Era::Two).await;
         fixture.sign_new_committee(GENESIS_WATCHER, last_side_height).await;
-        fixture.submit_transfer(0).await.unwrap();
-        fixture.client.read_registry().await.unwrap();
-        let error = fixture.submit_transfer(1).await.unwrap_err().to_string();
+        let error = fixture.submit_transfer(0).await.unwrap_err().to_string();
         assert!(error.contains("follows no settled committee"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn nothing_is_submitted_without_a_recent_registry() {
+    let mut fixture = start_fixture(Era::Two).await;
+    let snapshot = fixture.client.read_registry().await.unwrap().unwrap();
+    let network = fixture.client.get_network().clone();
+    // No mock node has the routes of the base ledger.
+    fixture.restart_wallet(Network { base_url: network.nodes[0].api_url.clone(), ..network });
+    let now = std::time::SystemTime::now();
+    fixture
+        .client
+        .restore_recent_registry(snapshot.clone(), now - 2 * tovana_client::MAX_REGISTRY_AGE);
+    let error = fixture.submit_transfer(0).await.unwrap_err().to_string();
+    assert!(error.contains("the watcher registry is unreadable"), "{error}");
+    assert!(fixture.chain.lock().receipts.is_empty());
+    fixture.client.restore_recent_registry(snapshot, now);
+    fixture.submit_transfer(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn takeover_by_14_operators_needs_the_word_of_a_watcher() {
+    for is_admitted in [false, true] {
+        let fixture = start_fixture(Era::Two).await;
+        fixture.chain.lock().take_over(14);
+        if !is_admitted {
+            let watchers = GENESIS_WATCHER.into()..usize::from(GENESIS_WATCHER) + 1;
+            fixture.chain.lock().set_response(watchers, route::LIST_COMMITTEE_CHANGES.path, "[]");
+        }
+        let error = fixture.submit_transfer(0).await.err().map(|error| error.to_string());
+        assert_eq!(error.is_none(), is_admitted, "{error:?}");
+    }
+}
+
+/// A client cannot tell a false statement from an honest one that a retired committee contradicts.
+#[tokio::test]
+#[should_panic(expected = "follows no settled committee")]
+async fn sole_watcher_that_signs_a_false_committee_stops_no_receipt() {
+    let fixture = start_fixture(Era::Two).await;
+    fixture.sign_new_committee(GENESIS_WATCHER, u64::MAX).await;
+    fixture.submit_transfer(0).await.unwrap();
 }
 
 #[tokio::test]

@@ -204,15 +204,21 @@ async fn running_exit_ends_at_its_deadline() {
 
 /// A copy in the unsettled log may still execute, so a failure would make the user pay twice.
 #[tokio::test]
-async fn funded_exit_of_era_2_is_posted_again_after_its_deadline() {
-    let mut fixture = Fixture::start().await;
-    fixture.adopt_era_2(Parameters { inclusion_timeout: 200, ..Parameters::default() });
-    let mut exits = fixture.start_exits(1).await;
-    fixture.mine_until_posted(&mut exits).await;
-    fixture.admin.mine_blocks(fixture.get_deadline().0).await.unwrap();
-    fixture.import_blocks().await;
-    let (_, height) = fixture.mine_until_posted(&mut exits).await;
-    assert!(height > fixture.get_deadline());
+async fn exit_of_era_2_expires_only_once_the_log_has_passed_its_deadline() {
+    let run_exit = async |(balance, forced_import_count, is_final)| {
+        let mut fixture = Fixture::start().await;
+        fixture.adopt_era_2(Parameters { inclusion_timeout: 200, ..Parameters::default() });
+        fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(balance), 0));
+        let mut exits = fixture.start_exits(1).await;
+        fixture.mine_until_posted(&mut exits).await;
+        fixture.admin.mine_blocks(fixture.get_deadline().0).await.unwrap();
+        fixture.chain.lock().forced_import_count = forced_import_count;
+        fixture.import_blocks().await;
+        let error = fixture.mine_until(exits.task).await.unwrap().remove(0).unwrap_err();
+        assert_eq!(matches!(error, ClientError::Refused(_)), is_final, "{error}");
+    };
+    futures::future::join_all([(1_000, 400, false), (1, 400, false), (1, 0, true)].map(run_exit))
+        .await;
 }
 
 #[tokio::test]

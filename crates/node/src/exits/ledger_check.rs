@@ -63,6 +63,11 @@ fn check_payable(ledger: &Tree, signed: &SignedAction) -> Result<(), ApiError> {
         let error = LedgerError::WithdrawalTooLarge { amount, limit };
         return Err(ApiError::new(ErrorCode::InvalidOperation, error));
     }
+    let (deadline, imported) = (connector_deadline, ledger.get_imported_height());
+    if deadline <= imported {
+        let error = LedgerError::DeadlinePassed { deadline, imported };
+        return Err(ApiError::new(ErrorCode::InvalidOperation, error));
+    }
     if rules.ignores_posted_nonce(action) {
         return check_balance(ledger, sender, total);
     }

@@ -84,6 +84,7 @@ async fn finish_run(
             _ => errors.push(build_repeat_error(&pending, nonce)),
         }
     }
+    run.renew_deadlines(wallet, store).await?;
     let parameters = wallet.get_client().get_parameters();
     let mut new_nonces = HashMap::new();
     let print_progress = |nonce, progress| {
@@ -99,7 +100,7 @@ async fn finish_run(
         }
         session.console.print_progress(&value, text)
     };
-    let results = wallet.complete_withdrawals(&run.withdrawals, print_progress).await;
+    let results = wallet.follow_withdrawals(&run.withdrawals, print_progress).await;
     for (pending, result) in run.withdrawals.iter().zip(results) {
         match result {
             Ok(txid) => {

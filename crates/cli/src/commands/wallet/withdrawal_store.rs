@@ -6,7 +6,7 @@ use std::fs::File;
 
 use anyhow::Context as _;
 use serde::{Deserialize, Serialize};
-use tovana_client::{IdempotencyKey, PendingWithdrawal, WithdrawalRow};
+use tovana_client::{IdempotencyKey, PendingWithdrawal, Wallet, WithdrawalRow};
 use tovana_protocol::Withdrawal;
 
 use super::history::has_payout_record;
@@ -110,6 +110,16 @@ impl Run {
 
     pub fn force_exit(&mut self, store: &Store) -> anyhow::Result<()> {
         self.withdrawals.iter_mut().for_each(|pending| pending.is_forced = true);
+        self.save(store)
+    }
+
+    /// Stores each new deadline before it is signed, because that version can execute until then.
+    pub async fn renew_deadlines(&mut self, wallet: &Wallet, store: &Store) -> anyhow::Result<()> {
+        let renewed = wallet.renew_withdrawals(&self.withdrawals).await;
+        if renewed == self.withdrawals {
+            return Ok(());
+        }
+        self.withdrawals = renewed;
         self.save(store)
     }
 

@@ -168,6 +168,7 @@ impl<'a> Model<'a> {
         let changed: u64 = self.changed_accounts.values().map(|account| account.balance).sum();
         Totals {
             base_height: self.height,
+            forced_import_count: self.height.count_blocks_since(self.logged_height),
             is_open: self.is_open,
             balances: Amount(unchanged + changed),
             stakes: Amount(self.members.sum_stakes()),
