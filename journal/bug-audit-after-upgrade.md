@@ -6,3 +6,4 @@ Found by a model that did not write the code.
 - **Cause:** the checker took the era from a file that predates the upgrade.
 - **Fix:** `audit` looks for the upgrade, as a wallet does, and saves that network.
 - **Cost:** an audit of an era 1 network needs a watcher that answers.
+- **Test:** `members_upgrade_by_command_and_wallets_follow`.

@@ -7,3 +7,4 @@ Found by a model that did not write the code.
   mistake: its task ended at the broadcast, so a revoked stake was deposited again only after a restart.
 - **Fix:** both wait for the broadcaster's outcome, and deposit again after a conflict.
 - **Cost:** none.
+- **Test:** `refusing_operator_is_left_out_of_the_vaults_that_replace_its_own`, whose first rollover deposit loses a conflict.

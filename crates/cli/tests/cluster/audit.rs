@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tovana_client::Client;
+use tovana_client::{Client, Network};
 use tovana_harness::audit::{Coverage, audit_devnet};
 use tovana_harness::check::{Check, check_directory};
+use tovana_harness::devnet::Devnet;
 use tovana_harness::history::HistoryWriter;
 use tovana_harness::load::{BridgeWorkload, Load, LoadOptions, Workload};
 use tovana_harness::scenarios::Run;
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
-use crate::support::{Fixture, assert_passed};
+use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
 const BROKEN_CONNECTION_COUNT: u64 = 6;
 
@@ -41,6 +42,18 @@ async fn script_that_fails_under_load_reports_only_its_error() {
         report.withdrawals_paid < report.withdrawal_count || report.timeout_count > Some(0),
         "{report}"
     );
+}
+
+/// The devnet has upgraded, and its network file is still that of era 1.
+pub async fn check_audit_uses_era_2(devnet: &Devnet) -> anyhow::Result<()> {
+    let [input, output] = ["bench", "audit"].map(|name| devnet.config.directory.join(name));
+    HistoryWriter::create(&input)?;
+    let mut command = tokio::process::Command::new(EXECUTABLE);
+    command.args(["audit", "--partial", "--network"]).arg(devnet.config.get_network_file());
+    // Only the choice of rules is tested. The nodes are not idle, as a verdict would require.
+    command.arg("--output-dir").args([&output, &input]).output().await?;
+    assert!(Network::load(&output.join(NETWORK_FILE_NAME))?.genesis.era_2.is_some());
+    Ok(())
 }
 
 /// Replaces `url` with that of a proxy, which closes its first connections in mid-response.

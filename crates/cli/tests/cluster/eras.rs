@@ -125,7 +125,7 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
     let fees = build_era_2_parameters().fees;
     let debit = 1_000 + fees.transfer_fee.0 + fees.record_fee.0;
     user.wait_for_balance("balance", STARTING_BALANCE + DEPOSIT_AMOUNT - debit).await;
-    Ok(())
+    crate::audit::check_audit_uses_era_2(&devnet).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,8 @@
 //! Releases between real guards, and the Claim that replaces one.
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use tovana_bridge::SignerSet;
-use tovana_chain::{ToBitcoin as _, ToProtocol as _};
+use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _, fund_transaction};
 use tovana_client::api::route;
 use tovana_harness::check::list_claims;
 use tovana_harness::devnet::NodeId;
@@ -11,6 +11,7 @@ use tovana_harness::scenarios::disputes::{
     deposit_signed_vaults, list_vault_outpoints, redeem_vault,
 };
 use tovana_harness::wait::wait_until;
+use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, Parameters, Vault};
 
 use crate::dispute_steps::{TIMEOUT, get_member};
@@ -58,6 +59,25 @@ async fn collect_vault(run: &Run, account: u64, vault: &Vault) -> Result<bool> {
     Ok(run.base.get_spend(vault.outpoint.to_bitcoin()).await?.is_some())
 }
 
+/// Spends an input of the assignee's unconfirmed deposit. Returns false if it has none.
+async fn replace_pending_deposit(run: &Run) -> Result<bool> {
+    let key = run.devnet.config.derive_keys(ASSIGNEE).payout;
+    let url = format!("{}/mempool/txids", run.devnet.network.base_url);
+    for txid in reqwest::get(url).await?.json::<Vec<_>>().await? {
+        let Some(deposit) = run.base.get_transaction(txid).await? else { continue };
+        if let Some(Tag::Deposit { .. }) = Tag::from_transaction(&deposit.to_protocol()) {
+            let outpoint = deposit.input[0].previous_output;
+            let parent = run.base.get_transaction(outpoint.txid).await?.context("no parent")?;
+            let amount = parent.output[outpoint.vout as usize].value;
+            let (coins, fee) = ([Coin { outpoint, amount, height: None }], amount / 100);
+            let conflict = fund_transaction(&key, &coins, Vec::new(), fee)?;
+            run.base.broadcast(&conflict.transaction).await?;
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
     let mut fixture = Fixture::acquire().await;
@@ -96,7 +116,10 @@ async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
         let vault = deposit_vault(run, 0, &[ASSIGNEE, FAULTY]).await?;
         run.devnet.base_admin.set_block_interval(None).await?;
         assert!(!collect_vault(run, 0, &vault).await?);
+        let mut has_conflict = false;
         wait_until("the assignee claims a vault with its spare capital", TIMEOUT, async || {
+            // Its first deposit can never confirm, as after the revocation of a permit.
+            has_conflict = has_conflict || replace_pending_deposit(run).await?;
             mine_block(run).await?;
             Ok(list_claims(&*run.read_final_chain().await?).len() > 1)
         })

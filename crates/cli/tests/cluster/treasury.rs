@@ -234,6 +234,7 @@ async fn retire_operator(era_2: Option<EraParameters>) -> Result<()> {
 
     cluster.run_member(leaver, "leave").await?;
     let status = cluster.mine_until(leaver, 10, |status| status.lock_reason.is_some()).await?;
+    assert!(status.member.as_ref().is_some_and(|it| it.endpoint.is_some()), "{status:?}");
     let [first, second] = &status.stake_parts[..] else { panic!("{status:?}") };
     assert_eq!(
         (second.amount.0 / first.amount.0, second.due_height),

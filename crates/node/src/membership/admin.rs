@@ -14,7 +14,7 @@ use tovana_protocol::{
     Action, Amount, Application, BaseHeight, Member, Role, RootProof, SignedAction,
 };
 
-use super::directory::{complete_endpoint, describe_network};
+use super::directory::{announce_listed_endpoint, complete_endpoint, describe_network};
 use super::messages::{APPLICATION_PATH, APPROVAL_PATH, CHANGE_PATH, NETWORK_PATH, STATUS_PATH};
 use super::{Approval, MIN_CHECK_INTERVAL, MembershipChange, MembershipStatus};
 use crate::admin::build_response;
@@ -121,7 +121,10 @@ async fn apply_change(
         MembershipChange::Announce { endpoint } => {
             Action::Announce { endpoint: complete_endpoint(context, endpoint) }
         }
-        MembershipChange::Leave => Action::Leave,
+        MembershipChange::Leave => {
+            announce_listed_endpoint(context).await?;
+            Action::Leave
+        }
     };
     let height = context.execute_action(action).await?.certified_header.header.height;
     context.replica.wait_for_status(|status| status.height >= height).await;

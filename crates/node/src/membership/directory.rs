@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::net::TcpStream;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tovana_api::{Network, NodeEntry};
-use tovana_ledger::MemberRecord;
-use tovana_protocol::{Address, Endpoint};
+use tovana_ledger::{MemberRecord, MemberStatus};
+use tovana_protocol::{Action, Address, Endpoint};
 use tovana_transport::peer::{self, Peer, PeerRequest};
 
 use super::MIN_CHECK_INTERVAL;
@@ -123,6 +123,37 @@ pub(super) fn describe_network(context: &Context) -> anyhow::Result<Network> {
     let nodes =
         head.members.iter().filter(|record| record.has_seat()).cloned().filter_map(build_entry);
     Ok(Network { nodes: nodes.collect(), ..context.network.clone() })
+}
+
+/// The ledger has no endpoint of a genesis member, and an exported file lists only seated ones. So
+/// before it loses its seat, this node publishes the address in its own file.
+pub(super) async fn announce_listed_endpoint(context: &Context) -> anyhow::Result<()> {
+    let address = context.keys.get_address();
+    let record = context.replica.get_head().get_member(&address);
+    if record.is_some_and(|record| record.endpoint.is_none())
+        && let Some(NodeEntry { api_url, p2p_address, .. }) = context.network.find_node(&address)
+    {
+        let consensus_address = p2p_address.map(|address| address.to_string());
+        let endpoint = Endpoint { url: api_url.clone(), consensus_address };
+        let result = context.execute_action(Action::Announce { endpoint }).await;
+        result.context("cannot publish this node's address; run `member announce`")?;
+    }
+    Ok(())
+}
+
+/// For an operator that lost its seat without `member leave`. A watcher must not sign because of
+/// the head, since a fork could then use up the nonces of its posted Redeems.
+pub(super) async fn announce_after_eviction(context: Context) -> anyhow::Result<()> {
+    let address = context.keys.get_address();
+    loop {
+        let height =
+            context.replica.wait_for_status(|status| status.is_synced).await.imported_height;
+        let record = context.replica.get_head().get_member(&address);
+        if record.is_some_and(|record| matches!(record.status, MemberStatus::Left { .. })) {
+            return announce_listed_endpoint(&context).await;
+        }
+        context.replica.wait_for_status(|status| status.imported_height != height).await;
+    }
 }
 
 /// Keeps this node's consensus address if `endpoint` names none.

@@ -30,6 +30,7 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     ];
     if context.kind == NodeKind::Operator {
         services.push(Service::from_task("heartbeat", heartbeat::send_heartbeats));
+        services.push(Service::from_task("own-endpoint", directory::announce_after_eviction));
         if context.genesis.era_2.is_some() {
             services.push(Service::from_task("equivocations", equivocations::report_equivocations));
         }
