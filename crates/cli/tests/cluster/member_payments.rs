@@ -55,6 +55,9 @@ async fn repeat_side_payment(devnet: &Devnet, owner: &Keys) -> Result<()> {
     let (admin, recipient) = (devnet.connect_admin(NODE), owner.get_address());
     let is_credited = async || Ok(admin.get_membership().await?.balance > AMOUNT);
     wait_until("the node has the balance", TIMEOUT, is_credited).await?;
+    // The balance does not cover the fee too.
+    assert!(run_payment(devnet, &format!("send {recipient} {}", 10 * AMOUNT.0)).await.is_err());
+    assert!(admin.read_treasury().await?.unreported_payments.is_empty());
     // The command ends before it has printed this answer.
     admin.send_payment(PaymentRequest::Side { recipient, amount: AMOUNT }).await?;
     restart_node(devnet).await?;

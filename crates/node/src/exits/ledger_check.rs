@@ -18,6 +18,7 @@ pub(crate) enum LedgerCheck {
     Registration(Operation),
     /// A watcher's Join or bond, before it has its registry entry.
     Admission(Operation),
+    Transfer(Operation),
 }
 
 impl LedgerCheck {
@@ -26,7 +27,8 @@ impl LedgerCheck {
             Self::Balance(address, required) => check_balance(ledger, address, *required),
             Self::Withdrawal(signed) => check_payable(ledger, signed),
             Self::Registration(operation) => check_registration(ledger, operation),
-            Self::Admission(operation) => try_operation(ledger, operation, "not_registered"),
+            Self::Admission(operation) => try_operation(ledger, operation, Some("not_registered")),
+            Self::Transfer(operation) => try_operation(ledger, operation, None),
         }
     }
 }
@@ -83,16 +85,20 @@ fn check_payable(ledger: &Tree, signed: &SignedAction) -> Result<(), ApiError> {
 }
 
 fn check_registration(ledger: &Tree, operation: &Operation) -> Result<(), ApiError> {
-    try_operation(ledger, operation, "vault_registered")
+    try_operation(ledger, operation, Some("vault_registered"))
 }
 
 /// Executes `operation` on a copy of the ledger. An error with `allowed_code` counts as a success.
-fn try_operation(ledger: &Tree, operation: &Operation, allowed_code: &str) -> Result<(), ApiError> {
+fn try_operation(
+    ledger: &Tree,
+    operation: &Operation,
+    allowed_code: Option<&str>,
+) -> Result<(), ApiError> {
     let (config, mut ledger) = (ledger.get_config(), ledger.clone());
     let origin = Origin::ForcedImport(ledger.get_imported_height());
     match Ledger::new(&config, &mut ledger, &mut BlocklessHost).execute_operation(origin, operation)
     {
-        Err(error) if error.get_code() != allowed_code => {
+        Err(error) if Some(error.get_code()) != allowed_code => {
             Err(ApiError::new(ErrorCode::InvalidOperation, error))
         }
         _ => Ok(()),

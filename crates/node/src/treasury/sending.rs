@@ -22,7 +22,8 @@ use tovana_storage::Table;
 use super::reserve::Reserve;
 use super::{PaymentProof, PaymentRequest, SentPayment, UnreportedPayment};
 use crate::Context;
-use crate::link::messages::{GetMembership, GetNonce, GetReceipt};
+use crate::exits::LedgerCheck;
+use crate::link::messages::{CheckHead, GetNonce, GetReceipt};
 
 /// A fee that cannot be raised is this multiple of the estimate.
 const FIXED_FEE_MULTIPLE: u64 = 2;
@@ -154,8 +155,8 @@ async fn send_balance(
         return Ok(build_answer(receipt, true));
     }
     if stored_nonce.is_none() {
-        let balance = context.replica.call(&GetMembership {}).await?.balance;
-        ensure!(amount <= balance, "amount is {amount}, and the node's balance is {balance}");
+        let check = LedgerCheck::Transfer(sign_transfer(next_nonce));
+        context.replica.call(&CheckHead { check }).await?.context("nothing was sent")?;
         block_in_place(|| context.database.put(SIDE_PAYMENTS, &request, &(amount, next_nonce)))?;
     }
     let result = context.replica.execute(sign_transfer(stored_nonce.unwrap_or(next_nonce))).await;
@@ -198,6 +199,11 @@ async fn submit_payment(
     amount: Option<Amount>,
 ) -> anyhow::Result<(bitcoin::Txid, Amount, bool)> {
     let _lock = context.payments.funding_lock.lock().await;
+    // A stale view could show a stored payment as conflicted, and a later repeat would pay again.
+    ensure!(
+        context.base.is_synced(),
+        "the node is catching up with the base ledger; this command sent nothing"
+    );
     let request = PaymentRequest::Base { destination, amount };
     let stored = context.database.get(BASE_PAYMENTS, &request)?;
     let is_repeat = stored.is_some();
@@ -230,9 +236,7 @@ async fn fund_payment(
     let settled_height = context.settlement.get_view().height;
     let lag_blocks = context.base.get_finalized_height().count_blocks_since(settled_height);
     ensure!(
-        context.base.is_synced()
-            && status.is_wallet_loaded
-            && lag_blocks <= context.genesis.parameters.select_timeout,
+        status.is_wallet_loaded && lag_blocks <= context.genesis.parameters.select_timeout,
         "the node is catching up with the base ledger; nothing was sent"
     );
     let reserve = context.get_reserve(&status);
