@@ -9,4 +9,5 @@ Found by a model that did not write the code.
   absence counted as lasting after 30 blocks, even if no second probe had been made.
 - **Fix:** a guard waits up to 5 s for a current view, as it does for settlement. A lasting absence also needs 30 failed probes in a row.
 - **Cost:** none with blocks of 60 s. With fast blocks, draining starts after 30 s at the earliest.
+- **Rerun:** the scenario passed with 40 operators and the same seed. 166 probes failed, and no operator drained a vault.
 - **Test:** `single_failed_probes_are_no_lasting_fault_however_fast_blocks_come`.

@@ -5,7 +5,7 @@ Found by a model that did not write the code.
 - **Showed as:** the scenario's memory goal failed in era 2. The replica grew throughout the load, and never shrank.
 - **Cause:** in part, freed memory that the allocator kept, in huge pages and for its purge delay.
 - **Fix:** both processes run without transparent huge pages, and the replica purges at once, as the guard did.
-- **Test:** the scenario's goal. No smaller test shows it.
+- **Test:** the scenario's goal, which its rerun met with 862 MiB. No smaller test shows it.
 
 One release cluster of 7 operators, 2,000,000 accounts and 3,000 transfers a second for 60 s, with each setting on one operator:
 
