@@ -53,6 +53,6 @@ async fn read_treasury(context: &Context) -> anyhow::Result<Treasury> {
         coins: history.balance,
         spare_coins: context.get_spare_coins(),
         coin_entries: history.entries,
-        unreported_payments: sending::list_unreported(context)?,
+        unreported_payments: sending::list_unreported(context).await?,
     })
 }

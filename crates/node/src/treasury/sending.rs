@@ -111,12 +111,38 @@ pub(super) fn acknowledge_payment(
     Ok(())
 }
 
-pub(super) fn list_unreported(context: &Context) -> anyhow::Result<Vec<UnreportedPayment>> {
-    let side = context.database.list(SIDE_PAYMENTS)?.into_iter();
-    let base = context.database.list(BASE_PAYMENTS)?.into_iter();
-    Ok((side.map(|(request, (amount, _))| UnreportedPayment { request, amount }))
-        .chain(base.map(|(request, it)| UnreportedPayment { request, amount: it.amount }))
-        .collect())
+/// Leaves out the payments that can never be made.
+pub(super) async fn list_unreported(context: &Context) -> anyhow::Result<Vec<UnreportedPayment>> {
+    let (next_nonce, mut payments) = (context.replica.call(&GetNonce {}).await?, Vec::new());
+    for (request, (amount, nonce)) in context.database.list(SIDE_PAYMENTS)? {
+        let PaymentRequest::Side { recipient, .. } = request else { continue };
+        let id = sign_transfer(context, recipient, amount, nonce).compute_id();
+        if nonce >= next_nonce || context.replica.call(&GetReceipt { id }).await?.is_some() {
+            payments.push(UnreportedPayment { request, amount });
+        }
+    }
+    for (request, payment) in context.database.list(BASE_PAYMENTS)? {
+        if !block_in_place(|| is_conflicted(context, &deserialize(&payment.transaction)?))? {
+            payments.push(UnreportedPayment { request, amount: payment.amount });
+        }
+    }
+    Ok(payments)
+}
+
+fn is_conflicted(context: &Context, transaction: &bitcoin::Transaction) -> anyhow::Result<bool> {
+    let txid = transaction.compute_txid();
+    for input in &transaction.input {
+        let spend = context.base.get_spend(&input.previous_output)?;
+        if spend.is_some_and(|spend| spend.is_final && spend.txid != txid) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn sign_transfer(context: &Context, recipient: Address, amount: Amount, nonce: u64) -> Operation {
+    let action = Action::Transfer { recipient, amount };
+    SignedAction::sign(&context.network_id, &context.keys.identity, nonce, action).into()
 }
 
 async fn send_balance(
@@ -130,15 +156,7 @@ async fn send_balance(
         "the node is catching up with the side ledger, or no quorum is up; this command sent nothing"
     );
     let request = PaymentRequest::Side { recipient, amount };
-    let sign_transfer = |nonce| {
-        let action = Action::Transfer { recipient, amount };
-        Operation::from(SignedAction::sign(
-            &context.network_id,
-            &context.keys.identity,
-            nonce,
-            action,
-        ))
-    };
+    let sign_transfer = |nonce| sign_transfer(context, recipient, amount, nonce);
     let build_answer = |receipt, is_repeat| SentPayment {
         amount,
         proof: PaymentProof::Receipt(Box::new(receipt)),
