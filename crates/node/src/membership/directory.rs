@@ -141,8 +141,7 @@ pub(super) async fn announce_listed_endpoint(context: &Context) -> anyhow::Resul
     Ok(())
 }
 
-/// For an operator that lost its seat without `member leave`. A watcher must not sign because of
-/// the head, since a fork could then use up the nonces of its posted Redeems.
+/// For a member that lost its seat without `member leave`.
 pub(super) async fn announce_after_eviction(context: Context) -> anyhow::Result<()> {
     let address = context.keys.get_address();
     loop {

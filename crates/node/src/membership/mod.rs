@@ -28,9 +28,12 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
         Service::from_task("role", role::monitor_role),
         Service::from_task("rollover", rollover::roll_over_vaults),
     ];
+    // In era 1, a fork could make a watcher sign away the nonces of its posted Redeems.
+    if context.kind == NodeKind::Operator || context.genesis.era_2.is_some() {
+        services.push(Service::from_task("own-endpoint", directory::announce_after_eviction));
+    }
     if context.kind == NodeKind::Operator {
         services.push(Service::from_task("heartbeat", heartbeat::send_heartbeats));
-        services.push(Service::from_task("own-endpoint", directory::announce_after_eviction));
         if context.genesis.era_2.is_some() {
             services.push(Service::from_task("equivocations", equivocations::report_equivocations));
         }
