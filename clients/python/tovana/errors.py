@@ -44,6 +44,7 @@ class IdempotencyKeyReusedError(RefusedError):
 _ERROR_CLASSES: dict[str, type[TovanaError]] = {
     "blocked": UnfinishedError,
     "duplicate_payment": RefusedError,
+    "executed_on_base": TovanaError,
     "fee_exceeds_amount": RefusedError,
     "fee_too_low": RefusedError,
     "idempotency_key_reused": IdempotencyKeyReusedError,

@@ -51,6 +51,8 @@ pub enum ErrorCode {
     DuplicatePayment,
     /// The idempotency key has been used for other payments.
     IdempotencyKeyReused,
+    /// This very operation has executed from a base transaction, so it has no receipt.
+    ExecutedOnBase,
 }
 
 impl ApiError {
@@ -64,7 +66,10 @@ impl ErrorCode {
         match self {
             Self::MalformedRequest => 400,
             Self::NotFound => 404,
-            Self::NonceUsed | Self::DuplicatePayment | Self::IdempotencyKeyReused => 409,
+            Self::NonceUsed
+            | Self::DuplicatePayment
+            | Self::IdempotencyKeyReused
+            | Self::ExecutedOnBase => 409,
             Self::RequestTooLarge => 413,
             Self::WrongNetwork
             | Self::InvalidSignature
@@ -79,6 +84,11 @@ impl ErrorCode {
             Self::Overloaded | Self::Unavailable => 503,
             Self::Timeout => 504,
         }
+    }
+
+    /// Whether the operation's nonce is used, by that operation or by another.
+    pub fn is_nonce_used(self) -> bool {
+        matches!(self, Self::NonceUsed | Self::ExecutedOnBase)
     }
 
     /// Whether the same request may succeed later, or at another node.

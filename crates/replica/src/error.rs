@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tovana_ledger::LedgerError;
+use tovana_protocol::base::Txid;
 use tovana_protocol::{BaseHeight, DecodeError};
 
 /// Why a submitted operation has no receipt.
@@ -20,6 +21,8 @@ pub enum SubmitError {
     /// A leader may still hold the operation, and include it if it becomes valid.
     #[error("the operation left the mempool, because it fails on the finalized state: {0}")]
     Evicted(LedgerError),
+    #[error("the operation has executed from base transaction {0}, and has no receipt")]
+    ExecutedOnBase(Txid),
     #[error("the operation has no receipt yet; it may still take effect")]
     Timeout,
     #[error("the mempool is full")]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tovana_api::batch::{BlockReceipts, SegmentReceipts};
+use tovana_protocol::base::Txid;
 use tovana_protocol::{
     FormatVersion, InclusionProof, Operation, OperationId, Receipt, Segment, merkle,
 };
@@ -18,6 +19,7 @@ use crate::{StoreError, View, run_blocking, runtime};
 pub const MAX_INDEX_LAG_SEGMENTS: u64 = 4_096;
 /// A rollback can remove the segments that a reader waits for.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(30);
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Chain {
     /// Runs `read` off the async threads, once the index covers the view that it receives.
@@ -85,6 +87,30 @@ impl Chain {
             self.read_index(|chain, index, view| chain.find_in_index(index, ids, view)).await?,
         );
         Ok(found)
+    }
+
+    /// Returns the base transaction of each of `ids` that has executed from one.
+    pub async fn find_posted_operations(
+        self: &Arc<Self>,
+        ids: Vec<OperationId>,
+    ) -> Result<HashMap<OperationId, Txid>, StoreError> {
+        let segment_count = self.get_view().header.segment_count;
+        runtime::timeout(STATEMENT_TIMEOUT, self.statements.wait_for_count(segment_count))
+            .await
+            .ok();
+        let read = move |chain: &Self, index: &Index, _: &View| {
+            chain.statements.check_count(segment_count)?;
+            let mut txids = HashMap::new();
+            for id in ids {
+                let Some(position) = index.find_posted_operation(&id)? else { continue };
+                let missing =
+                    StoreError::Missing { kind: "base block", index: position.height.0.into() };
+                let transaction = chain.executor.base.get_finalized_transaction(position)?;
+                txids.insert(id, transaction.ok_or(missing)?.compute_txid());
+            }
+            Ok(txids)
+        };
+        self.read_index(read).await
     }
 
     /// Reads each segment once, because the operations of one request are mostly neighbours.

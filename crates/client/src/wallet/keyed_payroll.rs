@@ -188,7 +188,9 @@ impl Wallet {
             let (nonce, may_retry) =
                 (actions[0].nonce, indexes.len() == 1 && attempt_count < max_attempt_count);
             match self.submit_chain(actions, entries, indexes).await {
-                Err(error) if may_retry && error.get_code() == Some(ErrorCode::NonceUsed) => {
+                Err(error)
+                    if may_retry && error.get_code().is_some_and(ErrorCode::is_nonce_used) =>
+                {
                     self.advance_nonce(nonce.saturating_add(1));
                     (*previous, attempt_count) = (start, attempt_count + 1);
                 }
@@ -343,9 +345,13 @@ fn mark_paid_entries(
 
 /// Whether another process of the sender may have caused `error`.
 fn is_conflict(error: &ClientError) -> bool {
-    use ErrorCode::{DuplicatePayment, IdempotencyKeyReused, InvalidOperation, NonceUsed};
+    use ErrorCode::{
+        DuplicatePayment, ExecutedOnBase, IdempotencyKeyReused, InvalidOperation, NonceUsed,
+    };
     matches!(
         error.get_code(),
-        Some(NonceUsed | DuplicatePayment | IdempotencyKeyReused | InvalidOperation)
+        Some(
+            NonceUsed | ExecutedOnBase | DuplicatePayment | IdempotencyKeyReused | InvalidOperation
+        )
     )
 }

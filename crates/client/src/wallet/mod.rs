@@ -104,7 +104,7 @@ impl Wallet {
         let operation = Operation::from(action.clone());
         let SignedAction { sender, nonce, .. } = *action;
         let receipt = match self.client.submit(&operation).await {
-            Err(error) if error.get_code() == Some(ErrorCode::NonceUsed) => {
+            Err(error) if error.get_code().is_some_and(ErrorCode::is_nonce_used) => {
                 let receipt = self.client.get_receipt_by_nonce(sender, nonce).await?;
                 // A forced exit uses a nonce, and has no receipt.
                 let is_transfer = action.action.get_transfer().is_some();

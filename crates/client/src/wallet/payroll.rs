@@ -167,7 +167,7 @@ impl Wallet {
                 let (entry, action) = (&mut entries[indexes[position]], &actions[position]);
                 let result = match resolution {
                     Ok(inclusion) => Ok(Some(inclusion)),
-                    Err(refusal) if refusal.code == ErrorCode::NonceUsed => {
+                    Err(refusal) if refusal.code.is_nonce_used() => {
                         self.submit_action(action).await.map(|_| None)
                     }
                     Err(refusal) => Err(ClientError::Refused(refusal)),

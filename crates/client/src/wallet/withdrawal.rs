@@ -401,7 +401,7 @@ impl Wallet {
         while !has_gap && let Some(resolutions) = submission.receive_resolutions().await {
             for (index, resolution) in resolutions {
                 match &resolution {
-                    Err(refusal) if accepts_new_nonce && refusal.code == ErrorCode::NonceUsed => {
+                    Err(refusal) if accepts_new_nonce && refusal.code.is_nonce_used() => {
                         continue;
                     }
                     resolution => has_gap |= accepts_new_nonce && resolution.is_err(),

@@ -46,7 +46,7 @@ impl PostingTurn<'_> {
 
     pub fn record_result(self, result: &Result<Txid, ClientError>) {
         match result {
-            Err(ClientError::Refused(refusal)) if refusal.code != ErrorCode::NonceUsed => {
+            Err(ClientError::Refused(refusal)) if !refusal.code.is_nonce_used() => {
                 self.order.gap_index.fetch_min(self.index, Ordering::Relaxed);
             }
             _ => self.pass_on(),

@@ -11,6 +11,7 @@ impl From<SubmitError> for ApiError {
     fn from(error: SubmitError) -> Self {
         let code = match &error {
             SubmitError::Rejected(error) => get_code(error),
+            SubmitError::ExecutedOnBase(_) => ErrorCode::ExecutedOnBase,
             SubmitError::Malformed(_) => ErrorCode::MalformedRequest,
             SubmitError::NonceTooFarAhead { .. } => ErrorCode::NonceTooHigh,
             SubmitError::NoncePending { .. } => ErrorCode::RateLimited,

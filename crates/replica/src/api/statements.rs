@@ -115,10 +115,8 @@ async fn read_at_cursor<T: Send + 'static>(
         let _permit = permit;
         chain.check_headers()?;
         // The index may have been replaced meanwhile.
-        match view.header.segment_count.saturating_sub(chain.statements.get_count()) {
-            0 => read(chain, index, &view),
-            segment_count => Err(StoreError::IndexBehind { segment_count }),
-        }
+        chain.statements.check_count(view.header.segment_count)?;
+        read(chain, index, &view)
     };
     Ok(Json(chain.read_index(read).await?))
 }

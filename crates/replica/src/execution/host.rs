@@ -4,12 +4,18 @@ use std::collections::HashSet;
 
 use parking_lot::Mutex;
 use tovana_chain::{FinalBlock, Follower};
+use tovana_ledger::Event;
 use tovana_protocol::base::{Transaction, TransactionPosition};
-use tovana_protocol::{Address, BaseHeight, Digest, Domain, NetworkId, Signature, SignedAction};
+use tovana_protocol::{
+    Address, BaseHeight, Digest, Domain, NetworkId, OperationId, Signature, SignedAction,
+};
 
 use crate::StoreError;
 
 const MAX_CACHED_SIGNATURES: usize = 16_384;
+
+/// An operation, and the base transaction that holds it.
+pub type PostedOperation = (OperationId, TransactionPosition);
 
 /// Valid signatures that the ledger checked one by one. Every vault of a batch carries the same
 /// ones, and admission, proposal and execution would each verify them again.
@@ -20,11 +26,13 @@ pub struct Host<'a> {
     base: &'a Follower,
     signatures: &'a SignatureCache,
     failure: Option<StoreError>,
+    /// Those that have executed without an error.
+    pub posted_operations: Vec<PostedOperation>,
 }
 
 impl<'a> Host<'a> {
     pub fn new(base: &'a Follower, signatures: &'a SignatureCache) -> Self {
-        Self { base, signatures, failure: None }
+        Self { base, signatures, failure: None, posted_operations: Vec::new() }
     }
 
     /// Fails if a base block could not be read. The caller must then discard the state.
@@ -53,6 +61,12 @@ impl tovana_ledger::Host for Host<'_> {
         }
         let transaction = self.base.get_finalized_transaction(position);
         transaction.map_err(|error| self.failure = Some(error.into())).ok()?
+    }
+
+    fn emit_event(&mut self, event: Event) {
+        if let Event::PostedOperation { position, operation, error_code: None } = event {
+            self.posted_operations.push((operation.compute_id(), position));
+        }
     }
 
     /// Only actions that passed batch verification reach the ledger.

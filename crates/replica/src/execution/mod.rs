@@ -21,6 +21,7 @@ use tovana_ledger::{Ledger, LedgerError, Origin, Queries, list_transfer_keys, sc
 use tovana_protocol::{BaseHeight, NetworkId, Operation, Segment};
 use tovana_state::{Overlay, Store, Tree};
 
+pub use self::host::PostedOperation;
 use self::host::{Host, SignatureCache};
 pub use self::state::{ChainState, HeadState, LogState};
 use crate::runtime::ExecutionThread;
@@ -185,15 +186,18 @@ impl Executor {
         host.finish().map(|()| result)
     }
 
-    /// Executes a finalized segment again, and returns its statement entries.
+    /// Executes a finalized segment again, and returns its statement entries. Appends the operations
+    /// that it executes from base transactions to `posted_operations`.
     pub fn record_segment(
         &self,
         store: &mut impl Store,
         segment_index: u64,
         CheckedSegment { hashed, operations }: &CheckedSegment,
+        posted_operations: &mut Vec<PostedOperation>,
     ) -> Result<SegmentEntries, StoreError> {
         let mut host = Host::new(&self.base, &self.signatures);
         let entries = record_segment(store, &mut host, segment_index, &hashed.segment, operations);
+        posted_operations.append(&mut host.posted_operations);
         host.finish().map(|()| entries)
     }
 

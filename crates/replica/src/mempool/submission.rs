@@ -1,5 +1,6 @@
 //! One client request, from its arrival to the outcome of each operation.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use tokio::sync::{Semaphore, mpsc};
@@ -10,7 +11,8 @@ use super::Outcome;
 use super::admission::admit_owned;
 use crate::chain::Chain;
 use crate::runtime::Instant;
-use crate::{SubmitError, run_blocking};
+use crate::segment::Position;
+use crate::{StoreError, SubmitError, run_blocking};
 
 /// About ten transfers, and less than any vault certificate of a large committee.
 const MAX_INLINE_BYTES: usize = 1_500;
@@ -90,20 +92,41 @@ impl Submission {
             matches!(result, Err(SubmitError::Rejected(error) | SubmitError::Evicted(error)) if could_be_repeat(error))
         });
         if !suspects.is_empty() {
-            let ids = suspects.iter().map(|(index, _)| self.ids[*index as usize]).collect();
+            let get_id = |index: u32| self.ids[index as usize];
+            let ids = suspects.iter().map(|(index, _)| get_id(*index)).collect();
+            let used = suspects.iter().filter(|(_, result)| {
+                matches!(result, Err(SubmitError::Rejected(LedgerError::NonceUsed { .. })))
+            });
+            let used_ids = used.map(|(index, _)| get_id(*index)).collect();
             let found = match self.chain.mempool.requests.repeat_lookups.try_acquire() {
-                Ok(_lookup) => self.chain.find_operations(ids).await.map_err(SubmitError::from),
+                Ok(_lookup) => self.find_executions(ids, used_ids).await.map_err(SubmitError::from),
                 Err(_) => Err(SubmitError::Timeout),
             };
             for (index, result) in suspects {
-                match found.as_ref().map(|positions| positions.get(&self.ids[*index as usize])) {
-                    Ok(Some(position)) => *result = Ok(*position),
+                match found.as_ref().map(|positions| positions.get(&get_id(*index))) {
+                    Ok(Some(execution)) => *result = execution.clone(),
                     Ok(None) => {}
                     Err(error) => *result = Err(error.clone()),
                 }
             }
         }
         outcomes
+    }
+
+    /// Looks for `ids` in the log, and for the rest of `used_ids` among the posted operations.
+    async fn find_executions(
+        &self,
+        ids: HashSet<OperationId>,
+        mut used_ids: Vec<OperationId>,
+    ) -> Result<HashMap<OperationId, Result<Position, SubmitError>>, StoreError> {
+        let positions = self.chain.find_operations(ids).await?.into_iter();
+        let mut found: HashMap<_, _> = positions.map(|(id, position)| (id, Ok(position))).collect();
+        used_ids.retain(|id| !found.contains_key(id));
+        if !used_ids.is_empty() {
+            let txids = self.chain.find_posted_operations(used_ids).await?.into_iter();
+            found.extend(txids.map(|(id, txid)| (id, Err(SubmitError::ExecutedOnBase(txid)))));
+        }
+        Ok(found)
     }
 }
 

@@ -43,7 +43,8 @@ pub fn record_resumption(
     Ok(())
 }
 
-/// Returns the entries of the base blocks that settlement has imported beyond the log.
+/// Returns the entries of the base blocks that settlement has imported beyond the log, and indexes
+/// their operations.
 pub fn record_takeover(
     chain: &Chain,
     segment_index: u64,
@@ -52,15 +53,21 @@ pub fn record_takeover(
 ) -> Result<SegmentEntries, StoreError> {
     let (mut accounts, mut entries) = (Accounts::default(), SegmentEntries::default());
     let heights = logged.get_imported_height().next().0..=settled.get_imported_height().0;
-    let mut overlay = Overlay::new(logged);
+    let (mut overlay, mut posted) = (Overlay::new(logged), Vec::new());
     for height in heights.map(BaseHeight) {
         let import = CheckedSegment {
             hashed: HashedSegment::new(Segment::Import(height)),
             operations: Vec::new(),
         };
-        entries.append(chain.executor.record_segment(&mut overlay, segment_index, &import)?);
+        entries.append(chain.executor.record_segment(
+            &mut overlay,
+            segment_index,
+            &import,
+            &mut posted,
+        )?);
         accounts.insert_block(chain, height)?;
     }
+    chain.index.access(|index| index.insert_posted_operations(&posted))?;
     accounts.insert_entries(&entries);
     entries.append(accounts.compare_balances(&overlay, settled));
     Ok(entries)

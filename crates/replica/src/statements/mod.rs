@@ -62,6 +62,13 @@ impl Statements {
         *self.count.borrow()
     }
 
+    pub fn check_count(&self, min_count: u64) -> Result<(), StoreError> {
+        match min_count.saturating_sub(self.get_count()) {
+            0 => Ok(()),
+            segment_count => Err(StoreError::IndexBehind { segment_count }),
+        }
+    }
+
     pub async fn wait_for_count(&self, min_count: u64) {
         self.count.subscribe().wait_for(|count| *count >= min_count).await.ok();
     }
@@ -168,7 +175,7 @@ async fn replay_segments(
     }
 }
 
-/// Stops after an import that ends forced progress.
+/// Indexes the posted operations too. Stops after an import that ends forced progress.
 fn record_run(
     chain: &Chain,
     ChainState { tree, log }: ChainState,
@@ -176,10 +183,16 @@ fn record_run(
 ) -> Result<Run, StoreError> {
     let mut run =
         Run { overlay: Overlay::new(tree), log, entries: Vec::new(), settled_count: None };
+    let mut posted = Vec::new();
     for checked in segments {
         run.overlay.prefetch(&list_transfer_keys(checked.operations.iter().flatten()));
         let index = run.log.get_segment_count();
-        run.entries.push(chain.executor.record_segment(&mut run.overlay, index, checked)?);
+        run.entries.push(chain.executor.record_segment(
+            &mut run.overlay,
+            index,
+            checked,
+            &mut posted,
+        )?);
         run.log.append(&checked.hashed);
         if let Segment::Import(height) = checked.hashed.segment
             && let progress = schedule::get_progress(&run.overlay)
@@ -189,5 +202,6 @@ fn record_run(
             break;
         }
     }
+    chain.index.access(|index| index.insert_posted_operations(&posted))?;
     Ok(run)
 }

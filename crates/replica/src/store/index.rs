@@ -13,12 +13,13 @@ use fjall::config::CompressionPolicy;
 use fjall::{CompressionType, Database, Guard, Keyspace, PersistMode, Slice};
 use itertools::Itertools as _;
 use tovana_ledger::statement::{Entry, SegmentEntries};
-use tovana_protocol::base::Txid;
+use tovana_protocol::base::{TransactionPosition, Txid};
 use tovana_protocol::{Address, Digest, Operation, OperationId, decode, encode};
 
 use super::continuity::Continuity;
 use super::{Log, MIB, build_keyspace_options, open_database, read_value};
 use crate::StoreError;
+use crate::execution::PostedOperation;
 use crate::segment::Position;
 
 const PREFIX_BYTES: usize = 11;
@@ -30,6 +31,8 @@ const ID_KIND: u8 = 0;
 /// The keys of these two kinds have the first position of a segment with a statement entry.
 const ACCOUNT_KIND: u8 = 3;
 const TXID_KIND: u8 = 4;
+/// Its keys have a whole operation identifier, and no position.
+const POSTED_KIND: u8 = 5;
 
 pub type SegmentIndexes = Box<dyn Iterator<Item = Result<u64, StoreError>>>;
 type Key = [u8; KEY_BYTES];
@@ -203,6 +206,28 @@ impl Index {
         self.continuity.commit_batch(batch).map_err(blame_index)
     }
 
+    /// Must precede the statements of the segments that executed `operations`.
+    pub fn insert_posted_operations(
+        &self,
+        operations: &[PostedOperation],
+    ) -> Result<(), StoreError> {
+        if operations.is_empty() {
+            return Ok(());
+        }
+        let mut batch = self.database.batch();
+        for (id, position) in operations {
+            batch.insert(&self.subjects, build_posted_key(id), encode(position));
+        }
+        self.continuity.commit_batch(batch).map_err(blame_index)
+    }
+
+    pub fn find_posted_operation(
+        &self,
+        id: &OperationId,
+    ) -> Result<Option<TransactionPosition>, StoreError> {
+        read_value(&self.subjects, build_posted_key(id)).map_err(blame_index)
+    }
+
     pub fn read_statements(&self, index: u64) -> Result<SegmentEntries, StoreError> {
         let missing = StoreError::Missing { kind: "statement entries of segment", index };
         let entries = read_value(&self.statements, Position::new(index, 0).0.to_be_bytes());
@@ -253,6 +278,10 @@ fn build_key(kind: u8, subject: &[u8; 32], position: Position) -> Key {
     key[1..=PREFIX_BYTES].copy_from_slice(&subject[..PREFIX_BYTES]);
     key[1 + PREFIX_BYTES..].copy_from_slice(&position.0.to_be_bytes());
     key
+}
+
+fn build_posted_key(id: &OperationId) -> Vec<u8> {
+    [[POSTED_KIND].as_slice(), &id.0].concat()
 }
 
 /// Has the order of `key`, and compares without a call to `memcmp`.

@@ -56,7 +56,11 @@ async fn broadcast_resumption(cluster: &Cluster) {
 }
 
 pub async fn broadcast_checkpoint(cluster: &Cluster, checkpoint: Checkpoint) {
-    let tag = Tag::Checkpoint(checkpoint.into()).to_output().to_bitcoin();
+    broadcast_tag(cluster, &Tag::Checkpoint(checkpoint.into())).await;
+}
+
+pub async fn broadcast_tag(cluster: &Cluster, tag: &Tag) {
+    let tag = tag.to_output().to_bitcoin();
     let key = BaseKey::from_secret(&[1; 32]);
     let output = TxOut::to_key(key.get_output_key(), Amount(10_000)).to_bitcoin();
     let amount = output.value;
