@@ -14,6 +14,7 @@ use tovana_protocol::{
 
 use crate::api::{CommitteeQuery, MAX_COMMITTEE_CHANGES, route};
 use crate::base_ledger::BaseLedger;
+use crate::certificates::CertificateSender;
 use crate::directory::Directory;
 use crate::registry::RegistryCache;
 use crate::task_counter::TaskCounter;
@@ -34,6 +35,7 @@ pub struct Client {
     network: Arc<Network>,
     verifier: Arc<Verifier>,
     pub(crate) directory: Arc<Directory>,
+    pub(crate) certificates: Arc<CertificateSender>,
     pub(crate) base: Arc<BaseLedger>,
     pub(crate) certifications: TaskCounter,
     pub(crate) watchers: Arc<tokio::sync::Mutex<Watchers>>,
@@ -50,10 +52,11 @@ impl Client {
         if network.nodes.is_empty() {
             return Err(ClientError::NoNodes("node"));
         }
-        let nodes = network.nodes.iter().cloned().map(NodeClient::new).collect();
+        let nodes: Vec<_> = network.nodes.iter().cloned().map(NodeClient::new).collect();
         let committee = network.genesis.get_committee();
         Ok(Self {
             verifier: Arc::new(Verifier::new(&network.genesis)),
+            certificates: Arc::new(CertificateSender::new(&nodes)),
             directory: Arc::new(Directory::new(nodes)),
             honest_threshold: committee.get_operators().len() - committee.get_quorum() + 1,
             base: Arc::new(BaseLedger::new(&network)),
@@ -206,6 +209,7 @@ impl Client {
         let (id, header) = (receipt.operation.compute_id(), &receipt.certified_header.header);
         let inclusion = receipt.proof.verify(id, header.log_root, header.segment_count);
         inclusion.map_err(VerificationError::from)?;
+        self.certificates.send_certificate(&Arc::new(receipt.certified_header.clone())).await;
         Ok(receipt)
     }
 

@@ -5,6 +5,7 @@
 
 mod account;
 mod base_ledger;
+mod certificates;
 mod client;
 mod directory;
 mod era;

@@ -152,13 +152,14 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
         }
         fewest
     };
-    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 1);
+    // The second connection gives the certificate to the watcher.
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 2);
     assert_eq!(count_connections(&["balance"]).await, 1);
 
     let hints = std::fs::read_to_string(user.find_store_directory().join("account/hints.json"));
     let (hints, mut remembered) = (hints.unwrap(), devnet.list_operators());
     remembered.retain(|&node| hints.contains(&devnet.get_address(node).to_string()));
     devnet.kill_nodes(&remembered);
-    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 1);
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 2);
     user.wait_for_balance("balance", STARTING_BALANCE - 12).await;
 }

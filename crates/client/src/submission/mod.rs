@@ -58,6 +58,8 @@ pub struct Submission {
     client: Client,
     entries: Vec<Entry>,
     unresolved_count: usize,
+    /// Those whose certificate is on its way to the watchers.
+    held_resolutions: Option<Vec<Resolution>>,
     affinity: usize,
     rotation: Rotation,
     attempts: SelectAll<BoxStream<'static, AttemptItem>>,
@@ -106,6 +108,7 @@ impl Client {
             client: self.clone(),
             unresolved_count: operations.len(),
             entries: operations.into_iter().map(build_entry).collect(),
+            held_resolutions: None,
             affinity,
             rotation: self.directory.start_rotation(affinity),
             attempts: SelectAll::new(),
@@ -137,12 +140,25 @@ impl Submission {
     }
 
     pub fn list_unresolved(&self) -> impl Iterator<Item = usize> {
-        (0..self.entries.len()).filter(|&index| !self.entries[index].is_resolved)
+        let held = self.held_resolutions.iter().flatten().map(|(index, _)| *index);
+        held.chain((0..self.entries.len()).filter(|&index| !self.entries[index].is_resolved))
     }
 
     /// Returns the next resolutions, or `None` once every operation has had one. It retries
     /// without limit, and is cancellation safe, so callers put their own timeout around it.
     pub async fn receive_resolutions(&mut self) -> Option<Vec<Resolution>> {
+        if self.held_resolutions.is_none() {
+            self.held_resolutions = self.wait_for_answers().await;
+        }
+        let inclusions = self.held_resolutions.iter().flatten().flat_map(|(_, result)| result);
+        let headers = inclusions.map(|inclusion| &inclusion.certified_header);
+        if let Some(certified) = headers.max_by_key(|certified| certified.header.height).cloned() {
+            self.client.certificates.send_certificate(&certified).await;
+        }
+        self.held_resolutions.take()
+    }
+
+    async fn wait_for_answers(&mut self) -> Option<Vec<Resolution>> {
         while self.unresolved_count > 0 {
             while self.next_attempt_time <= Instant::now() {
                 self.start_due_attempt();

@@ -16,7 +16,7 @@ use tovana_protocol::{
 
 use super::Wallet;
 use crate::ClientError;
-use crate::api::{Account, ErrorCode};
+use crate::api::Account;
 
 const TRANSFERS_PER_SUBMISSION: usize = 4_096;
 /// Safety needs only the nonces on disk. Saving the receipts' identifiers spares a resumed payroll

@@ -111,7 +111,6 @@ async fn exit_without_operators(
         run.devnet.kill_nodes(&run.devnet.list_operators());
         let speed_up = async {
             load.stop().await?;
-            submit_newest_certificate(run).await?;
             run.wait_for_blocks(run.get_parameters().fronting_timeout).await?;
             run.set_block_interval(WAITING_BLOCK_INTERVAL_MS).await
         };
@@ -121,14 +120,6 @@ async fn exit_without_operators(
     let (first, second) =
         tokio::try_join!(withdraw_all(run, &users, &acknowledged), kill_operators_and_exit)?;
     Ok([first, second].concat())
-}
-
-/// The watcher has the last blocks only as proposals, until a user shows it a receipt's certificate.
-async fn submit_newest_certificate(run: &Run) -> anyhow::Result<()> {
-    let certified = run.history.get_newest_certificate().context("no operation got a receipt")?;
-    let result =
-        run.devnet.connect_node(WATCHER)?.call(&route::SUBMIT_CERTIFICATE, &[], &certified).await;
-    result.map(drop).context("the watcher refused the certificate of the newest receipt")
 }
 
 /// Returns a withdrawal of a quarter to three quarters of the balance for each account.

@@ -25,6 +25,8 @@ use crate::{Replica, SubmitError, run_blocking, run_unless_small};
 
 const MAX_INLINE_RECEIPTS: usize = 64;
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a posted certificate waits for the follower, before each attempt to decode its blocks.
+const FOLLOWER_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(400)];
 
 /// The response of the batch route, while some operations have no outcome.
 struct BatchStream {
@@ -111,13 +113,18 @@ pub async fn submit_certificate(
     Json(certified): Json<CertifiedHeader>,
 ) -> ApiResult<SideHeight> {
     let Header { height, epoch, log_root, segment_count, .. } = certified.header;
-    let view = replica.get_view();
-    if epoch == view.epoch && segment_count > view.header.segment_count {
-        commit_proposals(&replica.chain, certified).await.map_err(|error| match error {
-            SyncError::Store(error) => error.into(),
-            SyncError::Certificate(_) => ApiError::new(ErrorCode::InvalidSignature, error),
-            _ => ApiError::new(ErrorCode::Unavailable, error),
-        })?;
+    // Every receipt leads to this request, and following costs less than decoding shards.
+    for delay in FOLLOWER_DELAYS {
+        let has_block = replica.wait_for_view(|view| view.header.segment_count >= segment_count);
+        if timeout(delay, has_block).await.is_err() && epoch == replica.get_view().epoch {
+            commit_proposals(&replica.chain, certified.clone()).await.map_err(
+                |error| match error {
+                    SyncError::Store(error) => error.into(),
+                    SyncError::Certificate(_) => ApiError::new(ErrorCode::InvalidSignature, error),
+                    _ => ApiError::new(ErrorCode::Unavailable, error),
+                },
+            )?;
+        }
     }
     let head_height = replica.get_view().header.height;
     let is_stored = run_blocking(move || replica.follows_log(log_root, segment_count)).await?;

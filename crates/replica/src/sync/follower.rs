@@ -68,6 +68,9 @@ pub async fn commit_proposals(
     let _exclusive = chain.proposals.commit_lock.lock().await;
     let (view, reader) = (chain.get_view(), Arc::clone(chain));
     let committee = view.committee.clone();
+    if certified.header.height <= view.header.height {
+        return Ok(());
+    }
     let segment_count = view.header.segment_count;
     let assemble = move || {
         verify_certificates([&certified], &reader.network_id, &committee)

@@ -14,7 +14,7 @@ use tovana_client::NodeError;
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Checkpoint;
 use tovana_protocol::{Header, Operation, Parameters, Receipt};
-use tovana_replica::{Block, Interceptor, View};
+use tovana_replica::{Block, Interceptor, Peer, View};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::damage::assert_unavailable;
@@ -180,8 +180,8 @@ async fn start_proposal_proxy(url: &str, subscriptions: Arc<Semaphore>) -> Strin
     own_url
 }
 
-/// Returns a cluster with no operator left, whose watcher has only the shards of the receipts' blocks.
-async fn stop_operators_after_receipts() -> (Cluster, Vec<Receipt>) {
+/// Returns a cluster whose watcher gets only the shards of blocks, and the operators' peer directory.
+async fn start_without_follower() -> (Cluster, watch::Sender<Vec<Peer>>) {
     let mut cluster = Cluster::configure(Parameters::default(), 4).await;
     for index in 0..WATCHER {
         cluster.start_node(index).await;
@@ -193,9 +193,29 @@ async fn stop_operators_after_receipts() -> (Cluster, Vec<Receipt>) {
     }
     // This operator leads every fourth term, and withholds all blocks from the watcher.
     proxies[3].url += "/absent";
-    let _directory = std::mem::replace(&mut cluster.peers, watch::Sender::new(proxies));
+    let directory = std::mem::replace(&mut cluster.peers, watch::Sender::new(proxies));
     cluster.start_node(WATCHER).await;
     wait_for(subscriptions.acquire_many(3)).await.unwrap().forget();
+    (cluster, directory)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_gives_the_certificate_of_its_receipt_to_the_watcher() {
+    let (cluster, _directory) = start_without_follower().await;
+    let client = cluster.build_client(0..=WATCHER);
+    // The client waits only briefly, so a busy machine may need several receipts.
+    for nonce in 0..20 {
+        client.submit(&cluster.sign_transfer(nonce, 1)).await.unwrap();
+        if cluster.get_replica(WATCHER).get_view().header.segment_count > 0 {
+            return;
+        }
+    }
+    panic!("the watcher has no block after 20 receipts");
+}
+
+/// Returns a cluster with no operator left, whose watcher has only the shards of the receipts' blocks.
+async fn stop_operators_after_receipts() -> (Cluster, Vec<Receipt>) {
+    let (mut cluster, _directory) = start_without_follower().await;
     let mut receipts = Vec::new();
     let mut leaders = HashSet::new();
     while receipts.len() < 60 || leaders.len() < WATCHER {
