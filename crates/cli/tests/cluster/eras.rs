@@ -187,6 +187,30 @@ async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn late_deposit_is_swept_after_every_member_has_lost_its_disk() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let late_deposit = sign_deposit(&devnet).await?;
+    let upgraded = devnet.upgrade_network(build_era_2_parameters()).await?;
+    wait_for_swept_vault(&devnet, WATCHER, upgraded.get_first_vault_index()).await?;
+    let is_restored = async |node| {
+        let admin = devnet.connect_admin(node);
+        let is_upgraded = admin.get_network().await?.genesis == upgraded;
+        let status = admin.get_node_status().await?;
+        Ok(is_upgraded && status.is_ready && status.is_signing)
+    };
+    for node in devnet.config.list_members() {
+        devnet.kill_nodes(&[node]);
+        devnet.erase_data(node)?;
+        devnet.start_node(node)?;
+        wait_until(&format!("{node} is restored"), TIMEOUT, async || is_restored(node).await)
+            .await?;
+    }
+    fund_deposit(&devnet, &late_deposit).await?;
+    wait_until("the watcher has every graph", TIMEOUT, async || is_restored(WATCHER).await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn vaults_of_an_absent_former_member_roll_over_on_command() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
