@@ -7,13 +7,12 @@ use std::collections::{HashMap, HashSet};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_broadcaster::{Broadcast, Class, Outcome};
-use tovana_chain::Confirmation;
 use tovana_dispute::FinalizedChain as _;
 use tovana_dispute::setup::ChannelSeed;
 use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
 use tovana_ledger::{MemberRecord, MemberStatus, Queries, Roster, schedule};
 use tovana_protocol::base::{OutPoint, TxOut, Txid};
-use tovana_protocol::{Amount, BaseHeight, Digest};
+use tovana_protocol::{Address, Amount, BaseHeight, Digest};
 use tovana_storage::RecordTable;
 use tovana_transport::run_blocking;
 
@@ -97,16 +96,21 @@ pub fn has_retired(guard: &Guard) -> bool {
     }
 }
 
-/// Whether this node has no role left, as a standing watcher whose record was deleted after its
-/// notice. The role for which it funded `root` was in a side block from before that, so the settled
-/// ledger cannot merely lag behind it.
+/// Whether this node has no role left, as a standing watcher whose record was deleted after its notice.
 fn is_released(guard: &Guard, root: OutPoint) -> bool {
     let (settled, address) = (guard.settlement.get_view(), guard.keys.get_address());
-    let is_older = |it: Confirmation| it.position.height < settled.ledger.get_imported_height();
-    settled.ledger.get_member(&address).is_none()
-        && find_role(guard, &address).is_none()
+    find_role(guard, &address).is_none()
         && !schedule::get_registry(&settled.records).is_cosigning(&address)
-        && guard.base.get_confirmation(&root.txid.to_bitcoin()).ok().flatten().is_some_and(is_older)
+        && (guard.base.get_confirmation(&root.txid.to_bitcoin()).ok().flatten())
+            .is_some_and(|it| is_record_deleted(&settled.ledger, &address, it.position.height))
+}
+
+/// The record for which a root was funded was in a side block from before `root_height`. A ledger
+/// that has imported that height thus cannot merely lag behind it.
+fn is_record_deleted(settled: &impl Queries, address: &Address, root_height: BaseHeight) -> bool {
+    settled.get_member(address).is_none()
+        && settled.get_standing_watcher(address).is_none()
+        && root_height < settled.get_imported_height()
 }
 
 /// Whether the settled ledger has this claimant, and it is not retired.
@@ -304,6 +308,24 @@ mod tests {
             let spare = RootStatus { kind: ChannelKind::Spare, ..status };
             assert_eq!([status, spare].map(RootStatus::is_obsolete), expected);
         }
+    }
+
+    #[test]
+    fn standing_watcher_is_released_after_its_notice_and_not_before_its_bond_has_settled() {
+        let mut network = TestNetwork::start();
+        let (watcher, root_height) = (Actor::User(0), network.state.get_imported_height().next());
+        let is_deleted = |network: &TestNetwork| {
+            is_record_deleted(&network.state, &watcher.get_address(), root_height)
+        };
+        assert!(!is_deleted(&network));
+        let endpoint = watcher.build_endpoint();
+        network.execute_action(watcher, Action::BondWatcher { endpoint }).unwrap();
+        network.mine_blocks(10);
+        assert!(!is_deleted(&network));
+        network.execute_action(watcher, Action::Leave).unwrap();
+        network.mine_blocks(2 * network.config.parameters.claim_timeout);
+        network.execute_action(watcher, Action::ReleaseStake).unwrap();
+        assert!(is_deleted(&network));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use tovana_keys::{Keys, ToProtocol};
 use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{BaseHeight, Digest, encode};
+use tovana_protocol::{Amount, BaseHeight, Digest, encode};
 use tovana_storage::{StoreError, Table};
 use tovana_transport::run_blocking;
 
@@ -64,10 +64,11 @@ pub async fn recover_roots(guard: Guard) -> anyhow::Result<()> {
 fn scan_blocks(guard: &Guard, start: BaseHeight, end: BaseHeight) -> anyhow::Result<()> {
     let settled = guard.settlement.get_view().get_summary();
     let claim_roots: Vec<_> = settled.members.iter().map(|it| it.member.claim_root).collect();
+    let amount = guard.genesis.parameters.channel_bond;
     for height in (start.0..end.0).map(BaseHeight) {
         let Some(block) = guard.base.get_block(height)? else { anyhow::bail!("no block {height}") };
         for (transaction, txid) in block.block.txdata.iter().zip(&block.txids) {
-            let roots = list_roots(&guard.keys, &claim_roots, transaction);
+            let roots = list_roots(&guard.keys, &claim_roots, amount, transaction);
             if !roots.is_empty() {
                 let result =
                     guard.store.insert_best_effort(BONDED_ROOTS, &txid.to_protocol(), &roots);
@@ -81,9 +82,11 @@ fn scan_blocks(guard: &Guard, start: BaseHeight, end: BaseHeight) -> anyhow::Res
     Ok(())
 }
 
+/// Anyone can copy a marker and its keys. Only a whole bond is worth the fee of closing its root.
 fn list_roots(
     keys: &Keys,
     claim_roots: &[OutPoint],
+    amount: Amount,
     transaction: &bitcoin::Transaction,
 ) -> Vec<ChannelRoot> {
     let Some(salt) = RootSalt::from_transaction(keys, transaction) else { return Vec::new() };
@@ -92,7 +95,7 @@ fn list_roots(
             (output.to_protocol(), [ChannelKind::Primary, ChannelKind::Spare]);
         let build_root = |claim_root, kind| {
             let nonce = salt.derive_nonce(keys, vout, claim_root, kind);
-            ChannelRoot { nonce, amount: output.amount, claim_root, kind }
+            ChannelRoot { nonce, amount, claim_root, kind }
         };
         let mut roots =
             claim_roots.iter().flat_map(|root| kinds.map(|kind| build_root(*root, kind)));
@@ -104,7 +107,6 @@ fn list_roots(
 #[cfg(test)]
 mod tests {
     use tovana_keys::ToBitcoin;
-    use tovana_protocol::Amount;
     use tovana_protocol::base::{Transaction, Txid};
 
     use super::*;
@@ -123,7 +125,11 @@ mod tests {
         outputs.push(TxOut::to_key(keys.payout.get_output_key(), Amount(5)));
         outputs.push(salt.build_marker(&keys).to_protocol());
         let transaction = Transaction::new(Vec::new(), outputs).to_bitcoin();
-        assert_eq!(encode(&list_roots(&keys, &claim_roots, &transaction)), encode(&roots.to_vec()));
+        assert_eq!(
+            encode(&list_roots(&keys, &claim_roots, Amount(9), &transaction)),
+            encode(&roots.to_vec())
+        );
+        assert!(list_roots(&keys, &claim_roots, Amount(10), &transaction).is_empty());
         assert!(RootSalt::from_transaction(&other, &transaction).is_none());
     }
 }

@@ -17,7 +17,7 @@ use tovana_keys::{ToBitcoin, ToProtocol};
 use tovana_ledger::{Queries, VaultStatus};
 use tovana_protocol::base::{OutPoint, Tag, Transaction, TxOut};
 use tovana_protocol::{Address, Vault, VaultIndex};
-use tovana_storage::{RecordTable, StoreError};
+use tovana_storage::RecordTable;
 use tovana_transport::run_blocking;
 use tovana_upgrade::SignedSweep;
 
@@ -78,39 +78,52 @@ pub(super) fn count_missing_sweeps(guard: &Guard) -> anyhow::Result<usize> {
     Ok(count)
 }
 
-/// Asks each peer once, and stops at the first answer that leaves none missing.
-pub(super) async fn fetch_sweeps(guard: &Guard) -> anyhow::Result<()> {
+/// Asks every peer, because one may lack the sweeps of an earlier era. Calls `report_progress` after
+/// each answer that had a new sweep.
+pub(super) async fn fetch_sweeps(
+    guard: &Guard,
+    report_progress: impl Fn() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let mut peers = guard.peers.list_addresses();
     let call =
         |peer: Address| async move { guard.peers.call(&peer, &ListSweeps, CALL_TIMEOUT).await };
     let mut answers =
         futures::stream::iter(peers.clone()).map(call).buffer_unordered(CONCURRENT_CALLS);
     while let Some(answer) = answers.next().await {
+        let mut has_progress = false;
         for record in answer.unwrap_or_default() {
-            if let Err(error) = restore_sweep(guard, &mut peers, record).await {
-                tracing::warn!("cannot recover a sweep: {error:#}");
-                break;
+            match restore_sweep(guard, &mut peers, record).await {
+                Ok(is_new) => has_progress |= is_new,
+                Err(error) => {
+                    tracing::warn!("cannot recover a sweep: {error:#}");
+                    break;
+                }
             }
         }
-        if run_blocking(guard, count_missing_sweeps).await? == 0 {
-            break;
+        if has_progress {
+            report_progress()?;
         }
     }
     Ok(())
 }
 
-/// Also recovers the graphs of the new vaults, which no ledger lists before the sweep confirms.
+/// Returns whether the sweep is new. Also recovers the graphs of the new vaults, which no ledger lists
+/// before the sweep confirms.
 async fn restore_sweep(
     guard: &Guard,
     peers: &mut [Address],
     record: SweepRecord,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<bool> {
     let transaction = record.sweep.to_transaction()?.to_protocol();
     let Some(Tag::Sweep { first_index, .. }) = Tag::from_transaction(&transaction) else {
         anyhow::bail!("the transaction has no Sweep tag");
     };
     let (txid, unfunded_vault) = (transaction.compute_txid(), record.unfunded_vault.clone());
+    let connector = get_connector(&transaction)?;
     let record = run_blocking(guard, move |guard| {
+        if let Ok(Some(_)) = guard.store.get(RECOVERED, &connector) {
+            return Ok(None);
+        }
         let read_spent = |(input_index, outpoint)| match &record.unfunded_vault {
             Some(vault) if input_index == 1 => Ok(TxOut::to_key(vault.key, vault.amount)),
             _ => find_output(guard, outpoint)?.with_context(|| format!("no output {outpoint}")),
@@ -118,12 +131,12 @@ async fn restore_sweep(
         let outpoints = transaction.inputs.iter().map(|input| input.previous_output);
         let spent = outpoints.enumerate().map(read_spent).collect::<anyhow::Result<Vec<_>>>()?;
         anyhow::ensure!(record.sweep.verify_signatures(&spent), "sweep {txid} is not signed");
-        Ok((get_connector(&transaction)?, record))
+        Ok(Some(record))
     });
-    let (connector, record) = record.await?;
+    let Some(record) = record.await? else { return Ok(false) };
     // Without the graph, this node did not sign the new vaults, as in an era before its seat.
     if !fetch_graph(guard, peers, first_index).await? {
-        return Ok(());
+        return Ok(false);
     }
     if let Some(vault) = unfunded_vault {
         fetch_graph(guard, peers, vault.index).await?;
@@ -132,8 +145,8 @@ async fn restore_sweep(
         let graph = guard.graphs.get_graph(first_index)?.context("its graph is lost")?;
         let is_certified = list_vaults(guard, &graph).iter().any(|it| it.outpoint.txid == txid);
         anyhow::ensure!(is_certified, "this node did not certify sweep {txid}");
-        let result = guard.store.insert_best_effort(RECOVERED, &connector, &record);
-        Ok(result.or_else(StoreError::ignore_conflict)?)
+        guard.store.insert_best_effort(RECOVERED, &connector, &record)?;
+        Ok(true)
     })
     .await
 }

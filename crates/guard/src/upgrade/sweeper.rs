@@ -37,9 +37,12 @@ pub(super) async fn broadcast_sweeps(guard: Guard) -> anyhow::Result<()> {
 }
 
 async fn recover_sweeps(guard: &Guard, missing_count: &watch::Sender<usize>) -> anyhow::Result<()> {
+    let count_missing = || block_in_place(|| count_missing_sweeps(guard));
     while *missing_count.borrow() > 0 {
-        fetch_sweeps(guard).await?;
-        let count = block_in_place(|| count_missing_sweeps(guard))?;
+        fetch_sweeps(guard, || count_missing().map(|count| _ = missing_count.send_replace(count)))
+            .await?;
+        // A mirror may have returned, or a connector may have been spent.
+        let count = count_missing()?;
         missing_count.send_if_modified(|it| std::mem::replace(it, count) != count);
         tokio::time::sleep(RECOVERY_RETRY_DELAY).await;
     }

@@ -109,7 +109,8 @@ pub fn build_resend_route(guard: &Guard) -> Router {
 /// answer sends its copies at its next start or periodic exchange.
 pub async fn request_copies(guard: &Guard) -> anyhow::Result<()> {
     let is_restoring = &guard.channels.backups.is_restoring;
-    let has_backups = run_blocking(guard, |guard| has_backups(&guard.peer_store)).await?;
+    let has_backups =
+        run_blocking(guard, |guard| has_backups(&guard.peer_store)).await.unwrap_or(false);
     is_restoring.store(!has_backups, Ordering::Relaxed);
     guard.channels.wait_until_recovered().await;
     // Only then does it know every owner, and its quota.
