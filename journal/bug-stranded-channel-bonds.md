@@ -14,5 +14,5 @@ Found by a model that did not write the code, on real processes.
   before this change still depend on their record.
 - **Test.** `only_their_owner_derives_the_roots_of_a_transaction`, and
   `a_watcher_recovers_the_bonds_of_lost_spares_and_of_a_won_game`, which now deletes the roots' record too.
-  Retirement was checked with the finder's scripts
-  only.
+  Also `standing_watcher_is_released_after_its_notice_and_not_before_its_bond_has_settled`. That a retired watcher opens
+  nothing was checked with the finder's script only.

@@ -221,6 +221,10 @@ impl Opener {
         // Otherwise a node that is catching up would open another against the same cheater.
         let mut chain = ChainView::new(guard);
         chain.height = chain.height.min(guard.settlement.get_view().height);
+        // If an upgrade was just cancelled, its channels would all look missing.
+        if !chain.program_roots.contains(&rules.get_program_root()) {
+            return Ok(Vec::new());
+        }
         let mut slots = HashMap::new();
         for held in guard.channels.list_held() {
             let channel = &held.channel;

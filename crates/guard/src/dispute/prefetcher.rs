@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use tovana_dispute::FinalizedChain as _;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::FanOutTree;
 use tovana_protocol::{Signature, VaultIndex};
@@ -84,13 +85,19 @@ async fn watch_channels(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
-/// Runs until the channel is used.
+/// Runs until the channel's root is spent.
 async fn prefetch_pages(guard: &Guard, held: &HeldChannel) -> anyhow::Result<()> {
     let channel = &held.channel;
     let trees @ (claim_tree, _) = (channel.get_claim_tree(), channel.get_reject_tree());
     let reject_root = channel.reject_root;
     let mut heights = guard.base.subscribe();
-    while ChainView::new(guard).is_live(channel)? {
+    while ChainView::new(guard).find_spender(channel.get_root())?.is_none() {
+        // A channel of the next era is not live between a cancelled upgrade and the next consent.
+        if !ChainView::new(guard).is_live(channel)? {
+            guard.channels.spare_refusals.remove_channel(channel.get_root());
+            heights.changed().await?;
+            continue;
+        }
         let page = guard.channels.find_missing_page(reject_root);
         if page > get_last_page(guard) {
             heights.changed().await?;
