@@ -245,6 +245,17 @@ async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_2(
 }
 
 #[tokio::test]
+#[should_panic(expected = "the liar has hidden the balance")]
+async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_1() {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(SECOND_WATCHER, MisreportsAccount(Amount::ZERO, 0)).await;
+    let address = fixture.wallet.get_address();
+    fixture.chain.lock().accounts.insert(address, (Amount(700), 1));
+    let read = fixture.client.read_watcher_account(address).await.unwrap();
+    assert_eq!(read.account.balance, Amount(700), "the liar has hidden the balance");
+}
+
+#[tokio::test]
 async fn exit_after_an_unfunded_one_ends_without_a_refusal() {
     let fixture = Fixture::start().await;
     fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(1), 0));
