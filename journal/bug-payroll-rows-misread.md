@@ -8,6 +8,7 @@
   empty cells. It looked for split numbers only before ignored columns.
 - **Fix:** The caller says which cells mark a row, and a skipped line with such a cell is an error. Surplus empty cells
   are padding only after a column that cannot be empty. The amount is checked before any column.
+- **Review:** A second model found that an unclosed quote in the header still hid rows. The check now covers the header.
 - **Cost:** A title line that holds an address is refused. So is an unquoted amount before a reference that could be its
   thousands or cents.
 - **Test:** Three tests of `tovana-spreadsheet`: `payee_that_is_not_read_as_a_row_is_an_error`,

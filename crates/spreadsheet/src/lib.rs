@@ -101,12 +101,15 @@ fn parse_rows<T>(
         let lines = text[range].split(['\r', '\n']).filter(is_data);
         Vec::from_iter(lines.map(|line| line.as_ptr().addr() - text.as_ptr().addr()))
     };
-    for offset in list_data_lines(0..get_offset(&header)) {
-        let message = "the row is above the header; move the header to the top, or remove the row";
+    for offset in list_data_lines(0..records.reader().position().byte() as usize) {
+        let message = "the row is above the header, or inside its quotes; move the header to the top, or close the quote";
         errors.insert(lines.advance_to(offset), message.to_owned());
     }
     while let Some(record) = records.next().transpose()? {
-        let (start, end) = (get_offset(&record), records.reader().position().byte() as usize);
+        let (start, end) = (
+            record.position().map_or(0, |position| position.byte() as usize),
+            records.reader().position().byte() as usize,
+        );
         let line_number = lines.advance_to(start);
         if count_cells(&record) == 0 {
             continue;
@@ -130,10 +133,6 @@ fn parse_rows<T>(
     lines.extend((errors.len() > MAX_LISTED_ERRORS).then(|| "more rows have errors".to_owned()));
     ensure!(lines.is_empty(), "{}", lines.join("\n"));
     Ok(rows)
-}
-
-fn get_offset(record: &StringRecord) -> usize {
-    record.position().map_or(0, |position| position.byte() as usize)
 }
 
 /// Catches an unquoted `1,000`, and an unclosed quote, which takes in the rows below it.
@@ -282,6 +281,7 @@ mod tests {
         for (text, expected) in [
             ("paid_to,amount,team\na,1,sales\nb,2,\"\nc,3,support\nd,4,\"\n", "line 3: a quote"),
             ("team,paid_to,amount\r\n\",a,1\r\n\",b,2\r\n", "line 2: a quote"),
+            ("paid_to,amount,\"note\na,1,x\"\nb,2,y\n", "line 2: the row is above"),
             ("May\nAna,a,1\nName,Paid To,Amount\nZoe,b,2\n", "line 2: the row is above"),
             ("\"a\";1,500\npaid_to;amount\nb;2\n", "line 1: the row is above"),
         ] {
