@@ -1,15 +1,19 @@
 """The explorer page in headless Chromium. CHROMIUM overrides the browser on PATH."""
 
+import json
 import os
 import re
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from conftest import TARGET_DIRECTORY, Devnet, start_devnet
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from playwright.sync_api import Browser, Page, expect, sync_playwright
+from tovana_client import get_address
 
 PHONE_WIDTH = 375
 GAME_TIMEOUT_MS = 300_000
@@ -92,6 +96,37 @@ def test_search_finds_every_txid_that_the_wallet_prints(page: Page, devnet: Devn
         expect(page.locator("#result")).to_contain_text(re.compile(f"{txid}.*{expected}"))
 
 
+def test_fees_rows_and_states_agree_with_the_statement(page: Page, era_2_devnet: Devnet) -> None:
+    devnet, result = era_2_devnet, page.locator("#result")
+    page.goto(devnet.list_nodes("cosigning_watcher")[0]["api_url"])
+    devnet.run_wallet("faucet", "500000")
+    devnet.run_wallet("deposit", "123000")
+    devnet.run_wallet("send", get_address(Ed25519PrivateKey.generate()), "1234")
+    devnet.run_wallet("withdraw", "56780", "--idempotency-key=explorer")
+    devnet.run_wallet("exit", "45000")
+    output = subprocess.check_output(devnet.build_wallet_command("statement"), text=True)
+    entries = [json.loads(line) for line in output.splitlines()]
+
+    def find_entry(kind: str, amount: int) -> Any:
+        changes = [(it["change"], it) for it in entries if it["change"]["kind"] == kind]
+        return next(it for change, it in changes if change["credit"] + change["debit"] == amount)
+
+    for kind, amount, fee in [("transfer", 1234, 110), ("withdrawal", 56780, 1100)]:
+        entry = find_entry(kind, amount)
+        assert entry["change"]["fee"] == fee
+        submit_search(page, entry["cause"]["operation_id"])
+        expect(result).to_contain_text(f"Amount{amount:,}Fee{fee:,}Nonce")
+    submit_search(page, find_entry("exit", 45000)["cause"]["txid"])
+    expect(result).to_contain_text("exit: paid")
+    submit_search(page, devnet.run_wallet("address")["address"])
+    for kind, text, amount in [("deposit", "+", 123000), ("exit", "\u2212", 45000)]:
+        change = find_entry(kind, amount)["change"]
+        expect(result).to_contain_text(
+            f"{kind}{text}{amount:,}{change['fee']:,}{change['balance']:,}"
+        )
+    check_fits_a_phone(page)
+
+
 def test_history_has_older_pages(page: Page, devnet: Devnet) -> None:
     recipient = devnet.list_nodes("operator")[1]["address"]
     for amount in range(701, 722):
@@ -126,6 +161,8 @@ def test_false_claim_is_followed_to_its_reject(page: Page, tmp_path: Path) -> No
         expect(page.locator("#members")).to_contain_text("Slashed")
         expect(disputes).to_contain_text("Disprove: one gate is wrong", timeout=GAME_TIMEOUT_MS)
         expect(disputes).to_contain_text("Forfeit in")
+        expect(result).to_contain_text("Claimant defeated in")
+        expect(result).not_to_contain_text("tovana challenge")
         check_fits_a_phone(page)
         devnet.mine_blocks(devnet.network["genesis"]["parameters"]["game_timeout"])
         expect(result).to_contain_text("Claim rejected", timeout=GAME_TIMEOUT_MS)
@@ -153,3 +190,4 @@ def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
     page.locator("#members a").last.click()
     expect(page.locator("#result")).not_to_contain_text("Balance")
     expect(page.locator("#connection")).to_have_text("Node unreachable")
+    expect(page.locator("#funds")).not_to_contain_text("Fully backed")

@@ -64,9 +64,13 @@ export function renderClaims(claims, tip) {
 
 /**
  * @param {Schemas["ClaimStatus"]} claim
+ * @param {Schemas["Dispute"][]} disputes
  * @param {number} tip
  */
-export function renderClaim(claim, tip) {
+export function renderClaim(claim, disputes, tip) {
+  const defeat = disputes.find(
+    (it) => it.claimant === claim.claimant && !it.dismiss && (it.disprove || it.forfeit),
+  );
   const cells = createCells(claim, tip);
   const command = `tovana challenge ${claim.txid} --key-file FILE`;
   return [
@@ -74,7 +78,8 @@ export function renderClaim(claim, tip) {
     createDefinitions("fields", [
       ["Txid", createElement("code", claim.txid)],
       ...HEADINGS.map((heading, index) => /** @type {Field} */ ([heading, cells[index]])),
-      ["To challenge it", !claim.is_true && createElement("code", command)],
+      ["Claimant defeated in", defeat && createLink(defeat.challenge.txid)],
+      ["To challenge it", !claim.is_true && !defeat && createElement("code", command)],
     ]),
   ];
 }

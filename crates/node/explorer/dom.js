@@ -72,7 +72,7 @@ export function createLink(identifier, isShort = true) {
 /**
  * @param {string} text
  * @param {string} identifier
- * @param {number} cursor
+ * @param {number | string} cursor
  */
 export function createPageLink(text, identifier, cursor) {
   const href = `#${identifier}&cursor=${cursor}`;

@@ -64,6 +64,12 @@ async function refreshPage() {
   if (!status || !base) {
     replaceContent("connection", createBadge("bad", "Node unreachable"));
     showResult(createElement("p.bad", "Cannot load the result: the node does not answer."));
+    for (const id of ["activity", ...Object.keys(SECTIONS)]) {
+      replaceContent(
+        id,
+        createElement("p.bad", `Cannot load the ${id}: the node does not answer.`),
+      );
+    }
     return;
   }
   replaceContent("connection", renderConnection(status, base));

@@ -26,7 +26,6 @@ import { renderTransaction } from "./transactions.js";
  * @property {string} [recipient]
  * @property {string} [destination]
  * @property {number} [amount]
- * @property {number} [fee]
  * @property {number} [index] A deposit's vault index.
  * @property {Schemas["OutPoint"]} [outpoint] A deposit's vault.
  * @property {Schemas["Connector"]} [connector]
@@ -35,8 +34,14 @@ import { renderTransaction } from "./transactions.js";
 
 const MAX_HISTORY_ROWS = 20;
 const POSITIONS_PER_SEGMENT = 256;
+const CURSORS_PER_SEGMENT = 2 ** 24;
 /** @type {Record<string, Tone>} */
-const STATE_TONES = { pending: "warning", registered: "warning", refunded: "bad" };
+const STATE_TONES = {
+  pending: "warning",
+  unknown: "warning",
+  registered: "warning",
+  refunded: "bad",
+};
 
 /**
  * @param {Schemas["Operation"]} operation
@@ -56,10 +61,16 @@ function summarizeOperation(operation) {
 }
 
 /** @param {Summary} summary */
-async function fetchState({ kind, sender: address = "", nonce = 0, index = 0 }) {
-  if (kind === "Withdrawal") {
-    const path = "/v1/accounts/{address}/withdrawals/{nonce}";
-    return (await findResource(path, { address, nonce }))?.state;
+async function fetchState({ kind, sender: address = "", nonce = 0, index = 0, connector }) {
+  if (kind === "Withdrawal" && connector) {
+    // An exit that was posted first is listed under another nonce.
+    const path = "/v1/accounts/{address}/connectors/{txid}/{vout}";
+    const use = await findResource(path, { address, ...connector.outpoint });
+    const status = await findResource("/v1/accounts/{address}/withdrawals/{nonce}", {
+      address,
+      nonce: use?.nonce ?? nonce,
+    });
+    return status?.state ?? "unknown";
   }
   if (kind === "Deposit") {
     return (await findResource("/v1/vaults/{vault_index}", { vault_index: index }))?.state;
@@ -81,6 +92,20 @@ async function findHistoryEntry({ sender, recipient }, { segment_proof, operatio
   return entries.find((entry) => entry.position === position);
 }
 
+/**
+ * Only the statement has the fee, because the ledger's records decide a part of it.
+ * @param {string} id
+ * @param {string} account
+ * @param {Schemas["InclusionProof"]} proof
+ */
+async function fetchFee(id, account, { segment_proof }) {
+  const start = segment_proof.leaf_index * CURSORS_PER_SEGMENT;
+  const end = start + CURSORS_PER_SEGMENT;
+  const { entries } = await fetchResource("/v1/statement", { account, start, end });
+  const own = entries.filter(({ cause }) => cause.operation_id === id);
+  return formatNumber(own.reduce((sum, { change }) => sum + BigInt(change.fee), 0n));
+}
+
 /** @param {Schemas["OutPoint"]} outpoint */
 async function findSpender({ txid, vout }) {
   const transaction = await findResource("/v1/base-transactions/{txid}", {
@@ -96,11 +121,12 @@ async function findSpender({ txid, vout }) {
  */
 async function renderOperation(id, receipt) {
   const summary = summarizeOperation(receipt.operation);
-  const { kind, sender, recipient, destination, amount, fee, nonce, connector, outpoint } = summary;
-  const [state = "final", entry, baseAddress] = await Promise.all([
+  const { kind, sender, recipient, destination, amount, nonce, connector, outpoint } = summary;
+  const [state = "final", entry, baseAddress, fee] = await Promise.all([
     fetchState(summary),
     findHistoryEntry(summary, receipt.proof),
     destination && fetchResource("/v1/base-addresses/{key}", { key: destination }),
+    sender && fetchFee(id, sender, receipt.proof).catch((error) => `unknown: ${error.message}`),
   ]);
   const payoutTxid = state === "paid" && connector && (await findSpender(connector.outpoint));
   return [
@@ -111,7 +137,7 @@ async function renderOperation(id, receipt) {
       ["To", recipient && createLink(recipient, false)],
       ["To", baseAddress && createElement("code", baseAddress)],
       ["Amount", amount !== undefined && formatNumber(amount)],
-      ["Fee", fee !== undefined && formatNumber(fee)],
+      ["Fee", fee],
       ["Nonce", nonce?.toString()],
       ["Reference", summary.reference],
       ["Time", entry && formatTime(entry.timestamp_ms)],
@@ -122,40 +148,45 @@ async function renderOperation(id, receipt) {
   ];
 }
 
-/**
- * @param {Schemas["HistoryEntry"]} entry
- * @param {string} address
- */
-function createHistoryRow(entry, address) {
-  const { kind, sender, recipient, amount } = summarizeOperation(entry.operation);
-  const isSent = sender === address;
-  const counterparty = isSent ? recipient : sender;
-  const sign = sender === recipient ? "±" : isSent ? "−" : "+";
+/** @param {Schemas["StatementEntry"]} entry */
+function createStatementRow({ timestamp_ms, change, cause }) {
+  const amount = BigInt(change.credit) - BigInt(change.debit);
+  const id = cause.operation_id ?? cause.txid;
   return [
-    formatTime(entry.timestamp_ms),
-    kind,
-    amount !== undefined && `${sign}${formatNumber(amount)}`,
-    counterparty && createLink(counterparty),
-    createLink(entry.id),
+    formatTime(timestamp_ms),
+    change.kind,
+    amount < 0 ? `−${formatNumber(-amount)}` : `+${formatNumber(amount)}`,
+    formatNumber(change.fee),
+    formatNumber(change.balance),
+    cause.counterparty && createLink(cause.counterparty),
+    id && createLink(id),
   ];
 }
 
 /**
+ * A statement is read oldest first, so a page is the segments that one page of the history spans.
  * @param {string} address
- * @param {string} before
+ * @param {string} cursor The segment that ends the page, then `.` and a statement cursor. Each is optional.
  */
-async function renderAccount(address, before) {
+async function renderAccount(address, cursor) {
+  const [endSegment = "", start = ""] = cursor.split(".");
   const [account, history, members] = await Promise.all([
     fetchResource("/v1/accounts/{address}", { address }),
     fetchResource("/v1/accounts/{address}/history", {
       address,
       limit: MAX_HISTORY_ROWS,
-      ...(before && { before }),
+      ...(endSegment && { before: Number(endSegment) * POSITIONS_PER_SEGMENT }),
     }),
     fetchResource("/v1/members"),
   ]);
+  const firstSegment = Math.floor((history.next_before ?? 0) / POSITIONS_PER_SEGMENT);
+  const { entries, next_start } = await fetchResource("/v1/statement", {
+    account: address,
+    start: start || firstSegment * CURSORS_PER_SEGMENT,
+    ...(endSegment && { end: Number(endSegment) * CURSORS_PER_SEGMENT }),
+  });
   const isSlashed = members.some((it) => it.member.address === account.address && it.is_slashed);
-  const rows = history.entries.map((entry) => createHistoryRow(entry, account.address));
+  const headings = ["Time", "Entry", "Amount", "Fee", "Balance", "Counterparty", "Id"];
   return [
     createElement("h2", "Account ", isSlashed && createBadge("bad", "slashed")),
     createDefinitions("fields", [
@@ -163,9 +194,10 @@ async function renderAccount(address, before) {
       ["Balance", formatNumber(account.balance)],
       ["Next nonce", formatNumber(account.nonce)],
     ]),
-    rows.length > 0 && createTable(["Time", "Operation", "Amount", "Counterparty", "Id"], rows),
-    typeof history.next_before === "number" &&
-      createPageLink("Older operations", account.address, history.next_before),
+    typeof next_start === "number" &&
+      createPageLink("Newer operations", account.address, `${endSegment}.${next_start}`),
+    entries.length > 0 && createTable(headings, entries.toReversed().map(createStatementRow)),
+    firstSegment > 0 && createPageLink("Older operations", account.address, firstSegment),
   ];
 }
 
@@ -194,5 +226,6 @@ export async function renderSearchResult(query, cursor, tip) {
     return createElement("p", "No operation or confirmed base transaction has this identifier.");
   if (!transaction.claim) return renderTransaction(transaction, firstVout);
   const open = (await fetchResource("/v1/claims")).find(({ txid }) => txid === transaction.txid);
-  return open ? renderClaim(open, tip) : renderClaimOutcome(transaction, transaction.claim);
+  if (!open) return renderClaimOutcome(transaction, transaction.claim);
+  return renderClaim(open, (await findResource("/v1/disputes")) ?? [], tip);
 }

@@ -1,7 +1,7 @@
 // A base transaction: its outputs, and what it did on the side ledger.
 
 /** @import { Schemas } from "./api.js" */
-import { fetchResource } from "./api.js";
+import { fetchResource, findResource } from "./api.js";
 import {
   createBadge,
   createDefinitions,
@@ -13,9 +13,14 @@ import {
 } from "./dom.js";
 
 /** @param {Schemas["StatementEntry"]} entry */
-function createEntryRow({ change, cause }) {
+async function createEntryRow({ change, cause }) {
   const amount = BigInt(change.credit) - BigInt(change.debit) - BigInt(change.fee);
-  return [change.kind, createLink(change.account), formatNumber(amount), cause.nonce?.toString()];
+  const [address, nonce] = [change.account, cause.nonce?.toString()];
+  // The exit's transaction is final long before its payment.
+  const path = "/v1/accounts/{address}/withdrawals/{nonce}";
+  const exit = change.kind === "exit" && nonce && (await findResource(path, { address, nonce }));
+  const kind = exit ? `exit: ${exit.state}` : change.kind;
+  return [kind, createLink(address), formatNumber(amount), nonce];
 }
 
 /**
@@ -28,11 +33,11 @@ export async function renderTransaction(
 ) {
   // A node that is still building its statements knows the rest.
   const effects = await fetchResource("/v1/statement", { txid }).then(
-    ({ entries }) =>
+    async ({ entries }) =>
       entries.length > 0
         ? createTable(
             ["On the side ledger", "Account", "Change", "Nonce"],
-            entries.map(createEntryRow),
+            await Promise.all(entries.map(createEntryRow)),
           )
         : createElement("p.muted", "The side log has no entry for it so far."),
     (error) => createElement("p.warning", `Its side ledger entries are unknown: ${error.message}`),
