@@ -112,9 +112,10 @@ def test_fees_rows_and_states_agree_with_the_statement(page: Page, era_2_devnet:
         return next(it for change, it in changes if change["credit"] + change["debit"] == amount)
 
     for kind, amount, fee in [("transfer", 1234, 110), ("withdrawal", 56780, 1100)]:
-        entry = find_entry(kind, amount)
-        assert entry["change"]["fee"] == fee
-        submit_search(page, entry["cause"]["operation_id"])
+        operation_id = find_entry(kind, amount)["cause"]["operation_id"]
+        own_entries = [it for it in entries if it["cause"]["operation_id"] == operation_id]
+        assert sum(it["change"]["fee"] for it in own_entries) == fee
+        submit_search(page, operation_id)
         expect(result).to_contain_text(f"Amount{amount:,}Fee{fee:,}Nonce")
     submit_search(page, find_entry("exit", 45000)["cause"]["txid"])
     expect(result).to_contain_text("exit: paid")
@@ -187,7 +188,7 @@ def test_page_fits_a_phone_and_reports_an_unreachable_node(page: Page) -> None:
     page.locator("#members a").first.click()
     expect(page.locator("#result")).to_contain_text("Balance")
     page.route("**/v1/**", lambda route: route.abort())
-    page.locator("#members a").last.click()
+    submit_search(page, get_address(Ed25519PrivateKey.generate()))
     expect(page.locator("#result")).not_to_contain_text("Balance")
     expect(page.locator("#connection")).to_have_text("Node unreachable")
     expect(page.locator("#funds")).not_to_contain_text("Fully backed")
