@@ -101,4 +101,15 @@ mod tests {
             assert!(Amount::checked_sum(fee_caps).unwrap().0 <= 11 * daily_budget.0);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "no post can confirm")]
+    fn post_bids_a_base_fee_above_the_daily_budget() {
+        let parameters = Parameters::default();
+        let base_fee = Amount(2 * parameters.challenge_reward.0);
+        let mut budget = FeeBudget::new(&parameters);
+        let reserve_post = |tip| budget.reserve_post(0, false, base_fee, BaseHeight(tip));
+        let max_fee_cap = (0..2 * BUDGET_BLOCKS as u32).filter_map(reserve_post).max();
+        assert!(max_fee_cap >= Some(base_fee), "no post can confirm in two days");
+    }
 }
