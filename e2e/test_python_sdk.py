@@ -228,6 +228,42 @@ def test_killed_withdrawals_are_paid_once(user: User) -> None:
     assert sum(it.debit for it in user.list_entries()) == wallet.get_base_balance() == 4 * AMOUNT
 
 
+def test_repeated_batch_may_change_its_order_and_no_destination(era_2_user: User) -> None:
+    wallet, other = era_2_user.open_wallet(), era_2_user.open_wallet("other")
+    rows = [Row(wallet.base_address, AMOUNT), Row(wallet.base_address, AMOUNT + 1)]
+    payouts = wallet.withdraw_batch(rows, idempotency_key="a")
+    assert wallet.withdraw_batch(rows[::-1], idempotency_key="a") == payouts[::-1]
+    client, directory = Client(era_2_user.network_file), era_2_user.directory / "payee"
+    payee = Wallet(client, tovana.generate_mnemonic(), directory)
+    with pytest.raises(tovana.IdempotencyKeyReusedError):
+        other.withdraw_batch([Row(payee.base_address, AMOUNT)], idempotency_key="a")
+
+
+def test_key_that_is_used_during_the_wait_for_a_connector_is_no_refusal(
+    era_2_user: User, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first, second = era_2_user.open_wallet("first"), era_2_user.open_wallet("second")
+    amount, lock_nonces = BALANCE * 2 // 3, second._lock_nonces
+    payouts: list[tovana.Payout] = []
+
+    def withdraw_before_lock() -> object:
+        payouts.extend(first.make_withdrawal(first.base_address, amount, idempotency_key="a"))
+        return lock_nonces()
+
+    monkeypatch.setattr(second, "_lock_nonces", withdraw_before_lock)
+    assert second.make_withdrawal(first.base_address, amount, idempotency_key="a") == payouts
+
+
+@pytest.mark.xfail(strict=True, reason="a stored batch is submitted again with no comparison")
+def test_stored_batch_and_single_withdrawal_with_one_key_pay_once(era_2_user: User) -> None:
+    row = f"tovana.Row(wallet.base_address, {AMOUNT})"
+    era_2_user.run_until_killed(f"wallet.withdraw_batch([{row}], idempotency_key='a')", "stored")
+    wallet, other = era_2_user.open_wallet(), era_2_user.open_wallet("other")
+    other.make_withdrawal(wallet.base_address, AMOUNT, idempotency_key="a")
+    wallet.resume_operation("a")
+    assert wallet.get_base_balance() == AMOUNT
+
+
 def test_superseded_withdrawal_of_era_1_fails_permanently(era_1_user: User) -> None:
     call = f"wallet.make_withdrawal(wallet.base_address, {AMOUNT}, idempotency_key='a')"
     era_1_user.run_until_killed(call, "stored")

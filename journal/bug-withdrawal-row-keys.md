@@ -12,12 +12,14 @@ The history search skipped nonces that exits had used. Split requests were compa
 
 **Fix.** `--from-nonce N` gives the key. `withdrawal_keys.rs`, which Python shares, matches rows to the records of their
 destination's keys by their terms, and refuses new rows while a paid one is missing. The keys are those of earlier releases. The
-statement supplies the exits. Before a stored run is submitted again, rows that another device has withdrawn are dropped.
+statement supplies the exits. Before a run is resumed or takes new nonces, rows that another device has withdrawn or corrected are dropped.
+A review of the first fix found eight more such cases, which the same tests now cover.
 Both sides of a comparison are split.
 
 **Cost.** A keyed batch with a new row reads 91 days of history. A file without a key also reads the statement. Each row of
-`--from-nonce` pays `record_fee`. Two devices that submit *different* versions of a file at the same moment can still pay a row
-twice, if its destination has several rows: only a ledger rule could prevent that.
+`--from-nonce` pays `record_fee`. Two devices that run *different* commands for one row at the same time give it two keys. They can
+still pay it twice, if it executes without losing its nonce, or as a forced exit.
 
 **Tests.** `withdrawn_row_keeps_its_key_when_other_rows_change`,
-`each_base_payment_is_made_once_whatever_options_and_devices_finish_it`.
+`each_base_payment_is_made_once_whatever_options_and_devices_finish_it`,
+`test_repeated_batch_may_change_its_order_and_no_destination`, `test_key_that_is_used_during_the_wait_for_a_connector_is_no_refusal`.

@@ -6,6 +6,7 @@ module stores the operation between the two steps.
 
 import hashlib
 import json
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -256,7 +257,13 @@ class Wallet:
         is_batch: bool,
     ) -> list[Payout]:
         check_integer("fee", fee or 0)
-        with self._store.lock_operation(_build_operation(key, "withdrawal", rows)) as operation:
+        requested = _build_operation(key, "withdrawal", sorted(rows))
+        # Older releases stored the digest of the rows in their given order.
+        unsorted = _build_operation(key, "withdrawal", rows)
+        stored = self._store.find_operation(key)
+        if stored is not None and stored.terms_digest == unsorted.terms_digest:
+            requested = unsorted
+        with self._store.lock_operation(requested) as operation:
             if not operation.state:
                 plan = self._native.plan_withdrawals(rows, key, is_batch, fee)
                 with self._lock_nonces():
@@ -264,7 +271,7 @@ class Wallet:
                     next_nonce = self._native.submit_withdrawals(operation.state)
                     self._store.advance_counter("next_nonce", next_nonce)
                 _report_event(on_progress, '{"event": "submitted"}')
-            return self._complete_withdrawals(operation, on_progress)
+            return _sort_payouts(self._complete_withdrawals(operation, on_progress), rows)
 
     def _complete_withdrawals(
         self, operation: Operation, on_progress: ProgressCallback | None
@@ -307,6 +314,18 @@ def _parse_transfers(entries: str) -> list[Transfer]:
         Transfer(it["recipient"], it["amount"], it.get("reference", ""), it["nonce"], it["id"])
         for it in json.loads(entries)
     ]
+
+
+def _sort_payouts(payouts: list[Payout], rows: _NativeRows) -> list[Payout]:
+    """Follows the order of `rows`, which a repeat may have changed. Parts keep the stored order."""
+    indexes: defaultdict[tuple[str, int, str], list[int]] = defaultdict(list)
+    for index, row in reversed(list(enumerate(rows))):
+        indexes[row].append(index)
+    terms = [(it.destination, it.amount, it.reference) for it in payouts]
+    if sorted(terms) != sorted(rows):
+        return payouts
+    ordered = {indexes[row].pop(): payout for row, payout in zip(terms, payouts, strict=True)}
+    return [ordered[index] for index in range(len(rows))]
 
 
 def _parse_payouts(parts: str) -> list[Payout]:

@@ -88,6 +88,11 @@ pub enum ClientError {
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]
     PaymentConflict(Conflict),
+    #[error(
+        "the base payment spends transaction {txid}, which the base ledger does not have; it \
+         confirms if anyone broadcasts that transaction again"
+    )]
+    MissingParent { txid: tovana_protocol::base::Txid },
     #[error("cannot save the payroll's progress")]
     Save(#[source] std::io::Error),
     #[error(transparent)]

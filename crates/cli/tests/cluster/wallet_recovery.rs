@@ -39,13 +39,13 @@ fn derive_payee(index: u8) -> bitcoin::Address {
 }
 
 /// Returns the option that selects `network`.
-fn write_network(user: &User, network: &Network) -> String {
+pub fn write_network(user: &User, network: &Network) -> String {
     let path = user.directory.join("other-network.toml");
     network.save(&path).unwrap();
     format!("--network={}", path.display())
 }
 
-async fn start_server(router: Router) -> String {
+pub async fn start_server(router: Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(tovana_transport::serve_router(listener, router, Default::default()));

@@ -145,6 +145,19 @@ pub struct RunningCommand {
 }
 
 impl RunningCommand {
+    /// Returns whether the command fails for an equal payment before it quotes a new one.
+    pub async fn wait_for_refusal(mut self) -> bool {
+        let read_events = async {
+            while let Some(line) = self.lines.next_line().await.unwrap() {
+                if line.contains(r#""event":"error""#) || line.contains(r#""event":"quote""#) {
+                    return line.contains("nothing was sent") && line.contains("an equal");
+                }
+            }
+            false
+        };
+        tokio::time::timeout(TIMEOUT, read_events).await.unwrap()
+    }
+
     /// Returns the names of the progress events before `event`.
     pub async fn wait_for_event(&mut self, event: &str) -> Vec<String> {
         let mut earlier = Vec::new();

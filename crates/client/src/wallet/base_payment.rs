@@ -1,31 +1,83 @@
 //! Follows a payment of base coins until it is final. An eviction or a reorg may drop it before.
 
-use bitcoin::Transaction;
+use std::collections::HashSet;
+
+use bitcoin::{Transaction, Txid};
 use tovana_base_client::ClientError as BaseError;
+use tovana_keys::ToBitcoin as _;
 use tovana_protocol::BaseHeight;
 
 use super::Wallet;
-use super::conflict::ConflictDetector;
+use super::conflict::{Conflict, ConflictDetector};
 use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::{Client, ClientError};
+
+const MAX_ANCESTOR_COUNT: usize = 256;
 
 struct PaymentTracker<'a> {
     client: &'a Client,
     transaction: &'a Transaction,
     conflicts: ConflictDetector,
+    ancestors: Vec<(&'a Transaction, ConflictDetector)>,
     broadcast_height: Option<BaseHeight>,
 }
 
 impl Wallet {
-    /// Broadcasts a transaction from [`Self::sign_base_payment`] until it is final. `on_progress`
-    /// takes each new confirmation count. An error means that the payment was not made.
+    /// Lists the transactions that are not final, and on which `transaction` depends. Each comes
+    /// after at least one of its children. Store them with it: the base ledger may forget them.
+    pub async fn list_unsettled_ancestors(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<Vec<Transaction>, ClientError> {
+        let (client, base) = (&self.client, self.client.get_base_client());
+        let (tip, final_count) =
+            (client.get_base_tip().await?, client.get_parameters().confirmations);
+        let list_parents = |child: &Transaction| {
+            Vec::from_iter(child.input.iter().map(|input| input.previous_output.txid))
+        };
+        let (mut txids, mut seen_txids) = (list_parents(transaction), HashSet::<Txid>::new());
+        let mut ancestors = Vec::new();
+        while let Some(txid) = txids.pop().filter(|_| ancestors.len() < MAX_ANCESTOR_COUNT) {
+            if !seen_txids.insert(txid) {
+                continue;
+            }
+            let height = client.retry_base_request(|| base.get_confirmation_height(txid)).await?;
+            if height.is_none_or(|height| count_confirmations(height, tip) < final_count)
+                && let Some(parent) =
+                    client.retry_base_request(|| base.get_transaction(txid)).await?
+                && !parent.is_coinbase()
+            {
+                txids.extend(list_parents(&parent));
+                ancestors.push(parent);
+            }
+        }
+        Ok(ancestors)
+    }
+
+    /// Like [`Self::complete_stored_payment`], for a transaction that has just been signed.
     pub async fn complete_base_payment(
         &self,
         transaction: &Transaction,
+        on_progress: impl FnMut(u32),
+    ) -> Result<(), ClientError> {
+        let ancestors = self.list_unsettled_ancestors(transaction).await?;
+        self.complete_stored_payment(transaction, &ancestors, on_progress).await
+    }
+
+    /// Broadcasts a transaction from [`Self::sign_base_payment`], and its `ancestors`, until it is
+    /// final. `on_progress` takes each new confirmation count. After [`ClientError::MissingParent`]
+    /// the payment may still be made, and after any other error it cannot.
+    pub async fn complete_stored_payment(
+        &self,
+        transaction: &Transaction,
+        ancestors: &[Transaction],
         mut on_progress: impl FnMut(u32),
     ) -> Result<(), ClientError> {
         let (client, conflicts) = (&self.client, ConflictDetector::default());
-        let mut tracker = PaymentTracker { client, transaction, conflicts, broadcast_height: None };
+        let ancestors =
+            ancestors.iter().rev().map(|it| (it, ConflictDetector::default())).collect();
+        let mut tracker =
+            PaymentTracker { client, transaction, conflicts, ancestors, broadcast_height: None };
         let (timer, final_count) =
             (PollTimer::start(client), client.get_parameters().confirmations);
         let mut last_count = None;
@@ -57,12 +109,31 @@ impl PaymentTracker<'_> {
         match client.broadcast_transaction(transaction).await {
             // Such a transaction may still confirm, so only a final conflict ends it.
             Err(ClientError::Base(BaseError::Rejected(it))) if !it.reason.is_permanent() => {
-                let conflict = self.conflicts.find_conflict(client, transaction, tip).await?;
-                conflict.map_or(Ok(()), |conflict| Err(ClientError::PaymentConflict(conflict)))?;
+                self.restore_ancestors(tip).await?;
             }
             result => result?,
         }
         self.broadcast_height = Some(tip);
         Ok(0)
+    }
+
+    /// Fails if an input of the payment or of an ancestor is finally spent. A parent that is merely
+    /// unknown proves nothing, because anyone who has seen it can broadcast it again.
+    async fn restore_ancestors(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
+        let txids: HashSet<_> = self.ancestors.iter().map(|(it, _)| it.compute_txid()).collect();
+        let ancestors = self.ancestors.iter_mut().map(|(it, conflicts)| (*it, conflicts));
+        for (transaction, conflicts) in ancestors.chain([(self.transaction, &mut self.conflicts)]) {
+            if self.client.broadcast_transaction(transaction).await.is_ok() {
+                continue;
+            }
+            match conflicts.find_conflict(self.client, transaction, tip).await? {
+                Some(Conflict::MissingParent { txid }) if !txids.contains(&txid.to_bitcoin()) => {
+                    return Err(ClientError::MissingParent { txid });
+                }
+                Some(Conflict::MissingParent { .. }) | None => {}
+                Some(conflict) => return Err(ClientError::PaymentConflict(conflict)),
+            }
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Transfers under an idempotency key. The ledger's record says which are paid, so the caller needs
 //! to store nothing, and may repeat a call on any device.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use rayon::prelude::*;
@@ -329,6 +329,11 @@ fn mark_paid_entries(
     entries: &mut [PayrollEntry],
     actions: Vec<(SignedAction, OperationId)>,
 ) -> Result<(), ClientError> {
+    // A stale read of the record can make a payment under the key look like one outside it.
+    let nonces: HashSet<_> = actions.iter().map(|(signed, _)| Some(signed.nonce)).collect();
+    for entry in entries.iter_mut().filter(|it| it.is_outside_key && nonces.contains(&it.nonce)) {
+        (entry.nonce, entry.id, entry.is_outside_key) = (None, None, false);
+    }
     let mut unpaid = HashMap::<_, Vec<_>>::new();
     for entry in entries.iter_mut().rev().filter(|entry| entry.id.is_none()) {
         let terms = (Some((entry.recipient, entry.amount)), entry.reference.clone());

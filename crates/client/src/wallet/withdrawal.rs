@@ -4,9 +4,7 @@
 //! to the operators. If no Payout confirms within `fronting_timeout`, it has the same operation
 //! posted on the base ledger. The payment itself is observed on the base ledger alone.
 
-use std::convert::Infallible;
-
-use futures::future::{join_all, pending, try_join_all};
+use futures::future::{join_all, pending, ready, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -304,6 +302,19 @@ impl Wallet {
         withdrawals: &[PendingWithdrawal],
         on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
     ) -> Vec<Result<Txid, ClientError>> {
+        let results = self.follow_withdrawals_unless(withdrawals, on_progress, || ready(false));
+        results.await.expect("no withdrawal counts as a repeat")
+    }
+
+    /// Like [`Self::follow_withdrawals`]. The operation that takes a withdrawal's nonce may be
+    /// another device's payment of the same row. So this calls `has_repeat` before it signs with a
+    /// new nonce, and returns `None` if that is `true`.
+    pub async fn follow_withdrawals_unless<Check: Future<Output = bool>>(
+        &self,
+        withdrawals: &[PendingWithdrawal],
+        on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
+        has_repeat: impl Fn() -> Check,
+    ) -> Option<Vec<Result<Txid, ClientError>>> {
         let (on_progress, order) = (&Mutex::new(on_progress), &PostingOrder::default());
         let (mut submitted, mut payouts) = (Vec::new(), Vec::new());
         for (index, pending) in withdrawals.iter().enumerate() {
@@ -329,8 +340,8 @@ impl Wallet {
             });
         }
         tokio::select! {
-            results = join_all(payouts) => results,
-            never = self.submit_withdrawals(submitted) => match never {},
+            results = join_all(payouts) => Some(results),
+            () = self.submit_withdrawals(submitted, has_repeat) => None,
         }
     }
 
@@ -375,15 +386,23 @@ impl Wallet {
         if may_execute { ClientError::Unfunded { deadline } } else { error }
     }
 
-    /// Retries until the caller drops it. Under era 2, a withdrawal that loses its nonce stays
+    /// Retries until `has_repeat` is `true`. Under era 2, a withdrawal that loses its nonce stays
     /// valid on the base ledger, so it is signed again with the same connector.
-    async fn submit_withdrawals(&self, mut submitted: Vec<Submitted>) -> Infallible {
+    async fn submit_withdrawals<Check: Future<Output = bool>>(
+        &self,
+        mut submitted: Vec<Submitted>,
+        has_repeat: impl Fn() -> Check,
+    ) {
         self.submit_batch(&mut submitted).await;
         let mut retry_count = 0;
         while submitted.iter().any(|(_, sender)| sender.is_some()) {
             retry_count += 1;
             tokio::time::sleep(compute_retry_delay(retry_count)).await;
             if self.assign_new_nonces(&mut submitted).await.is_ok() {
+                // In this order, the check covers every nonce below the new ones.
+                if has_repeat().await {
+                    return;
+                }
                 self.submit_batch(&mut submitted).await;
             }
         }

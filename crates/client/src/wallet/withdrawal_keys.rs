@@ -12,13 +12,17 @@ use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount, Digest, SignedAction};
 
 use super::{IdempotencyKey, WithdrawalRow};
-use crate::api::{PaymentRecord, WithdrawalState};
-use crate::{Client, ClientError};
+use crate::api::{EntryKind, PaymentRecord, WithdrawalState};
+use crate::{Client, ClientError, StatementFilter};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 const KEY_LIFETIME: Duration = Duration::from_hours(91 * 24);
 /// [`IdempotencyKey::list_row_keys`] allows for this many slots of a destination that it cannot see.
 const MAX_UNSEEN_SLOTS: usize = 64;
+
+/// A single withdrawal searches only this many nonces for a batch with its key, because a program
+/// makes many of them.
+const SINGLE_SEARCH_NONCES: u64 = 256;
 
 type Slot = (IdempotencyKey, Option<PaymentRecord>);
 
@@ -58,21 +62,26 @@ impl Client {
         rows: &mut [WithdrawalRow],
         is_batch: bool,
     ) -> Result<(), ClientError> {
-        if !is_batch {
-            for row in rows {
-                // A batch of this one row may have used the key.
-                let (slot, record) =
-                    self.read_slot(sender, key.derive_row_key(row.destination, 0)).await?;
-                row.label.key = Some(if record.is_some() { slot } else { key });
-            }
+        let mut first_nonce = 0;
+        if is_batch && !self.assign_slots(sender, key, rows).await? {
             return Ok(());
         }
-        if !self.assign_slots(sender, key, rows).await? {
-            return Ok(());
+        if let (false, [row]) = (is_batch, &mut *rows) {
+            // A batch of this one row may have used the key.
+            let (slot, record) =
+                self.read_slot(sender, key.derive_row_key(row.destination, 0)).await?;
+            row.label.key = Some(if record.is_some() { slot } else { key });
+            // An exit must not depend on the history.
+            if record.is_some() || !self.trusts_quorum {
+                return Ok(());
+            }
+            first_nonce =
+                self.get_account(sender).await?.nonce.saturating_sub(SINGLE_SEARCH_NONCES);
         }
         // No record lists a batch's destinations.
         let start = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(KEY_LIFETIME);
-        let sent = self.list_sent_withdrawals(sender, 0, start.as_secs() * 1_000).await?;
+        let start_ms = start.as_secs() * 1_000;
+        let sent = self.list_sent_withdrawals(sender, first_nonce, start_ms).await?;
         let sent_rows: Vec<_> =
             sent.iter().filter_map(|it| WithdrawalRow::from_action(&it.action)).collect();
         let mut omitted_keys = key.list_row_keys(&sent_rows);
@@ -82,6 +91,32 @@ impl Client {
         for (signed, row) in sent.iter().zip(sent_rows) {
             if row.label.key.is_some_and(|key| omitted_keys.contains(&key)) {
                 self.require_refund(sender, signed.nonce).await?;
+            }
+        }
+        if is_batch { self.check_omitted_exits(sender, key, rows, start_ms).await } else { Ok(()) }
+    }
+
+    /// Fails if a forced exit has used `key` for a destination that `rows` lacks.
+    async fn check_omitted_exits(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        rows: &[WithdrawalRow],
+        start_ms: u64,
+    ) -> Result<(), ClientError> {
+        let mut destinations: HashSet<_> = rows.iter().map(|row| row.destination).collect();
+        let (account, start_ms) = (Some(sender), Some(start_ms));
+        let filter = StatementFilter { account, start_ms, ..StatementFilter::default() };
+        let mut statement = self.open_statement(filter).await?;
+        while let Some(entries) = statement.read_page().await? {
+            for entry in entries.iter().filter(|entry| entry.change.kind == EntryKind::Exit) {
+                if let Some(destination) = entry.cause.destination
+                    && destinations.insert(destination)
+                    && let (_, Some(record)) =
+                        self.read_slot(sender, key.derive_row_key(destination, 0)).await?
+                {
+                    self.require_refund(sender, record.nonce).await?;
+                }
             }
         }
         Ok(())

@@ -357,6 +357,34 @@ async fn equal_base_payments_have_distinct_txids() {
 }
 
 #[tokio::test]
+async fn base_payment_with_a_missing_parent_fails_only_after_a_final_conflict() {
+    for (has_ancestors, is_replaced) in [(true, false), (true, true), (false, false)] {
+        let fixture = Fixture::start().await;
+        let wallet = fixture.wallet.clone();
+        let sign_payment =
+            async || wallet.sign_base_payment(vec![build_coin(1, 500)], FEE, &[]).await.unwrap();
+        let (parent, replacement) = (sign_payment().await, sign_payment().await);
+        fixture.client.broadcast_transaction(&parent).await.unwrap();
+        let payment = sign_payment().await;
+        let mut ancestors = wallet.list_unsettled_ancestors(&payment).await.unwrap();
+        assert_eq!(ancestors[0], parent);
+        ancestors.retain(|_| has_ancestors);
+        fixture.admin.drop_transactions(None).await.unwrap();
+        if is_replaced {
+            fixture.confirm_transaction(&replacement).await;
+        }
+        let complete =
+            async move { wallet.complete_stored_payment(&payment, &ancestors, |_| {}).await };
+        match fixture.mine_until(tokio::spawn(complete)).await.unwrap() {
+            Ok(()) => assert!(has_ancestors && !is_replaced),
+            Err(ClientError::PaymentConflict(Conflict::SpentInput { .. })) => assert!(is_replaced),
+            Err(ClientError::MissingParent { .. }) => assert!(!has_ancestors),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn deposit_fails_only_when_the_conflicting_spend_is_final() {
     let fixture = Fixture::start().await;
     let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();

@@ -7,7 +7,7 @@ use bitcoin::{Address, Network, OutPoint, Transaction, TxOut};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tovana_client::{PendingDeposit, Wallet};
+use tovana_client::{ClientError, PendingDeposit, Wallet};
 use tovana_keys::{Keys, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
 use tovana_protocol::base::Txid;
@@ -41,6 +41,8 @@ pub struct BasePayment {
     pub amount: Amount,
     fee: Amount,
     transaction: Transaction,
+    #[serde(default)]
+    ancestors: Vec<Transaction>,
 }
 
 impl BasePayment {
@@ -128,7 +130,8 @@ async fn prepare_payment(
         &json!({ "amount": amount, "fee": fee, "destination": address }),
         format!("Sending {amount} in base coins to {address}. Fee: {fee}."),
     )?;
-    let payment = BasePayment { address, amount, fee, transaction };
+    let ancestors = wallet.list_unsettled_ancestors(&transaction).await?;
+    let payment = BasePayment { address, amount, fee, transaction, ancestors };
     let name = payment.compute_txid().to_string();
     let lock = store.try_lock_record(BASE_PAYMENTS, &name)?;
     let lock = lock.with_context(|| format!("another process is sending transaction {name}"))?;
@@ -151,7 +154,7 @@ async fn finish_payment(
     store: &Store,
     payment: &BasePayment,
 ) -> anyhow::Result<()> {
-    let (BasePayment { address, amount, fee, transaction }, txid) =
+    let (BasePayment { address, amount, fee, transaction, ancestors }, txid) =
         (payment, payment.compute_txid());
     let required_count = wallet.get_client().get_parameters().confirmations;
     let print_progress = |count| {
@@ -160,7 +163,10 @@ async fn finish_payment(
             format!("Transaction {txid} has {count} of {required_count} confirmations"),
         )
     };
-    let result = wallet.complete_base_payment(transaction, print_progress).await;
+    let result = wallet.complete_stored_payment(transaction, ancestors, print_progress).await;
+    if matches!(result, Err(ClientError::MissingParent { .. })) {
+        return result.context("the base payment is unfinished; run `tovana wallet resume` later");
+    }
     if result.is_ok() {
         let value = json!({ "txid": txid, "amount": amount, "fee": fee, "destination": address });
         let text = format!("Paid {amount} to {address} in transaction {txid}");

@@ -13,7 +13,8 @@ use tovana_protocol::{Operation, Parameters};
 use super::history::{TransactionKind, mark_repeated_report, report_transaction};
 use super::session::Session;
 use super::store::Store;
-use super::withdrawal_store::{Run, RunIdentity, merge_untracked, select_untracked};
+use super::withdrawal_identity::RepeatedRow;
+use super::withdrawal_store::{Run, merge_untracked, select_untracked};
 use crate::base_address::format_base_address;
 
 pub async fn load_runs(session: &Session, store: &Store) -> anyhow::Result<Vec<Run>> {
@@ -70,24 +71,10 @@ async fn finish_run(
     store: &Store,
     mut run: Run,
 ) -> anyhow::Result<()> {
-    let mut errors = Vec::new();
-    let repeated_rows = match run.remove_repeated_rows(wallet, store).await {
-        // An exit must not depend on a node's answer.
-        result if run.withdrawals.iter().any(|pending| pending.is_forced) => {
-            session.console.warn_on_error(result).unwrap_or_default()
-        }
-        result => result.context("the withdrawal is unfinished")?,
-    };
-    for (pending, nonce) in repeated_rows {
-        match run.identity {
-            RunIdentity::Key(_) => report_repeat(session, &pending, nonce)?,
-            _ => errors.push(build_repeat_error(&pending, nonce)),
-        }
-    }
     run.renew_deadlines(wallet, store).await?;
     let parameters = wallet.get_client().get_parameters();
     let mut new_nonces = HashMap::new();
-    let print_progress = |nonce, progress| {
+    let mut print_progress = |nonce, progress| {
         if let WithdrawalProgress::Acknowledged { receipt } = &progress
             && let Operation::Signed(signed) = &receipt.operation
         {
@@ -100,8 +87,37 @@ async fn finish_run(
         }
         session.console.print_progress(&value, text)
     };
-    let results = wallet.follow_withdrawals(&run.withdrawals, print_progress).await;
-    for (pending, result) in run.withdrawals.iter().zip(results) {
+    let (mut repeated_rows, mut errors) = (Vec::<RepeatedRow>::new(), Vec::new());
+    let mut needs_check = run.is_interrupted;
+    let (due_rows, results) = loop {
+        if needs_check {
+            repeated_rows = match run.list_repeated_rows(wallet, store).await {
+                // An exit must not depend on a node's answer.
+                result if run.withdrawals.iter().any(|pending| pending.is_forced) => {
+                    session.console.warn_on_error(result).unwrap_or_default()
+                }
+                result => result.context("the withdrawal is unfinished")?,
+            };
+        }
+        let is_due = |(index, _): &(usize, _)| repeated_rows.iter().all(|it| it.index != *index);
+        let due_rows = run.withdrawals.iter().enumerate().filter(is_due);
+        let due_rows: Vec<_> = due_rows.map(|(_, pending)| pending.clone()).collect();
+        let has_repeat = || async {
+            let rows = run.list_repeated_rows(wallet, store).await;
+            rows.map_or(true, |rows| rows.len() > repeated_rows.len())
+        };
+        match wallet.follow_withdrawals_unless(&due_rows, &mut print_progress, has_repeat).await {
+            Some(results) => break (due_rows, results),
+            None => needs_check = true,
+        }
+    };
+    for RepeatedRow { index, other_nonce, is_certain } in repeated_rows {
+        match is_certain {
+            true => report_repeat(session, &run.withdrawals[index], other_nonce)?,
+            false => errors.push(build_repeat_error(&run.withdrawals[index], other_nonce)),
+        }
+    }
+    for (pending, result) in due_rows.iter().zip(results) {
         match result {
             Ok(txid) => {
                 let nonce = *new_nonces.get(&pending.nonce).unwrap_or(&pending.nonce);
@@ -162,8 +178,9 @@ fn report_repeat(session: &Session, pending: &PendingWithdrawal, nonce: u64) -> 
 fn build_repeat_error(pending: &PendingWithdrawal, nonce: u64) -> ClientError {
     let (amount, destination) = (pending.withdrawal.amount, pending.withdrawal.destination);
     let message = format!(
-        "another device has withdrawn {amount} to {} with nonce {nonce}, so the equal stored \
-         withdrawal was dropped; if it is a further payment, withdraw it by itself",
+        "the withdrawal of {amount} to {} was dropped, because another command has withdrawn the \
+         same row or a corrected one with nonce {nonce}; if it is a further payment, withdraw it by \
+         itself",
         format_base_address(destination)
     );
     ClientError::Refused(ApiError::new(ErrorCode::DuplicatePayment, message))

@@ -156,7 +156,7 @@ pub async fn check_superseded_rows(
     match_network_record(client, store, account, payroll, None).await
 }
 
-/// Compares a file's unsigned rows with the payments below the nonce of `account`. The caller has
+/// Compares a named payroll's unsigned rows with the payments below the nonce of `account`. The caller has
 /// read the payments under the key, and has compared the rows with those below `searched_nonce`.
 pub async fn match_network_record(
     client: &Client,
@@ -165,19 +165,29 @@ pub async fn match_network_record(
     payroll: &mut Payroll,
     searched_nonce: Option<u64>,
 ) -> anyhow::Result<()> {
-    if !payroll.is_file() || !payroll.has_unsigned_rows() {
+    if payroll.name.is_none() || !payroll.has_unsigned_rows() {
         return Ok(());
     }
+    let stored = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())?;
+    let unfinished = stored.as_ref().filter(|stored| stored.is_unfinished());
+    // An older wallet did not store where it began, and its key may have expired since.
+    if unfinished.is_some_and(|stored| stored.is_keyed && stored.start_nonce.is_none()) {
+        payroll.start_nonce.get_or_insert(0);
+    }
     let first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
-    if let Some(kind) = select_row_kind(client, payroll) {
+    if let Some(kind) = select_row_kind(client, payroll, searched_nonce.is_some()) {
+        // The ledger has forgotten the key if it shows fewer paid rows than the stored payroll.
+        let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
+        let has_expired = unfinished.is_some_and(|stored| count_paid(stored) > count_paid(payroll));
         // A name tells this payroll from the directory's other payments, but not from unknown ones.
-        let mut excluded =
-            if payroll.has_generated_name() { NonceSet::default() } else { NonceSet::load(store)? };
+        let mut excluded = match payroll.has_generated_name() || has_expired {
+            true => NonceSet::default(),
+            false => NonceSet::load(store)?,
+        };
         excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
         let (from_nonce, is_keyed) = (payroll.from_nonce, payroll.is_keyed);
         let key = is_keyed.then(|| payroll.get_key()).transpose()?;
-        let is_stored = store.get_path(PAYROLLS, &payroll.get_file_name()).exists();
-        let name = payroll.name.clone().filter(|_| is_stored);
+        let name = stored.and_then(|stored| stored.name);
         let search = Search { client, account, from_nonce, first_nonce, excluded, kind, key, name };
         let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
         let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
@@ -190,10 +200,12 @@ pub async fn match_network_record(
     Ok(())
 }
 
-/// Returns which payments outside the key of `payroll` may be its rows.
-fn select_row_kind(client: &Client, payroll: &Payroll) -> Option<RowKind> {
+/// Returns which payments may be rows of `payroll`, besides those in the record of its key.
+fn select_row_kind(client: &Client, payroll: &Payroll, has_searched: bool) -> Option<RowKind> {
     let has_begun = payroll.start_nonce.is_some() || payroll.list_paid_nonces().next().is_some();
-    if !payroll.is_keyed || !payroll.has_user_name() || payroll.from_nonce.is_some() {
+    if payroll.is_keyed_transfer {
+        (has_begun && !has_searched).then_some(RowKind::OwnTransfer)
+    } else if !payroll.is_keyed || !payroll.has_user_name() || payroll.from_nonce.is_some() {
         Some(RowKind::Transfer)
     } else if has_begun {
         // Another device may have finished it without the name.
@@ -201,5 +213,30 @@ fn select_row_kind(client: &Client, payroll: &Payroll) -> Option<RowKind> {
     } else {
         // Another device may have paid it before the upgrade, when a name was not a key.
         client.get_network().genesis.upgrade.is_some().then_some(RowKind::UnidentifiedTransfer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_client::PayrollEntry;
+    use tovana_protocol::{Address, Amount};
+
+    use super::*;
+
+    /// The stored payroll's signature of its last row continues the replacement's hash chain.
+    #[test]
+    #[should_panic(expected = "a delayed submission can pay the removed row")]
+    fn replacement_is_never_a_prefix_of_the_signed_rows() {
+        let build_payroll = |row_count| {
+            let build_entry = |byte| PayrollEntry::new(Address([byte; 32]), Amount(5));
+            let entries = (0..row_count).map(build_entry).collect();
+            Payroll { is_keyed: true, ..Payroll::new(Some("may".to_owned()), entries) }
+        };
+        let (stored, mut replacement) = (build_payroll(3), build_payroll(2));
+        let is_refused = continue_payroll(&mut replacement, &stored).is_err();
+        assert!(
+            is_refused || !stored.entries.starts_with(&replacement.entries),
+            "a delayed submission can pay the removed row"
+        );
     }
 }

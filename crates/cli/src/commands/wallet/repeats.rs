@@ -38,7 +38,7 @@ pub struct Search<'a> {
     /// Nonces that are known to belong to other payments, or to other rows.
     pub excluded: NonceSet,
     pub kind: RowKind,
-    /// The file's own key. Its record decides about the recent payments under it.
+    /// The file's own key. A payment under it is a row, even if the ledger has forgotten the key.
     pub key: Option<IdempotencyKey>,
     /// The name of the stored payroll, which an advised command must continue.
     pub name: Option<String>,
@@ -49,6 +49,8 @@ pub enum RowKind {
     Transfer,
     /// A transfer without an idempotency key that a user chose.
     UnnamedTransfer,
+    /// A transfer under [`Search::key`].
+    OwnTransfer,
     /// A transfer in the format of era 1.
     UnidentifiedTransfer,
     Withdrawal,
@@ -114,7 +116,10 @@ impl Search<'_> {
         };
         let gaps = self.visit_payments(visit).await?;
         if self.from_nonce.is_none() {
+            let mut unpaid = rows.iter().zip(&matches).filter(|(_, paid)| paid.is_none());
+            has_surplus |= unpaid.any(|((payee, _), _)| other_payments.contains_key(payee));
             self.refuse_any_match(&matches, has_surplus)?;
+            self.refuse_later_files(other_payments.values())?;
             return Ok((matches, gaps));
         }
         for ((payee, amount), _) in rows.iter().zip(&matches).filter(|(_, paid)| paid.is_none()) {
@@ -130,14 +135,18 @@ impl Search<'_> {
         Ok((matches, gaps))
     }
 
-    /// `has_surplus` says that a row equals further, older payments. Any of them may be the first of
+    /// `has_surplus` says that a payee has further payments. Any of them may be the first of
     /// this file, and a `--from-nonce` above that one would pay rows again, so none is advised.
     fn refuse_any_match(
         &self,
         matches: &[Option<SentAction>],
         has_surplus: bool,
     ) -> anyhow::Result<()> {
-        let list_matches = || matches.iter().flatten().map(|it| (it.action.nonce, it.timestamp_ms));
+        let list_matches = || {
+            let unknown =
+                matches.iter().flatten().filter(|it| !self.has_own_key(&it.action.action));
+            unknown.map(|it| (it.action.nonce, it.timestamp_ms))
+        };
         let Some(((first_nonce, first_ms), (last_nonce, last_ms))) =
             list_matches().min().zip(list_matches().max())
         else {
@@ -145,7 +154,7 @@ impl Search<'_> {
         };
         let name = self.name.as_ref().map(|name| format!("--name {name:?} ")).unwrap_or_default();
         let advice = match has_surplus {
-            true => "Some rows also equal older payments. To pay only the other rows, find this \
+            true => "Its payees also have other payments. To pay only the other rows, find this \
                      file's first payment in `tovana wallet statement`, and pass its nonce as \
                      --from-nonce"
                 .to_owned(),
@@ -162,6 +171,30 @@ impl Search<'_> {
             matches.len(),
             format_time(first_ms),
             format_time(last_ms),
+            self.account.nonce
+        )
+    }
+
+    /// An unnamed file that has paid a payee of a stored payroll since may be its corrected version.
+    fn refuse_later_files<'a>(
+        &self,
+        payments: impl Iterator<Item = &'a SentAction>,
+    ) -> anyhow::Result<()> {
+        let (Some(name), Some(_)) = (&self.name, self.first_nonce) else { return Ok(()) };
+        let is_of_other_file = |sent: &&SentAction| {
+            let key = PaymentLabel::from_action(&sent.action.action).key;
+            key.is_some_and(IdempotencyKey::is_generated) && key != self.key
+        };
+        let Some(sent) = payments.filter(is_of_other_file).min_by_key(|sent| sent.action.nonce)
+        else {
+            return Ok(());
+        };
+        bail!(
+            "nothing was sent: nonce {} is the {}, from a file that may be a corrected version of \
+             this one. If so, send that file with --name {name:?}, and with the nonce of its first \
+             payment as --from-nonce. To pay every row again, pass --name {name:?} --from-nonce {}",
+            sent.action.nonce,
+            describe_action(&sent.action, None),
             self.account.nonce
         )
     }
@@ -230,7 +263,7 @@ impl Search<'_> {
         mut visit: impl FnMut(Row, &SentAction),
     ) -> anyhow::Result<Gaps> {
         let (first_nonce, start_ms) = (self.first_nonce.unwrap_or(0), self.compute_start_ms()?);
-        let (recent_ms, mut gaps) = (compute_period_start_ms()?, Gaps::default());
+        let mut gaps = Gaps::default();
         // The time of one older action bounds the search for exits.
         let is_needed = |nonce: &u64| *nonce >= first_nonce || self.kind == RowKind::Withdrawal;
         let mut end = self.account.nonce;
@@ -247,25 +280,25 @@ impl Search<'_> {
                 if end < first_nonce || sent.timestamp_ms < start_ms {
                     return Ok(Gaps { start_ms: sent.timestamp_ms, ..gaps });
                 }
-                let key = PaymentLabel::from_action(&sent.action.action).key;
-                let has_own_key = key.is_some() && key == self.key;
-                // The ledger may have forgotten the key of an old payment.
-                if self.excluded.contains(end) || (has_own_key && sent.timestamp_ms >= recent_ms) {
-                    continue;
-                }
-                let has_other_name = !has_own_key && key.is_some_and(|key| !key.is_generated());
-                for row in self.list_rows(&sent.action.action, has_other_name) {
-                    visit(row, &sent);
+                if !self.excluded.contains(end) {
+                    self.list_rows(&sent.action.action).into_iter().for_each(|it| visit(it, &sent));
                 }
             }
         }
         Ok(gaps)
     }
 
-    fn list_rows(&self, action: &Action, has_other_name: bool) -> Vec<Row> {
+    fn has_own_key(&self, action: &Action) -> bool {
+        self.key.is_some() && PaymentLabel::from_action(action).key == self.key
+    }
+
+    fn list_rows(&self, action: &Action) -> Vec<Row> {
+        let has_name = PaymentLabel::from_action(action).key.is_some_and(|key| !key.is_generated());
+        let has_own_key = self.has_own_key(action);
         match self.kind {
+            RowKind::OwnTransfer if !has_own_key => Vec::new(),
             RowKind::UnidentifiedTransfer if matches!(action, Action::Pay(_)) => Vec::new(),
-            RowKind::UnnamedTransfer if has_other_name => Vec::new(),
+            RowKind::UnnamedTransfer if has_name && !has_own_key => Vec::new(),
             RowKind::Withdrawal => action
                 .get_withdrawal()
                 .map_or_else(Vec::new, |it| self.split_row(it.destination, it.amount)),
@@ -281,10 +314,9 @@ impl Search<'_> {
     }
 
     fn compute_start_ms(&self) -> anyhow::Result<u64> {
-        self.first_nonce.map_or_else(compute_period_start_ms, |_| Ok(0))
+        if self.first_nonce.is_some() {
+            return Ok(0);
+        }
+        Ok(UNIX_EPOCH.elapsed()?.saturating_sub(SEARCH_PERIOD).as_millis().try_into()?)
     }
-}
-
-fn compute_period_start_ms() -> anyhow::Result<u64> {
-    Ok(UNIX_EPOCH.elapsed()?.saturating_sub(SEARCH_PERIOD).as_millis().try_into()?)
 }
