@@ -7,7 +7,8 @@ use std::time::Duration;
 use tovana_api::batch::{BlockReceipts, SegmentReceipts};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{
-    FormatVersion, InclusionProof, Operation, OperationId, Receipt, Segment, merkle,
+    CertifiedHeader, FormatVersion, InclusionProof, Operation, OperationId, Receipt, Segment,
+    merkle,
 };
 
 use crate::chain::Chain;
@@ -171,6 +172,17 @@ impl Chain {
         })
     }
 
+    /// No verifier accepts a receipt under a takeover, so that yields the header before it.
+    fn get_receipt_header(&self) -> Result<CertifiedHeader, StoreError> {
+        let head = self.get_view().certified.clone().ok_or_else(|| report_missing(Position(0)))?;
+        if !head.is_takeover() {
+            return Ok(head);
+        }
+        let record = self.log.list_headers(head.header.segment_count.saturating_sub(1)).next();
+        let certified = record.transpose()?.map(|record| record.certified);
+        certified.filter(|it| !it.is_takeover()).ok_or(StoreError::HeadersMissing)
+    }
+
     /// Returns a receipt under the newest certified header.
     pub async fn build_receipt(
         self: &Arc<Self>,
@@ -178,8 +190,7 @@ impl Chain {
     ) -> Result<Receipt, StoreError> {
         let chain = Arc::clone(self);
         run_blocking(move || {
-            let certified_header =
-                chain.get_view().certified.clone().ok_or_else(|| report_missing(position))?;
+            let certified_header = chain.get_receipt_header()?;
             Ok(Receipt {
                 version: FormatVersion::V1,
                 operation: chain.read_operation(position)?,
@@ -214,8 +225,7 @@ impl Chain {
         &self,
         mut included: Vec<(u32, Position)>,
     ) -> Result<BlockReceipts, StoreError> {
-        let certified_header =
-            self.get_view().certified.clone().ok_or_else(|| report_missing(Position(0)))?;
+        let certified_header = self.get_receipt_header()?;
         let segment_count = certified_header.header.segment_count;
         included.sort_unstable_by_key(|(_, position)| *position);
         let build_segment = |group: &[(u32, Position)]| {

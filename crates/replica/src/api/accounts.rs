@@ -88,7 +88,11 @@ pub async fn list_history(
         let message = format!("limit is {limit}; expected 1 to {MAX_PAGE_ENTRIES}");
         return Err(ApiError::new(ErrorCode::MalformedRequest, message));
     }
-    replica.wait_for_recent_view().await?;
+    // No later block changes a page that ends inside the log.
+    let end_position = replica.get_synced_view()?.get_end_position();
+    if query.before.is_none_or(|before| before > end_position.0) {
+        replica.wait_for_recent_view().await?;
+    }
     let read = move |chain: &Chain, index: &Index, view: &View| {
         chain.check_headers()?;
         let end = view.get_end_position().0.min(query.before.unwrap_or(u64::MAX));

@@ -151,6 +151,7 @@ pub async fn get_state_proof(
     let covered = replica.wait_for_view(|view| {
         let state = view.parent_state.as_ref();
         state.is_some_and(|state| state.segment_count > position.get_segment_index())
+            && view.certified.as_ref().is_some_and(|head| !head.is_takeover())
     });
     let record = timeout(RECEIPT_TIMEOUT, covered).await.ok().and_then(|view| view.get_record());
     let message = format!("no certified state root covers operation {id} yet");

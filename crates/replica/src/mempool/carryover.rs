@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tovana_ledger::schedule;
-use tovana_protocol::{NetworkId, Operation, OperationId, encode};
+use tovana_protocol::{Address, NetworkId, Operation, OperationId, encode};
 use tovana_signatures::verify_actions;
 
 use super::admission::execute_on_copy;
@@ -113,13 +113,16 @@ impl Carryover {
         self.0.lock().phase == Phase::Finished
     }
 
-    /// Finishes if receipts have resumed, and no operation executes on the finalized state. Blocks
-    /// the thread.
-    pub fn finish_if_executed(&self, chain: &Chain) {
+    /// Finishes if receipts have resumed, and no operation executes on the finalized state. An
+    /// operator with no seat proposes none, so it waits for none. Blocks the thread.
+    pub fn finish_if_executed(&self, chain: &Chain, own_address: Address) {
         let (view, parameters) = (chain.get_view(), &chain.genesis.parameters);
         let Some(Candidates { operations, .. }) = self.list_candidates() else { return };
         if schedule::check_receipts_allowed(&view.state, parameters, &view.header).is_ok()
-            && !operations.iter().any(|it| execute_on_copy(chain, &view, &it.operation).is_ok())
+            && (!view.committee.get_operators().contains(&own_address)
+                || !operations
+                    .iter()
+                    .any(|it| execute_on_copy(chain, &view, &it.operation).is_ok()))
         {
             let mut state = self.0.lock();
             let empty_list = encode(&Vec::<Vec<u8>>::new()).into();

@@ -48,6 +48,11 @@ pub fn read_balance(
     let range = cursor..view.header.segment_count * CURSORS_PER_SEGMENT;
     let next_entries = list_entries(chain, index, &query, range).next().transpose()?;
     let balance = next_entries.and_then(|entries| entries.first()?.change.get_previous_balance());
+    // The state has the changes of a takeover, whose entries are stored with the next segment.
+    let mut takeovers = chain.list_takeover_headers().into_iter();
+    if balance.is_none() && takeovers.any(|it| it.segment_count == view.header.segment_count) {
+        return Err(StoreError::IndexBehind { segment_count: 1 });
+    }
     Ok(balance.unwrap_or_else(|| view.state.get_account(&account).balance))
 }
 

@@ -19,7 +19,7 @@ pub async fn collect_carryover(chain: &Arc<Chain>, peers: &Peers, epoch: u64) {
         let committee = chain.get_view().committee.clone();
         runtime::select! {
             never = collect_lists(chain, peers, &committee, epoch) => never,
-            () = wait_for_execution(chain) => {}
+            () = wait_for_execution(chain, peers.get_own_address()) => {}
             _ = chain.wait_for_view(|view| view.committee != committee) => {}
         }
     }
@@ -56,10 +56,10 @@ async fn fetch_list(peers: &Peers, operator: Address, epoch: u64) -> Vec<Vec<u8>
     Vec::new()
 }
 
-async fn wait_for_execution(chain: &Arc<Chain>) {
+async fn wait_for_execution(chain: &Arc<Chain>, own_address: Address) {
     while !chain.carryover.is_finished() {
         runtime::sleep(POLL_INTERVAL).await;
         let chain = Arc::clone(chain);
-        run_blocking(move || chain.carryover.finish_if_executed(&chain)).await;
+        run_blocking(move || chain.carryover.finish_if_executed(&chain, own_address)).await;
     }
 }

@@ -4,12 +4,15 @@ use std::fs;
 use std::future::ready;
 use std::sync::Arc;
 
+use tovana_api::{BalanceQuery, route};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{TakeoverRecord, build_takeover_state};
+use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::Takeover;
 use tovana_protocol::{Header, Segment, SideHeight, merkle};
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::damage::assert_unavailable;
 use crate::outage::stall_transfer;
 
 const TAKEOVER_EPOCH: u64 = 360;
@@ -86,4 +89,40 @@ async fn a_takeover_executes_a_block_with_finalize_votes_before_any_new_operatio
     let view = wait_for(replica.wait_for_view(|view| view.header.segment_count > 0)).await;
     let receipt = replica.get_receipt(cluster.sign_transfer(0, 1).compute_id()).await.unwrap();
     assert!(receipt.is_some(), "the log of {} segments lacks it", view.header.segment_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_with_no_seat_waits_for_no_dropped_operation() {
+    let (mut cluster, _) = stall_transfer().await;
+    for index in 0..5 {
+        cluster.stop_node(index).await;
+        cluster.nodes[index].interceptor = None;
+    }
+    // Only a node outside the committee keeps a journal with the transfer.
+    cluster.add_node(Actor::Operator(4));
+    fs::rename(cluster.get_directory(0), cluster.get_directory(5)).unwrap();
+    for index in [5, 0, 1, 2, 3] {
+        if (1..4).contains(&index) {
+            fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+        }
+        cluster.start_node(index).await;
+        apply_takeover(&cluster, index, &[]).await;
+    }
+    wait_until(|| cluster.get_replica(5).is_current()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_head_that_is_a_takeover_certifies_no_receipt_and_gives_no_past_balance() {
+    let mut cluster = Cluster::configure(Default::default(), 1).await;
+    cluster.start_all().await;
+    let receipts = cluster.execute_transfers(0, 1).await;
+    cluster.assert_proved(1, &receipts).await;
+    cluster.stop_node(0).await;
+    let (watcher, id) = (cluster.get_replica(1), receipts[0].operation.compute_id());
+    apply_takeover(&cluster, 1, &[watcher.get_segment(0).unwrap().unwrap()]).await;
+    assert!(!watcher.get_receipt(id).await.unwrap().unwrap().certified_header.is_takeover());
+    let node = cluster.build_client([1]).get_nodes()[0].clone();
+    let (address, query) = (Actor::User(2).get_address(), BalanceQuery { cursor: 0 });
+    let balance = node.call(&route::GET_PAST_BALANCE, &[&address], &query).await;
+    assert_unavailable(&balance.unwrap_err());
 }

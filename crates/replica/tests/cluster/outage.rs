@@ -152,6 +152,8 @@ async fn a_node_with_an_old_head_denies_nothing_that_a_later_block_may_hold() {
 
     let query = HistoryQuery { before: None, limit: None };
     assert_unavailable(&node.call(&route::LIST_HISTORY, &[&sender], &query).await.unwrap_err());
+    let query = HistoryQuery { before: Some(1), limit: None };
+    assert_eq!(node.call(&route::LIST_HISTORY, &[&sender], &query).await.unwrap().entries.len(), 1);
     let unaffordable = cluster.sign_transfer(1, 2 * STARTING_BALANCE.0);
     assert_unavailable(&node.call(&route::SUBMIT_OPERATION, &[], &unaffordable).await.unwrap_err());
     let head_ms = cluster.get_replica(1).get_view().header.timestamp_ms;
@@ -211,6 +213,20 @@ async fn a_client_gives_the_certificate_of_its_receipt_to_the_watcher() {
         }
     }
     panic!("the watcher has no block after 20 receipts");
+}
+
+/// A plain HTTP client posts no certificate, and no operator gives it to the watcher either.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the watcher lacks the block of a receipt")]
+async fn a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds() {
+    let (cluster, _directory) = start_without_follower().await;
+    let receipts = cluster.execute_transfers(0, 1).await;
+    let height = cluster.get_replica(WATCHER).get_view().header.height;
+    let expected = receipts[0].certified_header.header.height;
+    if height < expected {
+        // This skips the panic hook, by which another test of this process detects failed tasks.
+        std::panic::resume_unwind(Box::new("the watcher lacks the block of a receipt"));
+    }
 }
 
 /// Returns a cluster with no operator left, whose watcher has only the shards of the receipts' blocks.
