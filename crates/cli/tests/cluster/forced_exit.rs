@@ -115,12 +115,23 @@ async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_cr
             wallet.certify_deposit(AMOUNT, Amount(10), DepositPurpose::Balance, &coins).await?;
 
         let withdrawals: Vec<_> = (0..4).map(|account| (account, AMOUNT)).collect();
+        // The first may be paid before the last is signed, so they are never all pending.
+        let wait_for_execution = async |account_count: usize| {
+            let (watchers, accounts) =
+                (run.client.restrict_to_watchers()?, run.devnet.config.get_accounts());
+            for index in 0..account_count as u64 {
+                let address = accounts.derive_account_key(index).get_address();
+                let has_executed = async || Ok(watchers.get_account(address).await?.nonce > 0);
+                wait_until("the withdrawal has executed", TIMEOUT, has_executed).await?;
+            }
+            anyhow::Ok(())
+        };
         let withdraw_in_order = (0..4).map(async |index| {
-            wait_for_pending(run, &withdrawals[..index]).await?;
+            wait_for_execution(index).await?;
             withdraw_all(run, &users, &withdrawals[index..=index]).await
         });
         let kill_operators = async {
-            wait_for_pending(run, &withdrawals).await?;
+            wait_for_execution(withdrawals.len()).await?;
             run.devnet.kill_nodes(&run.devnet.list_operators());
             run.set_block_interval(BLOCK_INTERVAL_MS / 3).await?;
             run.wait_for_blocks(2 * run.get_parameters().availability_window).await?;
