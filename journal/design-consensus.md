@@ -63,7 +63,7 @@ follow it in the old epoch are empty and repeat its height; they only finalize i
 starts a new engine from an anchor that depends on the log alone. `GET /v1/committees` lists the
 certified header of each change, so a client that was offline verifies every committee from genesis.
 
-A [takeover](../docs/era-2.md#takeovers) starts an epoch with no such header. A replica learns of it from its own node's
+A [takeover](../docs/settlement.md#takeovers) starts an epoch with no such header. A replica learns of it from its own node's
 settlement, and replaces its log and state with the settled ones.
 
 ## Slow and faulty leaders

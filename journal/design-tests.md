@@ -387,7 +387,7 @@ Survivors are listed in `target/mutants.out/missed.txt`.
 | `guard` | Cosigning's checks and permits, the payer and its fronting cap, the redeemer, the selection of vaults | Everything else: cosigning's environment and recovery, connector lookups, channels, loans, stores, settlement, leases |
 | `broadcaster` | Bids, caps and reserves | Rounds, queues, coins, the fee estimate |
 
-Functions that only [era 2](../docs/era-2.md) uses are left out. So are all other crates.
+Functions that only era 2 uses are left out. So are all other crates.
 
 cargo-mutants deletes no statement, so it does not show whether a call such as `check(..)?;` is needed
 at one of several call sites.

@@ -1,4 +1,4 @@
-//! A second implementation of the ledger, as `docs/ledger.md` and `docs/era-2.md` describe it.
+//! A second implementation of the ledger, as `docs/ledger.md` and `docs/era-1.md` describe it.
 //!
 //! Only its test may import `tovana_ledger`. It keeps plain maps and no counters: a total is summed
 //! from the records when it is needed, so an accounting error in the nodes has no counterpart here.
