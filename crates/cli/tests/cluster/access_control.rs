@@ -28,7 +28,7 @@ const NODE_ADMIN_PATHS: &[&str] = &[
 
 #[tokio::test(flavor = "multi_thread")]
 async fn peers_admin_routes_and_keys_are_protected() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(fixture.options.build_devnet_config()).await.unwrap();
     check_peer_authentication(&devnet).await;
     check_admin_token(&devnet).await;

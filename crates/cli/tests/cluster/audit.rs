@@ -28,7 +28,7 @@ async fn start_load(run: &Run, duration: Duration) -> anyhow::Result<Load> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn script_that_fails_under_load_reports_only_its_error() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let script = async |run: &Run| {
         let _load = start_load(run, Duration::from_secs(60)).await?;
         run.wait_for_blocks(20).await?;
@@ -84,7 +84,7 @@ async fn insert_faulty_proxy(url: &mut String, proxies: &mut JoinSet<()>) -> any
 
 #[tokio::test(flavor = "multi_thread")]
 async fn audit_survives_broken_connections() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let directory = fixture.options.output_directory.join("audit");
     let script = async |run: &Run| {
         start_load(run, Duration::from_secs(1)).await?.wait().await?;

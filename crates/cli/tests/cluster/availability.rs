@@ -16,13 +16,13 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn data_withholding_passes() {
-    Fixture::acquire_era_1().await.pass_scenario("data-withholding").await;
+    Fixture::acquire().await.pass_scenario("data-withholding").await;
 }
 
 /// The watcher makes no demand, so an honest operator has to pay for one.
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_settle_data_that_exists_only_in_posts() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
     config.block_interval = Some(Duration::from_millis(200));
     config.misbehaviours.insert(FORGER, "colluding".into());

@@ -4,5 +4,5 @@ use crate::support::Fixture;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_round_of_faults_breaks_no_promise() {
-    Fixture::acquire_era_1().await.pass_scenario("chaos-short").await;
+    Fixture::acquire().await.pass_scenario("chaos-short").await;
 }

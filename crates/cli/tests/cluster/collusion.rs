@@ -4,5 +4,5 @@ use crate::support::Fixture;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn colluding_quorum_moves_no_vault() {
-    Fixture::acquire_era_1().await.pass_scenario("colluding-quorum").await;
+    Fixture::acquire().await.pass_scenario("colluding-quorum").await;
 }

@@ -13,7 +13,7 @@ use crate::support::{Fixture, assert_passed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_transfers_survive_killing_all_operators() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = fixture.options.build_devnet_config();
     let workload = Workload::new(&config.get_accounts(), 300, Duration::from_secs(8));
     let report = Run::execute(&fixture.options, config, async |run| {
@@ -37,7 +37,7 @@ async fn acknowledged_transfers_survive_killing_all_operators() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_follows_the_base_ledger_after_its_disk_was_full() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = fixture.options.build_devnet_config();
     let devnet = Devnet::start(config).await.unwrap();
     // With the side chain stopped, the first write to fail is that of a base block.

@@ -18,7 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_post_nothing_of_a_fork_that_they_only_hold() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
     (config.watcher_count, config.block_interval) = (2, Some(Duration::from_millis(200)));
     config.misbehaviours.insert(FORGER, "colluding".into());

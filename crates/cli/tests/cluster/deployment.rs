@@ -220,7 +220,7 @@ async fn encrypt_watcher_key(shell: &Shell<'_>) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_devnet_machine_resumes_while_another_is_down() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     drop(Devnet::start(build_config(&fixture)).await?);
     let mut config = build_config(&fixture);
     let mut local_nodes = [vec![NodeId::Base], config.list_nodes()].concat();

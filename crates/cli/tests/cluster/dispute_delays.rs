@@ -52,7 +52,7 @@ async fn file_false_claim(devnet: &Devnet, vault: &Vault) -> anyhow::Result<OutP
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signature()
 -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut devnet = start_devnet(&fixture, "false-claims").await?;
     let (client, parameters) = (Client::new(devnet.network.clone())?, &fixture.options.parameters);
     let users = Users::new(&client, &HistoryWriter::create(&fixture.options.output_directory)?)?;
@@ -100,7 +100,7 @@ async fn a_watcher_waits_for_its_settlement_and_asks_again_for_a_reject_signatur
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_gets_no_third_channel_while_two_of_its_games_are_in_play() -> anyhow::Result<()>
 {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture, "endless-challenges").await?;
     let claimant = devnet.get_address(WATCHER);
     wait_for_log(&devnet, CHEATER, &format!("{claimant} allows this node no more channels"))

@@ -42,7 +42,7 @@ async fn wait_for_report(devnet: &Devnet, node: NodeId, expected: &[&str]) -> Re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_false_claim_its_game_the_slashing_and_a_base_outage_are_reported() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = build_config(&fixture);
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     let devnet = Devnet::start(config).await?;

@@ -93,7 +93,7 @@ async fn check_guarding(
     inject_fault: impl AsyncFnOnce(&Devnet) -> Result<()>,
     end_fault: impl FnOnce(&Devnet) -> Result<()>,
 ) -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = build_config(&fixture);
     config.parameters = build_short_parameters();
     config
@@ -194,7 +194,7 @@ async fn watcher_guards_with_a_corrupt_replica_directory_and_recovers_once_it_is
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replica_ends_with_its_guard_and_the_node_restarts_at_once() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     for (replica_signal, guard_signal) in
         [(Signal::CONT, Signal::KILL), (Signal::STOP, Signal::KILL), (Signal::CONT, Signal::TERM)]

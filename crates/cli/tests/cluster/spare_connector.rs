@@ -33,7 +33,7 @@ async fn mine_until_exit(devnet: &Devnet, mut command: RunningCommand) -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let (config, starting_balance) = (fixture.options.build_devnet_config(), Amount(1_000_000));
     let devnet =
         Devnet::start(DevnetConfig { block_interval: None, starting_balance, ..config }).await?;

@@ -221,7 +221,7 @@ impl Cluster {
 }
 
 async fn retire_operator(era_2: Option<EraParameters>) -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = DevnetConfig { operator_count: 5, era_2, ..build_config(&fixture) };
     (config.parameters.epoch_length, config.side_block_interval) = (20, None);
     let cluster =

@@ -121,7 +121,7 @@ pub async fn defeat_false_claim_alone(devnet: &Devnet, vault: Vault) -> anyhow::
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
     settle_checkpoint(&devnet).await?;
@@ -135,7 +135,7 @@ async fn a_watcher_defeats_a_false_claim_from_its_mirror_alone() -> anyhow::Resu
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_that_cannot_recover_its_graphs_reports_it_and_repeats_no_index()
 -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
 
