@@ -20,3 +20,9 @@ rotation on some 30 idle machines gave 600 to 1,100 runs in a quarter of an hour
 | `records_without_a_good_copy…` | 2 in 391 | Test, by reading. It mined past the Challenge of a second channel. |
 
 The first two faults cost only blocks, so no scenario with a running clock noticed them. A test that stops the clock does.
+
+## A test that needs idle cores
+
+`a_flood_from_strangers…` timed out in four runs on 32 cores with a load average above 200. By reading, each of its requests looks up
+2,048 absent records, and each read of the mirror starts a thread and waits for it. Its 100 answers thus need 204,800 thread starts in a row,
+so a scheduling delay of 1 ms exceeds its 180 s.

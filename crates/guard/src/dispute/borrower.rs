@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use tovana_bridge::compute_claim_txid;
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_chain::{ToBitcoin, ToProtocol};
@@ -198,27 +198,46 @@ async fn borrow_channel(
     }
 
     let request = BorrowChannel { terms, bond_txid };
-    let call = || async {
-        let bond = OutPoint { txid: bond_txid, vout: BOND_VOUT };
-        match ChainView::new(guard).find_spender(bond)? {
-            Some(spend) => Ok(Err(spend.txid)),
-            None => call_lender(guard, &lender, &request, SETUP_TIMEOUT).await.map(Ok),
-        }
-    };
-    let answer = retry_with_backoff("borrowing the channel", call).await;
-    let Ok(Some(mut lent)) = answer else {
-        guard.store.remove(BONDS, &claim_txid)?;
-        match answer {
-            Err(txid) => {
-                bail!("lender {lender} has settled bond {bond_txid} in transaction {txid}")
-            }
-            Ok(_) => bail!("lender {lender} cannot lend a spare, and returns bond {bond_txid}"),
-        }
-    };
+    let call = || request_loan(guard, &lender, &request, claim);
+    let mut lent = retry_with_backoff("borrowing the channel", call).await?;
     let lender_key = get_member(guard, &lender)?.claim_key;
     let cipher = SeedCipher::new(&guard.keys.payout, lender_key, bond_txid)?;
     lent.held.seed_source = SeedSource::Borrowed(cipher.decrypt_seed(&lent.encrypted_seed)?);
     store_channel(guard, *claim, lent).await
+}
+
+/// The outer error is worth a retry, and the inner one is final.
+async fn request_loan(
+    guard: &Guard,
+    lender: &Address,
+    request: &BorrowChannel,
+    claim: &FinalClaim,
+) -> anyhow::Result<anyhow::Result<LentChannel>> {
+    let (claim_txid, bond_txid) = (request.terms.claim_txid, request.bond_txid);
+    let bond = OutPoint { txid: bond_txid, vout: BOND_VOUT };
+    let refusal = match ChainView::new(guard).find_spender(bond)? {
+        Some(Inclusion { txid, .. }) => {
+            anyhow!("lender {lender} has settled bond {bond_txid} in transaction {txid}")
+        }
+        None => match call_lender(guard, lender, request, SETUP_TIMEOUT).await {
+            Ok(Some(lent)) => return Ok(Ok(lent)),
+            Ok(None) => {
+                anyhow!("lender {lender} cannot lend a spare, and returns bond {bond_txid}")
+            }
+            Err(error) => {
+                let Err(cause) = claim.check_open(guard, claim_txid, LoanStep::BondFinal) else {
+                    return Err(error);
+                };
+                // The bond stays stored, because the lender returns it only on this request.
+                return Ok(Err(anyhow!(
+                    "{cause:#}, and lender {lender} does not answer: {error:#}; \
+                     repeat this command once it is up, so that it settles bond {bond_txid}"
+                )));
+            }
+        },
+    };
+    guard.store.remove(BONDS, &claim_txid)?;
+    Ok(Err(refusal))
 }
 
 async fn find_lender(
