@@ -3,8 +3,10 @@
 import copy
 import http.server
 import json
+import queue
+import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -31,10 +33,11 @@ def client(devnet: Devnet, network_id: bytes) -> Client:
     return build_client(devnet, network_id)
 
 
-def build_client(devnet: Devnet, network_id: bytes) -> Client:
+def build_client(devnet: Devnet, network_id: bytes, watcher_urls: Sequence[str] = ()) -> Client:
     members = devnet.network["genesis"]["members"]
     operators = [member["address"] for member in members if member["role"] == "operator"]
-    return Client(devnet.list_nodes("operator")[0]["api_url"], network_id, operators)
+    api_url = devnet.list_nodes("operator")[0]["api_url"]
+    return Client(api_url, network_id, operators, watcher_urls=watcher_urls)
 
 
 @pytest.fixture
@@ -65,6 +68,27 @@ def test_transfer_is_paid_once(client: Client, network_id: bytes, key: Ed25519Pr
     assert [receipt["operation"] for receipt in receipts] == [transfer, transfer]
     account = client.get_account(get_address(key))
     assert (account["balance"], account["nonce"]) == (700, 1)
+
+
+def test_certificate_reaches_a_watcher_although_others_fail(
+    devnet: Devnet, network_id: bytes, key: Ed25519PrivateKey
+) -> None:
+    posts: queue.Queue[tuple[str, Any]] = queue.Queue()
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            posts.put((self.path, json.loads(self.rfile.read(int(self.headers["Content-Length"])))))
+            self.send_error(502)
+
+    with (
+        http.server.HTTPServer(("127.0.0.1", 0), Handler) as server,
+        socket.create_server(("127.0.0.1", 0)) as silent_listener,
+    ):
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        ports = [silent_listener.getsockname()[1], server.server_port]
+        client = build_client(devnet, network_id, [f"http://127.0.0.1:{port}/" for port in ports])
+        receipt = client.submit_transfer(sign_transfer(network_id, key, 0, RECIPIENT, 1))
+        assert posts.get(timeout=60) == ("/v1/certificates", receipt["certified_header"])
 
 
 def test_stale_node_does_not_give_a_payment_the_receipt_of_an_earlier_one(

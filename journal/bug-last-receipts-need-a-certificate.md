@@ -2,9 +2,12 @@
 
 - **Found by** a model that did not write the code, which saw that the forced-exit scenario posted one for its clients.
 - **Symptom.** If all operators vanished, a watcher held their last blocks only as shards, and those receipts never settled.
-- **Cause.** Only `wallet exit` offered a certificate.
-- **Fix.** The client posts it to every cosigning watcher before it returns a receipt, with one open request for each. The scenario no longer does.
-- **Cost.** One more round trip for each receipt. A silent watcher delays one receipt by 1 s.
-- **Remains.** Nobody waits for a watcher whose last request failed, or it could stop all payments. The watcher answers before it
-  syncs its log. `tovana_client` and plain HTTP clients post nothing by themselves.
-- **Test.** `a_client_gives_the_certificate_of_its_receipt_to_the_watcher`.
+- **Causes.** Only `wallet exit` offered a certificate. The watcher answered before it synced its log.
+- **Fix.** The node and the client each post it to every cosigning watcher before they return a receipt, with one open request for each.
+  The SDKs tell the node to leave it to them. The watcher syncs first, and concurrent requests share one sync.
+- **Cost.** One more round trip and one sync on the watcher for each receipt; two round trips for an SDK's lookups and payment streams.
+  A silent watcher delays one receipt by 1 s, and each one in `tovana_client`.
+- **Remains.** Nobody waits for a watcher whose last request failed, or it could stop all payments. A faulty node can withhold the
+  certificate if its client posts none.
+- **Tests.** `a_client_gives_the_certificate_of_its_receipt_to_the_watcher`, `a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds`,
+  `a_watcher_syncs_a_block_before_it_confirms_the_certificate`, `test_certificate_reaches_a_watcher_although_others_fail`.

@@ -1,14 +1,21 @@
 """Requests to one node, whose receipts are verified and whose other answers are believed."""
 
+import http.client
 import json
+import threading
+import time
 import urllib.error
 import urllib.request
+from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from . import encoding, formats
 from .formats import Json, VerificationError
 
 TIMEOUT_SECONDS = 30
+# Waiting without a limit would let one watcher stop all payments.
+CERTIFICATE_TIMEOUT_SECONDS = 1
 MAX_RESPONSE_BYTES = 16 * 1024 * 1024
 
 
@@ -37,11 +44,16 @@ class Client:
         genesis_operators: list[str],
         *,
         accepts_takeovers: bool = False,
+        watcher_urls: Sequence[str] = (),
     ) -> None:
         """`network_id` and `genesis_operators` are trusted, so they must not come from the node.
 
         Only era 2 needs `accepts_takeovers`, with which a third of a committee can name the next.
+
+        `watcher_urls` are the `api_url`s of the cosigning watchers, which get the certificate of
+        each verified receipt. An honest node posts it too, but a faulty one can withhold it.
         """
+        self._watcher_urls = [url.rstrip("/") for url in watcher_urls]
         self._accepts_takeovers = accepts_takeovers
         self._api_url = api_url.rstrip("/")
         self._network_id = network_id
@@ -68,7 +80,7 @@ class Client:
         return receipt
 
     def verify_receipt(self, receipt: Json) -> None:
-        """Sends a request only if the known committee did not certify the receipt."""
+        """Sends the node a request only if the known committee did not certify the receipt."""
         try:
             encoding.RECEIPT(receipt)
             formats.verify_inclusion(receipt)
@@ -78,6 +90,24 @@ class Client:
         if signed := receipt["operation"].get("signed"):
             sender, next_nonce = signed["sender"], signed["nonce"] + 1
             self._next_nonces[sender] = max(next_nonce, self._next_nonces.get(sender, 0))
+        self._post_certificate(receipt["certified_header"])
+
+    def _post_certificate(self, certified_header: Json) -> None:
+        """A watcher needs it to settle the receipt's block if the operators vanish."""
+
+        def post_to_watcher(url: str) -> None:
+            with suppress(ApiError, OSError, http.client.HTTPException):
+                _request_json(f"{url}/v1/certificates", certified_header)
+
+        threads = [
+            threading.Thread(target=post_to_watcher, args=[url], daemon=True)
+            for url in self._watcher_urls
+        ]
+        deadline = time.monotonic() + CERTIFICATE_TIMEOUT_SECONDS
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join(deadline - time.monotonic())
 
     def _verify_header(self, certified_header: Json) -> None:
         height = certified_header["header"]["height"]
@@ -106,26 +136,28 @@ class Client:
         return bool(changes)
 
     def _send_request(self, path: str, body: Json | None = None) -> Any:
-        data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(
-            self._api_url + path, data, {"Content-Type": "application/json"}
+        return _request_json(self._api_url + path, body)
+
+
+def _request_json(url: str, body: Json | None) -> Any:
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    try:
+        response = _OPENER.open(request, timeout=TIMEOUT_SECONDS)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        content = response.read(MAX_RESPONSE_BYTES)
+    try:
+        answer = json.loads(content)
+        if response.status == 200:
+            return answer
+        code, message = answer["code"], answer["message"]
+    except (KeyError, RecursionError, TypeError, ValueError):
+        # A gateway's error page says nothing about the operation, so the caller retries.
+        code = "unavailable"
+        message = (
+            f"{request.full_url} answered HTTP status {response.status} with a body that is "
+            f"not the API's JSON: {content[:80]!r}"
         )
-        try:
-            response = _OPENER.open(request, timeout=TIMEOUT_SECONDS)
-        except urllib.error.HTTPError as error:
-            response = error
-        with response:
-            content = response.read(MAX_RESPONSE_BYTES)
-        try:
-            answer = json.loads(content)
-            if response.status == 200:
-                return answer
-            code, message = answer["code"], answer["message"]
-        except (KeyError, RecursionError, TypeError, ValueError):
-            # A gateway's error page says nothing about the operation, so the caller retries.
-            code = "unavailable"
-            message = (
-                f"{request.full_url} answered HTTP status {response.status} with a body that is "
-                f"not the API's JSON: {content[:80]!r}"
-            )
-        raise ApiError(code, message)
+    raise ApiError(code, message)

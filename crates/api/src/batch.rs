@@ -6,6 +6,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
 use tovana_protocol::{CertifiedHeader, DecodeError, decode, encode, merkle};
 
 use super::{ApiError, MAX_RESPONSE_BYTES};
@@ -13,6 +15,13 @@ use super::{ApiError, MAX_RESPONSE_BYTES};
 pub const MAX_BATCH_OPERATIONS: usize = 4_096;
 pub const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
 const LENGTH_BYTES: usize = size_of::<u32>();
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct BatchQuery {
+    /// The client posts each certificate to the cosigning watchers itself, so the node does not.
+    #[serde(default)]
+    pub posts_certificates: bool,
+}
 
 /// Returns how many of the first encoded `operations` fit in one request.
 pub fn count_batch_prefix<'a>(operations: impl Iterator<Item = &'a [u8]>) -> usize {

@@ -69,6 +69,8 @@ impl DocumentBuilder {
         let content = json!({ "application/octet-stream": {} });
         let mut operation = self.describe_operation("submit_batch", description, &content);
         operation["requestBody"] = json!({ "required": true, "content": content });
+        operation["parameters"] =
+            Value::from_iter(self.list_query_parameters::<crate::batch::BatchQuery>());
         self.paths[route::SUBMIT_BATCH_PATH]["post"] = operation;
     }
 

@@ -1,80 +1,31 @@
-//! Gives the certificate of each receipt to the cosigning watchers, before the caller sees it.
-//!
-//! A watcher has each block before it is final, but can settle it only with a certificate. If the
-//! operators vanish just after a receipt, only its holder has one.
+//! Gives the certificate of each receipt to the cosigning watchers, before the caller sees it. The
+//! node that issued the receipt may be faulty, and withhold it from them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::watch;
-use tovana_protocol::{CertifiedHeader, Role, SideHeight};
+use tovana_protocol::{CertifiedHeader, Role};
 
 use crate::NodeClient;
-use crate::api::route;
+use crate::api::{self, route};
 
-/// A silent watcher delays one receipt for this long, and no more until it has answered again.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(crate) struct CertificateSender(Vec<Arc<Recipient>>);
-
-struct Recipient {
-    node: NodeClient,
-    state: watch::Sender<Delivery>,
-}
-
-#[derive(Default)]
-struct Delivery {
-    /// The newest certificate, until a request for it has ended. It covers all earlier blocks.
-    pending: Option<Arc<CertifiedHeader>>,
-    /// The height of the last request that has ended.
-    sent_height: SideHeight,
-    has_failed: bool,
-}
+pub(crate) struct CertificateSender(Vec<Arc<api::CertificateSender>>);
 
 impl CertificateSender {
     pub fn new(nodes: &[NodeClient]) -> Self {
         let watchers = nodes.iter().filter(|node| node.get_entry().role == Role::CosigningWatcher);
-        let build_recipient = |node: &NodeClient| {
-            Arc::new(Recipient { node: node.clone(), state: Default::default() })
+        let build_sender = |node: NodeClient| {
+            api::CertificateSender::new(move |certified| {
+                let node = node.clone();
+                async move { node.call(&route::SUBMIT_CERTIFICATE, &[], &*certified).await.is_ok() }
+            })
         };
-        Self(watchers.map(build_recipient).collect())
+        Self(watchers.cloned().map(build_sender).collect())
     }
 
-    /// Returns once each watcher has stored the block of `certified`, or is known to fail. Waiting
-    /// without a limit would let one watcher stop all payments. It is cancellation safe.
+    /// Returns once each watcher has stored the block of `certified`, or is known to fail. It is
+    /// cancellation safe.
     pub async fn send_certificate(&self, certified: &Arc<CertifiedHeader>) {
-        join_all(self.0.iter().map(|recipient| recipient.send_certificate(certified))).await;
-    }
-}
-
-impl Recipient {
-    async fn send_certificate(self: &Arc<Self>, certified: &Arc<CertifiedHeader>) {
-        let height = certified.header.height;
-        self.state.send_if_modified(|state| {
-            let newest_height =
-                state.pending.as_ref().map_or(state.sent_height, |it| it.header.height);
-            if height > newest_height && state.pending.replace(Arc::clone(certified)).is_none() {
-                tokio::spawn(Arc::clone(self).send_pending(Arc::clone(certified)));
-            }
-            false
-        });
-        let mut states = self.state.subscribe();
-        states.wait_for(|state| state.sent_height >= height || state.has_failed).await.ok();
-    }
-
-    /// Keeps one request open at a time, however many receipts arrive.
-    async fn send_pending(self: Arc<Self>, first: Arc<CertifiedHeader>) {
-        let mut next = Some(first);
-        while let Some(certified) = next.take() {
-            let call = self.node.call(&route::SUBMIT_CERTIFICATE, &[], &*certified);
-            let result = tokio::time::timeout(DELIVERY_TIMEOUT, call).await;
-            self.state.send_modify(|state| {
-                state.sent_height = certified.header.height;
-                state.has_failed = !matches!(result, Ok(Ok(_)));
-                state.pending.take_if(|pending| pending.header.height == state.sent_height);
-                next.clone_from(&state.pending);
-            });
-        }
+        join_all(self.0.iter().map(|sender| sender.send_certificate(certified))).await;
     }
 }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tovana_tls::client::Identity;
 
-use crate::api::batch::BatchEvent;
+use crate::api::batch::{BatchEvent, BatchQuery};
 use crate::api::route::{self, Method, Route};
 use crate::api::{ApiError, MAX_RESPONSE_BYTES};
 use crate::{NodeEntry, NodeError};
@@ -111,6 +111,7 @@ impl NodeClient {
         body: Vec<u8>,
     ) -> impl Stream<Item = Result<BatchEvent, NodeError>> + use<> {
         let request = self.select_pool().post(self.build_url(route::SUBMIT_BATCH_PATH));
+        let request = request.query(&BatchQuery { posts_certificates: true });
         let read_frames = |response| stream::try_unfold((response, BytesMut::new()), read_frame);
         stream::once(send_request(request.body(body))).map_ok(read_frames).try_flatten()
     }

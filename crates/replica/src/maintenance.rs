@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tovana_protocol::Header;
+
 use crate::chain::Chain;
 use crate::runtime::{self, Instant};
 use crate::store::Index;
@@ -74,7 +76,26 @@ pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
             Ok(()) => chain.durable_header.send_replace(Some(header)),
             Err(error) => return error,
         };
-        pause_after_sync(start).await;
+        runtime::select! {
+            () = pause_after_sync(start) => {}
+            () = chain.sync_request.notified() => {}
+        }
+    }
+}
+
+impl Chain {
+    /// Returns once the first `segment_count` segments, which the log must hold, are durable.
+    /// Concurrent callers share one sync.
+    pub async fn sync_segments(&self, segment_count: u64) {
+        self.wait_for_view(|view| view.header.segment_count >= segment_count).await;
+        let mut headers = self.durable_header.subscribe();
+        let is_durable = |header: &Option<Header>| {
+            header.as_ref().is_some_and(|it| it.segment_count >= segment_count)
+        };
+        if !is_durable(&headers.borrow()) {
+            self.sync_request.notify_one();
+            headers.wait_for(is_durable).await.ok();
+        }
     }
 }
 

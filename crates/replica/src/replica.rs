@@ -16,6 +16,7 @@ use tovana_protocol::{
     Address, Committee, Equivocation, Operation, OperationId, Receipt, Segment, encode,
 };
 
+use crate::api::CertificateSenders;
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::mempool::Submission;
@@ -36,6 +37,8 @@ pub type EquivocationReport = (Vec<Equivocation>, Vec<Address>);
 pub struct Replica {
     pub(crate) chain: Arc<Chain>,
     pub(crate) participation: Arc<Participation>,
+    pub(crate) peers: Peers,
+    pub(crate) certificate_senders: Arc<CertificateSenders>,
     failure: FailureSignal,
     tasks: TaskTracker,
     cancellation: CancellationToken,
@@ -51,6 +54,8 @@ impl Replica {
         let replica = Self {
             chain: Arc::clone(&chain),
             participation: Arc::default(),
+            peers: peers.clone(),
+            certificate_senders: Arc::default(),
             failure: FailureSignal::default(),
             tasks: TaskTracker::new(),
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
@@ -210,6 +215,11 @@ impl Replica {
     pub async fn get_receipt(&self, id: OperationId) -> Result<Option<Receipt>, StoreError> {
         let Some(position) = self.chain.find_operation(id).await? else { return Ok(None) };
         self.chain.build_receipt(position).await.map(Some)
+    }
+
+    /// Returns the length of the log at its last sync.
+    pub fn count_durable_segments(&self) -> u64 {
+        self.chain.durable_header.borrow().as_ref().map_or(0, |header| header.segment_count)
     }
 
     pub fn get_segment(&self, index: u64) -> Result<Option<Segment>, StoreError> {

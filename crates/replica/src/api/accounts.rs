@@ -1,7 +1,5 @@
 //! Balances, history and incoming payments.
 
-use std::sync::Arc;
-
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
@@ -75,7 +73,7 @@ pub async fn get_receipt(
     };
     let message = format!("the log has no action by {sender} with nonce {nonce}");
     let position = replica.find_in_log(|| replica.chain.read_index(find), message).await?;
-    Ok(Json(replica.chain.build_receipt(position).await?))
+    replica.release_receipt(replica.chain.build_receipt(position).await?).await
 }
 
 pub async fn list_history(
@@ -163,23 +161,21 @@ pub async fn stream_payments(
         Some(position) => position.saturating_add(1),
         None => replica.wait_for_recent_view().await?.get_end_position().0,
     };
-    let pages = stream::try_unfold(
-        (replica.chain, start, permit),
-        move |(chain, start, permit)| async move {
-            let (events, next_start) = read_payments(&chain, address, start).await?;
-            Ok::<_, ApiError>(Some((stream::iter(events), (chain, next_start, permit))))
-        },
-    );
+    let pages =
+        stream::try_unfold((replica, start, permit), move |(replica, start, permit)| async move {
+            let (events, next_start) = read_payments(&replica, address, start).await?;
+            Ok::<_, ApiError>(Some((stream::iter(events), (replica, next_start, permit))))
+        });
     Ok(Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default()))
 }
 
 /// Waits until the log reaches `start`. Returns a page of events, and the start of the next page.
 async fn read_payments(
-    chain: &Arc<Chain>,
+    replica: &Replica,
     address: Address,
     start: u64,
 ) -> Result<(Vec<Result<Event, ApiError>>, u64), StoreError> {
-    chain.wait_for_view(|view| view.get_end_position().0 > start).await;
+    replica.wait_for_view(|view| view.get_end_position().0 > start).await;
     let read_page = move |chain: &Chain, index: &Index, view: &View| {
         let end = view.get_end_position().0;
         let positions = index.list_positions(&address, Direction::Received, start..end);
@@ -190,10 +186,15 @@ async fn read_payments(
             let event = Event::default().id(position.0.to_string()).json_data(receipt);
             event.map_err(|error| ApiError::new(ErrorCode::Internal, error))
         };
-        let receipts = positions.iter().zip(chain.build_receipts(&positions)?);
-        let payments = receipts
+        let receipts = chain.build_receipts(&positions)?;
+        let certified = receipts.first().map(|receipt| receipt.certified_header.clone());
+        let payments = (positions.iter().zip(receipts))
             .filter(|(_, it)| involves_account(&it.operation, &address, Direction::Received));
-        Ok((payments.map(build_event).collect(), next_start))
+        Ok((payments.map(build_event).collect(), next_start, certified))
     };
-    chain.read_index(read_page).await
+    let (events, next_start, certified) = replica.chain.read_index(read_page).await?;
+    if let Some(certified) = certified {
+        replica.post_certificate(&certified).await;
+    }
+    Ok((events, next_start))
 }

@@ -2,6 +2,7 @@
 
 mod account_proof;
 mod accounts;
+mod certificates;
 mod errors;
 mod ledger_source;
 mod operations;
@@ -17,6 +18,7 @@ use tovana_api::server::{ApiResult, Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
 use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 
+pub use self::certificates::CertificateSenders;
 pub use self::ledger_source::{LedgerSource, build_ledger_router};
 use crate::Replica;
 use crate::proposals::{PROPOSALS_PATH, stream_proposals};
@@ -45,7 +47,7 @@ pub fn build_router(replica: Replica) -> Router {
         .route(route::LIST_WATCHER_ACTIONS.path, watchers::build_route())
         .route(
             route::SUBMIT_CERTIFICATE.path,
-            post(operations::submit_certificate).layer(operation_limit),
+            post(certificates::submit_certificate).layer(operation_limit),
         )
         .route(PROPOSALS_PATH, get(stream_proposals))
         .merge(build_sync_router())

@@ -10,27 +10,23 @@ use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout, timeout_at};
-use tovana_api::batch::{BatchEvent, MAX_BATCH_OPERATIONS};
-use tovana_api::server::{ApiResult, Json, Path};
+use tovana_api::batch::{BatchEvent, BatchQuery, MAX_BATCH_OPERATIONS};
+use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{ApiError, ErrorCode, StateProof};
-use tovana_protocol::{
-    CertifiedHeader, Header, Operation, OperationId, Receipt, SideHeight, decode,
-};
+use tovana_protocol::{CertifiedHeader, Operation, OperationId, Receipt, decode};
 
 use crate::chain::Chain;
 use crate::mempool::Submission;
 use crate::segment::Position;
-use crate::sync::{SyncError, commit_proposals};
 use crate::{Replica, SubmitError, run_blocking, run_unless_small};
 
 const MAX_INLINE_RECEIPTS: usize = 64;
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a posted certificate waits for the follower, before each attempt to decode its blocks.
-const FOLLOWER_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(400)];
 
 /// The response of the batch route, while some operations have no outcome.
 struct BatchStream {
-    chain: Arc<Chain>,
+    replica: Replica,
+    query: BatchQuery,
     submission: Submission,
     unanswered: BTreeSet<u32>,
     deadline: Instant,
@@ -41,11 +37,12 @@ pub async fn submit(
     Json(operation): Json<Operation>,
 ) -> ApiResult<Receipt> {
     let result = timeout(RECEIPT_TIMEOUT, replica.execute(operation)).await;
-    Ok(Json(result.unwrap_or(Err(SubmitError::Timeout))?))
+    replica.release_receipt(result.unwrap_or(Err(SubmitError::Timeout))?).await
 }
 
 pub async fn submit_batch(
     State(replica): State<Replica>,
+    Query(query): Query<BatchQuery>,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Body, ApiError> {
     replica.get_synced_view()?;
@@ -60,7 +57,8 @@ pub async fn submit_batch(
         deadline: Instant::now() + RECEIPT_TIMEOUT,
         unanswered: (0..count as u32).collect(),
         submission: Submission::submit(&replica.chain, operations).await,
-        chain: replica.chain,
+        replica,
+        query,
     };
     Ok(Body::from_stream(futures::stream::unfold(stream, async |mut stream| {
         Some((Ok::<_, Infallible>(stream.encode_next_frames().await?), stream))
@@ -82,21 +80,30 @@ impl BatchStream {
                 Err(error) => refused.push((index, error.into())),
             }
         }
-        let chain = Arc::clone(&self.chain);
+        let chain = Arc::clone(&self.replica.chain);
         let is_small = included.len() <= MAX_INLINE_RECEIPTS;
-        Some(run_unless_small(is_small, move || encode_frames(&chain, included, refused)).await)
+        let (frames, certified) =
+            run_unless_small(is_small, move || encode_frames(&chain, included, refused)).await;
+        if let Some(certified) = certified.filter(|_| !self.query.posts_certificates) {
+            self.replica.post_certificate(&certified).await;
+        }
+        Some(frames)
     }
 }
 
+/// Also returns the header of the receipts, if there are any.
 fn encode_frames(
     chain: &Chain,
     included: Vec<(u32, Position)>,
     mut refused: Vec<(u32, ApiError)>,
-) -> Vec<u8> {
-    let mut frames = Vec::new();
+) -> (Vec<u8>, Option<CertifiedHeader>) {
+    let (mut frames, mut certified) = (Vec::new(), None);
     if !included.is_empty() {
         match chain.build_block_receipts(included.clone()) {
-            Ok(receipts) => frames.extend(BatchEvent::Included(Box::new(receipts)).encode_frame()),
+            Ok(receipts) => {
+                certified = Some(receipts.certified_header.clone());
+                frames.extend(BatchEvent::Included(Box::new(receipts)).encode_frame());
+            }
             Err(error) => {
                 refused.extend(included.iter().map(|&(index, _)| (index, error.clone().into())));
             }
@@ -105,33 +112,7 @@ fn encode_frames(
     if !refused.is_empty() {
         frames.extend(BatchEvent::Refused(refused).encode_frame());
     }
-    frames
-}
-
-pub async fn submit_certificate(
-    State(replica): State<Replica>,
-    Json(certified): Json<CertifiedHeader>,
-) -> ApiResult<SideHeight> {
-    let Header { height, epoch, log_root, segment_count, .. } = certified.header;
-    // Every receipt leads to this request, and following costs less than decoding shards.
-    for delay in FOLLOWER_DELAYS {
-        let has_block = replica.wait_for_view(|view| view.header.segment_count >= segment_count);
-        if timeout(delay, has_block).await.is_err() && epoch == replica.get_view().epoch {
-            commit_proposals(&replica.chain, certified.clone()).await.map_err(
-                |error| match error {
-                    SyncError::Store(error) => error.into(),
-                    SyncError::Certificate(_) => ApiError::new(ErrorCode::InvalidSignature, error),
-                    _ => ApiError::new(ErrorCode::Unavailable, error),
-                },
-            )?;
-        }
-    }
-    let head_height = replica.get_view().header.height;
-    let is_stored = run_blocking(move || replica.follows_log(log_root, segment_count)).await?;
-    let message = format!("this node lacks the block at height {height}, or one before it");
-    is_stored
-        .then_some(Json(head_height))
-        .ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))
+    (frames, certified)
 }
 
 pub async fn get_receipt(
@@ -139,7 +120,7 @@ pub async fn get_receipt(
     Path(id): Path<OperationId>,
 ) -> ApiResult<Receipt> {
     let position = find_operation(&replica, id).await?;
-    Ok(Json(replica.chain.build_receipt(position).await?))
+    replica.release_receipt(replica.chain.build_receipt(position).await?).await
 }
 
 /// State roots trail by one block, so this may wait for the next one.
@@ -157,6 +138,7 @@ pub async fn get_state_proof(
     let message = format!("no certified state root covers operation {id} yet");
     let record = record.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))?;
     let segment_count = record.parent_state.segment_count;
+    replica.post_certificate(&record.certified).await;
     let proof =
         run_blocking(move || replica.chain.prove_operation(position, segment_count)).await?;
     Ok(Json(StateProof { certified_header: record.certified, state: record.parent_state, proof }))

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{SetOnce, broadcast, watch};
+use tokio::sync::{Notify, SetOnce, broadcast, watch};
 use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
@@ -70,6 +70,8 @@ pub struct Chain {
     pub lacks_headers: watch::Sender<bool>,
     /// The head as of the last sync of the log.
     pub durable_header: watch::Sender<Option<Header>>,
+    /// Makes the next sync of the log start at once.
+    pub sync_request: Notify,
     /// The end of the settled log, once settlement has named it.
     pub settled_position: watch::Sender<Option<LogPosition>>,
     pub load_genesis_state: GenesisLoader,
@@ -127,6 +129,7 @@ impl Chain {
             lacks_headers: watch::Sender::default(),
             requested_count: watch::Sender::new(0),
             durable_header: watch::Sender::default(),
+            sync_request: Notify::new(),
             settled_position: watch::Sender::default(),
             takeovers: watch::Sender::default(),
             posted_certificates: broadcast::Sender::new(MAX_QUEUED_CERTIFICATES),

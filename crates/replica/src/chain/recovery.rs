@@ -76,6 +76,7 @@ impl Chain {
         *self.committee_changes.write() = changes;
         *self.start.lock() = Instant::now();
         self.lacks_headers.send_replace(!self.list_header_gaps()?.is_empty());
+        self.durable_header.send_replace(None);
         self.publish_view(view);
         self.metrics.is_forked.set(0);
         Ok(())

@@ -9,9 +9,9 @@ use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
-use tovana_api::route::SUBMIT_BATCH_PATH;
+use tovana_api::route::{SUBMIT_BATCH_PATH, SUBMIT_CERTIFICATE};
 use tovana_api::{BodyError, read_body};
-use tovana_protocol::{Address, DecodeError, decode};
+use tovana_protocol::{Address, CertifiedHeader, DecodeError, decode};
 use tovana_transport::{MemberClients, PageError, decode_prefix};
 
 use super::messages::{CARRYOVER_PATH, EpochQuery, MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
@@ -151,6 +151,18 @@ impl Peers {
     /// Opens a response that does not end.
     pub async fn subscribe(&self, peer: &Peer, path: &str) -> reqwest::Result<reqwest::Response> {
         runtime::send_request(self.build_request(Method::GET, peer, path)).await?.error_for_status()
+    }
+
+    /// Returns whether `watcher` has stored the block of `certified`.
+    pub async fn submit_certificate(&self, watcher: Address, certified: &CertifiedHeader) -> bool {
+        let peer = self.directory.borrow().iter().find(|peer| peer.address == watcher).cloned();
+        let Some(peer) = peer else { return false };
+        let request = self.build_request(Method::POST, &peer, SUBMIT_CERTIFICATE.path);
+        let Ok(response) = runtime::send_request(request.json(certified)).await else {
+            return false;
+        };
+        // A response that is dropped unread closes its connection.
+        response.status().is_success() && read_body(response, MAX_REPORT_BYTES).await.is_ok()
     }
 
     /// Hands operations to `peer`, without waiting for their receipts.

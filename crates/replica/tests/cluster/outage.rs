@@ -11,9 +11,10 @@ use futures::future::BoxFuture;
 use tokio::sync::{Semaphore, watch};
 use tovana_api::{ErrorCode, HeaderQuery, HistoryQuery, route};
 use tovana_client::NodeError;
+use tovana_ledger::Queries;
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Checkpoint;
-use tovana_protocol::{Header, Operation, Parameters, Receipt};
+use tovana_protocol::{Header, Operation, Parameters, Receipt, encode};
 use tovana_replica::{Block, Interceptor, Peer, View};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
@@ -215,17 +216,57 @@ async fn a_client_gives_the_certificate_of_its_receipt_to_the_watcher() {
     panic!("the watcher has no block after 20 receipts");
 }
 
-/// A plain HTTP client posts no certificate, and no operator gives it to the watcher either.
+/// A plain HTTP client posts no certificate, so the node that answers it does.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the watcher lacks the block of a receipt")]
 async fn a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds() {
     let (cluster, _directory) = start_without_follower().await;
-    let receipts = cluster.execute_transfers(0, 1).await;
-    let height = cluster.get_replica(WATCHER).get_view().header.height;
-    let expected = receipts[0].certified_header.header.height;
-    if height < expected {
-        // This skips the panic hook, by which another test of this process detects failed tasks.
-        std::panic::resume_unwind(Box::new("the watcher lacks the block of a receipt"));
+    wait_for(cluster.get_replica(0).wait_until_synced()).await;
+    let (node, mut nonces) = (cluster.build_client([0]).get_nodes()[0].clone(), 0..);
+    let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let (sender, api_url) = (Actor::User(0).get_address(), &node.get_entry().api_url);
+    let fetch_receipt = async |route_index, nonce| {
+        let transfer = cluster.sign_transfer(nonce, 1);
+        let id = transfer.compute_id();
+        if route_index > 1 {
+            cluster.execute_transfers(0, 1).await;
+        }
+        match route_index {
+            0 => drop(node.call(&route::SUBMIT_OPERATION, &[], &transfer).await.unwrap()),
+            1 => {
+                let request = http_client.post(format!("{api_url}{}", route::SUBMIT_BATCH_PATH));
+                let response = request.body(encode(&vec![encode(&transfer)])).send().await;
+                response.unwrap().bytes().await.unwrap();
+            }
+            2 => drop(node.call(&route::GET_RECEIPT, &[&id], &()).await.unwrap()),
+            3 => drop(node.call(&route::GET_STATE_PROOF, &[&id], &()).await.unwrap()),
+            _ => drop(
+                node.call(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], &()).await.unwrap(),
+            ),
+        }
+    };
+    'routes: for route_index in 0..5 {
+        // The node waits only briefly, so a busy machine may need several receipts.
+        for nonce in nonces.by_ref().take(50) {
+            fetch_receipt(route_index, nonce).await;
+            if cluster.get_replica(WATCHER).get_view().state.get_account(&sender).nonce > nonce {
+                continue 'routes;
+            }
+        }
+        panic!("the watcher lacks the block of each of 50 receipts from route {route_index}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_syncs_a_block_before_it_confirms_the_certificate() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_all().await;
+    let watcher = cluster.build_client([1]).get_nodes()[0].clone();
+    for _ in 0..5 {
+        let certified = cluster.execute_transfers(0, 1).await.remove(0).certified_header;
+        let Header { height, segment_count, .. } = certified.header;
+        wait_for(cluster.get_replica(1).wait_for_view(|view| view.header.height >= height)).await;
+        watcher.call(&route::SUBMIT_CERTIFICATE, &[], &certified).await.unwrap();
+        assert!(cluster.get_replica(1).count_durable_segments() >= segment_count);
     }
 }
 
