@@ -1,12 +1,17 @@
-# An old roster can redirect a deposit (open)
+# An old roster could redirect a deposit, or commit an upgrade
 
 Found by a model that did not write the code, by reading.
 
-- **Shows:** for `certificate_lifetime` after a watcher is seated or its lease lapsed, a quorum and the watchers that were live before can register
-  a deposit that it signed, under another recipient. Such a coalition could already mint vaults of its own.
-- **Cause:** a certificate needs only the roster of the height that it names.
-- **Rejected:** checking the deposit's tag, because the coalition then registers the index first. Refusing permits while any such roster is valid,
-  because that stops deposits for 3,816 blocks after an ordinary lapse.
-- **Left to try:** require the signature of each watcher that has been live for a permit's lifetime and revocation, 216 blocks, when the deposit
-  confirms. A new or returning watcher then needs to refuse permits for only that long.
-- **Test:** `old_roster_cannot_redirect_a_deposit_that_a_new_watcher_signed`, which is expected to fail.
+- **Showed:** after a watcher was seated, a quorum and the earlier watchers could register a deposit that it signed under another recipient,
+  take that vault's index, or commit an upgrade without it.
+- **Cause:** a certificate or commit needed only the roster of the height that it named.
+- **Fix (era 2):** a roster expires once a later watcher has had its seat for the admission delay, and that watcher signs permits only from then.
+  The earlier watchers stop signing for the old roster at the `Admit`, and post its funded registrations at once. A member joins an upgrade
+  only if its abort is final before any such expiry.
+- **Rejected:** checking the deposit's tag, because the coalition then registers the index first. A pause with no new rule, because an output
+  that was funded in time could be registered at any later height, under any index. A delay of 216 blocks, because a watcher that is away for
+  `challenge_window` would then lose the deposits that it signed.
+- **Cost:** deposits pause for 1,002 blocks after each new seat.
+- **Not changed:** a lapsed lease pauses nothing. The promises need a watcher that stays connected, and during the lapse the coalition can
+  already register vaults of its own.
+- **Tests:** the ledger's `eras/old_rosters.rs`, and `new_watcher_signs_permits_exactly_when_the_old_roster_registers_no_vault`.

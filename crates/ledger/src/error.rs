@@ -53,7 +53,8 @@ declare_errors! {
     "malformed_certificate": MalformedCertificate =>
         ("the vault is not in the certified batch, or the signer list is unordered or too long"),
     "certificate_expired": CertificateExpired { height: BaseHeight, imported: BaseHeight } =>
-        ("the certificate's base height {height} is over certificate_lifetime before {imported}"),
+        ("the certificate's base height {height} is over certificate_lifetime before {imported}, \
+          or precedes a cosigning watcher whose admission delay has ended"),
     "unordered_signers": UnorderedSigners => ("the signers are not in strictly ascending order"),
     "unknown_signer": UnknownSigner(Address) => ("signer {0} has no seat at that height"),
     "no_quorum": NoQuorum { operator_count: u32, quorum: u32 } =>

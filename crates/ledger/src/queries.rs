@@ -73,7 +73,8 @@ pub trait Queries: ReadStore + Sized {
     ///
     /// A deposit that confirmed in time is credited however late its registration is, but only
     /// while that roster's watchers keep their seats. Otherwise the keys of former members could
-    /// turn an old output into a vault that nobody guards.
+    /// turn an old output into a vault that nobody guards. No certificate outlasts the admission
+    /// delay of a later watcher, or it could take the index or the output of a vault that this signed.
     fn is_certificate_usable(
         &self,
         certificate_height: BaseHeight,
@@ -86,10 +87,31 @@ pub trait Queries: ReadStore + Sized {
             let seated = SEATS.get(self).cosigning_watchers;
             roster.live_watchers.iter().all(|watcher| seated.contains(watcher))
         };
-        height <= deadline
-            || (rules.tolerates_outages()
-                && deposit_height.is_some_and(|height| height <= deadline)
-                && self.get_roster(certificate_height).is_some_and(has_seated_watchers))
+        let is_superseded = rules.has_watcher_registry() && {
+            let end = BaseHeight(height.0.saturating_sub(parameters.get_admission_delay()));
+            let added = self.list_added_watchers(certificate_height, end);
+            added.iter().any(|watcher| self.get_member(watcher).is_some_and(|it| it.has_seat()))
+        };
+        !is_superseded
+            && (height <= deadline
+                || (rules.tolerates_outages()
+                    && deposit_height.is_some_and(|height| height <= deadline)
+                    && self.get_roster(certificate_height).is_some_and(has_seated_watchers)))
+    }
+
+    /// Lists the cosigning watchers of the roster at `end` that the earlier one at `start` lacks.
+    fn list_added_watchers(&self, start: BaseHeight, end: BaseHeight) -> Vec<Address> {
+        let rosters = (start < end).then(|| self.get_roster(start).zip(self.get_roster(end)));
+        let Some((earlier, later)) = rosters.flatten() else { return Vec::new() };
+        later.cosigning_watchers.into_iter().filter(|it| !earlier.has_watcher(it)).collect()
+    }
+
+    /// Lists the cosigning watchers of era 2 whose admission delay has not ended. A roster without
+    /// them can still register vaults, so they sign no permit.
+    fn list_new_watchers(&self) -> Vec<Address> {
+        let delay_blocks = self.get_config().parameters.get_admission_delay();
+        let start = BaseHeight(self.get_logged_height().0.saturating_sub(delay_blocks));
+        self.list_added_watchers(start, self.get_imported_height())
     }
 
     fn get_member(&self, address: &Address) -> Option<MemberRecord> {

@@ -147,6 +147,15 @@ impl Parameters {
         self.inclusion_timeout.max(self.cosigner_lease).saturating_add(self.availability_window)
     }
 
+    /// The blocks from a cosigning watcher's seating until the earlier rosters expire. A commit that
+    /// one of them signed has confirmed or aborted by then, despite an absence of `challenge_window`.
+    /// Registering a funded vault takes no longer.
+    pub fn get_admission_delay(&self) -> u32 {
+        let post_blocks = self.select_timeout.saturating_add(self.confirmations);
+        (self.challenge_window.saturating_add(self.game_timeout / 4))
+            .saturating_add(post_blocks.saturating_mul(2))
+    }
+
     /// How many blocks before a certificate expires a watcher posts it, if its vault can be funded.
     /// It covers an absence, and as long again for the posts to confirm.
     pub fn get_registration_margin(&self) -> u32 {

@@ -118,7 +118,7 @@ impl Plan {
         let last_height =
             abort_height.add_blocks(parameters.challenge_window + 2 * parameters.confirmations);
         require(
-            last_height <= roster_height.add_blocks(parameters.certificate_lifetime),
+            last_height <= compute_earliest_expiry(view, roster_height),
             UpgradeError::ExpiringRoster(roster_height),
         )?;
         require(
@@ -183,6 +183,19 @@ impl Plan {
             require(is_swept, UpgradeError::MissingSweep(old.vault.index))
         })
     }
+}
+
+/// Returns the last height at which the roster is valid whatever watchers are seated after it.
+fn compute_earliest_expiry(view: View, roster_height: BaseHeight) -> BaseHeight {
+    let Config { parameters, rules, .. } = view.get_config();
+    let expiry = roster_height.add_blocks(parameters.certificate_lifetime);
+    let roster = view.ledger.get_roster(roster_height).filter(|_| rules.has_watcher_registry());
+    let Some(roster) = roster else { return expiry };
+    let registry = schedule::get_registry(view.records);
+    let entrants = registry.list_cosigning().filter(|entry| !roster.has_watcher(&entry.address));
+    let seat_height = (entrants.map(|entry| entry.entry_height.max(roster_height)))
+        .fold(schedule::get_progress(view.records).height, Ord::min);
+    expiry.min(seat_height.add_blocks(parameters.get_admission_delay()))
 }
 
 /// Returns the seated participants and the `watcher_set`. The others sign only their old vaults.

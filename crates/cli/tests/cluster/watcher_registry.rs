@@ -119,6 +119,12 @@ async fn watchers_join_and_leave_through_the_registry() -> anyhow::Result<()> {
         Ok(wait_for_settlement(&devnet, successor).await?.imported_height >= snapshot.height)
     })
     .await?;
+    let parameters = &devnet.network.genesis.parameters;
+    let delay_end = snapshot.height.add_blocks(parameters.get_admission_delay());
+    while devnet.base.get_tip_height().await? < delay_end {
+        devnet.base_admin.mine_blocks(parameters.lease_renewal_interval).await?;
+        wait_for_settlement(&devnet, successor).await?;
+    }
     deposit_vault(&devnet).await?;
 
     let user = User::restore_funded(&devnet, "wallet").await;

@@ -12,7 +12,9 @@ mod workers;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub use environment::{get_roster, get_settled_roster, list_settled_coordinators};
-pub use permits::{AssignPermits, AssignedPermits, MAX_UNFUNDED_VAULTS, SignPermits};
+pub use permits::{
+    AssignPermits, AssignedPermits, MAX_UNFUNDED_VAULTS, SignPermits, check_admission_delay,
+};
 pub use recovery::GetGraph;
 pub(crate) use signer::CallLimiter;
 pub use signer::{PresignCall, SIGNER_SERVICE, answer_call};

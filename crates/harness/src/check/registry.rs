@@ -100,7 +100,7 @@ impl Registry {
         Some(())
     }
 
-    fn list_addresses(&self, kind: WatcherKind) -> Vec<Address> {
+    pub fn list_addresses(&self, kind: WatcherKind) -> Vec<Address> {
         self.watchers
             .iter()
             .filter(|(_, it)| it.kind == kind)

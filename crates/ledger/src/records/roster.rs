@@ -22,6 +22,10 @@ pub struct Roster {
 }
 
 impl Roster {
+    pub fn has_watcher(&self, address: &Address) -> bool {
+        self.cosigning_watchers.contains(address)
+    }
+
     /// Checks a set of signers, given in ascending order.
     pub fn check_signers(&self, signers: &[Address]) -> Result<(), LedgerError> {
         if !signers.is_sorted_by(|left, right| left < right) {

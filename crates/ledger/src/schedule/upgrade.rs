@@ -13,7 +13,7 @@ use tovana_state::{ReadStore, Store};
 
 use super::get_settled_committee;
 use super::records::{RecordKey, Schedule};
-use super::registry::save_registry;
+use super::registry::{get_registry, save_registry};
 use crate::storage::CONFIG;
 use crate::{Config, Queries, Rules};
 
@@ -45,9 +45,19 @@ pub fn authenticate_commit(
 
     let (progress, previous) = (Schedule::load(store).progress, get_era_start(store));
     let age_blocks = progress.height.count_blocks_since(terms.roster_height);
+    let is_superseded = || {
+        let end = progress.height.0.saturating_sub(config.parameters.get_admission_delay());
+        let end = BaseHeight(end).min(progress.forced_height);
+        config.rules.has_watcher_registry() && {
+            let added = ledger.list_added_watchers(terms.roster_height, end);
+            !added.is_empty()
+                && get_registry(store).list_cosigning().any(|it| added.contains(&it.address))
+        }
+    };
     let is_usable = terms.roster_height <= progress.forced_height
         && age_blocks <= config.parameters.certificate_lifetime
-        && previous.as_ref().is_none_or(|previous| previous.height < terms.roster_height);
+        && previous.as_ref().is_none_or(|previous| previous.height < terms.roster_height)
+        && !is_superseded();
     let roster = ledger.get_roster(terms.roster_height).filter(|_| is_usable)?;
     let signers: Vec<_> = signatures.iter().map(|(signer, _)| *signer).collect();
     roster.check_signers(&signers).ok()?;

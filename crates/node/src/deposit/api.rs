@@ -18,7 +18,9 @@ use tovana_protocol::{Amount, BaseHeight, DepositPurpose};
 
 use crate::Context;
 use crate::budget::USAGE_WINDOW_BLOCKS;
-use tovana_guard::cosign::{get_roster, list_settled_coordinators};
+use tovana_guard::cosign::{
+    check_admission_delay, get_roster, get_settled_roster, list_settled_coordinators,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -88,9 +90,18 @@ fn check_availability(context: &Context, terms: &DepositTerms) -> Result<(), Api
     } else if get_roster(context).is_none_or(|roster| roster.watchers.is_empty()) {
         "no cosigning watcher has a live lease"
     } else {
-        return Ok(());
+        return check_new_watchers(context);
     };
     Err(ApiError::new(ErrorCode::Unavailable, reason))
+}
+
+fn check_new_watchers(context: &Context) -> Result<(), ApiError> {
+    let requires_permits = Rules::from_genesis(&context.genesis).requires_permits();
+    let roster = get_settled_roster(context, BaseHeight(u32::MAX)).filter(|_| requires_permits);
+    let view = context.settlement.get_view();
+    (roster.iter().flat_map(|roster| &roster.watchers))
+        .try_for_each(|watcher| check_admission_delay(&view.ledger, &watcher.address))
+        .map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))
 }
 
 async fn fetch_coin(context: &Context, input: &OutPoint) -> Result<TxOut, ApiError> {

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 pub use pool::MAX_UNFUNDED_VAULTS;
+pub use registration::check_admission_delay;
 pub(super) use signing::charge_proposal;
 pub use signing::{AssignPermits, AssignedPermits, SignPermits};
 use tovana_ledger::Rules;

@@ -6,7 +6,7 @@ use anyhow::{Context as _, anyhow};
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
-use tovana_ledger::Rules;
+use tovana_ledger::{Rules, schedule};
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::{BaseHeight, Operation, Vault, VaultIndex, encode};
 
@@ -65,9 +65,17 @@ impl BatchProgress {
         let (mut to_submit, mut to_post) = (Vec::new(), Vec::new());
         let (mut is_finished, mut result) = (true, Ok(()));
         let first_era_index = guard.genesis.get_first_vault_index();
+        let registry = schedule::get_registry(&view.records);
         for deposit in deposits {
             let spend = guard.base.get_spend(&deposit.permit.to_bitcoin())?;
-            let step = deposit.decide_step(&view.ledger, parameters, first_era_index, spend, tip);
+            let step = deposit.decide_step(
+                &view.ledger,
+                &registry,
+                parameters,
+                first_era_index,
+                spend,
+                tip,
+            );
             is_finished &= step == RegistrationStep::Finished;
             match step {
                 RegistrationStep::Submit if !self.submitted.contains(&deposit.first_index) => {
@@ -88,10 +96,9 @@ impl BatchProgress {
             guard.cosigner.permits.batches.lock().remove(&index);
             return Ok(());
         }
-        if let Some(deadline) = to_post.first().map(|deposit| deposit.get_deadline(parameters)) {
+        if let Some(deposit) = to_post.first() {
             let operations = build_registrations(guard, index, &to_post)?;
-            let deadline =
-                if tip < deadline { deadline } else { tip.add_blocks(parameters.select_timeout) };
+            let deadline = deposit.get_post_deadline(&view.ledger, &registry, parameters, tip);
             for run in Rules::from_genesis(&guard.genesis).split_into_posts(&operations) {
                 let post = build_post(Class::Exit, run).with_deadline(deadline);
                 self.posts.push((tip, guard.broadcaster.post(post)));

@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::SignedPermit;
 use tovana_bridge::presign::{MAX_BATCH_VAULTS, Proposal, Refusal};
 use tovana_chain::ToBitcoin;
+use tovana_ledger::schedule;
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Address, BaseHeight, Signature, VaultIndex};
 
-use super::registration::{SignedDeposit, check_certificates};
+use super::registration::{SignedDeposit, check_admission_delay, check_certificates};
 use super::{SIGNED_BATCHES, issues_permits};
 use crate::Guard;
 use crate::cosign::signer::run_call;
@@ -73,7 +74,9 @@ fn assign_permits(
         list_settled_coordinators(guard).contains(&coordinator),
         "{coordinator} has no seat in the settled ledger"
     );
-    let settled_height = guard.settlement.get_view().get_summary().imported_height;
+    let view = guard.settlement.get_view();
+    check_admission_delay(&view.ledger, &guard.keys.get_address())?;
+    let settled_height = view.get_summary().imported_height;
     let (mut pool, tip) = (guard.cosigner.permits.pool.lock(), guard.base.get_tip_height());
     let permits = pool.assign_permits(coordinator, count as usize, tip)?;
     Ok(AssignedPermits { permits, settled_height })
@@ -109,7 +112,9 @@ fn sign_permits(
     let deposits = proposal.build_deposits(&build_config(guard))?;
     let vaults: Vec<_> = deposits.iter().flat_map(|(_, vaults)| vaults.clone()).collect();
     let certificates = graph.build_certificates(&vaults, &signatures);
-    check_certificates(&guard.settlement.get_view().ledger, certificates, tip)?;
+    let view = guard.settlement.get_view();
+    check_admission_delay(&view.ledger, &guard.keys.get_address())?;
+    check_certificates(&view.ledger, &schedule::get_registry(&view.records), certificates, tip)?;
 
     let (state, mut records, mut permits) = (&guard.cosigner.permits, Vec::new(), Vec::new());
     for ((transaction, vaults), terms) in deposits.iter().zip(&proposal.deposits) {

@@ -217,8 +217,9 @@ impl<'a> Model<'a> {
     /// Ends the schedule's current height.
     pub fn scan_block(&mut self) {
         let block = self.chain.get_block(self.schedule.height);
+        let registry = self.schedule.registry.clone();
         self.schedule.scan_block(block);
-        if let Some(commit) = block.iter().skip(1).find_map(|it| self.authenticate_commit(it)) {
+        if let Some(commit) = self.find_commit(block, registry) {
             self.schedule.start_era(commit);
         }
     }

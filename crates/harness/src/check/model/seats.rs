@@ -61,6 +61,21 @@ impl Roster {
 }
 
 impl Model<'_> {
+    pub(super) fn subtract_admission_delay(&self, height: BaseHeight) -> BaseHeight {
+        let parameters = &self.parameters;
+        let delay_blocks = parameters.game_timeout / 4
+            + parameters.challenge_window
+            + 2 * (parameters.select_timeout + parameters.confirmations);
+        BaseHeight(height.0.saturating_sub(delay_blocks))
+    }
+
+    /// Lists the watchers at `end` that were seated after `start`.
+    pub(super) fn list_later_watchers(&self, start: BaseHeight, end: BaseHeight) -> Vec<Address> {
+        let rosters = self.seats.rosters.get(start.0 as usize..=end.0 as usize);
+        let Some([first, .., last]) = rosters else { return Vec::new() };
+        last.watchers.iter().filter(|it| !first.watchers.contains(it)).copied().collect()
+    }
+
     pub fn get_committee(&self) -> &Committee {
         &self.seats.committee
     }

@@ -2,11 +2,12 @@
 
 use tovana_chain::ToProtocol;
 use tovana_protocol::base::{OutPoint, Tag};
+use tovana_protocol::registry::WatcherKind;
 use tovana_protocol::{
     COMMIT_ANCHOR_VOUT, Commit, DepositPurpose, Era, UpgradeTerms, Vault, VaultIndex,
 };
 
-use super::{ChainTransaction, Model, verify_signatures};
+use super::{ChainTransaction, Model, Registry, verify_signatures};
 use crate::check::schedule::ValidCommit;
 
 #[derive(Default)]
@@ -22,11 +23,34 @@ impl Model<'_> {
         self.upgrades.commit.as_ref().is_some_and(|commit| index < commit.terms.first_vault_index)
     }
 
-    /// `entry` is in the schedule's current block.
-    pub(super) fn authenticate_commit(&self, entry: &ChainTransaction) -> Option<ValidCommit> {
+    /// `block` is the schedule's current one, and `registry` precedes it.
+    pub(super) fn find_commit(
+        &self,
+        block: &[ChainTransaction],
+        mut registry: Registry,
+    ) -> Option<ValidCommit> {
+        block.iter().skip(1).find_map(|entry| {
+            if let Some(Tag::Registry(tag)) = &entry.tag {
+                registry.read_tag(entry, tag);
+            }
+            self.authenticate_commit(entry, &registry)
+        })
+    }
+
+    fn authenticate_commit(
+        &self,
+        entry: &ChainTransaction,
+        registry: &Registry,
+    ) -> Option<ValidCommit> {
         let Some(Tag::Commit(commit)) = &entry.tag else { return None };
         let Commit { terms, ref signatures } = **commit;
-        let is_usable = terms.roster_height <= self.schedule.steps.last()?.forced_height
+        let settled_height = self.schedule.steps.last()?.forced_height;
+        let end = self.subtract_admission_delay(entry.height).min(settled_height);
+        let added = self.list_later_watchers(terms.roster_height, end);
+        let is_superseded = self.schedule.era > Era::One
+            && registry.list_addresses(WatcherKind::Cosigning).iter().any(|it| added.contains(it));
+        let is_usable = terms.roster_height <= settled_height
+            && !is_superseded
             && entry.height
                 <= terms.roster_height.add_blocks(self.schedule.parameters.certificate_lifetime)
             && self.schedule.commits.keys().all(|height| *height < terms.roster_height);

@@ -166,7 +166,12 @@ impl Model<'_> {
         let seated = self.list_seated(Role::CosigningWatcher);
         let is_guarded = roster.live_watchers.iter().all(|watcher| seated.contains(watcher));
         let is_usable = self.get_execution_height() <= expiry || (is_funded_in_time && is_guarded);
-        require(is_usable, "certificate_expired")?;
+        let added = self.list_later_watchers(
+            statement.base_height,
+            self.subtract_admission_delay(self.get_execution_height()),
+        );
+        let is_superseded = self.era > Era::One && added.iter().any(|it| seated.contains(it));
+        require(is_usable && !is_superseded, "certificate_expired")?;
         let digest = statement.compute_signed_digest(&self.network_id);
         if let Some(signers) = self.vaults.batch_signers.get(&digest) {
             return Ok(signers.clone());

@@ -28,7 +28,7 @@ const IDLE_TIMEOUT_FACTOR: u32 = 4;
 
 pub(super) struct Schedule {
     network_id: NetworkId,
-    era: Era,
+    pub era: Era,
     pub parameters: Parameters,
     pub height: BaseHeight,
     /// By base height.
@@ -47,7 +47,7 @@ pub(super) struct Schedule {
     settled: LogEnd,
     free_demanders: HashSet<Address>,
     meter: grants::Meter,
-    registry: Registry,
+    pub registry: Registry,
     attestations: attestations::Attestations,
     /// The ledger's committee from each epoch boundary of era 2 on.
     pub elected_committees: BTreeMap<BaseHeight, Committee>,

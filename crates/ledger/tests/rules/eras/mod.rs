@@ -4,6 +4,7 @@
 mod data_posts;
 mod equivocations;
 mod expired_assignments;
+mod old_rosters;
 mod outages;
 mod payments;
 mod releases;

@@ -147,24 +147,6 @@ fn vault_needs_a_rollover_after_its_only_watcher_leaves() {
 }
 
 #[test]
-#[should_panic(expected = "the old roster has redirected the deposit")]
-fn old_roster_cannot_redirect_a_deposit_that_a_new_watcher_signed() {
-    let mut network = start_network(Era::Two, 4);
-    let (old_signers, old_height) = (network.list_seated_actors(), network.get_height());
-    join_network(&mut network, Watcher(1)).unwrap();
-    network.settle_log();
-    let (vault, deposit) =
-        network.build_deposit(User(9).get_address(), AMOUNT, DepositPurpose::Balance);
-    let signers = network.list_seated_actors();
-    let honest = network.certify_vault(&vault, &signers, network.get_height());
-    let redirected = Vault { recipient: Operator(0).get_address(), ..vault };
-    let forged = network.certify_vault(&redirected, &old_signers, old_height);
-    let block = vec![deposit, network.build_posted(&[forged, honest])];
-    network.mine_block(block);
-    assert_eq!(network.get_balance(User(9)), AMOUNT, "the old roster has redirected the deposit");
-}
-
-#[test]
 fn vault_has_a_minimum_amount() {
     let run_history = |era| {
         let mut network = start_network(era, 4);

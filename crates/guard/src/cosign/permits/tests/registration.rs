@@ -2,7 +2,8 @@
 
 use tovana_chain::{Confirmation, ToBitcoin};
 use tovana_ledger::Queries;
-use tovana_ledger::testkit::Actor::{self, Operator, User};
+use tovana_ledger::schedule::get_registry;
+use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
@@ -14,7 +15,9 @@ use crate::cosign::permits::cancellation::{CancellationPlanner, MAX_CANCELLATION
 use crate::cosign::permits::registration::RegistrationStep::{
     self, Finished, Missed, Post, Submit, Wait,
 };
-use crate::cosign::permits::registration::{SignedDeposit, check_certificates};
+use crate::cosign::permits::registration::{
+    SignedDeposit, check_admission_delay, check_certificates,
+};
 
 const AMOUNT: Amount = Amount(70_000);
 const RECIPIENT: Actor = User(9);
@@ -57,7 +60,13 @@ fn mine_final(network: &mut TestNetwork, transaction: Transaction) -> Option<Con
 
 fn is_signable(network: &TestNetwork, registration: &Operation, tip: BaseHeight) -> bool {
     let Operation::RegisterVault(certificate) = registration else { unreachable!() };
-    check_certificates(&network.state, vec![(**certificate).clone()], tip).is_ok()
+    check_certificates(
+        &network.state,
+        &get_registry(&network.state),
+        vec![(**certificate).clone()],
+        tip,
+    )
+    .is_ok()
 }
 
 fn decide_step(
@@ -67,6 +76,7 @@ fn decide_step(
 ) -> RegistrationStep {
     record.decide_step(
         &network.state,
+        &get_registry(&network.state),
         &network.config.parameters,
         record.first_index,
         spend,
@@ -132,7 +142,14 @@ fn fundable_vault_is_posted_before_its_certificate_expires_however_settlement_la
         [(None, [Wait, Post]), (reversible, [Wait, Post]), (revoked, [Finished; 2])]
     {
         let decide = |tip| {
-            record.decide_step(&network.state, parameters, VaultIndex(0), spend, BaseHeight(tip))
+            record.decide_step(
+                &network.state,
+                &get_registry(&network.state),
+                parameters,
+                VaultIndex(0),
+                spend,
+                BaseHeight(tip),
+            )
         };
         assert_eq!([due_height - 1, due_height].map(decide), expected);
     }
@@ -217,6 +234,47 @@ fn vault_of_an_earlier_era_is_not_registered() {
     let spend = mine_final(&mut network, transaction);
     let (parameters, index) = (&network.config.parameters, VaultIndex(record.first_index.0 + 1));
     let tip = record.get_deadline(parameters);
-    let decide = |spend| record.decide_step(&network.state, parameters, index, spend, tip);
+    let decide = |spend| {
+        record.decide_step(
+            &network.state,
+            &get_registry(&network.state),
+            parameters,
+            index,
+            spend,
+            tip,
+        )
+    };
     assert_eq!([None, spend].map(decide), [Wait, Finished]);
+}
+
+#[test]
+fn admission_stops_permits_of_the_old_roster_and_makes_its_funded_vaults_due() {
+    let mut network = start_network();
+    let Deposit { transaction, registration, record, .. } = certify_deposit(&mut network);
+    network.mine_admission(Watcher(1));
+    assert!(!is_signable(&network, &registration, network.get_height()));
+    let spend = mine_final(&mut network, transaction);
+    assert_eq!([None, spend].map(|spend| decide_step(&network, record, spend)), [Wait, Post]);
+
+    // An entrant whose lease has lapsed cannot be seated, so it stops no deposit.
+    network.mine_blocks(network.config.parameters.cosigner_lease);
+    let registration = certify_deposit(&mut network).registration;
+    assert!(is_signable(&network, &registration, network.get_height()));
+}
+
+#[test]
+fn new_watcher_signs_permits_exactly_when_the_old_roster_registers_no_vault() {
+    let (mut network, entrant) = (start_network(), Watcher(1));
+    network.deposit(entrant, network.config.parameters.watcher_stake);
+    network.mine_admission(entrant);
+    let registration = certify_deposit(&mut network).registration;
+    network.execute_action(entrant, network.build_join(entrant, &[])).unwrap();
+    let delay_blocks = network.config.parameters.get_admission_delay();
+    for age_blocks in 0..=delay_blocks {
+        network.mine_blocks(1);
+        let can_sign = [Watcher(0), entrant]
+            .map(|it| check_admission_delay(&network.state, &it.get_address()).is_ok());
+        assert_eq!(can_sign, [true, age_blocks == delay_blocks]);
+        assert_eq!(network.clone().execute_operation(&registration).is_err(), can_sign[1]);
+    }
 }
