@@ -31,7 +31,7 @@ async fn run_bench(devnet: &Devnet, output_directory: &Path, arguments: &[&str])
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rate_and_trace_are_served_without_one_operator() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let block_interval = Some(Duration::from_millis(300));
     let config = DevnetConfig { block_interval, ..fixture.options.build_devnet_config() };
     let devnet = Devnet::start(config).await.unwrap();
@@ -77,6 +77,7 @@ async fn rate_and_trace_are_served_without_one_operator() {
     let report: Value = serde_json::from_slice(&complete.stdout).unwrap();
     assert_eq!(["deposits_credited", "withdrawals_paid"].map(|field| &report[field]), [3, 5]);
     let incomplete = audit("incomplete", &["0", "trace"]).await.unwrap();
-    let error = String::from_utf8_lossy(&incomplete.stderr);
-    assert!(error.contains("its history adds up to"), "{incomplete:?}");
+    assert!(!incomplete.status.success(), "{incomplete:?}");
+    let report: Value = serde_json::from_slice(&incomplete.stdout).unwrap();
+    assert!(report["violations"].to_string().contains("its history adds up to"), "{report}");
 }

@@ -17,20 +17,45 @@ use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Action, Amount, Digest, Endpoint, SignedAction, decode, encode};
+use tovana_protocol::registry::{Lease, Registry};
+use tovana_protocol::{Action, Digest, Endpoint, SignedAction, decode, encode};
 use tovana_transport::peer;
 
 use crate::dispute_adversary::{
-    certify_hidden_vault, create_output, finalize_package, offer_channel, sign_spend,
+    certify_hidden_vault, create_channel_root, create_output, finalize_package, offer_channel,
+    sign_spend,
 };
-use crate::dispute_steps::{CHEATER, TIMEOUT, build_config, deposit_vault};
-use crate::support::Fixture;
+use crate::dispute_steps::{CHEATER, TIMEOUT, build_config, deposit_vault, wait_for_final_import};
+use crate::support::{Fixture, get_fees};
 
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
+
+/// Starts a devnet whose leases outlast the test, since no node renews that of account 1.
+async fn start_with_long_leases(fixture: &Fixture) -> Result<Devnet> {
+    let mut config = build_config(fixture);
+    config.parameters.cosigner_lease = 100_000;
+    Devnet::start(config).await
+}
+
+/// Enters `keys` in the watcher registry, and waits until every member has imported that.
+async fn register_standing_watcher(devnet: &Devnet, keys: &Keys) -> Result<()> {
+    let (genesis, height) = (&devnet.network.genesis, devnet.base.get_tip_height().await?);
+    let (network_id, registry) = (genesis.compute_network_id(), Registry::from_genesis(genesis));
+    let settled = registry.get_last_committee().context("the registry is empty")?;
+    let tag = Lease { height, settled, is_terminated: false }.sign(&network_id, &keys.identity);
+    let fee_per_block = get_fees(devnet).standing_fee_per_block;
+    let fee =
+        registry.compute_lease_fee(&genesis.parameters, fee_per_block, &keys.get_address(), height);
+    let coin = create_output(devnet, &keys.payout, fee).await?;
+    let renewal = sign_spend((coin, fee), &keys.payout, tag.into_outputs(&network_id, fee).into());
+    finalize_package(devnet, &[renewal]).await?;
+    wait_for_final_import(devnet).await
+}
 
 /// Bonds account 1, which runs no node, and waits until every member has seen that.
 async fn bond_standing_watcher(devnet: &Devnet) -> Result<Keys> {
     let keys = devnet.config.get_accounts().derive_account_keys(1);
+    register_standing_watcher(devnet, &keys).await?;
     let endpoint = Endpoint { url: devnet.get_api_url(CHEATER), consensus_address: None };
     let network_id = devnet.network.genesis.compute_network_id();
     let bond = SignedAction::sign(&network_id, &keys.identity, 0, Action::BondWatcher { endpoint });
@@ -46,7 +71,7 @@ async fn bond_standing_watcher(devnet: &Devnet) -> Result<Keys> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     devnet.base_admin.set_block_interval(None).await?;
     let (keys, claimant) =
@@ -55,10 +80,13 @@ async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Res
     let mut channels = Vec::new();
     for byte in [1, 2] {
         let seed = ChannelSeed::derive(&keys, &Digest([byte; 32]));
-        let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+        let root = create_channel_root(&devnet, &seed).await?;
         let (graph, request) = offer_channel(&devnet, &keys, HONEST_OPERATOR, &seed, root).await?;
         channels.push((graph, request, seed.derive_key(), root));
     }
+    // The claimant stores only final blocks, and its stale view must show both bonds.
+    devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.confirmations).await?;
+    wait_for_final_import(&devnet).await?;
     let [(confirmed, confirmation, confirmed_key, root), (withheld, withheld_request, key, _)] =
         &channels[..]
     else {
@@ -70,8 +98,9 @@ async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Res
 
     // Both roots are spent while the claimant is down, and it restarts with no base ledger.
     devnet.kill_nodes(&[HONEST_OPERATOR]);
-    let output = TxOut::to_key(key.get_output_key(), Amount::ZERO);
-    let close = sign_spend((*root, Amount::ZERO), confirmed_key, vec![output]);
+    let bond = devnet.network.genesis.parameters.channel_bond;
+    let output = TxOut::to_key(key.get_output_key(), bond);
+    let close = sign_spend((*root, bond), confirmed_key, vec![output]);
     finalize_package(&devnet, &[close, withheld.sign_challenge(key)]).await?;
     devnet.kill_nodes(&[NodeId::Base]);
     devnet.start_node(HONEST_OPERATOR)?;
@@ -80,7 +109,9 @@ async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Res
             let confirm = peers.call(&claimant, withheld_request, TIMEOUT).await.map(drop);
             let sign = peers.call(&claimant, &page, TIMEOUT).await.map(drop);
             let errors = [confirm, sign].map(|it| it.expect_err("the claimant signed").to_string());
-            Ok(errors.iter().zip(expected).all(|(error, expected)| error.contains(expected)))
+            let mut pairs = errors.iter().zip(expected);
+            ensure!(pairs.all(|(error, expected)| error.contains(expected)), "got {errors:?}");
+            Ok(true)
         };
         wait_until(&format!("the claimant answers {expected:?}"), TIMEOUT, poll).await
     };
@@ -91,13 +122,13 @@ async fn a_claimant_signs_nothing_from_a_stale_view_or_for_a_spent_root() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relayed_call_is_served_during_a_flood_of_offers() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
-    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let fixture = Fixture::acquire().await;
+    let devnet = start_with_long_leases(&fixture).await?;
     let (keys, claimant) =
         (bond_standing_watcher(&devnet).await?, devnet.get_address(HONEST_OPERATOR));
     devnet.base_admin.set_block_interval(None).await?;
     let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
-    let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+    let root = create_channel_root(&devnet, &seed).await?;
     let offer = offer_channel(&devnet, &keys, HONEST_OPERATOR, &seed, root).await?.1.offer;
     let (peers, request) = (devnet.connect_peers(keys.identity)?, OpenChannel { offer });
 
@@ -124,7 +155,7 @@ async fn a_relayed_call_is_served_during_a_flood_of_offers() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_from_strangers_leaves_the_blocking_threads_to_moves() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let (pid, _) = devnet.find_pids(WATCHER).context("the watcher is not running")?;
     let count_threads = || std::fs::read_dir(format!("/proc/{pid}/task")).map(Iterator::count);
@@ -145,8 +176,8 @@ async fn a_flood_from_strangers_leaves_the_blocking_threads_to_moves() -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
-    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let fixture = Fixture::acquire().await;
+    let devnet = start_with_long_leases(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
     let (keys, claimant) = (bond_standing_watcher(&devnet).await?, devnet.get_address(CHEATER));
     devnet.base_admin.set_block_interval(None).await?;
@@ -154,7 +185,7 @@ async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()>
     let page = certify_hidden_vault(&devnet, vault.index, 3_072).await?.0 / 256;
 
     let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
-    let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+    let root = create_channel_root(&devnet, &seed).await?;
     let request = offer_channel(&devnet, &keys, CHEATER, &seed, root).await?.1;
     let (peers, signer) = (devnet.connect_peers(keys.identity)?, devnet.get_address(WATCHER));
     let receipt = peers.call(&claimant, &request, TIMEOUT).await?;
@@ -168,12 +199,12 @@ async fn a_signer_relays_no_reject_page_of_an_unregistered_vault() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_claimant_that_gives_a_signer_other_labels_is_blamed_for_its_refusal() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
-    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let fixture = Fixture::acquire().await;
+    let devnet = start_with_long_leases(&fixture).await?;
     let (keys, claimant) =
         (bond_standing_watcher(&devnet).await?, devnet.config.derive_keys(CHEATER));
     let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
-    let root = create_output(&devnet, &seed.derive_key(), Amount::ZERO).await?;
+    let root = create_channel_root(&devnet, &seed).await?;
     let request = offer_channel(&devnet, &keys, CHEATER, &seed, root).await?.1;
     let mut label_keys = Keys::from_seed([9; 32]);
     label_keys.claim = claimant.claim;

@@ -9,7 +9,7 @@ use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::Digest;
 
-use crate::dispute_adversary::{create_output, offer_channel};
+use crate::dispute_adversary::{create_channel_root, offer_channel};
 use crate::dispute_steps::{CHEATER, TIMEOUT, build_config, deposit_vault};
 use crate::support::Fixture;
 
@@ -42,8 +42,7 @@ async fn channel_has_copies_before_its_receipt_and_before_a_restored_holder_is_r
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let keys = devnet.config.derive_keys(WATCHER);
     let seed = ChannelSeed::derive(&keys, &Digest::ZERO);
-    let bond = devnet.network.genesis.parameters.channel_bond;
-    let root = create_output(&devnet, &seed.derive_key(), bond).await?;
+    let root = create_channel_root(&devnet, &seed).await?;
     let (_, request) = offer_channel(&devnet, &keys, CHEATER, &seed, root).await?;
     let challenger = devnet.connect_peers(keys.identity.clone())?;
     let confirm = async || challenger.call(&devnet.get_address(CHEATER), &request, TIMEOUT).await;

@@ -11,6 +11,7 @@ use tovana_harness::scenarios::disputes::{
 };
 use tovana_harness::scenarios::false_claim::run_stranger;
 use tovana_harness::wait::{wait_for, wait_until};
+use tovana_ledger::Rules;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, Digest, Domain, decode, encode};
 
@@ -22,14 +23,14 @@ use crate::support::{Fixture, assert_passed};
 
 const VAULT_AMOUNT: Amount = Amount(1_000_000);
 
-/// Pays `channel_bond` to the watcher. Returns the bond, and whether a spare was lent for it.
+/// Pays a loan's bond to the watcher. Returns the bond, and whether a spare was lent for it.
 async fn borrow_spare(
     devnet: &Devnet,
     borrower: &Keys,
     claim: &Claim,
 ) -> Result<(bitcoin::OutPoint, bool)> {
     let (genesis, lender) = (&devnet.network.genesis, devnet.config.derive_keys(WATCHER));
-    let amount = genesis.parameters.channel_bond;
+    let amount = Rules::from_genesis(genesis).get_loan_bond(&genesis.parameters);
     let terms =
         (claim.txid.to_protocol(), borrower.get_address(), borrower.payout.get_output_key());
     let digest = Digest::hash_value(Domain::LoanBond, &(genesis.compute_network_id(), terms));
@@ -59,7 +60,7 @@ async fn require_kept_bond(devnet: &Devnet, bond: bitcoin::OutPoint) -> Result<(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stranger_wins_although_idle_accomplices_borrow_spares() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = build_config(&fixture);
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     config.misbehaviours.insert(WATCHER, "without:challenger".into());
@@ -96,8 +97,10 @@ async fn a_stranger_wins_although_idle_accomplices_borrow_spares() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bond_for_a_true_claim_gets_no_seed_and_no_refund() -> Result<()> {
-    let (fixture, claimant) = (Fixture::acquire_era_1().await, NodeId::Operator(1));
-    let report = Run::execute(&fixture.options, build_config(&fixture), async |run| {
+    let (fixture, claimant) = (Fixture::acquire().await, NodeId::Operator(1));
+    let mut config = build_config(&fixture);
+    config.misbehaviours.insert(claimant, "claims-only".into());
+    let report = Run::execute(&fixture.options, config, async |run| {
         let vaults = deposit_vaults(run, &[(0, VAULT_AMOUNT)]).await?;
         redeem_vault(run, 0, claimant, &vaults[0]).await?;
         let claim = wait_for_claims(run, "the claim is final", &[claimant], 1, |_| true).await?[0];
@@ -109,7 +112,7 @@ async fn a_bond_for_a_true_claim_gets_no_seed_and_no_refund() -> Result<()> {
         })
         .await?;
         let (bond, is_lent) = borrow_spare(&run.devnet, &Keys::from_seed([1; 32]), &claim).await?;
-        ensure!(!is_lent, "the borrower can make the ledger charge the lender's stake");
+        ensure!(!is_lent, "the borrower can lose the bond in the lender's root");
         require_kept_bond(&run.devnet, bond).await
     });
     assert_passed(report.await?);
@@ -118,7 +121,7 @@ async fn a_bond_for_a_true_claim_gets_no_seed_and_no_refund() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_claimant_signs_no_vault_while_it_withholds_spares() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut devnet = Devnet::start(build_config(&fixture)).await?;
     wait_for_spares(&devnet, CHEATER).await?;
     restart_as(&mut devnet, CHEATER, "without:channel-acceptor")?;

@@ -16,9 +16,9 @@ use tovana_protocol::{Address, Amount, DepositPurpose};
 use crate::support::{EXECUTABLE, Fixture};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-const AMOUNT: Amount = Amount(5_000);
+const AMOUNT: Amount = Amount(50_000);
 const FEE: Amount = Amount(100);
-const COIN_AMOUNT: bitcoin::Amount = bitcoin::Amount::from_sat(10_000);
+const COIN_AMOUNT: bitcoin::Amount = bitcoin::Amount::from_sat(100_000);
 
 struct Cluster {
     devnet: Devnet,
@@ -35,14 +35,9 @@ struct User {
 
 impl Cluster {
     async fn start() -> anyhow::Result<Self> {
-        let fixture = Fixture::acquire_era_1().await;
+        let fixture = Fixture::acquire().await;
         let config = DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE);
-        let devnet = Devnet::start(DevnetConfig {
-            block_interval: None,
-            era_2: fixture.options.era_2,
-            ..config
-        })
-        .await?;
+        let devnet = Devnet::start(DevnetConfig { block_interval: None, ..config }).await?;
         Ok(Self { client: Client::new(devnet.network.clone())?, devnet, _fixture: fixture })
     }
 
@@ -64,7 +59,7 @@ impl Cluster {
         let PendingDeposit { terms, response, .. } = self.certify_deposit(user).await?;
         let mut deposit =
             response.verify(self.client.get_network_id(), self.client.get_parameters(), &terms)?;
-        user.keys.payout.sign_input(&mut deposit, 0, std::slice::from_ref(&user.output));
+        response.sign_inputs(&mut deposit, std::slice::from_ref(&user.output), &user.keys.payout);
         self.client.get_base_client().broadcast(&deposit).await?;
         Ok(deposit)
     }
@@ -223,7 +218,7 @@ async fn a_bad_request_gets_a_specific_error() -> anyhow::Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn presign_dropout_passes() {
     for seed in [0, 1] {
-        let mut fixture = Fixture::acquire_era_1().await;
+        let mut fixture = Fixture::acquire().await;
         fixture.options.seed = seed;
         fixture.pass_scenario("presign-dropout").await;
     }

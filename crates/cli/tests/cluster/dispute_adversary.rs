@@ -10,7 +10,9 @@ use tovana_client::api::route;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{ChannelSeed, Confirmation, Offer, RootBond};
 use tovana_guard::dispute::{Channel, ChannelKind};
-use tovana_guard::peer_requests::{ConfirmChannel, GetGraph, OpenChannel, PresignCall};
+use tovana_guard::peer_requests::{
+    AssignPermits, ConfirmChannel, GetGraph, OpenChannel, PresignCall,
+};
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
@@ -29,6 +31,11 @@ pub async fn create_output(devnet: &Devnet, key: &BaseKey, amount: Amount) -> Re
     let vout = transaction.output.iter().position(|it| *it == output).context("no output")?;
     devnet.base_admin.mine_blocks(1).await?;
     Ok(OutPoint { txid: txid.to_protocol(), vout: vout as u32 })
+}
+
+/// Creates a confirmed channel root, which holds `channel_bond`.
+pub async fn create_channel_root(devnet: &Devnet, seed: &ChannelSeed) -> Result<OutPoint> {
+    create_output(devnet, &seed.derive_key(), devnet.network.genesis.parameters.channel_bond).await
 }
 
 pub fn sign_spend(
@@ -149,9 +156,9 @@ impl Environment for AliasEnvironment {
     }
 }
 
-/// Has the members sign a vault `gap` indexes past all others, which stays unregistered and
-/// fundable. The cheater signs with its claim tree under a second address. It must have signed the
-/// vault `signed_index`.
+/// Has the members sign a vault `gap` indexes past all others, which stays unregistered with
+/// unspent deposit inputs. The cheater signs with its claim tree under a second address. It must
+/// have signed the vault `signed_index`.
 pub async fn certify_hidden_vault(
     devnet: &Devnet,
     signed_index: VaultIndex,
@@ -160,8 +167,10 @@ pub async fn certify_hidden_vault(
     let (genesis, keys) = (&devnet.network.genesis, devnet.config.derive_keys(CHEATER));
     let (cheater, watcher) = (get_member(devnet, CHEATER)?, get_member(devnet, WATCHER)?);
     let peers = devnet.connect_peers(keys.identity.clone())?;
+    let coin = create_output(devnet, &keys.payout, Amount(1_000_000)).await?;
+    let assigned = peers.call(&watcher.address, &AssignPermits { count: 1 }, TIMEOUT).await?;
     let terms = DepositTerms {
-        inputs: vec![create_output(devnet, &keys.payout, Amount(1_000_000)).await?],
+        inputs: [vec![coin], assigned.permits].concat(),
         amount: Amount(1_000_000),
         recipient: cheater.address,
         purpose: DepositPurpose::Balance,
@@ -174,7 +183,7 @@ pub async fn certify_hidden_vault(
     let graph = graph.context("the watcher has no graph")?;
     let position = graph.proposal.signers.iter().position(|signer| signer == cheater);
     let channels = &graph.rejects[position.context("the cheater is not a signer")?];
-    let base_height = devnet.base.get_tip_height().await?;
+    let base_height = assigned.settled_height;
     let environment = AliasEnvironment {
         members: genesis.members.clone(),
         base_height,

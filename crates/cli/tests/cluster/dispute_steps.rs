@@ -72,6 +72,21 @@ pub async fn finalize_spend(devnet: &Devnet, outpoints: &[OutPoint]) -> anyhow::
     Ok(spend.txid)
 }
 
+/// Waits until every member's guard and replica have executed the block that is final now.
+pub async fn wait_for_final_import(devnet: &Devnet) -> anyhow::Result<()> {
+    let depth = devnet.network.genesis.parameters.get_finality_depth();
+    let height = devnet.base.get_tip_height().await?.0 - depth;
+    for node in devnet.config.list_members() {
+        let client = devnet.connect_node(node)?;
+        wait_until(&format!("{node} imports height {height}"), TIMEOUT, async || {
+            Ok(client.call(&route::GET_SETTLEMENT, &[], &()).await?.height.0 >= height
+                && client.call(&route::GET_STATUS, &[], &()).await?.base_height.0 >= height)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
 /// Returns a Challenge that the watcher has broadcast.
 pub async fn find_challenge(devnet: &Devnet) -> anyhow::Result<Option<Txid>> {
     for channel in devnet.connect_node(WATCHER)?.call(&route::LIST_CHANNELS, &[], &()).await? {

@@ -17,14 +17,15 @@ use tovana_harness::scenarios::disputes::{
 };
 use tovana_harness::scenarios::{Run, build_short_parameters};
 use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::Amount;
 use tovana_protocol::base::Txid;
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
-use tovana_protocol::{Action, Amount, Endpoint, SignedAction};
 
 use crate::dispute_delays::wait_for_log;
 use crate::dispute_steps::{
     BLOCK_INTERVAL, CHEATER, TIMEOUT, finalize_spend, find_challenge, restart_as, wait_for_spares,
 };
+use crate::membership::wait_for_output;
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 
 /// Reads the only dispute from an honest operator, once it satisfies `condition`.
@@ -95,7 +96,16 @@ async fn play_with_crashes(run: &Run, challenge_txid: Txid) -> anyhow::Result<()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk() {
-    let fixture = Fixture::acquire_era_1().await;
+    defeat_false_claim(Fixture::acquire().await).await;
+}
+
+/// Each era's games execute its own guest image.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_wins_through_crashes_and_the_loss_of_its_disk_in_era_1() {
+    defeat_false_claim(Fixture::acquire_era_1().await).await;
+}
+
+async fn defeat_false_claim(fixture: Fixture) {
     let mut config = DevnetConfig {
         block_interval: BLOCK_INTERVAL,
         has_challenging_operators: false,
@@ -135,17 +145,15 @@ async fn bond_watcher(devnet: &Devnet, client: &Client, node: NodeId) -> anyhow:
     let mut wallet =
         Wallet::new(client.clone(), devnet.config.get_accounts().derive_account_keys(0));
     wallet.transfer(devnet.get_address(node), devnet.config.starting_balance).await?;
-    let url = devnet.get_api_url(node);
-    let action = Action::BondWatcher { endpoint: Endpoint { url, consensus_address: None } };
-    let (network_id, key) =
-        (devnet.network.genesis.compute_network_id(), devnet.config.derive_keys(node).identity);
-    client.submit(&SignedAction::sign(&network_id, &key, 0, action).into()).await?;
-    devnet.start_node(node)
+    devnet.start_node(node)?;
+    let bond = format!("bond --url {}", devnet.get_api_url(node));
+    wait_for_output(devnet, node, &bond, "standing watcher").await;
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let (directory, standing_watcher) = (&fixture.options.output_directory, NodeId::Watcher(1));
     let mut devnet = Devnet::start(DevnetConfig {
         spare_watcher_count: 1,
@@ -155,7 +163,6 @@ async fn signers_exclude_a_claimant_until_it_serves_a_standing_watcher() -> anyh
         block_interval: BLOCK_INTERVAL,
         parameters: build_short_parameters(),
         misbehaviours: [(WATCHER, "without:challenger".into())].into(),
-        era_2: fixture.options.era_2,
         ..DevnetConfig::new(directory, EXECUTABLE)
     })
     .await?;

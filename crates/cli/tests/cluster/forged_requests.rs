@@ -11,7 +11,7 @@ use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_for;
 use tovana_ledger::schedule::Quorum;
 use tovana_protocol::base::{Checkpoint, PostedSegments, Tag};
-use tovana_protocol::merkle::{self, Accumulator, hash_node};
+use tovana_protocol::merkle::{self, Accumulator};
 use tovana_protocol::{
     Amount, BaseHeight, DepositPurpose, Digest, Member, Role, Segment, decode, encode,
 };
@@ -32,17 +32,16 @@ async fn read_admitted_log(devnet: &Devnet) -> Result<Accumulator> {
     let mut log = Accumulator::default();
     for height in 0..=devnet.base.get_tip_height().await?.0 {
         let block = devnet.base.get_block(BaseHeight(height)).await?.context("no block")?;
-        let mut outputs = block.txdata.iter().filter_map(|transaction| transaction.output.last());
-        let extended = outputs.find_map(|output| {
+        let outputs = block.txdata.iter().filter_map(|transaction| transaction.output.last());
+        let checkpointed = outputs.filter_map(|output| {
             let Tag::Checkpoint(checkpoint) = Tag::from_script(output.script_pubkey.as_bytes())?
             else {
                 return None;
             };
             let header = &checkpoint.certified_header.header;
-            (checkpoint.extension.apply(&log, header.segment_count))
-                .filter(|extended| extended.compute_root() == header.log_root)
+            checkpoint.extension.apply(&Accumulator::default(), header.segment_count)
         });
-        log = extended.unwrap_or(log);
+        log = checkpointed.chain([log]).max_by_key(Accumulator::get_leaf_count).unwrap();
     }
     Ok(log)
 }
@@ -52,6 +51,7 @@ fn forge_log(
     devnet: &Devnet,
     prefix: &Accumulator,
     segment: &Segment,
+    base_height: BaseHeight,
 ) -> Result<(Checkpoint, merkle::Tree)> {
     let (leaf, mut padded) = (segment.compute_digest(), merkle::Tree::from_accumulator(prefix));
     while !padded.get_leaf_count().is_multiple_of(4) {
@@ -62,20 +62,18 @@ fn forge_log(
     let accumulator = decode(&encode(&(padded.get_leaf_count() + 2, peaks)))?;
     let mut log = merkle::Tree::from_accumulator(&accumulator);
     [leaf; 2].into_iter().for_each(|leaf| log.append(leaf));
-    let mut subtrees: Vec<Digest> = decode(&encode(&padded.prove_extension()))?;
-    subtrees.push(hash_node(&Digest::ZERO, &hash_node(&leaf, &leaf)));
 
     let keys = devnet.list_operators().into_iter().map(|it| devnet.config.derive_keys(it).identity);
     let mut quorum = Quorum::new(&devnet.network.genesis, keys.collect());
     (0..log.get_leaf_count()).for_each(|_| quorum.append_segment(segment.clone()));
     (quorum.header.log_root, quorum.header.byte_count) = (log.compute_root(), 10_000_000);
-    let extension = decode(&encode(&subtrees))?;
-    Ok((Checkpoint { extension, ..quorum.sign_checkpoint(0) }, log))
+    quorum.header.base_height = base_height;
+    Ok((Checkpoint { extension: log.prove_peaks(), ..quorum.sign_checkpoint(0) }, log))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_false_claim_is_challenged_after_a_post_beside_the_zero_digest() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let vault = deposit_vault(&devnet).await?;
     devnet.base_admin.set_block_interval(None).await?;
@@ -83,7 +81,9 @@ async fn a_false_claim_is_challenged_after_a_post_beside_the_zero_digest() -> Re
     devnet.base_admin.mine_blocks(1).await?;
 
     let segment = Segment::Operations(vec![vec![1]]);
-    let (checkpoint, log) = forge_log(&devnet, &read_admitted_log(&devnet).await?, &segment)?;
+    // A checkpoint must declare no fewer imports than the previous one.
+    let (prefix, tip) = (read_admitted_log(&devnet).await?, devnet.base.get_tip_height().await?);
+    let (checkpoint, log) = forge_log(&devnet, &prefix, &segment, tip)?;
     finalize_tag(&devnet, Tag::Checkpoint(checkpoint.into())).await?;
     let watcher = devnet.connect_node(WATCHER)?;
     let forged = wait_for("the forged checkpoint is admitted", TIMEOUT, async || {
@@ -106,7 +106,7 @@ async fn a_false_claim_is_challenged_after_a_post_beside_the_zero_digest() -> Re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_cosigner_refuses_signers_with_no_quorum_of_operators() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     deposit_vault(&devnet).await?;
     let (cheater, watcher) = (get_member(&devnet, CHEATER)?, get_member(&devnet, WATCHER)?);

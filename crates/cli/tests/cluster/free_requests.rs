@@ -43,6 +43,7 @@ async fn sign_deposit(
     Ok(DepositRequest::sign(network.client.get_network_id(), terms, &keys.payout))
 }
 
+/// Only era 1's budget allows a long queue. `deposit_permits` tests that of era 2.
 #[tokio::test(flavor = "multi_thread")]
 async fn deposit_overtakes_unfunded_requests_that_used_up_their_budget() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
@@ -72,7 +73,7 @@ async fn deposit_overtakes_unfunded_requests_that_used_up_their_budget() -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn account_gets_a_connector_after_strangers_use_up_their_budget() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     network.mine_blocks(1).await?;
     let node = &network.devnet.connect_node(NodeId::Watcher(0))?;

@@ -57,7 +57,7 @@ async fn forfeit_games(devnet: &Devnet, challenge_txids: &[Txid]) -> Result<Vec<
 
 #[tokio::test(flavor = "multi_thread")]
 async fn honest_operators_defeat_a_false_claim_with_every_watcher_dead() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = DevnetConfig { has_challenging_operators: true, ..build_config(&fixture) };
     let devnet = Devnet::start(config).await?;
     let vault = deposit_vault(&devnet).await?;
@@ -89,7 +89,7 @@ async fn honest_operators_defeat_a_false_claim_with_every_watcher_dead() -> Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_rejects_exactly_the_claims_that_could_release_a_vault() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
     let vault = deposit_vault(&devnet).await?;
     let challenge_txid = wait_for_channel(&devnet, WATCHER, CHEATER).await?;
@@ -110,7 +110,7 @@ async fn a_watcher_rejects_exactly_the_claims_that_could_release_a_vault() -> Re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_watcher_moves_with_no_peer_and_no_new_block() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = build_config(&fixture);
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     let devnet = Devnet::start(config).await?;
@@ -136,7 +136,7 @@ async fn a_restarted_watcher_moves_with_no_peer_and_no_new_block() -> Result<()>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_closes_and_replaces_a_channel_whose_acceptance_is_lost() -> Result<()> {
-    let (fixture, operator) = (Fixture::acquire_era_1().await, NodeId::Operator(1));
+    let (fixture, operator) = (Fixture::acquire().await, NodeId::Operator(1));
     let config = DevnetConfig { has_challenging_operators: true, ..build_config(&fixture) };
     let devnet = Devnet::start(config).await?;
     let lost_txid = wait_for_channel(&devnet, operator, WATCHER).await?;
@@ -155,7 +155,7 @@ async fn an_operator_closes_and_replaces_a_channel_whose_acceptance_is_lost() ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_operator_has_a_channel_after_as_many_disk_losses_as_its_channel_limit() -> Result<()> {
-    let (fixture, operator) = (Fixture::acquire_era_1().await, NodeId::Operator(1));
+    let (fixture, operator) = (Fixture::acquire().await, NodeId::Operator(1));
     let config = DevnetConfig { has_challenging_operators: true, ..build_config(&fixture) };
     let devnet = Devnet::start(config).await?;
     let node = devnet.connect_node(operator)?;
@@ -216,7 +216,7 @@ async fn accept_with_other_labels(devnet: &Devnet) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_restored_from_before_a_setup_keeps_that_channel() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = build_config(&fixture);
     let data_directory = config.get_data_directory(WATCHER);
     let backup_directory = data_directory.with_extension("backup");

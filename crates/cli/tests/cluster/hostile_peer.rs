@@ -13,10 +13,9 @@ use tovana_harness::devnet::NodeId;
 use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::disputes::{WATCHER, deposit_vaults};
 use tovana_node::peer_requests as requests;
-use tovana_protocol::Amount;
 use tovana_transport::peer::{PeerError, PeerRequest, Peers};
 
-use crate::support::{Fixture, assert_passed};
+use crate::support::{Fixture, assert_passed, get_fees};
 
 const SENDER: NodeId = NodeId::Operator(0);
 const RECIPIENTS: [NodeId; 2] = [NodeId::Operator(1), WATCHER];
@@ -163,14 +162,14 @@ fn every_peer_request_is_fuzzed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn arbitrary_peer_requests_panic_no_node_and_stop_no_deposit() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = fixture.options.build_devnet_config();
     let log_files = RECIPIENTS.map(|node| config.get_log_file(node));
     let report = Run::execute(&fixture.options, config, async |run| {
         run.set_block_interval(200).await?;
         let mut peer = HostilePeer::connect(run)?;
         fuzz_all_calls(&mut peer).await?;
-        deposit_vaults(run, &[(0, Amount(5_000))]).await.map(drop)
+        deposit_vaults(run, &[(0, get_fees(&run.devnet).min_vault_amount)]).await.map(drop)
     });
     assert_eq!(assert_passed(report.await.unwrap()).deposits_credited, Some(1));
     for log_file in log_files {

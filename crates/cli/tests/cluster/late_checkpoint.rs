@@ -13,7 +13,7 @@ use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Address, Amount, Operation, SecretKey, SignedAction, encode};
 
-use crate::support::{EXECUTABLE, Fixture};
+use crate::support::{EXECUTABLE, Fixture, sum_transfer_fees};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 const BLOCK_INTERVAL: Option<Duration> = Some(Duration::from_millis(100));
@@ -49,6 +49,11 @@ impl Cluster {
             Action::Transfer { recipient: self.get_address(recipient), amount: Amount(amount) };
         SignedAction::sign(self.client.get_network_id(), &self.derive_key(sender), nonce, action)
             .into()
+    }
+
+    /// Returns the largest amount that a funded account can pay to a new one.
+    fn get_spendable_balance(&self) -> u64 {
+        BALANCE - sum_transfer_fees(&self.devnet, 1, 1)
     }
 
     /// Needs a quorum that agrees on the state root.
@@ -94,9 +99,9 @@ impl Cluster {
         wait_until(&format!("{node} has the last transfer"), TIMEOUT, is_current).await?;
         let expected = [
             (PAYER, 0),
-            (INDEPENDENT_PAYER, BALANCE - 10),
+            (INDEPENDENT_PAYER, BALANCE - 10 - sum_transfer_fees(&self.devnet, 1, 0)),
             (SIDE_PAYEE, 0),
-            (BASE_PAYEE, BALANCE),
+            (BASE_PAYEE, self.get_spendable_balance()),
             (LAST_PAYEE, 10 + count),
         ];
         for (index, balance) in expected {
@@ -118,13 +123,12 @@ pub async fn broadcast_tag(devnet: &Devnet, tag: &Tag) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = DevnetConfig {
         account_count: FUNDED_COUNT,
         starting_balance: Amount(BALANCE),
         block_interval: BLOCK_INTERVAL,
         parameters: build_short_parameters(),
-        era_2: fixture.options.era_2,
         ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)
     };
     let members = config.list_members();
@@ -134,7 +138,7 @@ async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<
     cluster.stop_checkpoints().await?;
 
     for (sender, recipient, amount) in [
-        (PAYER, SIDE_PAYEE, BALANCE),
+        (PAYER, SIDE_PAYEE, cluster.get_spendable_balance()),
         (SIDE_PAYEE, LAST_PAYEE, 500),
         (INDEPENDENT_PAYER, LAST_PAYEE, 10),
     ] {
@@ -149,7 +153,8 @@ async fn replicas_roll_back_to_the_order_of_forced_progress() -> anyhow::Result<
         }
     }
     cluster.devnet.kill_nodes(&cluster.devnet.list_operators());
-    let posted = encode(&cluster.sign_transfer(PAYER, 0, BASE_PAYEE, BALANCE));
+    let posted =
+        encode(&cluster.sign_transfer(PAYER, 0, BASE_PAYEE, cluster.get_spendable_balance()));
     broadcast_tag(&cluster.devnet, &Tag::Operations(vec![posted])).await?;
     let block_count = cluster.devnet.network.genesis.parameters.inclusion_timeout + 20;
     cluster.devnet.base_admin.mine_blocks(block_count).await?;

@@ -40,16 +40,15 @@ pub async fn wait_for_output(devnet: &Devnet, node: NodeId, arguments: &str, exp
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let directory = &fixture.options.output_directory;
     let devnet = Devnet::start(DevnetConfig {
         spare_operator_count: 1,
         spare_watcher_count: 2,
         account_count: 1,
-        starting_balance: Amount(3 * STAKE.0),
+        starting_balance: Amount(4 * STAKE.0),
         block_interval: Some(Duration::from_millis(100)),
         parameters: Parameters { epoch_length: 20, ..build_short_parameters() },
-        era_2: fixture.options.era_2,
         ..DevnetConfig::new(directory, EXECUTABLE)
     })
     .await?;
@@ -66,6 +65,22 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     for node in [operator, cosigner, standing] {
         wallet.transfer(devnet.get_address(node), STAKE).await?;
     }
+    let write_application = async |node| {
+        let apply = async || run_member(&devnet, node, "apply").await.map(Some);
+        let application = wait_for(&format!("{node} applies"), TIMEOUT, apply).await?;
+        anyhow::Ok(std::fs::write(directory.join("application.json"), application)?)
+    };
+    // Returns the argument that names the approval's file.
+    let write_approval = async |approver| {
+        let approval = run_member(&devnet, approver, "approve application.json").await?;
+        std::fs::write(directory.join(format!("{approver}.json")), approval)?;
+        anyhow::Ok(format!(" {approver}.json"))
+    };
+    write_application(operator).await?;
+    let mut join = join + " --approvals";
+    for approver in [NodeId::Operator(1), NodeId::Operator(2)] {
+        join += &write_approval(approver).await?;
+    }
     wait_for_output(&devnet, operator, &join, "queued").await;
     wait_for_output(&devnet, NodeId::Operator(0), "leave", "left at base height").await;
     wait_for_output(&devnet, NodeId::Operator(0), "status", "the stake is locked until").await;
@@ -73,17 +88,13 @@ async fn nodes_join_and_leave_in_each_role() -> anyhow::Result<()> {
     let bond = format!("bond {}", build_url(standing));
     wait_for_output(&devnet, standing, &bond, "standing watcher").await;
 
-    let apply = async || run_member(&devnet, cosigner, "apply").await.map(Some);
-    let application = wait_for("the watcher applies", TIMEOUT, apply).await?;
-    std::fs::write(directory.join("application.json"), application)?;
+    write_application(cosigner).await?;
     let mut join = format!("join {} --approvals", build_url(cosigner));
     for approver in [NodeId::Operator(1), NodeId::Operator(2), operator, NodeId::Watcher(0)] {
         if approver == NodeId::Watcher(0) {
-            wait_for_output(&devnet, cosigner, &join, "has a live lease and did not sign").await;
+            wait_for_output(&devnet, cosigner, &join, "has not approved this node").await;
         }
-        let approval = run_member(&devnet, approver, "approve application.json").await?;
-        std::fs::write(directory.join(format!("{approver}.json")), approval)?;
-        join += &format!(" {approver}.json");
+        join += &write_approval(approver).await?;
     }
     wait_for_output(&devnet, cosigner, &join, "seated").await;
 
@@ -109,7 +120,7 @@ async fn start_network(fixture: &Fixture) -> anyhow::Result<(Devnet, Wallet)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wrong_announcements_by_every_operator_stop_no_receipt() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let (devnet, mut wallet) = start_network(&fixture).await?;
     // A socket that is bound and does not listen refuses connections.
     let socket = tokio::net::TcpSocket::new_v4()?;
@@ -128,7 +139,7 @@ async fn wrong_announcements_by_every_operator_stop_no_receipt() -> anyhow::Resu
 
 #[tokio::test(flavor = "multi_thread")]
 async fn announced_addresses_replace_stale_ones_in_the_network_file() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let (devnet, mut wallet) = start_network(&fixture).await?;
     for operator in devnet.list_operators() {
         let (url, p2p) = (devnet.get_api_url(operator), devnet.get_listen_addresses(operator).p2p);
@@ -149,5 +160,5 @@ async fn announced_addresses_replace_stale_ones_in_the_network_file() -> anyhow:
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replacing_every_operator_strands_no_vault() {
-    Fixture::acquire_era_1().await.pass_scenario("rotation").await;
+    Fixture::acquire().await.pass_scenario("rotation").await;
 }

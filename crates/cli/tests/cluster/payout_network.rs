@@ -16,6 +16,8 @@ use tovana_protocol::{
     encode,
 };
 
+use crate::support::get_fees;
+
 pub const AMOUNT: Amount = Amount(500_000);
 const TIMEOUT: Duration = Duration::from_secs(60);
 pub const STRANGER: Address = Address([9; 32]);
@@ -192,7 +194,11 @@ impl Network {
         let payment_count = u64::from(expected == WithdrawalState::Paid);
         let script = request.withdrawal.build_payment().unwrap().to_bitcoin().script_pubkey;
         assert_eq!(self.devnet.base.list_coins(&script).await?.len() as u64, payment_count);
-        let debit = payment_count * (AMOUNT.0 + request.withdrawal.fee.0);
+        let fee = request.withdrawal.fee;
+        let debit = match expected {
+            WithdrawalState::Paid => AMOUNT.0 + fee.0,
+            _ => fee.min(get_fees(&self.devnet).refund_fee).0,
+        };
         let account = self.client.get_account(*sender).await?;
         assert_eq!(
             (account.balance.0 + debit, account.nonce),

@@ -83,12 +83,14 @@ async fn pay_ahead_of_the_withdrawal(network: &Network) -> Result<()> {
     network.check_outcome(&request, WithdrawalState::Paid).await
 }
 
-/// An operator pays only after a proof has removed the near deadline.
+/// In era 1, an operator pays only after a proof has removed the near deadline.
 async fn race_the_connector_deadline(network: &Network) -> Result<()> {
     let request = network.sign_request(7, 60).await?;
     network.client.submit(&request.signed.clone().into()).await?;
     network.mine_blocks(4).await?;
-    assert_eq!(network.devnet.base.get_spend(request.get_connector()).await?, None);
+    if network.devnet.config.era_2.is_none() {
+        assert_eq!(network.devnet.base.get_spend(request.get_connector()).await?, None);
+    }
     network.check_outcome(&request, WithdrawalState::Paid).await
 }
 
@@ -106,7 +108,7 @@ async fn replace_a_payout_that_pays_no_fee(network: &Network) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn races_never_pay_twice_or_leave_a_payer_uncredited() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     race_a_forced_exit_and_a_reorg(&network).await?;
     lose_a_reorg_to_a_second_payer(&network).await?;
@@ -121,8 +123,14 @@ async fn races_never_pay_twice_or_leave_a_payer_uncredited() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<()> {
+async fn payout_waits_for_the_connector_proof_in_era_1() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
+    race_the_connector_deadline(&Network::start(fixture.options.build_devnet_config()).await?).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<()> {
+    let fixture = Fixture::acquire().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     let signal_guards = |signal| {
         let mut operators = network.devnet.list_operators().into_iter();
@@ -140,7 +148,7 @@ async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_without_coins_hands_over_within_the_block() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
     let capital = config.parameters.operator_stake.saturating_add(AMOUNT);
     config.capital.extend((1..4).map(|index| (NodeId::Operator(index), capital)));
@@ -159,7 +167,16 @@ async fn operator_without_coins_hands_over_within_the_block() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payout_that_confirms_after_the_deadline_is_credited_without_a_watcher() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    delay_payout_past_deadline(Fixture::acquire().await).await
+}
+
+/// Here the payer must prove the connector, or the withdrawal expires.
+#[tokio::test(flavor = "multi_thread")]
+async fn payout_that_confirms_after_the_deadline_is_credited_in_era_1() -> Result<()> {
+    delay_payout_past_deadline(Fixture::acquire_era_1().await).await
+}
+
+async fn delay_payout_past_deadline(fixture: Fixture) -> Result<()> {
     let mut config = fixture.options.build_devnet_config();
     config.parameters.challenge_window = 30;
     let network = Network::start(config).await?;
@@ -187,6 +204,7 @@ async fn payout_that_confirms_after_the_deadline_is_credited_without_a_watcher()
     Ok(())
 }
 
+/// Only in era 1 do operators subsidize the base fee.
 #[tokio::test(flavor = "multi_thread")]
 async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
@@ -210,7 +228,7 @@ async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Resul
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let network = Network::start(fixture.options.build_devnet_config()).await?;
     let (devnet, withdrawal) = (&network.devnet, network.sign_request(0, 5_000).await?.withdrawal);
     devnet.kill_nodes(&[NodeId::Watcher(0)]);

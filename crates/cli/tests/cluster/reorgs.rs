@@ -8,10 +8,11 @@ use futures::future::try_join_all;
 use rand::seq::SliceRandom as _;
 use tovana_base::Reorg;
 use tovana_chain::ToProtocol;
+use tovana_harness::devnet::NodeId;
 use tovana_harness::load::{Load, LoadOptions, Users, Workload};
 use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::forced_exit::withdraw_all;
-use tovana_protocol::base::Tag;
+use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::{Amount, BaseHeight};
 
 use crate::support::{Fixture, assert_passed};
@@ -21,14 +22,21 @@ const USER_COUNT: u64 = 4;
 const MAX_ROUND_COUNT: usize = 100;
 const AMOUNT: Amount = Amount(400_000);
 
-type Selector = fn(&Tag) -> bool;
+type Selector = fn(&Transaction) -> bool;
 
-const TARGETS: [Selector; 4] = [
-    |tag| matches!(tag, Tag::Deposit { .. }),
-    |tag| matches!(tag, Tag::Payout { .. }),
-    |tag| matches!(tag, Tag::Checkpoint(_)),
-    |tag| matches!(tag, Tag::Claim { .. }),
+const TARGETS: [Selector; 5] = [
+    |it| matches!(Tag::from_transaction(it), Some(Tag::Deposit { .. })),
+    |it| matches!(Tag::from_transaction(it), Some(Tag::Payout { .. })),
+    |it| matches!(Tag::from_transaction(it), Some(Tag::Checkpoint(_))),
+    |it| matches!(Tag::from_transaction(it), Some(Tag::Claim { .. })),
+    is_release,
 ];
+
+/// The test ends before a Repay is valid, so nothing else pays out a vault's amount with no tag.
+fn is_release(transaction: &Transaction) -> bool {
+    Tag::from_transaction(transaction).is_none()
+        && transaction.outputs.first().is_some_and(|output| output.amount == AMOUNT)
+}
 
 /// What becomes of the transactions of the replaced blocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,15 +46,11 @@ enum Mode {
     DropAll,
 }
 
-/// Mines one block, and returns its tagged transactions.
-async fn mine_block(run: &Run) -> anyhow::Result<Vec<(bitcoin::Txid, Tag)>> {
+/// Mines one block, and returns its transactions.
+async fn mine_block(run: &Run) -> anyhow::Result<Vec<bitcoin::Transaction>> {
     let height = BaseHeight(run.devnet.base_admin.mine_blocks(1).await?);
     tokio::time::sleep(BLOCK_INTERVAL).await;
-    let block = run.base.get_block(height).await?.context("the mined block is missing")?;
-    let transactions = block.txdata.iter();
-    Ok(transactions
-        .filter_map(|it| Some((it.compute_txid(), Tag::from_transaction(&it.to_protocol())?)))
-        .collect())
+    Ok(run.base.get_block(height).await?.context("the mined block is missing")?.txdata)
 }
 
 /// Replaces a block with each kind of target at each depth, in a seeded order.
@@ -61,9 +65,9 @@ async fn inject_reorgs(run: &Run) -> anyhow::Result<()> {
     admin.set_block_interval(None).await?;
     for ((is_target, depth), mode) in cases.into_iter().zip(modes) {
         let target = loop {
-            let mut tagged = mine_block(run).await?.into_iter();
-            if let Some((txid, _)) =
-                tagged.find(|(txid, tag)| is_target(tag) && targets.insert(*txid))
+            let transactions = mine_block(run).await?.into_iter();
+            let matching = transactions.filter(|it| is_target(&it.to_protocol()));
+            if let Some(txid) = matching.map(|it| it.compute_txid()).find(|it| targets.insert(*it))
             {
                 break txid;
             }
@@ -83,7 +87,7 @@ async fn inject_reorgs(run: &Run) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittances_keep_every_promise_under_reorgs() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let script = async |run: &Run| {
         let (users, accounts) =
             (Users::new(&run.client, &run.history)?, run.devnet.config.get_accounts());
@@ -118,7 +122,10 @@ async fn remittances_keep_every_promise_under_reorgs() {
         tokio::try_join!(try_join_all(remittances), reorgs)?;
         load.stop().await
     };
-    let config = fixture.options.build_devnet_config();
+    let mut config = fixture.options.build_devnet_config();
+    config
+        .misbehaviours
+        .extend([0, 1].map(|index| (NodeId::Operator(index), "claims-only".into())));
     let report = assert_passed(Run::execute(&fixture.options, config, script).await.unwrap());
     assert_eq!(report.deposits_credited, report.deposit_count);
     assert_eq!(report.withdrawals_paid, report.deposit_count);

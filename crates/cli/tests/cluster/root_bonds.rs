@@ -12,7 +12,7 @@ use tovana_harness::wait::wait_for;
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, Digest};
 
-use crate::dispute_adversary::{create_output, file_claims, finalize_package, offer_channel};
+use crate::dispute_adversary::{create_channel_root, file_claims, finalize_package, offer_channel};
 use crate::dispute_steps::{
     BLOCK_INTERVAL, CHEATER, TIMEOUT, build_config, deposit_vault, finalize_spend, find_challenge,
 };
@@ -42,7 +42,7 @@ async fn a_channel_needs_a_bond_which_a_frivolous_challenge_pays_to_the_claimant
     let (keys, watcher) = (devnet.config.derive_keys(CHEATER), devnet.get_address(WATCHER));
     let (seed, parameters) =
         (ChannelSeed::derive(&keys, &Digest::ZERO), &devnet.network.genesis.parameters);
-    let root = create_output(&devnet, &seed.derive_key(), parameters.channel_bond).await?;
+    let root = create_channel_root(&devnet, &seed).await?;
     let (graph, request) = offer_channel(&devnet, &keys, WATCHER, &seed, root).await?;
 
     let (peers, offer) = (devnet.connect_peers(keys.identity.clone())?, &request.offer);

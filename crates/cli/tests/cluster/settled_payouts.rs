@@ -59,12 +59,13 @@ async fn forge_redeem(network: &Network, vault: &Vault) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_that_a_fork_has_slashed_pays_an_exit_and_redeems() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
     config.parameters = build_short_parameters();
-    config
-        .misbehaviours
-        .extend((1..4).map(|index| (NodeId::Operator(index), "without:payer".into())));
+    // With no Release, the watcher files a Claim.
+    config.misbehaviours.extend(
+        (1..4).map(|index| (NodeId::Operator(index), "without:payer,release-signer".into())),
+    );
     config.misbehaviours.insert(FORGER, "colluding".into());
     // Enough for its stake and its fees, and too little to pay the exit.
     config.capital.insert(
@@ -107,6 +108,7 @@ async fn watcher_that_a_fork_has_slashed_pays_an_exit_and_redeems() -> Result<()
     .await
 }
 
+/// Only in era 1 does a pending withdrawal expire.
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_posts_the_proof_of_an_unpaid_exit_before_it_expires() -> Result<()> {
     const LIFETIME_BLOCKS: u32 = 240;
@@ -130,7 +132,7 @@ async fn watcher_posts_the_proof_of_an_unpaid_exit_before_it_expires() -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_post_heartbeats_while_there_is_no_quorum() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
     config.parameters.silence_timeout = 200;
     let network = Network::start(config).await?;
@@ -156,7 +158,7 @@ async fn operators_post_heartbeats_while_there_is_no_quorum() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lease_renewal_that_cannot_confirm_is_reported_until_one_does() -> Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = Network::start(fixture.options.build_devnet_config()).await?.devnet;
     // The watcher cannot afford this fee rate.
     let fee_rate = 100_000_000_000;

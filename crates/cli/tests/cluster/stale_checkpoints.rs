@@ -54,6 +54,7 @@ async fn build_stale_checkpoints(network: &Network, start: &Header) -> Result<Ve
     Ok(checkpoints)
 }
 
+/// Only in era 1 does a shorter checkpoint make a longer one inadmissible.
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_overtake_stale_checkpoints_in_every_block() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;

@@ -62,6 +62,11 @@ fn is_spare_channel(devnet: &Devnet, path: &Path) -> bool {
         })
 }
 
+/// Peers keep no copy of a watcher's permits.
+fn is_permit_record(path: &Path) -> bool {
+    path.to_string_lossy().contains("/records/permit-")
+}
+
 async fn wait_for_repair(
     devnet: &Devnet,
     corrupt_contents: BTreeMap<PathBuf, Vec<u8>>,
@@ -76,7 +81,7 @@ async fn wait_for_repair(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_repairs_every_corrupt_file_and_then_wins() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
     settle_checkpoint(&devnet).await?;
@@ -103,7 +108,7 @@ async fn a_watcher_repairs_every_corrupt_file_and_then_wins() -> anyhow::Result<
 #[tokio::test(flavor = "multi_thread")]
 async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -> anyhow::Result<()>
 {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await?;
     let vault = deposit_vault(&devnet).await?;
     settle_checkpoint(&devnet).await?;
@@ -113,7 +118,7 @@ async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -
     fs::remove_dir_all(data.with_added_extension("mirror"))?;
     fs::remove_dir_all(data.join("replica"))?;
     let mut paths = list_files(&data.join("records"));
-    paths.retain(|path| !is_spare_channel(&devnet, path));
+    paths.retain(|path| !is_spare_channel(&devnet, path) && !is_permit_record(path));
     let corrupt_contents = corrupt_files(&paths, flip_bit)?;
 
     devnet.start_node(WATCHER)?;
@@ -134,7 +139,7 @@ async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow::Result<()> {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await?;
     let mirror = configure_mirror(&devnet).await?;
     let vault = deposit_vault(&devnet).await?;

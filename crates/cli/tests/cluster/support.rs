@@ -6,7 +6,10 @@ use std::sync::LazyLock;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tovana_harness::check::Report;
-use tovana_harness::scenarios::{Options, run_scenario};
+use tovana_harness::devnet::Devnet;
+use tovana_harness::scenarios::{Options, build_short_parameters, run_scenario};
+use tovana_ledger::Rules;
+use tovana_protocol::{Fees, Parameters};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tovana");
 
@@ -34,6 +37,7 @@ impl Fixture {
         Self { options, directory, _slot: slot }
     }
 
+    /// For a test of era 1's own rules, or of the upgrade from them.
     pub async fn acquire_era_1() -> Self {
         let mut fixture = Self::acquire().await;
         fixture.options.era_2 = None;
@@ -68,6 +72,21 @@ fn print_log_tails(directory: &Path) {
             print_log_tails(&path);
         }
     }
+}
+
+/// For a test that awaits a Repay and plays no game. The shortest game halves `claim_timeout`.
+pub fn build_gameless_parameters() -> Parameters {
+    Parameters { select_timeout: 7, game_timeout: 588, ..build_short_parameters() }
+}
+
+pub fn get_fees(devnet: &Devnet) -> Fees {
+    Rules::from_genesis(&devnet.network.genesis).get_fees()
+}
+
+/// Returns the fees of transfers that together add `record_count` accounts and idempotency keys.
+pub fn sum_transfer_fees(devnet: &Devnet, transfer_count: u64, record_count: u64) -> u64 {
+    let fees = get_fees(devnet);
+    transfer_count * fees.transfer_fee.0 + record_count * fees.record_fee.0
 }
 
 #[track_caller]

@@ -11,7 +11,7 @@ use tovana_client::Client;
 use tovana_harness::devnet::NodeId;
 use tovana_protocol::{Address, Amount};
 
-use crate::support::Fixture;
+use crate::support::{Fixture, sum_transfer_fees};
 use crate::wallet_user::{User, derive_recipient, start_devnet};
 
 fn get_text<'a>(value: &'a Value, field: &str) -> &'a str {
@@ -25,7 +25,7 @@ fn write_file(path: &Path, text: &str) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittance_survives_a_crash_of_each_command() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (sender, _) = User::create(&devnet, "sender", &[]).await;
     let (recipient, created) = User::create(&devnet, "recipient", &["--no-passphrase"]).await;
@@ -74,7 +74,7 @@ async fn remittance_survives_a_crash_of_each_command() {
 #[tokio::test(flavor = "multi_thread")]
 async fn payroll_pays_each_row_once() {
     const ROW_COUNT: u8 = 200;
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, _) =
         User::create(&devnet, "employer", &["--devnet-account", "0", "--no-passphrase"]).await;
@@ -104,7 +104,9 @@ async fn payroll_pays_each_row_once() {
         ROW_COUNT,
     );
     let quote = user.run_wallet(&["send", "--name=may", "--file", &file, "--dry-run"]).await;
-    assert_eq!(quote["in_flight_count"], ROW_COUNT - 1);
+    // Each signed row is in flight, or has executed since the operators resumed.
+    let get_count = |field: &str| quote[field].as_u64().unwrap();
+    assert_eq!(get_count("unpaid_count") - get_count("in_flight_count"), 1, "{quote}");
     user.run_wallet(&["send", "--name=may", "--file", &file]).await;
     assert_eq!(
         user.run_wallet(&["send", "--name=may", "--file", &file]).await["skipped_count"],
@@ -114,16 +116,19 @@ async fn payroll_pays_each_row_once() {
     user.expect_error(&["send", "--file", &copy], "already paid 200 of these 200 rows").await;
 
     let total: u64 = (1..=ROW_COUNT).map(|index| u64::from(index % 9 + 1)).sum();
-    user.wait_for_balance("balance", 1_000_000 - total).await;
+    // Each payroll has an idempotency key.
+    let total = total + sum_transfer_fees(&devnet, ROW_COUNT.into(), 1);
+    let account_fees = sum_transfer_fees(&devnet, 0, ROW_COUNT.into());
+    user.wait_for_balance("balance", 1_000_000 - account_fees - total).await;
     let client = Client::new(devnet.network.clone()).unwrap();
     assert_eq!(client.get_account(derive_recipient(8)).await.unwrap().balance, Amount(9));
     user.run_wallet(&["send", "--file", &copy, "--name", "june"]).await;
-    user.wait_for_balance("balance", 1_000_000 - 2 * total).await;
+    user.wait_for_balance("balance", 1_000_000 - account_fees - 2 * total).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_and_exit_are_paid_with_every_operator_gone() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (withdrawing_user, _) =
         User::create(&devnet, "withdraws", &["--devnet-account", "0"]).await;

@@ -10,7 +10,7 @@ use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::wait::wait_until;
 use tovana_protocol::Amount;
 
-use crate::support::Fixture;
+use crate::support::{Fixture, get_fees};
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient, start_devnet};
 
 /// Kills a withdrawal once it is debited. No base block is mined from its signature on.
@@ -32,7 +32,7 @@ async fn resume_mining(devnet: &Devnet) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "original").await;
     interrupt_withdrawal(&devnet, &user).await;
@@ -63,7 +63,7 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_resumed_after_its_deadline_is_paid() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     let keys = devnet.config.get_accounts().derive_account_keys(0);
@@ -92,7 +92,7 @@ async fn withdrawal_resumed_after_its_deadline_is_paid() {
 #[tokio::test(flavor = "multi_thread")]
 async fn one_account_has_many_withdrawals_in_flight() {
     const ROW_COUNT: u64 = 40;
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "exchange").await;
     let results = join_all((0..4).map(|_| user.run_wallet(&["withdraw", "5000"]))).await;
@@ -107,12 +107,14 @@ async fn one_account_has_many_withdrawals_in_flight() {
     user.expect_error(&["withdraw", "--file", &file], "pass --from-nonce 4 ").await;
     user.run_wallet(&["withdraw", "--file", &file, "--from-nonce=4"]).await;
     user.wait_for_balance("base_balance", 20_000 + ROW_COUNT * 700).await;
-    user.wait_for_balance("balance", STARTING_BALANCE - 24_000 - ROW_COUNT * 1_700).await;
+    // Each row has an idempotency key.
+    let row_debit = 1_700 + get_fees(&devnet).record_fee.0;
+    user.wait_for_balance("balance", STARTING_BALANCE - 24_000 - ROW_COUNT * row_debit).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deposit_merges_small_coins_and_gives_up_without_the_watcher() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, created) = User::create(&devnet, "user", &["--no-passphrase"]).await;
     let script_pubkey = parse_script(created["base_address"].as_str().unwrap());
@@ -122,7 +124,8 @@ async fn deposit_merges_small_coins_and_gives_up_without_the_watcher() {
     user.wait_for_balance("balance", 900_000).await;
 
     devnet.kill_nodes(&[NodeId::Watcher(0)]);
-    let mut deposit = user.start_command(&["deposit", "5000", "--timeout=1s"]);
+    let amount = get_fees(&devnet).min_vault_amount.to_string();
+    let mut deposit = user.start_command(&["deposit", &amount, "--timeout=1s"]);
     // A coordinator itself gives up after 120 s.
     let events = tokio::time::timeout(Duration::from_secs(60), deposit.wait_for_event("error"));
     assert!(events.await.unwrap().contains(&"certifying".to_owned()));

@@ -12,7 +12,7 @@ use tovana_client::Network;
 use tovana_harness::devnet::NodeId;
 use tovana_protocol::Address;
 
-use crate::support::Fixture;
+use crate::support::{Fixture, sum_transfer_fees};
 use crate::wallet_user::{STARTING_BALANCE, User, derive_recipient, start_devnet};
 
 pub fn write_payroll(user: &User, name: &str, rows: &[(u8, u64)]) -> String {
@@ -44,7 +44,17 @@ async fn start_counting_relay(url: &str, connection_count: &Arc<AtomicUsize>) ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn network_record_decides_which_rows_are_paid() {
-    let fixture = Fixture::acquire_era_1().await;
+    pay_on_two_devices(Fixture::acquire().await, &[&[]]).await;
+}
+
+/// Here `--name` is no idempotency key, so a new one does not prove that the payroll is new.
+#[tokio::test(flavor = "multi_thread")]
+async fn network_record_decides_which_rows_are_paid_in_era_1() {
+    pay_on_two_devices(Fixture::acquire_era_1().await, &[&[], &["--name", "january"]]).await;
+}
+
+/// A restored wallet must refuse a paid file with each of `refused_options`.
+async fn pay_on_two_devices(fixture: Fixture, refused_options: &[&[&str]]) {
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "original").await;
     let january = write_payroll(&user, "jan/payroll.csv", &[(1, 100), (2, 200), (2, 200)]);
@@ -52,7 +62,7 @@ async fn network_record_decides_which_rows_are_paid() {
 
     let restored = User::restore_funded(&devnet, "restored").await;
     restored.wait_for_balance("nonce", 3).await;
-    for options in [&[][..], &["--name", "january"]] {
+    for &options in refused_options {
         let arguments = [&["send", "--file", &january], options].concat();
         restored.expect_error(&arguments, "already paid 3 of these 3 rows").await;
     }
@@ -69,7 +79,9 @@ async fn network_record_decides_which_rows_are_paid() {
         let result = payer.run_wallet(&["send", "--file", &february, "--from-nonce=3"]).await;
         assert_eq!(result["paid_count"], paid_count);
     }
-    user.wait_for_balance("balance", STARTING_BALANCE - 1_007).await;
+    // The records are three accounts and the idempotency keys of both payrolls.
+    let fees = sum_transfer_fees(&devnet, 7, 5);
+    user.wait_for_balance("balance", STARTING_BALANCE - 1_007 - fees).await;
 
     let workbook = user.write_file("payroll.xlsx", "PK\u{3}\u{4}");
     user.expect_error(&["send", "--file", &workbook], "save the sheet as CSV").await;
@@ -78,7 +90,7 @@ async fn network_record_decides_which_rows_are_paid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let laptop = User::restore_funded(&devnet, "laptop").await;
     let server = User::restore_funded(&devnet, "server").await;
@@ -99,7 +111,7 @@ async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn processes_that_share_a_directory_report_each_transfer_once() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "shared").await;
     let recipient = derive_recipient(1).to_string();
@@ -128,12 +140,13 @@ async fn processes_that_share_a_directory_report_each_transfer_once() {
         std::os::unix::fs::symlink("missing", store.join(name)).unwrap();
     }
     assert_eq!(user.run_wallet(&send).await["nonce"], 8);
-    user.wait_for_balance("balance", STARTING_BALANCE - 45).await;
+    let fees = sum_transfer_fees(&devnet, 9, 1);
+    user.wait_for_balance("balance", STARTING_BALANCE - 45 - fees).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "phone").await;
     let (path, connection_count) = (user.directory.join("network.toml"), Arc::default());
@@ -161,5 +174,6 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
     remembered.retain(|&node| hints.contains(&devnet.get_address(node).to_string()));
     devnet.kill_nodes(&remembered);
     assert_eq!(count_connections(&["send", &recipient, "1"]).await, 2);
-    user.wait_for_balance("balance", STARTING_BALANCE - 12).await;
+    let fees = sum_transfer_fees(&devnet, 12, 1);
+    user.wait_for_balance("balance", STARTING_BALANCE - 12 - fees).await;
 }

@@ -1,7 +1,12 @@
 //! Unfinished work that a lying node, another device or a later command interferes with.
 
+use std::sync::{Arc, OnceLock};
+
 use axum::Router;
+use axum::body::Bytes;
+use axum::extract::State;
 use axum::routing::{get, post};
+use futures::TryStreamExt as _;
 use serde_json::json;
 use tovana_base::{Congestion, Reorg};
 use tovana_client::api::batch::BatchEvent;
@@ -14,12 +19,15 @@ use tovana_keys::{BaseKey, ToBitcoin as _};
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, DepositPurpose, Role, SideHeight};
 
-use crate::support::Fixture;
+use crate::dispute_steps::wait_for_final_import;
+use crate::support::{Fixture, get_fees, sum_transfer_fees};
 use crate::wallet_bridge::list_side_nodes;
 use crate::wallet_payments::write_payroll;
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient, start_devnet};
 
 const FEE: Amount = Amount(1_000);
+
+type RefusedBatch = Arc<OnceLock<Bytes>>;
 
 /// Opens the account of [`User::restore_funded`], with the base key of older wallets.
 fn open_wallet(devnet: &Devnet) -> Wallet {
@@ -52,46 +60,68 @@ pub async fn start_server(router: Router) -> String {
     url
 }
 
-/// A node that reports `balance` and `nonce` without a proof, and refuses each operation.
+/// A node that reports `balance` and `nonce` without a proof, and refuses each operation. It keeps
+/// the first batch that it refuses.
 fn build_lying_node(
     devnet: &Devnet,
     (balance, nonce): (u64, u64),
     unpaid: Vec<UnpaidWithdrawal>,
-) -> Router {
+) -> (Router, RefusedBatch) {
     let (address, balance) = (open_wallet(devnet).get_address(), Amount(balance));
     let account = Account { address, balance, nonce, height: SideHeight(0) };
     let refusal = ApiError::new(ErrorCode::InsufficientBalance, "false refusal");
     let frame = BatchEvent::Refused(vec![(0, refusal)]).encode_frame();
-    Router::new()
+    let refused_batch = RefusedBatch::default();
+    let refuse = async |State(refused_batch): State<RefusedBatch>, body: Bytes| {
+        refused_batch.get_or_init(|| body);
+        frame
+    };
+    let router = Router::new()
         .route(route::GET_ACCOUNT.path, get(async move || Json(account)))
         .route(route::LIST_ACCOUNTS.path, post(async || Json(Vec::<Account>::new())))
         .route(route::LIST_WITHDRAWALS.path, get(async || Json(unpaid)))
-        .route(route::SUBMIT_BATCH_PATH, post(async |_: axum::body::Bytes| frame))
-        .fallback(async || axum::http::StatusCode::BAD_GATEWAY)
+        .route(route::SUBMIT_BATCH_PATH, post(refuse))
+        .fallback(async || axum::http::StatusCode::BAD_GATEWAY);
+    (router.with_state(refused_batch.clone()), refused_batch)
 }
 
 /// Returns the option that selects a network whose nodes all report the account's first state.
-async fn start_stale_network(devnet: &Devnet, user: &User) -> String {
-    let url = start_server(build_lying_node(devnet, (STARTING_BALANCE, 0), Vec::new())).await;
+async fn start_stale_network(devnet: &Devnet, user: &User) -> (String, RefusedBatch) {
+    let (router, refused_batch) = build_lying_node(devnet, (STARTING_BALANCE, 0), Vec::new());
+    let url = start_server(router).await;
     let mut network = devnet.network.clone();
     network.nodes.iter_mut().for_each(|node| node.api_url.clone_from(&url));
-    write_network(user, &network)
+    (write_network(user, &network), refused_batch)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_transfer_that_executes_later_is_not_paid_again() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    execute_refused_transfer(&devnet, &User::restore_funded(&devnet, "user").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_transfer_with_no_identity_is_not_paid_again_in_era_1() {
     let fixture = Fixture::acquire_era_1().await;
     let devnet = start_devnet(&fixture).await;
-    let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_recipient(1));
-    let (stale_network, recipient) = (start_stale_network(&devnet, &user).await, payee.to_string());
+    let user = User::restore_funded(&devnet, "user").await;
+    let recipient = derive_recipient(1).to_string();
     for option in ["--reference=1", "--idempotency-key=1"] {
         user.expect_error(&["send", &recipient, "5", option], "needs era 2").await;
     }
+    execute_refused_transfer(&devnet, &user).await;
+}
+
+async fn execute_refused_transfer(devnet: &Devnet, user: &User) {
+    let recipient = derive_recipient(1).to_string();
+    let (stale_network, refused_batch) = start_stale_network(devnet, user).await;
     for amount in ["5", "7"] {
         user.expect_error(&["send", &recipient, amount, &stale_network], "false refusal").await;
     }
-    // Signatures are deterministic, so this is the operation that the refusing nodes hold.
-    open_wallet(&devnet).transfer(payee, Amount(5)).await.unwrap();
+    let operator = devnet.connect_node(NodeId::Operator(0)).unwrap();
+    let events = operator.submit_batch(refused_batch.get().unwrap().to_vec());
+    events.try_collect::<Vec<_>>().await.unwrap();
     user.wait_for_balance("nonce", 1).await;
 
     user.expect_error(&["send", &recipient, "5"], "has executed since").await;
@@ -104,23 +134,24 @@ async fn refused_transfer_that_executes_later_is_not_paid_again() {
 /// A script passes this nonce as `--from-nonce`, and a stale one counts new rows as paid.
 #[tokio::test(flavor = "multi_thread")]
 async fn balance_never_shows_a_nonce_that_the_directory_has_used() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "5"]).await;
-    let stale_network = start_stale_network(&devnet, &user).await;
+    let (stale_network, _) = start_stale_network(&devnet, &user).await;
     assert_eq!(user.run_wallet(&["balance", &stale_network]).await["nonce"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn exit_is_paid_although_a_watcher_inflates_the_balance_and_invents_an_equal_one() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     let (mut wallet, key) = (open_wallet(&devnet), BaseKey::from_secret(&[1; 32]).get_output_key());
     let pending = wallet.prepare_withdrawal(key, Amount(5_000), FEE).await.unwrap();
     let unpaid = vec![UnpaidWithdrawal { nonce: 0, withdrawal: pending.withdrawal }];
-    let api_url = start_server(build_lying_node(&devnet, (2 * STARTING_BALANCE, 0), unpaid)).await;
+    let (router, _) = build_lying_node(&devnet, (2 * STARTING_BALANCE, 0), unpaid);
+    let api_url = start_server(router).await;
     let (mut network, role) = (devnet.network.clone(), Role::CosigningWatcher);
     let address = derive_recipient(2);
     network.nodes.insert(0, NodeEntry { address, role, api_url, p2p_address: None });
@@ -131,7 +162,7 @@ async fn exit_is_paid_although_a_watcher_inflates_the_balance_and_invents_an_equ
 
 #[tokio::test(flavor = "multi_thread")]
 async fn row_that_a_forced_exit_paid_is_not_withdrawn_again() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     user.run_wallet(&["exit", "7000", "--to", &payee]).await;
@@ -145,12 +176,14 @@ async fn row_that_a_forced_exit_paid_is_not_withdrawn_again() {
         user.write_file("payroll.csv", &format!("recipient,amount\n{},5\n", derive_recipient(1)));
     user.wait_for_balance("nonce", 2).await;
     user.run_wallet(&["send", "--file", &file]).await;
-    user.wait_for_balance("balance", STARTING_BALANCE - 16_005).await;
+    // The records are one account and the idempotency keys of both files.
+    let fees = sum_transfer_fees(&devnet, 1, 3);
+    user.wait_for_balance("balance", STARTING_BALANCE - 16_005 - fees).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     let destination = wallet.get_base_key().get_output_key();
@@ -181,12 +214,12 @@ async fn withdrawal_that_a_watcher_invented_does_not_lock_the_wallet() {
         async || Ok(watcher.call(&route::GET_ACCOUNT, &[&address], &()).await?.nonce == 1);
     wait_until("the watcher has the transfer", TIMEOUT, has_transfer).await.unwrap();
     let payout = user.run_wallet(&["exit", &write_network(&user, &network)]).await;
-    assert_eq!(payout["amount"], STARTING_BALANCE - 1 - FEE.0);
+    assert_eq!(payout["amount"], STARTING_BALANCE - 1 - sum_transfer_fees(&devnet, 1, 1) - FEE.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     let (destination, mut rows) = (wallet.get_base_key().get_output_key(), Vec::new());
@@ -201,12 +234,22 @@ async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
     user.wait_for_balance("nonce", 1).await;
     assert_eq!(user.run_wallet(&["withdraw", "5000"]).await["nonce"], 1);
     user.expect_error(&["resume"], "insufficient_balance").await;
+
+    // Until its deadline, a posted copy of a row could execute with any nonce.
+    let unfinished = user.run_wallet(&["balance"]).await["unfinished"].take();
+    assert_eq!(unfinished, json!(vec!["withdrawal of 300000"; 3]));
+    let deadline = rows[2].withdrawal.connector_deadline;
+    let block_count = deadline.count_blocks_since(devnet.base.get_tip_height().await.unwrap());
+    let confirmations = devnet.network.genesis.parameters.confirmations;
+    devnet.base_admin.mine_blocks(block_count + confirmations).await.unwrap();
+    wait_for_final_import(&devnet).await.unwrap();
+    user.expect_error(&["resume"], "insufficient_balance").await;
     assert_eq!(user.run_wallet(&["balance"]).await["unfinished"], json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn base_payments_do_not_replace_each_other() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     request_coin(&devnet, 90_000).await;
@@ -230,7 +273,7 @@ async fn base_payments_do_not_replace_each_other() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn base_payment_that_a_reorg_drops_is_broadcast_again() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, admin) = (User::restore_funded(&devnet, "user").await, &devnet.base_admin);
     request_coin(&devnet, 90_000).await;
@@ -255,7 +298,7 @@ async fn base_payment_that_a_reorg_drops_is_broadcast_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_wallet_deposits_a_whole_coin_of_its_older_address() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     request_coin(&devnet, 90_000).await;
@@ -265,14 +308,15 @@ async fn restored_wallet_deposits_a_whole_coin_of_its_older_address() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_deposit_is_reported_once_or_else_cancelled() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     request_coin(&devnet, 90_000).await;
     // The record does not say whether the deposit was broadcast.
     let certify_deposit = async || {
-        let coins = wallet.list_coins().await.unwrap();
-        let deposit = wallet.certify_deposit(Amount(5_000), FEE, DepositPurpose::Balance, &coins);
+        let (coins, amount) =
+            (wallet.list_coins().await.unwrap(), get_fees(&devnet).min_vault_amount);
+        let deposit = wallet.certify_deposit(amount, FEE, DepositPurpose::Balance, &coins);
         let deposit = deposit.await.unwrap();
         let name = format!("deposits/{}", deposit.response.certificates[0].vault.outpoint.txid);
         (name, json!(deposit), coins[0].outpoint)
@@ -296,7 +340,7 @@ async fn stored_deposit_is_reported_once_or_else_cancelled() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn default_fee_never_exceeds_the_amount() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     request_coin(&devnet, 900_000).await;
@@ -309,8 +353,9 @@ async fn default_fee_never_exceeds_the_amount() {
     devnet.base_admin.set_block_interval(None).await.unwrap();
     devnet.base_admin.set_congestion(Some(congestion)).await.unwrap();
     devnet.base_admin.mine_blocks(1).await.unwrap();
+    let amount = get_fees(&devnet).min_vault_amount.to_string();
     for command in [&["send-base", &payee][..], &["deposit"], &["withdraw"]] {
-        user.expect_error(&[command, &["5000"]].concat(), "pass --fee").await;
+        user.expect_error(&[command, &[&amount]].concat(), "pass --fee").await;
     }
     let mut withdrawal = user.start_command(&["withdraw", "500000"]);
     withdrawal.wait_for_event("quote").await;
@@ -323,7 +368,7 @@ async fn default_fee_never_exceeds_the_amount() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_withdrawal_is_forced_while_no_node_answers() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, mut wallet) = (User::restore_funded(&devnet, "user").await, open_wallet(&devnet));
     let destination = wallet.get_base_key().get_output_key();
@@ -336,7 +381,7 @@ async fn stored_withdrawal_is_forced_while_no_node_answers() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_payroll_without_a_name_is_finished_by_its_rows() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
     let file = write_payroll(&user, "may.csv", &[(1, 5), (2, 7)]);
@@ -346,6 +391,8 @@ async fn interrupted_payroll_without_a_name_is_finished_by_its_rows() {
     paused.iter().for_each(|&node| devnet.resume_node(node).unwrap());
     let sorted = write_payroll(&user, "may (1).csv", &[(2, 7), (1, 5)]);
     user.run_wallet(&["send", "--file", &sorted]).await;
-    user.wait_for_balance("balance", STARTING_BALANCE - 12).await;
+    // The records are two accounts and the payroll's idempotency key.
+    let fees = sum_transfer_fees(&devnet, 2, 3);
+    user.wait_for_balance("balance", STARTING_BALANCE - 12 - fees).await;
     user.expect_error(&["send", "--file", &file], "again, pass --from-nonce 2").await;
 }

@@ -14,6 +14,7 @@ use crate::membership::{run_member, wait_for_output};
 use crate::support::{EXECUTABLE, Fixture};
 use crate::wallet_user::TIMEOUT;
 
+/// Only in era 1 does a wallet follow approvals. `watcher_registry` tests this change in era 2.
 #[tokio::test(flavor = "multi_thread")]
 async fn deposit_succeeds_after_the_only_watcher_is_replaced() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;

@@ -110,6 +110,11 @@ impl DevnetConfig {
         self.list_nodes().into_iter().filter(|node| !self.is_spare(*node)).collect()
     }
 
+    /// Lists the nodes to which no promise applies. Asking for no Release is no fault.
+    pub fn list_faulty_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.misbehaviours.iter().filter(|(_, name)| *name != "claims-only").map(|(node, _)| *node)
+    }
+
     pub fn is_spare(&self, node: NodeId) -> bool {
         match node {
             NodeId::Base => false,

@@ -173,7 +173,7 @@ impl Run {
     async fn record_audit(&self) -> anyhow::Result<()> {
         self.devnet.base_admin.set_block_interval(None).await?;
         let nodes = self.list_synced_nodes().await?;
-        let faulty = self.devnet.config.misbehaviours.keys().map(|it| self.devnet.get_address(*it));
+        let faulty = self.devnet.config.list_faulty_nodes().map(|it| self.devnet.get_address(it));
         let (directory, mut chain) = (&self.options.output_directory, self.chain.lock().await);
         let auditor = Auditor::connect(&self.client, &nodes).await?;
         auditor
@@ -190,7 +190,7 @@ impl Run {
     /// Waits until the honest nodes have all executed the same operations, and returns them.
     async fn list_synced_nodes(&self) -> anyhow::Result<Vec<NodeClient>> {
         let is_honest = |node: &NodeId| {
-            *node != NodeId::Base && !self.devnet.config.misbehaviours.contains_key(node)
+            *node != NodeId::Base && self.devnet.config.list_faulty_nodes().all(|it| it != *node)
         };
         let nodes: Vec<_> = (self.devnet.list_running_nodes().into_iter().filter(is_honest))
             .map(|node| self.devnet.connect_node(node))
