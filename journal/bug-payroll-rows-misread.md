@@ -9,6 +9,8 @@
 - **Fix:** The caller says which cells mark a row, and a skipped line with such a cell is an error. Surplus empty cells
   are padding only after a column that cannot be empty. The amount is checked before any column.
 - **Review:** A second model found that an unclosed quote in the header still hid rows. The check now covers the header.
+  A third found that `1,500 EUR`, `1, 500`, `15,5` and `1 500,50` still paid their first part. A currency and a space are now ignored, and any
+  number of up to three digits is suspect in a column that otherwise holds text or nothing.
 - **Cost:** A title line that holds an address is refused. So is an unquoted amount before a reference that could be its
   thousands or cents.
 - **Test:** Three tests of `tovana-spreadsheet`: `payee_that_is_not_read_as_a_row_is_an_error`,

@@ -266,11 +266,23 @@ mod tests {
     #[test]
     fn amount_that_may_continue_in_the_next_column_is_an_error() {
         let parse_body = |rows: &str| parse_payments(&format!("paid_to,amount,note\n{rows}"));
-        for row in ["b,1,500", "b,1,500,", "b,12,500.00", "b,1500,50"] {
+        for row in [
+            "b,1,500",
+            "b,1,500,",
+            "b,12,500.00",
+            "b,1500,50",
+            "b,1,500 euros",
+            "b,1,500€",
+            "b,1, 500",
+            "b,15,5",
+            "b,1500,000",
+            "b,1 500,50",
+            "b,1'500,00",
+        ] {
             let error = parse_body(&format!("a,7,rent\n{row}")).unwrap_err().to_string();
             assert!(error.starts_with("line 3: amount may be"), "{error}");
         }
-        for rows in ["a,\"1\",500", "a,1500,500", "a,1,500 euros", "a,1500,9\nb,1500,10"] {
+        for rows in ["a,\"1\",500", "a,1500,500", "a,1,500 Main Street", "a,1500,9\nb,1500,10"] {
             parse_body(rows).unwrap();
         }
         parse_payments("paid_to;amount;note\na;1;500").unwrap();
@@ -296,7 +308,7 @@ mod tests {
     fn separator_that_moves_an_empty_last_cell_is_an_error() {
         for text in [
             "paid_to,name,id,amount,note\na,Perez, Ana,904417,1500,\n",
-            "paid_to,amount,note\na,1, 500,\n",
+            "paid_to,amount,note\na,15,5,\n",
         ] {
             let error = parse_payments(text).unwrap_err().to_string();
             assert!(error.starts_with("line 2: the row has"), "{text:?}: {error}");
