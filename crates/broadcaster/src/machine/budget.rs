@@ -19,6 +19,11 @@ pub(super) fn sum_outputs<'a>(outputs: impl IntoIterator<Item = &'a TxOut>) -> u
     sum_amounts(outputs.into_iter().map(|output| output.value)).to_sat()
 }
 
+/// Returns the coins that no post may pay out, for a node that has held at most `peak_total`.
+pub fn compute_fixed_reserve(min_reserve: u64, peak_total: u64) -> u64 {
+    if peak_total < min_reserve { peak_total / 2 } else { min_reserve }
+}
+
 pub(super) struct Budget {
     /// The wallet once its funded transactions have confirmed.
     total: u64,
@@ -69,10 +74,7 @@ impl FeeMachine {
             offered_value,
             offered_fees,
             min_reserve: self.min_reserve,
-            fixed_reserve: match self.wallet.peak_total {
-                total if total < self.min_reserve => total / 2,
-                _ => self.min_reserve,
-            },
+            fixed_reserve: compute_fixed_reserve(self.min_reserve, self.wallet.peak_total),
             repayment_reserve: (self.market.get_median_rate().saturating_mul(REPAYMENT_SLOT_COUNT))
                 .max(self.min_reserve / 4),
             pending_reserves: ByClass::from_fn(|class| {

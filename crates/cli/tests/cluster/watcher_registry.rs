@@ -74,7 +74,8 @@ async fn wait_for_mempool_tag(
 async fn watchers_join_and_leave_through_the_registry() -> anyhow::Result<()> {
     let fixture = Fixture::acquire().await;
     let (successor, standing) = (NodeId::Watcher(1), NodeId::Watcher(2));
-    let capital = [(standing, Amount(1))].into();
+    // More than the lease fee of 540,000, but the node keeps half as its fee reserve.
+    let capital = [(standing, Amount(600_000))].into();
     let devnet =
         Devnet::start(DevnetConfig { spare_watcher_count: 2, capital, ..build_config(&fixture) })
             .await?;

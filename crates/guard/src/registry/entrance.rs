@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
+use tovana_broadcaster::machine::compute_fixed_reserve;
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::registry::{
     Change, Registry, RegistryError, RegistryTag, SignedChange, TagContext,
@@ -154,10 +155,13 @@ async fn finalize_tag(
     try_tag(guard, view, &tag, fee).context("the watcher registry would refuse this node")?;
     let coins = guard.base.get_client().list_coins(&guard.keys.payout.build_script()).await?;
     let balance = Amount(coins.iter().map(|coin| coin.amount.to_sat()).sum());
+    let min_reserve = guard.genesis.parameters.challenge_reward;
+    let reserve = Amount(compute_fixed_reserve(min_reserve.0, balance.0));
     ensure!(
-        balance > fee,
+        balance > fee && balance >= fee.saturating_add(reserve),
         "the node holds {balance} in base coins, and its registry entry costs {fee} plus a base \
-         fee; send more to the base address that `tovana key show` prints"
+         fee, beside a fee reserve of {reserve}; send more to the base address that \
+         `tovana key show` prints"
     );
     let mut handle = guard.broadcaster.post(build_post(guard, tag, fee));
     let height = handle.wait_for_finality().await?.position.height;
