@@ -177,9 +177,8 @@ async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow
 }
 
 /// The watcher starts from what a released one left: only its mirror, or only its data directory.
-async fn defend_after_upgrade(uses_mirror: bool) -> anyhow::Result<()> {
+pub async fn defend_after_upgrade(released: PathBuf, uses_mirror: bool) -> anyhow::Result<()> {
     let fixture = Fixture::acquire_era_1().await;
-    let released = fs::canonicalize(std::env::var("TOVANA_RELEASED_EXECUTABLE")?)?;
     let mut devnet =
         Devnet::start(DevnetConfig { executable: released, ..build_config(&fixture) }).await?;
     if uses_mirror {
@@ -203,16 +202,4 @@ async fn defend_after_upgrade(uses_mirror: bool) -> anyhow::Result<()> {
     devnet.config.executable = EXECUTABLE.into();
     defeat_false_claim_alone(&devnet, vault).await?;
     wait_for_watcher_status(&devnet, "the mirror is whole", |it| it.is_mirrored).await.map(drop)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
-async fn a_released_data_directory_is_enough_after_an_upgrade() -> anyhow::Result<()> {
-    defend_after_upgrade(false).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
-async fn a_released_mirror_is_enough_after_an_upgrade() -> anyhow::Result<()> {
-    defend_after_upgrade(true).await
 }

@@ -1,7 +1,7 @@
-//! This build takes over the files of a released one. `.ci/upgrade` builds that and runs the test.
+//! This build takes over the files of each release. `.ci/upgrade` builds those and runs the tests.
 
 use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -15,15 +15,16 @@ use tovana_harness::scenarios::disputes::{
 use tovana_harness::scenarios::{Run, upgrade};
 use tovana_protocol::Amount;
 
+use crate::stored_files::defend_after_upgrade;
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
+use crate::upgrade_unfinished::finish_work_across_commit;
 
 const CHEATER: NodeId = NodeId::Operator(0);
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
 
-fn build_released_config(fixture: &Fixture) -> Result<DevnetConfig> {
-    let released = std::env::var("TOVANA_RELEASED_EXECUTABLE")?;
+fn build_released_config(fixture: &Fixture, released: &Path) -> Result<DevnetConfig> {
     let executable = fixture.options.output_directory.join("tovana");
-    symlink(Path::new(&released).canonicalize()?, &executable)?;
+    symlink(released, &executable)?;
     Ok(DevnetConfig { executable, ..fixture.options.build_devnet_config() })
 }
 
@@ -56,11 +57,9 @@ async fn install_under_load(run: &Run) -> Result<()> {
     load.wait().await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
-async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> Result<()> {
+async fn use_released_files_in_era_1(released: PathBuf) -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
-    let mut config = build_released_config(&fixture)?;
+    let mut config = build_released_config(&fixture, &released)?;
     config.has_challenging_operators = false;
 
     config.misbehaviours.insert(CHEATER, "false-claims".into());
@@ -92,12 +91,44 @@ async fn released_vaults_channels_receipts_and_wallets_survive_an_upgrade() -> R
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the released binary in TOVANA_RELEASED_EXECUTABLE"]
-async fn released_network_with_an_open_claim_upgrades_to_era_2() -> Result<()> {
+async fn upgrade_with_open_claim(released: PathBuf) -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
-    let config = build_released_config(&fixture)?;
+    let config = build_released_config(&fixture, &released)?;
     let install_release = async |run: &Run| install_under_load(run).await;
     assert_passed(upgrade::run_with_installer(&fixture.options, config, install_release).await?);
     Ok(())
+}
+
+fn find_executable(commit: &str) -> Result<PathBuf> {
+    let directory = std::env::var("TOVANA_RELEASED_DIRECTORY")?;
+    Ok(Path::new(&directory).join(commit).join("tovana").canonicalize()?)
+}
+
+macro_rules! test_releases {
+    ($($name:ident: $run:expr,)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[tokio::test(flavor = "multi_thread")]
+            #[ignore = "needs TOVANA_RELEASED_DIRECTORY/fd3505e/tovana"]
+            async fn from_release_fd3505e() -> Result<()> {
+                ($run)(find_executable("fd3505e")?).await
+            }
+
+            #[tokio::test(flavor = "multi_thread")]
+            #[ignore = "needs TOVANA_RELEASED_DIRECTORY/2ed60bf/tovana"]
+            async fn from_release_2ed60bf() -> Result<()> {
+                ($run)(find_executable("2ed60bf")?).await
+            }
+        }
+    )*};
+}
+
+// Tests start in alphabetical order, and the first two take longest.
+test_releases! {
+    channels_vaults_receipts_and_wallets_survive: use_released_files_in_era_1,
+    claim_stays_open_into_era_2: upgrade_with_open_claim,
+    data_directory_is_enough: |released| defend_after_upgrade(released, false),
+    mirror_is_enough: |released| defend_after_upgrade(released, true),
+    unfinished_work_ends_once_in_era_2: finish_work_across_commit,
 }

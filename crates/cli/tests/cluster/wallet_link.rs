@@ -34,9 +34,20 @@ impl User {
         arguments: &[&str],
         interruption: Interruption,
     ) -> Option<Output> {
+        self.interrupt_process(self.build_command(arguments), interruption, None).await
+    }
+
+    /// The same for a `command` of any release. `marker` identifies a request that is not a batch.
+    pub async fn interrupt_process(
+        &self,
+        mut command: tokio::process::Command,
+        interruption: Interruption,
+        marker: Option<&str>,
+    ) -> Option<Output> {
         let mut network = Network::load(&self.directory.join("network.toml")).unwrap();
         let network_prefix = network.genesis.compute_network_id().get_prefix();
         let operation_prefix = [&[0, 0][..], &tovana_protocol::encode(&network_prefix)].concat();
+        let operation_prefix = marker.map_or(operation_prefix, Vec::from);
         let proxy = Proxy { interruption, operation_prefix, has_submission: Arc::default() };
         let mut listeners = JoinSet::new();
         for node in &mut network.nodes {
@@ -47,7 +58,7 @@ impl User {
         }
         let path = self.directory.join("proxied-network.toml");
         network.save(&path).unwrap();
-        let mut child = self.build_command(arguments).arg("--network").arg(path).spawn().unwrap();
+        let mut child = command.arg("--network").arg(path).spawn().unwrap();
         tokio::select! {
             () = proxy.has_submission.notified() => child.kill().await.map(|()| None).unwrap(),
             status = tokio::time::timeout(TIMEOUT, child.wait()) => {

@@ -1,0 +1,257 @@
+//! A wallet's unfinished work crosses the commit of an upgrade, ends once, and is reported as paid.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+use tovana_chain::ToProtocol as _;
+use tovana_client::Client;
+use tovana_harness::devnet::{Devnet, DevnetConfig};
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::genesis::build_era_2_parameters;
+use tovana_protocol::Amount;
+use tovana_protocol::base::Tag;
+
+use crate::support::{EXECUTABLE, Fixture};
+use crate::wallet_link::Interruption;
+use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient};
+
+const AMOUNT: u64 = 50_000;
+const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Work {
+    Transfer,
+    Payroll,
+    Withdrawal,
+    Exit,
+    Deposit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Schedule {
+    /// A node receives the work in era 1, and the wallet learns the result in era 2.
+    DeliveredBeforeCommit,
+    /// One `resume` runs from the commit's first confirmation, while the side ledger is in era 1.
+    ResumedAtCommit,
+    ResumedInEra2,
+}
+
+struct Case {
+    work: Work,
+    schedule: Schedule,
+    account_index: u8,
+    user: User,
+}
+
+async fn read_result(child: Child) -> Result<Value> {
+    let output = tokio::time::timeout(TIMEOUT, child.wait_with_output()).await??;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+impl Case {
+    fn build_command(&self, executable: &Path, arguments: &[&str]) -> Command {
+        let mut command = Command::new(executable);
+        command.args(self.user.build_command(arguments).as_std().get_args());
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.env_remove("TOVANA_NETWORK").kill_on_drop(true);
+        command
+    }
+
+    async fn create_wallet(&self, devnet: &Devnet) -> Result<Value> {
+        let account = format!("--devnet-account={}", self.account_index);
+        let arguments = ["new", "--no-passphrase", &account, "--network"];
+        let mut command = self.build_command(&devnet.config.executable, &arguments);
+        read_result(command.arg(devnet.config.get_network_file()).spawn()?).await
+    }
+
+    async fn interrupt_payment(&self, devnet: &Devnet) -> Result<()> {
+        self.create_wallet(devnet).await?;
+        let (recipient, amount) =
+            (derive_recipient(self.account_index).to_string(), AMOUNT.to_string());
+        let rows = format!("recipient,amount\n{recipient},1\n{recipient},{}\n", AMOUNT - 1);
+        let file = self.user.write_file("payroll.csv", &rows);
+        let arguments: &[&str] = match self.work {
+            Work::Transfer => &["send", &recipient, &amount],
+            Work::Payroll => &["send", "--file", &file, "--name=2027-05"],
+            Work::Withdrawal => &["withdraw", &amount],
+            Work::Exit => &["exit", &amount],
+            Work::Deposit => unreachable!("a deposit has no signed operation"),
+        };
+        let interruption = match self.schedule {
+            Schedule::DeliveredBeforeCommit => Interruption::AfterDelivery,
+            _ => Interruption::BeforeDelivery,
+        };
+        let command = self.build_command(&devnet.config.executable, arguments);
+        let marker = (self.work == Work::Exit).then_some("connector_signature");
+        let output = self.user.interrupt_process(command, interruption, marker).await;
+        ensure!(output.is_none(), "{arguments:?} submitted nothing: {output:?}");
+        Ok(())
+    }
+
+    /// Leaves the deposit in the mempool, and mining stopped.
+    async fn interrupt_deposit(&self, devnet: &Devnet) -> Result<()> {
+        let (created, executable) = (self.create_wallet(devnet).await?, &devnet.config.executable);
+        let address = created["base_address"].as_str().context("the wallet has no base_address")?;
+        let script = address.parse::<bitcoin::Address<_>>()?.assume_checked().script_pubkey();
+        read_result(self.build_command(executable, &["faucet", "500000"]).spawn()?).await?;
+        let coin = wait_for("the coin has confirmed", TIMEOUT, async || {
+            let coins = devnet.base.list_coins(&script).await?;
+            Ok(coins.into_iter().find(|it| it.height.is_some() && it.amount.to_sat() > AMOUNT))
+        })
+        .await?;
+        devnet.base_admin.set_block_interval(None).await?;
+        let mut child =
+            self.build_command(executable, &["deposit", &AMOUNT.to_string()]).spawn()?;
+        let is_broadcast = async || Ok(devnet.base.get_spend(coin.outpoint).await?.is_some());
+        wait_until("the deposit is broadcast", TIMEOUT, is_broadcast).await?;
+        Ok(child.kill().await?)
+    }
+
+    /// Returns the command once the network has the work.
+    async fn resume_at_commit(&self) -> Result<Option<Child>> {
+        if self.schedule != Schedule::ResumedAtCommit {
+            return Ok(None);
+        }
+        let log_path = self.user.directory.join("log");
+        let mut command = self.user.build_command(&["resume"]);
+        let child = command.stderr(std::fs::File::create(&log_path)?).spawn()?;
+        let event = match self.work {
+            Work::Withdrawal => "acknowledged",
+            Work::Exit => "escalating",
+            _ => "broadcast",
+        };
+        let has_event = async || Ok(std::fs::read_to_string(&log_path)?.contains(event));
+        wait_until(&format!("resume prints {event}"), TIMEOUT, has_event).await?;
+        Ok(Some(child))
+    }
+
+    async fn check_result(&self, client: &Client, running: Option<Child>) -> Result<()> {
+        let Self { user, work, .. } = self;
+        let child = running.map_or_else(|| user.build_command(&["resume"]).spawn(), Ok)?;
+        let result = read_result(child).await?;
+        let rows = result["rows"].as_array().map_or(std::slice::from_ref(&result), Vec::as_slice);
+        let reported_amount: Option<u64> = rows.iter().map(|row| row["amount"].as_u64()).sum();
+        ensure!(reported_amount == Some(AMOUNT), "resume printed {result}");
+        if *work == Work::Payroll {
+            let file = user.directory.join("payroll.csv");
+            user.run_wallet(&["send", "--file", &file.to_string_lossy(), "--name=2027-05"]).await;
+        }
+        let repeated = user.run_wallet(&["resume"]).await;
+        ensure!(repeated == json!({}), "a second resume printed {repeated}");
+
+        let fees = build_era_2_parameters().fees;
+        let balances = match work {
+            Work::Deposit => vec![STARTING_BALANCE + AMOUNT],
+            Work::Withdrawal | Work::Exit => {
+                user.wait_for_balance("base_balance", AMOUNT).await;
+                vec![STARTING_BALANCE - AMOUNT - client.get_parameters().min_withdrawal_fee.0]
+            }
+            Work::Transfer | Work::Payroll => {
+                let recipient = derive_recipient(self.account_index);
+                let is_paid = async || Ok(client.get_account(recipient).await?.balance.0 == AMOUNT);
+                wait_until("the recipient is paid once", TIMEOUT, is_paid).await?;
+                // A node may drop a delivered request when the connection closes.
+                let row_count = if *work == Work::Payroll { 2 } else { 1 };
+                let era_2_fee = fees.record_fee.0 + row_count * fees.transfer_fee.0;
+                let era_1_fee = (self.schedule == Schedule::DeliveredBeforeCommit).then_some(0);
+                let fees = era_1_fee.into_iter().chain([era_2_fee]);
+                fees.map(|fee| STARTING_BALANCE - AMOUNT - fee).collect()
+            }
+        };
+        wait_until("the balance has changed once", TIMEOUT, async || {
+            let account = user.run_wallet(&["balance"]).await;
+            let is_expected = balances.iter().any(|balance| account["balance"] == *balance);
+            ensure!(is_expected, "{account}; expected a balance in {balances:?}");
+            Ok(account["unfinished"] == json!([]))
+        })
+        .await
+    }
+}
+
+pub async fn consent_on_all_members(devnet: &Devnet) -> Result<()> {
+    for node in devnet.config.list_members() {
+        let (admin, consent) = (devnet.connect_admin(node), Some(build_era_2_parameters()));
+        let set_consent = async || admin.set_upgrade_consent(consent).await.map(Some);
+        wait_for(&format!("{node} has consented"), TIMEOUT, set_consent).await?;
+    }
+    Ok(())
+}
+
+/// Mines one block at a time, until the tip has a commit.
+async fn mine_commit(devnet: &Devnet) -> Result<()> {
+    wait_until("the commit has confirmed", TIMEOUT, async || {
+        // This call reaches every member, so mining slows down with them.
+        let status =
+            devnet.connect_admin(WATCHER).get_upgrade_status(build_era_2_parameters()).await?;
+        tokio::time::sleep(BLOCK_INTERVAL).await;
+        devnet.base_admin.mine_blocks(1).await?;
+        let block = devnet.base.get_block(devnet.base.get_tip_height().await?).await?;
+        let block = block.context("the base ledger has no block at its tip")?;
+        let mut tags =
+            block.txdata.iter().filter_map(|it| Tag::from_transaction(&it.to_protocol()));
+        ensure!(tags.any(|tag| matches!(tag, Tag::Commit(_))), "{status:?}");
+        Ok(true)
+    })
+    .await
+}
+
+/// `executable` runs the nodes and the wallets until the work is interrupted.
+pub async fn finish_work_across_commit(executable: PathBuf) -> Result<()> {
+    use Schedule::{DeliveredBeforeCommit, ResumedAtCommit, ResumedInEra2};
+    let fixture = Fixture::acquire_era_1().await;
+    let mut devnet = Devnet::start(DevnetConfig {
+        executable,
+        block_interval: Some(BLOCK_INTERVAL),
+        starting_balance: Amount(STARTING_BALANCE),
+        ..fixture.options.build_devnet_config()
+    })
+    .await?;
+    let payments = [Work::Transfer, Work::Payroll, Work::Withdrawal, Work::Exit].into_iter();
+    let cases = payments
+        .flat_map(|work| [(work, DeliveredBeforeCommit), (work, ResumedInEra2)])
+        .chain([Work::Withdrawal, Work::Exit, Work::Deposit].map(|work| (work, ResumedAtCommit)));
+    let build_case = |((work, schedule), account_index)| {
+        let user =
+            User { directory: devnet.config.directory.join(format!("{work:?}{schedule:?}")) };
+        Case { work, schedule, account_index, user }
+    };
+    let cases: Vec<_> = cases.zip(1..).map(build_case).collect();
+    let (deposit, payments) = cases.split_last().context("there is no case")?;
+    try_join_all(payments.iter().map(|case| case.interrupt_payment(&devnet))).await?;
+    deposit.interrupt_deposit(&devnet).await?;
+
+    // A restart of the base ledger empties its mempool.
+    (devnet.config.executable, devnet.config.block_interval) = (EXECUTABLE.into(), None);
+    devnet.restart_nodes(&devnet.list_running_nodes())?;
+    consent_on_all_members(&devnet).await?;
+    mine_commit(&devnet).await?;
+    let running = try_join_all(cases.iter().map(Case::resume_at_commit)).await?;
+    devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
+    for node in devnet.config.list_members() {
+        let admin = devnet.connect_admin(node);
+        wait_until(&format!("{node} is ready in era 2"), TIMEOUT, async || {
+            let is_upgraded = admin.get_network().await?.genesis.era_2.is_some();
+            Ok(is_upgraded && admin.get_node_status().await?.is_ready)
+        })
+        .await?;
+    }
+
+    let client = Client::new(devnet.network.clone())?;
+    let check_case = async |(case, running): (&Case, _)| {
+        let result = case.check_result(&client, running).await;
+        result.with_context(|| format!("{:?}, {:?}", case.work, case.schedule))
+    };
+    try_join_all(cases.iter().zip(running).map(check_case)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_kind_of_unfinished_work_ends_once_across_the_commit() -> Result<()> {
+    finish_work_across_commit(EXECUTABLE.into()).await
+}
