@@ -120,6 +120,9 @@ impl Node {
             }
         };
         tracing::info!(address = %context.keys.get_address(), kind = ?context.kind, "node started");
+        if let Some(notice) = context.get_upgrade_notice() {
+            tracing::warn!("{notice}");
+        }
         let result = tokio::select! {
                     error = supervisor.supervise_replica() => Err(error),
                     never = serve_admin => match never {},

@@ -68,9 +68,19 @@ pub struct NodeStatus {
     /// In era 2, the members that do not sign Releases for this node.
     #[serde(default)]
     pub unavailable_signers: Vec<Address>,
+    /// Set while the network runs era 1. It does not affect `is_ready`.
+    #[serde(default)]
+    pub upgrade_notice: Option<String>,
 }
 
 impl Context {
+    pub(crate) fn get_upgrade_notice(&self) -> Option<&'static str> {
+        self.genesis.era_2.is_none().then_some(
+            "the network runs era 1, whose rules can lose money; every member must run \
+             `tovana upgrade` (see docs/upgrades.md)",
+        )
+    }
+
     /// Whether settlement lags by more than the time that a dispute leaves for a move.
     pub(crate) fn is_settlement_behind(&self, settled: &SettledView) -> bool {
         let lag_blocks = self.base.get_finalized_height().count_blocks_since(settled.height);
@@ -137,6 +147,7 @@ impl Context {
             running_games,
             false_claims: list_recent_false_claims(self),
             unavailable_signers: self.get_drain_plan().unavailable_signers,
+            upgrade_notice: self.get_upgrade_notice().map(String::from),
         }
     }
 }

@@ -51,6 +51,7 @@ fn format_status(status: &NodeStatus) -> String {
     let mut sections = vec![format_summary(status)];
     sections.extend(duties.chain(claims).chain(status.running_games.iter().map(format_game)));
     sections.extend(signers);
+    sections.extend(status.upgrade_notice.iter().map(|notice| format!("UPGRADE NEEDED\n{notice}")));
     sections.join("\n\n")
 }
 

@@ -43,6 +43,16 @@ async fn run_upgrade(devnet: &Devnet, node: NodeId, arguments: &[&str]) -> Resul
     Ok(String::from_utf8(output.stdout)?)
 }
 
+async fn has_upgrade_notice(devnet: &Devnet) -> Result<bool> {
+    let admin = devnet.get_listen_addresses(WATCHER).admin.to_string();
+    wait_for("the watcher is ready", TIMEOUT, async || {
+        let output = Command::new(EXECUTABLE).args(["status", &admin]).output().await?;
+        let has_notice = String::from_utf8(output.stdout)?.contains("must run `tovana upgrade`");
+        Ok(output.status.success().then_some(has_notice))
+    })
+    .await
+}
+
 async fn wait_for_swept_vault(devnet: &Devnet, node: NodeId, index: VaultIndex) -> Result<()> {
     let client = devnet.connect_node(node)?;
     wait_until(&format!("{node} has the vault of a sweep"), TIMEOUT, async || {
@@ -101,6 +111,10 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
 
     let late_deposit = sign_deposit(&devnet).await?;
 
+    assert!(has_upgrade_notice(&devnet).await?);
+    let log = std::fs::read_to_string(devnet.config.get_log_file(ABSENT))?;
+    assert!(log.contains("must run `tovana upgrade`"), "{log}");
+
     devnet.kill_nodes(&[ABSENT]);
     let error = run_upgrade(&devnet, WATCHER, &[CONSENT]).await.unwrap_err().to_string();
     assert!(error.contains(&format!("{} signed", devnet.get_address(ABSENT))), "{error}");
@@ -125,6 +139,7 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
     let fees = build_era_2_parameters().fees;
     let debit = 1_000 + fees.transfer_fee.0 + fees.record_fee.0;
     user.wait_for_balance("balance", STARTING_BALANCE + DEPOSIT_AMOUNT - debit).await;
+    assert!(!has_upgrade_notice(&devnet).await?);
     crate::audit::check_audit_uses_era_2(&devnet).await
 }
 
