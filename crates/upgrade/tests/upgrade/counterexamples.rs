@@ -3,12 +3,14 @@
 //! Those about withdrawals and posted operations need no participant. They are in the ledger's
 //! `tests/rules/eras/upgrade.rs`.
 
+use tovana_bridge::presign::Reservation;
 use tovana_keys::Keys;
 use tovana_ledger::testkit::Actor;
-use tovana_ledger::{Queries, VaultStatus, schedule};
+use tovana_ledger::{MemberStatus, Queries, VaultStatus, schedule};
 use tovana_protocol::{Amount, Era, Member, Vault};
 use tovana_upgrade::{
-    Coin, Consent, Inventory, OldVault, Participant, Plan, UpgradeError, get_abort_height,
+    Coin, Consent, Inventory, MAX_SWEEPS, OldVault, Participant, Plan, UpgradeError,
+    get_abort_height,
 };
 
 use crate::attempt::{Coordinator, Step};
@@ -336,4 +338,63 @@ fn sweep_credits_a_funded_deposit_whose_certificate_expired_unregistered() {
         broadcast_commit(&mut world, 0);
         world.check_invariants();
     }
+}
+
+/// Omitting the sweeps of expired certificates would leave this vault uncredited, or credited
+/// under the old channels.
+#[test]
+fn registered_vault_is_swept_if_it_is_funded_with_the_commit_after_its_certificate_expired() {
+    for is_funded_first in [true, false] {
+        let (mut world, _) = create_world();
+        let late = world.certify_deposit();
+        world.network.execute_operation(&late.registration).unwrap();
+        world.mine_blocks(world.get_parameters().certificate_lifetime);
+        world.wait_for_settlement();
+        broadcast_commit(&mut world, is_funded_first.into());
+        world.broadcast_after(0, late.transaction);
+        world.check_invariants();
+    }
+}
+
+#[test]
+#[should_panic(expected = "SweepCount")]
+fn unfunded_vaults_do_not_block_the_upgrade() {
+    let (mut world, _) = create_world();
+    for _ in 0..=MAX_SWEEPS {
+        let registration = world.certify_deposit().registration;
+        world.network.execute_operation(&registration).unwrap();
+    }
+    world.mine_blocks(world.get_parameters().certificate_lifetime);
+    world.wait_for_settlement();
+    broadcast_commit(&mut world, 0);
+    world.broadcast_after(0, world.deposits[0].transaction.clone());
+    world.check_invariants();
+}
+
+#[test]
+#[should_panic(expected = "an honest signer is slashed")]
+fn withheld_commit_slashes_nobody_if_every_abort_is_later_than_its_roster() {
+    let (mut world, _) = create_world();
+    world.honest_delay_blocks = world.get_parameters().certificate_lifetime;
+    let delay_blocks = world.honest_delay_blocks;
+    broadcast_commit(&mut world, delay_blocks);
+    world.mine_blocks(2 * delay_blocks + 5);
+    let status = world.network.get_member(CLAIMANT).status;
+    assert_ne!(status, MemberStatus::Slashed, "an honest signer is slashed");
+    world.check_invariants();
+}
+
+/// `fd3505e` answered any valid reservation with Rejects, and stored nothing until the next round.
+#[test]
+#[should_panic(expected = "an old channel can have a Reject")]
+fn new_vaults_are_above_every_index_that_a_watcher_could_propose_in_era_1() {
+    let (mut world, _) = create_world();
+    let (height, key) = (world.get_height(), Actor::Watcher(0).derive_key());
+    let index = run_attempt(&mut world, Step::Finished).new_vaults[0].index;
+    let network_id = &world.network.config.network_id;
+    let reservation = Reservation::sign(network_id, &key, key.get_address(), index, 1);
+    assert!(
+        !reservation.verify(network_id, height),
+        "an old channel can have a Reject for vault {index}"
+    );
 }
