@@ -1,6 +1,6 @@
 //! Feeds the [`Payer`] from the settled ledger, the base chain and the offers, and posts its Payouts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::ensure;
 use prometheus_client::metrics::gauge::Gauge;
@@ -13,7 +13,8 @@ use tovana_storage::Table;
 
 use super::offers::Call;
 use super::payer::{
-    Liquidity, MAX_PAYOUT_LENGTH, Payer, Payout, PayoutId, PayoutProgress, Selection, Source,
+    FrontedPayout, FrontedPayoutKey, Liquidity, MAX_PAYOUT_LENGTH, Payer, Payout, PayoutId,
+    PayoutProgress, Selection, Source,
 };
 use super::spends::fetch_spends;
 use super::{
@@ -29,6 +30,7 @@ use crate::{Guard, NodeKind, Service};
 const MAX_VISITS_PER_ROUND: usize = 16_384;
 
 const UNSETTLED_PAYOUTS: Table<(), Vec<(BaseHeight, Amount)>> = Table::new("unsettled_payouts_v1");
+const FRONTED_PAYOUTS: Table<FrontedPayoutKey, FrontedPayout> = Table::new("fronted_payouts_v1");
 
 struct Driver {
     guard: Guard,
@@ -37,6 +39,8 @@ struct Driver {
     incoming: IncomingRepayments,
     /// The value of [`UNSETTLED_PAYOUTS`].
     stored_payouts: Vec<(BaseHeight, Amount)>,
+    /// The keys of [`FRONTED_PAYOUTS`].
+    stored_keys: HashSet<FrontedPayoutKey>,
     handles: HashMap<PayoutId, PostHandle>,
     /// The last final block whose spends the payer has seen.
     scanned_height: BaseHeight,
@@ -51,6 +55,8 @@ pub(super) fn build_service(guard: &Guard) -> Service {
 async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Result<()> {
     let stored_payouts =
         block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?.unwrap_or_default();
+    let (stored_keys, fronted_payouts) =
+        block_in_place(|| guard.database.list(FRONTED_PAYOUTS))?.into_iter().unzip();
     let mut driver = Driver {
         guard: guard.clone(),
         payer: Payer::new(
@@ -61,9 +67,11 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
         tracker: WithdrawalTracker::default(),
         incoming: IncomingRepayments::new(guard.keys.get_address()),
         stored_payouts,
+        stored_keys,
         handles: HashMap::new(),
         scanned_height: guard.base.get_finalized_height(),
     };
+    driver.payer.restore_fronted_payouts(fronted_payouts);
     let (mut heights, mut views) = (guard.base.subscribe(), guard.settlement.watch_view());
     let mut calls = guard.fronting_offers.receiver.lock().await;
     let (mut pacer, mut call) = (Pacer::new(guard.base.get_tip_height()), None::<Call>);
@@ -125,10 +133,26 @@ impl Driver {
     /// A watcher has no fronting cap, so it stores nothing.
     fn store_payouts(&mut self, tip: BaseHeight) -> anyhow::Result<()> {
         let payouts: Vec<_> = self.payer.list_unsettled_payouts(tip).collect();
-        if self.guard.kind == NodeKind::Operator && payouts != self.stored_payouts {
-            block_in_place(|| self.guard.database.put(UNSETTLED_PAYOUTS, &(), &payouts))?;
-            self.stored_payouts = payouts;
+        let keys: HashSet<_> =
+            self.payer.list_fronted_payouts().map(FrontedPayout::get_key).collect();
+        let is_stored = payouts == self.stored_payouts && keys == self.stored_keys;
+        if self.guard.kind == NodeKind::Watcher || is_stored {
+            return Ok(());
         }
+        block_in_place(|| {
+            self.guard.database.write(|batch| {
+                for key in self.stored_keys.difference(&keys) {
+                    batch.remove(FRONTED_PAYOUTS, key)?;
+                }
+                for payout in self.payer.list_fronted_payouts() {
+                    if !self.stored_keys.contains(&payout.get_key()) {
+                        batch.put(FRONTED_PAYOUTS, &payout.get_key(), payout)?;
+                    }
+                }
+                batch.put(UNSETTLED_PAYOUTS, &(), &payouts)
+            })
+        })?;
+        (self.stored_payouts, self.stored_keys) = (payouts, keys);
         Ok(())
     }
 

@@ -3,8 +3,9 @@
 //! One stops counting when the settled ledger credits it. One that the ledger imports without a
 //! credit keeps counting, or a quorum could take the whole cap again with each fork.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_ledger::{Queries, WithdrawalId, WithdrawalState};
-use tovana_protocol::base::Txid;
+use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Amount, BaseHeight, Parameters};
 
 use super::sum_amounts;
@@ -13,26 +14,39 @@ use super::sum_amounts;
 /// the credit can also be only late, after an outage.
 const LOSS_RETENTION_FACTOR: u32 = 4;
 
-struct FrontedPayout {
-    height: BaseHeight,
-    txid: Txid,
-    offers: Vec<(WithdrawalId, Amount)>,
+/// The offers of one Payout. It is stored, so that a restart does not hide their loss.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct FrontedPayout {
+    pub(super) first_connector: OutPoint,
+    /// The Payout's block or, until it is final, the first that can hold it.
+    pub(super) height: BaseHeight,
+    /// `None` until the Payout is final.
+    pub(super) txid: Option<Txid>,
+    pub(super) offers: Vec<(WithdrawalId, Amount)>,
 }
+
+pub type FrontedPayoutKey = (OutPoint, BaseHeight, Option<Txid>);
 
 pub(super) struct Exposure {
     /// Each amount counts until the settled ledger imports its height.
     amounts: Vec<(BaseHeight, Amount)>,
-    fronted_payouts: Vec<FrontedPayout>,
+    pub fronted_payouts: Vec<FrontedPayout>,
 }
 
 impl FrontedPayout {
+    pub fn get_key(&self) -> FrontedPayoutKey {
+        (self.first_connector, self.height, self.txid)
+    }
+
     fn sum_uncredited(mut self, ledger: &impl Queries) -> Amount {
         self.offers.sort();
         sum_amounts(self.offers.chunk_by(|left, right| left.0 == right.0).flat_map(|offers| {
-            let is_credited = matches!(
-                ledger.get_withdrawal(&offers[0].0),
-                Some(WithdrawalState::Paid { txid, .. }) if txid == self.txid
-            );
+            let is_credited = match (ledger.get_withdrawal(&offers[0].0), self.txid) {
+                (Some(WithdrawalState::Paid { txid, .. }), Some(expected)) => txid == expected,
+                (_, Some(_)) => false,
+                // The node stopped before the Payout was final, so another payer may have paid.
+                (state, None) => state.is_some(),
+            };
             // Forks can give one identifier to several withdrawals, and settle the smallest.
             offers.iter().skip(is_credited.into()).map(|(_, amount)| *amount)
         }))
@@ -49,15 +63,9 @@ impl Exposure {
         self.amounts.iter().copied()
     }
 
-    pub fn add_payout(
-        &mut self,
-        height: BaseHeight,
-        txid: Txid,
-        total: Amount,
-        offers: Vec<(WithdrawalId, Amount)>,
-    ) {
-        self.amounts.push((height, total));
-        self.fronted_payouts.push(FrontedPayout { height, txid, offers });
+    pub fn add_payout(&mut self, total: Amount, payout: FrontedPayout) {
+        self.amounts.push((payout.height, total));
+        self.fronted_payouts.push(payout);
     }
 
     pub fn record_settled_ledger(

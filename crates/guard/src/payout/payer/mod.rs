@@ -16,6 +16,7 @@ use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Amount, BaseHeight, Era, Parameters, Withdrawal};
 
 use self::exposure::Exposure;
+pub(super) use self::exposure::{FrontedPayout, FrontedPayoutKey};
 use super::{MAX_OFFER_COUNT, get_last_payable_height};
 
 pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
@@ -103,6 +104,7 @@ struct Candidate {
 struct OpenPayout {
     candidates: Vec<(Rank, Candidate)>,
     total: Amount,
+    fronted: FrontedPayout,
     /// If it is unconfirmed by then, its withdrawals are checked again, since they may expire.
     cancel_height: BaseHeight,
 }
@@ -235,10 +237,8 @@ impl Payer {
         let Some(payout) = self.open_payouts.remove(&id) else { return false };
         match progress {
             PayoutProgress::Final(height, txid) => {
-                let offers = (payout.candidates.iter())
-                    .filter(|(rank, _)| rank.source == Source::Offered)
-                    .map(|(_, candidate)| (candidate.id, candidate.withdrawal.amount));
-                self.exposure.add_payout(height, txid, payout.total, offers.collect());
+                let fronted = FrontedPayout { height, txid: Some(txid), ..payout.fronted };
+                self.exposure.add_payout(payout.total, fronted);
                 for (rank, _) in &payout.candidates {
                     self.ranks.remove(&rank.connector);
                 }
@@ -276,6 +276,17 @@ impl Payer {
     ) -> impl Iterator<Item = (BaseHeight, Amount)> {
         let open = self.open_payouts.values().map(move |payout| (tip.next(), payout.total));
         self.exposure.list_amounts().chain(open)
+    }
+
+    /// Lists the Payouts of offers that the settled ledger has yet to import.
+    pub fn list_fronted_payouts(&self) -> impl Iterator<Item = &FrontedPayout> {
+        let open = self.open_payouts.values().map(|payout| &payout.fronted);
+        self.exposure.fronted_payouts.iter().chain(open).filter(|payout| !payout.offers.is_empty())
+    }
+
+    /// `payouts` is from [`Self::list_fronted_payouts`] before a restart.
+    pub fn restore_fronted_payouts(&mut self, payouts: Vec<FrontedPayout>) {
+        self.exposure.fronted_payouts.extend(payouts);
     }
 
     pub fn sum_unsettled_payouts(&self) -> Amount {
@@ -423,7 +434,16 @@ impl Payer {
         let cancel_height = tip.add_blocks(self.parameters.challenge_window / 2);
         let id = PayoutId(self.payout_count);
         self.payout_count += 1;
-        self.open_payouts.insert(id, OpenPayout { candidates, total, cancel_height });
+        let offers = (candidates.iter())
+            .filter(|(rank, _)| rank.source == Source::Offered)
+            .map(|(_, candidate)| (candidate.id, candidate.withdrawal.amount));
+        let fronted = FrontedPayout {
+            first_connector: ranks[0].connector,
+            height: tip.next(),
+            txid: None,
+            offers: offers.collect(),
+        };
+        self.open_payouts.insert(id, OpenPayout { candidates, total, fronted, cancel_height });
         Payout { id, withdrawals, fee_cap }
     }
 

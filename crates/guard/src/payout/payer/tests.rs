@@ -221,6 +221,39 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
     assert_eq!((list_amounts(&payouts), payer.sum_losses(TIP)), (vec![VAULT], Amount(4 * VAULT)));
 }
 
+#[test]
+fn restart_before_the_import_hides_no_loss_and_invents_none() {
+    for is_final in [false, true] {
+        let (mut settled, user) = (TestNetwork::start(), Actor::User(0));
+        let (mut payer, tip) = (build_payer(Source::Offered, &[]), settled.get_height());
+        for (nonce, amount) in [(0, 7), (1, VAULT)] {
+            let (mut withdrawal, _) = settled.build_withdrawal(user, Amount(amount));
+            withdrawal.connector_deadline = BaseHeight(5_000);
+            // Only a fork has the second.
+            if nonce == 0 {
+                settled.execute_action(user, Action::Withdraw(withdrawal.clone().into())).unwrap();
+            }
+            let id = WithdrawalId { sender: user.get_address(), nonce };
+            let pending = PendingWithdrawal { id, withdrawal, ..build_pending(0, 0) };
+            payer.add_withdrawal(pending, Source::Offered, 0, tip);
+        }
+        let payout = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), tip).1.remove(0);
+        let transaction = settled.build_payout(Actor::Operator(0), &payout.withdrawals);
+        let txid = transaction.compute_txid();
+        let height = settled.mine_block(vec![transaction]).height;
+        if is_final {
+            payer.record_progress(payout.id, PayoutProgress::Final(height, txid), tip);
+        }
+
+        let amounts = payer.list_unsettled_payouts(tip).collect();
+        let mut restarted = Payer::new(Era::One, Parameters::default(), amounts);
+        restarted.restore_fronted_payouts(payer.list_fronted_payouts().cloned().collect());
+        restarted.record_settled_ledger(&settled.state, height);
+        assert_eq!(restarted.sum_losses(height), Amount(VAULT), "is_final is {is_final}");
+        assert_eq!(restarted.list_fronted_payouts().count(), 0);
+    }
+}
+
 fn open_single_payout(payer: &mut Payer, tip: BaseHeight) -> PayoutId {
     let (_, payouts) = run_round(payer, build_liquidity(99, 0, 0), tip);
     assert_eq!(payouts.len(), 1);
