@@ -7,6 +7,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::Guard;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Duty {
@@ -30,6 +32,8 @@ pub enum Duty {
     Permits,
     Registration,
     Payout,
+    Proofs,
+    Redeem,
     Repayment,
     Replica,
     Role,
@@ -62,6 +66,33 @@ impl Health {
 
     pub fn list_failures(&self) -> BTreeMap<Duty, String> {
         self.0.lock().clone()
+    }
+}
+
+impl Guard {
+    /// Awaits the `confirmation` of a post, and fails `duty` after half of `challenge_window`. The
+    /// broadcaster reports only late moves and Rejects.
+    pub(crate) async fn wait_for_post<T>(
+        &self,
+        duty: Duty,
+        confirmation: impl Future<Output = T>,
+    ) -> T {
+        let post_height = self.base.get_tip_height();
+        let due_height = post_height.add_blocks(self.genesis.parameters.challenge_window / 2);
+        let report_delay = async {
+            self.base.wait_for_tip(due_height).await;
+            let message = format!(
+                "the post of base height {post_height} has not confirmed; check the node's base \
+                 coins and the base fee"
+            );
+            self.health.report(duty, Err(message));
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = confirmation => result,
+            never = report_delay => never,
+        }
     }
 }
 

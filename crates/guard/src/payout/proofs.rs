@@ -14,6 +14,7 @@ use tovana_protocol::{Address, BaseHeight, Era, Operation, Parameters, Role, Wit
 use super::connector::can_expire;
 use super::{ConnectorCheck, ConnectorState, WithdrawalTracker, get_last_payable_height};
 use crate::Guard;
+use crate::health::Duty;
 
 /// The ledger refuses any more at one height.
 pub const MAX_PROOFS_PER_BLOCK: usize = MAX_PROOFS_PER_HEIGHT as usize;
@@ -54,6 +55,11 @@ pub fn build_proof(
 }
 
 pub(super) async fn post_proofs(guard: Guard) -> anyhow::Result<()> {
+    let result = follow_withdrawals(&guard).await;
+    result.inspect_err(|error| guard.health.report(Duty::Proofs, Err(error)))
+}
+
+async fn follow_withdrawals(guard: &Guard) -> anyhow::Result<()> {
     let mut planner = ProofPlanner::new(guard.keys.get_address(), guard.genesis.parameters.clone());
     loop {
         guard.base.wait_until_synced().await;
@@ -79,10 +85,12 @@ pub(super) async fn post_proofs(guard: Guard) -> anyhow::Result<()> {
         });
         // The next proofs wait for these, so that no block holds more than the ledger accepts.
         for (chunk, mut handle) in posts.collect::<Vec<_>>() {
-            let posted_height = handle.wait_for_confirmation().await?.position.height;
+            let confirmation = guard.wait_for_post(Duty::Proofs, handle.wait_for_confirmation());
+            let posted_height = confirmation.await?.position.height;
             handle.detach();
             chunk.iter().for_each(|(id, _)| planner.record_post(*id, posted_height));
         }
+        guard.health.report(Duty::Proofs, anyhow::Ok(()));
         guard.base.wait_for_tip(tip.next()).await;
     }
 }

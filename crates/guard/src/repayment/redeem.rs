@@ -8,6 +8,7 @@ use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, VaultIndex, encode};
 
 use super::Criteria;
 use super::redeemer::Redeemer;
+use crate::health::Duty;
 use crate::{Guard, NodeKind};
 
 /// Redeems on the base ledger whatever the settled ledger leaves unredeemed.
@@ -34,8 +35,10 @@ pub(super) async fn redeem_vaults(guard: Guard) -> anyhow::Result<()> {
             let deadline = next_height.add_blocks(guard.genesis.parameters.availability_window);
             let post = Post::from_tag(Class::Exit, &Tag::Operations(operations));
             let mut post = guard.broadcaster.post(post.with_deadline(deadline));
-            redeemer.record_post(post.wait_for_finality().await?.position.height);
+            let confirmation = guard.wait_for_post(Duty::Redeem, post.wait_for_finality()).await?;
+            redeemer.record_post(confirmation.position.height);
         }
+        guard.health.report(Duty::Redeem, anyhow::Ok(()));
         guard.settlement.wait_for_height(next_height).await;
     }
 }
