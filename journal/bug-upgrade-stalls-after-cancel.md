@@ -9,4 +9,4 @@ Found by a model that did not write the code, on real processes.
 - **Fix.** The prefetcher waits until the root is spent. The opener skips a program that has just stopped being the next
   one.
 - **Cost.** None.
-- **Test.** None in the repository. It was checked with the finder's script, which races.
+- **Test.** `upgrade_goes_on_after_the_watcher_cancels_restarts_and_consents_again`.

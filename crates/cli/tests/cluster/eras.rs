@@ -1,5 +1,6 @@
 //! Upgrades to a new era. An attempt that times out is repeated, so no test depends on speed.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -167,10 +168,9 @@ async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows
     fund_deposit(&devnet, &late_deposit).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Result<()> {
-    let (fixture, era_parameters) = (Fixture::acquire_era_1().await, build_era_2_parameters());
-    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+/// Returns the file that keeps one member from signing.
+async fn sign_commit_partly(devnet: &Devnet) -> Result<PathBuf> {
+    let era_parameters = build_era_2_parameters();
     // A file in place of the table's directory fails this member's write of its decision.
     let [blocked, decided] = [ABSENT, NodeId::Operator(0)]
         .map(|node| devnet.config.get_data_directory(node).join("records/upgrade-decisions"));
@@ -191,7 +191,33 @@ async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Res
     })
     .await?;
     assert_eq!(devnet.fetch_genesis().await?.era_2, None);
+    Ok(blocked)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn upgrade_goes_on_after_the_watcher_cancels_restarts_and_consents_again() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let blocked = sign_commit_partly(&devnet).await?;
+    run_upgrade(&devnet, WATCHER, &["--cancel"]).await?;
+    std::fs::remove_file(blocked)?;
+    devnet.restart_nodes(&[ABSENT, WATCHER])?;
+    // Its index follows those of the aborted sweeps, so the next era's channels need more Rejects.
+    fund_deposit(&devnet, &sign_deposit(&devnet).await?).await?;
+    let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
+    wait_for("every member answers", TIMEOUT, check).await?;
+    let admin = devnet.connect_admin(WATCHER);
+    admin.set_upgrade_consent(Some(build_era_2_parameters())).await?;
+    let find_era = async || Ok(admin.get_network().await?.genesis.get_era_start().cloned());
+    let start = wait_for("a later attempt has succeeded", TIMEOUT, find_era).await?;
+    wait_for_swept_vault(&devnet, WATCHER, start.terms.first_vault_index).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partly_signed_commit_is_aborted_across_a_crash_of_every_member() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let (blocked, admin) = (sign_commit_partly(&devnet).await?, devnet.connect_admin(WATCHER));
     devnet.kill_nodes(&devnet.config.list_members());
     std::fs::remove_file(blocked)?;
     devnet.restart_nodes(&devnet.config.list_members())?;

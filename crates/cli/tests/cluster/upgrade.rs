@@ -18,6 +18,7 @@ use tovana_protocol::Amount;
 use crate::stored_files::defend_after_upgrade;
 use crate::support::{EXECUTABLE, Fixture, assert_passed};
 use crate::upgrade_unfinished::finish_work_across_commit;
+use crate::upgrade_wallets::watch_payment_of_era_2;
 
 const CHEATER: NodeId = NodeId::Operator(0);
 const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
@@ -131,4 +132,12 @@ test_releases! {
     data_directory_is_enough: |released| defend_after_upgrade(released, false),
     mirror_is_enough: |released| defend_after_upgrade(released, true),
     unfinished_work_ends_once_in_era_2: finish_work_across_commit,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs TOVANA_RELEASED_DIRECTORY/fd3505e/tovana"]
+#[should_panic(expected = "watch printed no payment and no error")]
+async fn wallet_from_release_fd3505e_misses_no_payment_silently() {
+    let is_reported = watch_payment_of_era_2(find_executable("fd3505e").unwrap()).await.unwrap();
+    assert!(is_reported, "watch printed no payment and no error");
 }
