@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tovana_chain::ToBitcoin;
 use tovana_client::Wallet;
-use tovana_harness::check::{ClaimOutcome, list_claims};
+use tovana_harness::check::{ClaimOutcome, Report, list_claims};
 use tovana_harness::devnet::NodeId;
 use tovana_harness::history::WithdrawalRecord;
 use tovana_harness::load::Users;
@@ -14,7 +14,8 @@ use tovana_harness::scenarios::forced_exit::*;
 use tovana_harness::wait::wait_until;
 use tovana_protocol::{Amount, DepositPurpose};
 
-use crate::support::{Fixture, assert_passed};
+use crate::dispute_steps::{SPARE_COUNT, wait_for_spares};
+use crate::support::{Fixture, assert_passed, build_gameless_parameters};
 
 const BLOCK_INTERVAL_MS: u64 = 30;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -26,12 +27,14 @@ async fn wait_for_credits(run: &Run) -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_pays_every_exit_and_is_repaid_with_all_operators_gone() {
-    Fixture::acquire_era_1().await.pass_scenario("forced-exit").await;
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.parameters = build_gameless_parameters();
+    fixture.pass_scenario("forced-exit").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn censored_and_unpaid_withdrawals_become_forced_exits() {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let config = fixture.options.build_devnet_config();
     let censored = config.get_accounts().derive_account_key(0).get_address();
     let config = configure_operators(config, &format!("censor:{censored}"));
@@ -49,7 +52,7 @@ async fn censored_and_unpaid_withdrawals_become_forced_exits() {
 
 /// The operators are down for `outage_blocks` after the first exits, and then serve users again.
 async fn exit_during_outage(get_outage_blocks: fn(u32) -> u32) {
-    let fixture = Fixture::acquire_era_1().await;
+    let fixture = Fixture::acquire().await;
     let script = async |run: &Run| {
         run.set_block_interval(BLOCK_INTERVAL_MS).await?;
         let (users, operators) =
@@ -94,25 +97,44 @@ async fn operators_return_after_the_inclusion_timeout() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_credited() {
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.parameters = build_gameless_parameters();
+    // P4's limit assumes enough capital, and every `claim_timeout` of era 2 exceeds it.
+    let report = exit_beyond_capital(&fixture).await;
+    let are_late = report.violations.iter().map(|text| text.contains("was paid late"));
+    assert_eq!(Vec::from_iter(are_late), [true; 2], "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exits_beyond_the_capital_are_paid_within_the_limit_in_era_1() {
+    assert_passed(exit_beyond_capital(&Fixture::acquire_era_1().await).await);
+}
+
+async fn exit_beyond_capital(fixture: &Fixture) -> Report {
     const AMOUNT: Amount = Amount(600_000);
-    let fixture = Fixture::acquire_era_1().await;
-    let mut config = configure_operators(fixture.options.build_devnet_config(), "without:payer");
-    // Enough for the stake, the coins kept for fees, and two withdrawals.
+    let config = fixture.options.build_devnet_config();
+    // A Release would return the watcher's capital while the operators still run.
+    let mut config = configure_operators(config, "without:payer,release-signer");
+    // Enough for the stake, the channel bonds, the coins kept for fees, and two withdrawals.
+    let bond_count = config.era_2.map_or(0, |_| config.operator_count * (1 + SPARE_COUNT)) as u64;
     let capital = config.parameters.watcher_stake.0
+        + config.parameters.channel_bond.0 * bond_count
         + config.parameters.challenge_reward.0 * 5 / 4
         + AMOUNT.0 * 5 / 2;
     config.capital.insert(NodeId::Watcher(0), Amount(capital));
     let script = async |run: &Run| {
         run.set_block_interval(BLOCK_INTERVAL_MS).await?;
         deposit_vaults(run, &[(10, AMOUNT), (11, AMOUNT)]).await?;
+        // The bond of an unfinished channel would return to the capital.
+        for operator in run.devnet.list_operators() {
+            wait_for_spares(&run.devnet, operator).await?;
+        }
         let users = Users::new(&run.client, &run.history)?;
         let coins = users.fund_deposits(&[(12, AMOUNT)]).await?;
         let wallet = Wallet::new(
             run.client.clone(),
             run.devnet.config.get_accounts().derive_account_keys(12),
         );
-        let deposit =
-            wallet.certify_deposit(AMOUNT, Amount(10), DepositPurpose::Balance, &coins).await?;
 
         let withdrawals: Vec<_> = (0..4).map(|account| (account, AMOUNT)).collect();
         // The first may be paid before the last is signed, so they are never all pending.
@@ -132,14 +154,27 @@ async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_cr
         });
         let kill_operators = async {
             wait_for_execution(withdrawals.len()).await?;
+            // The test mines each block until the deposit confirms, so that its permit stays valid.
+            let admin = &run.devnet.base_admin;
+            admin.set_block_interval(None).await?;
+            let deposit =
+                wallet.certify_deposit(AMOUNT, Amount(10), DepositPurpose::Balance, &coins).await?;
             run.devnet.kill_nodes(&run.devnet.list_operators());
-            run.set_block_interval(BLOCK_INTERVAL_MS / 3).await?;
-            run.wait_for_blocks(2 * run.get_parameters().availability_window).await?;
+            for _ in 0..2 * run.get_parameters().availability_window {
+                admin.mine_blocks(1).await?;
+                tokio::time::sleep(Duration::from_millis(BLOCK_INTERVAL_MS / 3)).await;
+            }
             run.devnet.kill_nodes(&[NodeId::Watcher(0)]);
             run.devnet.start_node(NodeId::Watcher(0))?;
             let watchers = run.client.restrict_to_watchers()?;
             let wallet = Wallet::new(watchers.clone(), wallet.get_keys().clone());
-            wallet.complete_deposit(&deposit, |_| {}).await?;
+            let complete_deposit = async { Ok(wallet.complete_deposit(&deposit, |_| {}).await?) };
+            let resume_mining = async {
+                let is_spent = async || Ok(run.base.get_spend(coins[0].outpoint).await?.is_some());
+                wait_until("the deposit is broadcast", TIMEOUT, is_spent).await?;
+                run.set_block_interval(BLOCK_INTERVAL_MS / 3).await
+            };
+            tokio::try_join!(complete_deposit, resume_mining)?;
             anyhow::Ok(watchers)
         };
         let (records, watchers) =
@@ -154,18 +189,22 @@ async fn exits_beyond_the_capital_are_paid_oldest_first_and_a_late_deposit_is_cr
         };
         let heights: Vec<_> = records.concat().iter().map(get_height).collect();
         assert!(heights.is_sorted(), "Payouts are out of order: {heights:?}");
-        assert!(heights[2].count_blocks_since(heights[1]) > run.get_parameters().claim_timeout);
+        let claim_timeout = run.get_parameters().claim_timeout;
+        assert!(heights[2].count_blocks_since(heights[1]) > claim_timeout, "{heights:?}");
+        assert!(heights[3].count_blocks_since(heights[1]) < 2 * claim_timeout, "{heights:?}");
         Ok(())
     };
-    let report = assert_passed(Run::execute(&fixture.options, config, script).await.unwrap());
-    assert_eq!(report.withdrawals_paid, Some(4));
+    let report = Run::execute(&fixture.options, config, script).await.unwrap();
+    assert_eq!(report.withdrawals_paid, Some(4), "{report}");
+    report
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn peers_complete_the_claim_of_a_dead_operator() {
-    let fixture = Fixture::acquire_era_1().await;
+    let (mut fixture, operator) = (Fixture::acquire().await, NodeId::Operator(0));
+    fixture.options.parameters = build_gameless_parameters();
     let script = async |run: &Run| {
-        let (operator, parameters) = (NodeId::Operator(0), run.get_parameters());
+        let parameters = run.get_parameters();
         run.set_block_interval(BLOCK_INTERVAL_MS).await?;
         let vaults = deposit_vaults(run, &[(0, Amount(50_000))]).await?;
         redeem_vault(run, 0, operator, &vaults[0]).await?;
@@ -182,7 +221,8 @@ async fn peers_complete_the_claim_of_a_dead_operator() {
         })
         .await
     };
-    let report =
-        Run::execute(&fixture.options, fixture.options.build_devnet_config(), script).await;
+    let mut config = fixture.options.build_devnet_config();
+    config.misbehaviours.insert(operator, "claims-only".into());
+    let report = Run::execute(&fixture.options, config, script).await;
     assert_eq!(assert_passed(report.unwrap()).true_claims_repaid, Some(1));
 }

@@ -16,7 +16,7 @@ use tovana_protocol::{
     Segment, Signature, SignedAction, Vote, encode,
 };
 
-use crate::support::Fixture;
+use crate::support::{Fixture, build_gameless_parameters};
 
 type Fault = fn(&mut Evidence);
 
@@ -59,9 +59,20 @@ const FAULTS: &[(Fault, &[&str])] = &[
 
 #[tokio::test(flavor = "multi_thread")]
 async fn remittance_passes_and_planted_faults_are_caught() {
-    let fixture = Fixture::acquire_era_1().await;
+    let mut fixture = Fixture::acquire().await;
+    fixture.options.parameters = build_gameless_parameters();
+    check_remittance(fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn remittance_passes_and_planted_faults_are_caught_in_era_1() {
+    check_remittance(Fixture::acquire_era_1().await).await;
+}
+
+async fn check_remittance(fixture: Fixture) {
     assert_eq!(fixture.pass_scenario("remittance").await.checks, Check::ALL);
     let original = Evidence::load(&fixture.options.output_directory).unwrap();
+    let mut failures = Vec::new();
     for (index, (plant_fault, expected_parts)) in FAULTS.iter().enumerate() {
         let directory = TempDir::new().unwrap();
         let mut evidence = Evidence { directory: directory.path().into(), ..original.clone() };
@@ -71,10 +82,12 @@ async fn remittance_passes_and_planted_faults_are_caught() {
         plant_fault(&mut evidence);
         let violations = check_evidence(&evidence).violations;
         for expected in *expected_parts {
-            let is_reported = violations.iter().any(|text| text.contains(expected));
-            assert!(is_reported, "fault {index}: {expected:?} is not in {violations:#?}");
+            if !violations.iter().any(|text| text.contains(expected)) {
+                failures.push(format!("fault {index}: {expected:?} is not in {violations:#?}"));
+            }
         }
     }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 fn get_ledger(evidence: &mut Evidence) -> &mut LedgerAudit {
@@ -124,7 +137,8 @@ fn lose_last_receipt(evidence: &mut Evidence) {
 }
 
 fn undo_transfer(evidence: &mut Evidence) {
-    let transfer = evidence.transfers[0].clone();
+    // The first transfer may be to an operator, which redeems the whole amount.
+    let transfer = evidence.transfers[1].clone();
     get_account(evidence, transfer.recipient).balance.0 -= transfer.amount.0;
 }
 
@@ -243,9 +257,17 @@ fn zero_checkpoint_votes(evidence: &mut Evidence) {
 fn withhold_checkpoint_data(evidence: &mut Evidence) {
     let key = derive_key(evidence, NodeId::Watcher(0));
     let demand = WatcherDemand::sign(&compute_network_id(evidence), &key, 0, 0);
-    let mut checkpoints = (get_transactions(evidence).iter_mut())
-        .filter(|entry| matches!(entry.tag, Some(Tag::Checkpoint(_))));
-    checkpoints.nth(1).unwrap().tag = Some(Tag::WatcherDemand(demand));
+    // A demand counts from the block after its checkpoint, and only before an early settlement.
+    let mut entries = get_transactions(evidence).iter_mut();
+    let height = entries.find(|it| matches!(it.tag, Some(Tag::Checkpoint(_)))).unwrap().height;
+    let replaced = entries.find(|it| {
+        it.height > height && matches!(it.tag, Some(Tag::Checkpoint(_) | Tag::Attestation(_)))
+    });
+    replaced.unwrap().tag = Some(Tag::WatcherDemand(demand));
+    // On a slow machine, the run itself has demands, and posts that answer them.
+    entries
+        .filter(|it| matches!(it.tag, Some(Tag::PostedSegments(_))))
+        .for_each(|it| it.tag = None);
 }
 
 fn vote_twice(evidence: &mut Evidence) {
