@@ -150,10 +150,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let height = cursor.position.height;
         if self.config.rules.meters_settlement() {
             let task_count = match cursor.phase {
-                Phase::Due { task_count } => task_count + 1,
-                _ => 1,
+                Phase::Due { task_count } => task_count,
+                _ => 0,
             };
-            if task_count <= MAX_DUE_TASKS && self.run_due_task(height) {
+            if task_count < MAX_DUE_TASKS
+                && let Some(added_count) = (self.run_due_task(height).then_some(1))
+                    .or_else(|| self.retry_deferred_exit(cursor.origin))
+            {
+                let task_count = task_count + added_count;
                 return Some(ImportCursor { phase: Phase::Due { task_count }, ..cursor });
             }
         } else if self.expire_next_withdrawal(height) {
@@ -286,6 +290,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     ) -> u64 {
         let Ok(operation) = self.config.rules.decode_operation(bytes) else { return 0 };
         let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
+        if let Err(error) = &result {
+            self.defer_exit(position, &operation, error);
+        }
         let error_code = result.err().map(|error| error.get_code().into());
         let operation = Box::new(operation);
         self.host.emit_event(Event::PostedOperation { position, operation, error_code });

@@ -4,8 +4,10 @@ use alloc::boxed::Box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tovana_protocol::base::{OutputKey, Txid};
-use tovana_protocol::{Address, Amount, BaseHeight, Digest, Withdrawal, trailing_option};
+use tovana_protocol::base::{OutputKey, TransactionPosition, Txid};
+use tovana_protocol::{
+    Address, Amount, BaseHeight, Digest, Operation, Withdrawal, trailing_option,
+};
 
 /// The action that requested a withdrawal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,7 +85,16 @@ pub(crate) struct ConnectorUse {
     pub copy_digest: Option<Digest>,
 }
 
-/// A withdrawal that executed in a forced import.
+/// A posted withdrawal that failed in a forced import, and waits for the overtaken log.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct DeferredExit {
+    pub position: TransactionPosition,
+    pub operation: Operation,
+    /// The import in which it last failed.
+    pub attempt_height: BaseHeight,
+}
+
+/// A withdrawal that executed or was deferred in a forced import.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForcedExit {
     /// The last import in the log, which identifies the period of forced progress.

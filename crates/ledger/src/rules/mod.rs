@@ -6,6 +6,7 @@ mod assignment_expiry;
 mod challenge;
 mod claim;
 mod data_posts;
+mod deferred_exits;
 mod deposit;
 mod due_tasks;
 mod equivocation;

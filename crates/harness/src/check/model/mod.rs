@@ -21,7 +21,7 @@ mod upgrades;
 mod vaults;
 mod withdrawals;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use rayon::prelude::*;
 use tovana_chain::ToProtocol;
@@ -39,6 +39,10 @@ use super::{Chain, ChainTransaction, get_first_era};
 
 /// The most vaults, payments or operations of one base transaction that count.
 const MAX_TAG_ITEMS: usize = 256;
+
+/// An exit that fails with one of these in a forced import executes again in a later import.
+const DEFERRED_EXIT_CODES: [&str; 4] =
+    ["insufficient_balance", "nonce_gap", "unknown_idempotency_key", "idempotency_key_reused"];
 
 /// The error is a code of `docs/ledger.md`. A rule changes nothing before its last check.
 type RuleResult<T = ()> = Result<T, &'static str>;
@@ -77,6 +81,8 @@ pub(super) struct Model<'a> {
     logged_height: BaseHeight,
     /// Since `logged_height`, by sender and signed nonce: whether a forced exit used that nonce.
     forced_exits: HashMap<(Address, u64), bool>,
+    /// The encoded exits that failed in a forced import, each with the height of its last attempt.
+    deferred_exits: VecDeque<(Vec<u8>, BaseHeight)>,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
@@ -124,6 +130,7 @@ impl<'a> Model<'a> {
             height: BaseHeight(0),
             logged_height: BaseHeight(0),
             forced_exits: HashMap::new(),
+            deferred_exits: VecDeque::new(),
             segment_count: 0,
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
@@ -261,18 +268,28 @@ impl<'a> Model<'a> {
 
     /// Completing a height counts as a task too.
     fn run_due_tasks(&mut self) {
-        for _ in 0..if self.era == Era::One { u64::MAX } else { MAX_DUE_TASKS } {
+        for task_count in 0..if self.era == Era::One { u64::MAX } else { MAX_DUE_TASKS } {
             if self.resolve_deferred_spend() {
                 continue;
             }
             let height = self.due_height.next();
             if height > self.height {
-                return;
+                return self.retry_deferred_exits(task_count);
             }
             let has_refunded = self.era == Era::One && self.expire_withdrawal(height);
             if !has_refunded && !self.expire_assignment(height) {
                 self.due_height = height;
             }
+        }
+    }
+
+    fn retry_deferred_exits(&mut self, mut task_count: u64) {
+        while task_count < MAX_DUE_TASKS
+            && let Some((bytes, _)) =
+                self.deferred_exits.pop_front_if(|(_, height)| *height < self.height)
+        {
+            task_count += 2 + (bytes.len() as u64).div_ceil(ITEM_COST);
+            self.execute_operation(&bytes, Route::Posted, true).ok();
         }
     }
 
@@ -317,7 +334,16 @@ impl<'a> Model<'a> {
                     is_verified || signed.verify_signature(&self.network_id),
                     "invalid_signature",
                 )?;
-                self.execute_action(signed)
+                let key = (signed.sender, signed.nonce);
+                let is_forced_exit = route == Route::Posted
+                    && self.logged_height < self.height
+                    && signed.action.get_withdrawal().is_some();
+                self.execute_action(signed).inspect_err(|code| {
+                    if is_forced_exit && DEFERRED_EXIT_CODES.contains(code) {
+                        self.forced_exits.entry(key).or_default();
+                        self.deferred_exits.push_back((bytes.to_vec(), self.height));
+                    }
+                })
             }
             Operation::RegisterVault(certificate) => self.register_vault(&certificate),
             Operation::ProveConnector { sender, nonce, position } => {

@@ -195,6 +195,53 @@ fn transfer_that_lost_its_funds_to_an_exit_voids_no_later_receipt() {
     assert_eq!(network.get_balance(RECIPIENT), Amount(20));
 }
 
+/// The replicas executed a transfer, the recipient's exit, its Payout and the recipient's transfer.
+#[test]
+fn paid_exit_that_overtook_its_funds_is_debited_once_and_voids_no_later_receipt() {
+    for is_log_resumed in [false, true] {
+        let mut network = start_network(Era::Two, 4);
+        let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
+        let transfer = Action::Transfer { recipient: DEPOSITOR.get_address(), amount: Amount(700) };
+        let [exit, transfer] =
+            [(0, TestNetwork::build_exit(&withdrawal)), (1, transfer)].map(|(nonce, action)| {
+                let (network_id, key) = (&network.config.network_id, RECIPIENT.derive_key());
+                Operation::from(SignedAction::sign(network_id, &key, nonce, action))
+            });
+        let posts =
+            [network.build_posted(&[exit]), network.build_payout(Operator(0), &[withdrawal])];
+        posts.into_iter().for_each(|post| force_import(&mut network, vec![post]));
+        simulate_outage(&mut network);
+        assert!(log_transfers(&mut network, &[(0, 200_000)]).is_empty());
+        assert_eq!(network.log_segment(Segment::Operations(vec![encode(&transfer)])), []);
+        for _ in 0..2 {
+            match is_log_resumed {
+                true => network.mine_blocks(1),
+                false => force_import(&mut network, Vec::new()),
+            }
+        }
+        let balances = [RECIPIENT, Operator(0), DEPOSITOR].map(|it| network.get_balance(it).0);
+        assert_eq!(balances, [200_000 - 71_000 - 810, 71_000, 700]);
+    }
+}
+
+#[test]
+fn unpaid_deferred_exit_ends_at_its_deadline_or_once_the_log_imports_again() {
+    let interruptions: [fn(&mut TestNetwork); 3] =
+        [|_| {}, simulate_outage, |it| it.mine_blocks(1)];
+    let pending_counts = interruptions.map(|interrupt| {
+        let mut network = start_network(Era::Two, 4);
+        let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
+        let exit = network.sign_action(RECIPIENT, TestNetwork::build_exit(&withdrawal));
+        let posted = network.build_posted(&[exit]);
+        force_import(&mut network, vec![posted]);
+        interrupt(&mut network);
+        assert!(log_transfers(&mut network, &[(0, 200_000)]).is_empty());
+        force_import(&mut network, Vec::new());
+        network.state.list_pending_withdrawals().count()
+    });
+    assert_eq!(pending_counts, [1, 0, 0]);
+}
+
 #[test]
 #[should_panic(expected = "the deposit is lost")]
 fn logged_registration_survives_an_outage_in_era_1() {
