@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tovana_chain::BaseClient;
 use tovana_client::api::{Account, MAX_LISTED_ACCOUNTS, WithdrawalState, route};
 use tovana_client::{Client, NodeClient};
+use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Address, OperationId, Role, SideHeight};
 
 pub(crate) use self::chain_recorder::ChainRecorder;
@@ -156,9 +157,24 @@ impl<'a> Auditor<'a> {
         evidence: &Evidence,
     ) -> anyhow::Result<BTreeMap<OperationId, WithdrawalState>> {
         let requests: Vec<_> = evidence.list_withdrawal_requests().collect();
-        let states = self.map_requests(&requests, async |node, (sender, request)| {
-            let status = node.call(&route::GET_WITHDRAWAL, &[sender, &request.nonce], &()).await;
-            Ok(allow_missing(status)?.map(|status| (request.id, status.state)))
+        // In era 2 the connector identifies a withdrawal, whose nonce may be a substitute.
+        let uses = self.map_requests(&requests, async |node, (sender, request)| {
+            let OutPoint { txid, vout } = request.withdrawal.connector.outpoint;
+            let usage = node.call(&route::GET_CONNECTOR_USE, &[sender, &txid, &vout], &()).await;
+            Ok(allow_missing(usage)?.flatten().map(|usage| (*sender, usage.nonce)))
+        });
+        let uses = uses.await?;
+        let listed_ids: BTreeSet<_> = uses.iter().flatten().collect();
+        let has_era_1 = self.client.get_network().genesis.to_original().era_2.is_none();
+        let lookups = requests.iter().zip(&uses).filter_map(|((sender, request), listed_id)| {
+            let signed_id = Some((*sender, request.nonce));
+            let signed_id = signed_id.filter(|id| has_era_1 && !listed_ids.contains(id));
+            Some((request.id, listed_id.or(signed_id)?))
+        });
+        let lookups: Vec<_> = lookups.collect();
+        let states = self.map_requests(&lookups, async |node, (id, (sender, nonce))| {
+            let status = node.call(&route::GET_WITHDRAWAL, &[sender, nonce], &()).await;
+            Ok(allow_missing(status)?.map(|status| (*id, status.state)))
         });
         Ok(states.await?.into_iter().flatten().collect())
     }

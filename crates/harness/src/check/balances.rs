@@ -22,6 +22,8 @@ pub(super) struct FinalState {
     pub failures: BTreeMap<(u64, u64), &'static str>,
     /// The fees that each account paid into the fee account.
     pub paid_fees: HashMap<Address, u64>,
+    /// Each account's nonce minus the number of its actions that took effect.
+    pub nonce_offsets: HashMap<Address, i128>,
     /// The indexes of the registered vaults.
     pub vault_indexes: HashSet<VaultIndex>,
     /// The operators that were slashed for conflicting votes.
@@ -83,8 +85,9 @@ pub(super) fn check_balances(
                 account.balance
             ),
         );
+        let nonce_offset = state.nonce_offsets.get(address).copied().unwrap_or_default();
         report.require(
-            account.nonce == change.action_count,
+            i128::from(account.nonce) == i128::from(change.action_count) + nonce_offset,
             format_args!(
                 "P2: {address} has nonce {}, but executed {} actions",
                 account.nonce, change.action_count

@@ -78,7 +78,7 @@ impl Reading<'_> {
             Self::Withdrawal(sender, request) => compare_values(
                 format_args!("the state of withdrawal {}", request.id),
                 ledger.withdrawals.get(&request.id).copied(),
-                model.get_withdrawal_state((sender, request.nonce)),
+                model.find_withdrawal(sender, request).map(|(_, state)| state),
             ),
         }
     }

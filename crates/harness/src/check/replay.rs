@@ -153,8 +153,11 @@ fn execute_head<'a>(
 }
 
 fn build_final_state(evidence: &Evidence, model: Model, fork_index: Option<u64>) -> FinalState {
+    // A request that was signed again names the same withdrawal, which is debited once.
+    let mut seen_ids = HashSet::new();
     let withdrawals = evidence.list_withdrawal_requests().filter_map(|(sender, request)| {
-        Some((request.id, model.get_withdrawal_state((sender, request.nonce))?))
+        let (id, state) = model.find_withdrawal(sender, request)?;
+        seen_ids.insert(id).then_some((request.id, state))
     });
     let accounts = evidence.accounts.iter().map(|it| (it.address, model.get_account(&it.address)));
     FinalState {
@@ -165,6 +168,7 @@ fn build_final_state(evidence: &Evidence, model: Model, fork_index: Option<u64>)
         vault_indexes: model.get_vault_indexes().clone(),
         failures: model.failures,
         paid_fees: model.paid_fees,
+        nonce_offsets: model.nonce_offsets,
         equivocators: model.equivocators,
     }
 }

@@ -88,6 +88,9 @@ pub(super) struct Model<'a> {
     pub failures: BTreeMap<(u64, u64), &'static str>,
     /// What each account has paid into the fee account.
     pub paid_fees: HashMap<Address, u64>,
+    /// Each account's nonce minus the number of its actions that took effect. An exit may use no nonce,
+    /// and an overtaken action may share one, skip one, or use one although it fails.
+    pub nonce_offsets: HashMap<Address, i128>,
     pub equivocators: HashSet<Address>,
     /// From each Redeem to its Release or Repay.
     pub repayment_blocks: Vec<u32>,
@@ -134,6 +137,7 @@ impl<'a> Model<'a> {
             segment_count: 0,
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
+            nonce_offsets: HashMap::new(),
             equivocators: HashSet::new(),
             repayment_blocks: Vec::new(),
             origin: Origin::Segment(0),
@@ -373,12 +377,17 @@ impl<'a> Model<'a> {
         }
         require(self.is_open || matches!(action, Action::Announce { .. }), "not_open")?;
         let id_nonce = if advances { nonce } else { self.withdrawals.get_substitute_nonce() };
+        let is_copy = action.get_withdrawal().is_some_and(|it| self.has_used_connector(sender, it));
         let result = self.apply_action(sender, id_nonce, action);
         if result.is_err() && !is_overtaken {
             return result;
         }
-        self.get_account_mut(sender).nonce =
-            if advances { nonce.saturating_add(1) } else { next_nonce };
+        let new_nonce = if advances { nonce.saturating_add(1) } else { next_nonce };
+        self.get_account_mut(sender).nonce = new_nonce;
+        let offset = i128::from(new_nonce - next_nonce) - i128::from(result.is_ok() && !is_copy);
+        if offset != 0 {
+            *self.nonce_offsets.entry(sender).or_default() += offset;
+        }
         if is_shared {
             self.forced_exits.remove(&(sender, nonce));
         } else if is_exit && is_forced {

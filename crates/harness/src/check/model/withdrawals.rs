@@ -10,6 +10,7 @@ use tovana_protocol::{Address, BaseHeight, Era, Payment, Role, Withdrawal, encod
 use super::members::StakeLevel;
 use super::proofs::find_input;
 use super::{ChainTransaction, Model, Route, RuleResult, require};
+use crate::history::WithdrawalRequest;
 
 /// A sender and a nonce.
 type WithdrawalId = (Address, u64);
@@ -28,6 +29,10 @@ pub(super) struct Withdrawals {
     used_terms: HashSet<Vec<u8>>,
     /// Era 2: each sender's connectors, with the terms and label of an exit that has no logged copy.
     used_connectors: HashMap<(Address, OutPoint), Option<Vec<u8>>>,
+    /// Era 2: the nonce under which the ledger lists each withdrawal, by sender and connector.
+    listed_nonces: HashMap<(Address, OutPoint), u64>,
+    /// Era 1: the connector of each withdrawal.
+    connectors: HashMap<WithdrawalId, OutPoint>,
     /// Era 2: spent connectors that more than one withdrawal names.
     deferred_spends: VecDeque<(OutPoint, Spend)>,
     /// The payer and payment of each connector that a Payout spent, and in era 2 its height.
@@ -86,8 +91,18 @@ impl Spend {
 }
 
 impl Model<'_> {
-    pub fn get_withdrawal_state(&self, id: WithdrawalId) -> Option<WithdrawalState> {
-        self.withdrawals.states.get(&id).copied()
+    /// Returns the identifier and the state of the withdrawal that `request` created. In era 2 that
+    /// need not have the signed nonce, which another withdrawal may have.
+    pub fn find_withdrawal(
+        &self,
+        sender: Address,
+        request: &WithdrawalRequest,
+    ) -> Option<(WithdrawalId, WithdrawalState)> {
+        let (withdrawals, connector) = (&self.withdrawals, request.withdrawal.connector.outpoint);
+        let is_of_era_1 = withdrawals.connectors.get(&(sender, request.nonce)) == Some(&connector);
+        let listed_nonce = withdrawals.listed_nonces.get(&(sender, connector)).copied();
+        let id = (sender, listed_nonce.or(is_of_era_1.then_some(request.nonce))?);
+        Some((id, withdrawals.states[&id]))
     }
 
     pub(super) fn has_used_connector(&self, sender: Address, withdrawal: &Withdrawal) -> bool {
@@ -135,7 +150,9 @@ impl Model<'_> {
         let withdrawals = &mut self.withdrawals;
         if self.era == Era::One {
             withdrawals.used_terms.insert(terms);
+            withdrawals.connectors.insert(id, connector.outpoint);
         } else {
+            withdrawals.listed_nonces.insert((id.0, connector.outpoint), id.1);
             withdrawals.used_connectors.insert(
                 (id.0, connector.outpoint),
                 (self.route == Route::Posted).then_some(request),
