@@ -14,7 +14,7 @@ pub use follower::{BaseBlock, Confirmation, FinalBlock, Follower, HALT_EVIDENCE_
 pub use task::{TaskGuard, run_blocking};
 pub use tovana_base_client::{
     BaseClient, ClientError, Coin, FeeMarket, FundedTransaction, FundingError, RejectReason,
-    Rejection, Spend, fund_transaction, wallet,
+    Rejection, ScriptHistory, Spend, fund_transaction, wallet,
 };
 pub use tovana_keys::key_path::build_script;
 pub use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};

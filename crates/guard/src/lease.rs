@@ -8,6 +8,7 @@ use anyhow::anyhow;
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_ledger::{MemberRecord, Rules};
 use tovana_protocol::base::{LeaseRenewal, Tag};
+use tovana_protocol::registry::SettledCommittee;
 use tovana_protocol::{Address, BaseHeight, Parameters, Role};
 
 use crate::health::Duty;
@@ -42,21 +43,17 @@ pub fn count_remaining_lease_blocks(guard: &Guard) -> Option<u32> {
 
 async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     let interval = guard.genesis.parameters.lease_renewal_interval;
-    if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
-        // A renewal names the settled committee, so it lets a short replay finish first.
-        guard.base.wait_until_synced().await;
-        tokio::select! {
-            _ = guard.settlement.wait_for_height(guard.base.get_finalized_height()) => {}
-            () = guard.base.wait_for_tip(guard.base.get_tip_height().next()) => {}
-        }
-    }
+    let last_statement = match Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+        true => registry::recover_statement(&guard).await,
+        false => None,
+    };
     loop {
         guard.base.wait_until_synced().await;
         let tip = guard.base.get_tip_height();
         let next_height = tip.add_blocks(interval);
 
         // The next renewal supersedes this one, so the handle ends with it.
-        let _handle = match build_renewal(&guard, tip) {
+        let _handle = match build_renewal(&guard, tip, last_statement) {
             Some(post) => confirm_post(&guard, Duty::Lease, post, next_height).await,
             None => {
                 guard.health.report(Duty::Lease, anyhow::Ok(()));
@@ -67,9 +64,13 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
-fn build_renewal(guard: &Guard, tip: BaseHeight) -> Option<Post> {
+fn build_renewal(
+    guard: &Guard,
+    tip: BaseHeight,
+    last_statement: Option<SettledCommittee>,
+) -> Option<Post> {
     if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
-        return registry::build_renewal(guard);
+        return registry::build_renewal(guard, last_statement);
     }
     is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address()).then(|| {
         let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);

@@ -105,7 +105,7 @@ pub async fn acquire_lease(guard: &Guard) -> anyhow::Result<BaseHeight> {
     if entry.is_some_and(|entry| entry.has_live_lease(parameters, next_renewal)) {
         return Ok(view.height);
     }
-    let (tag, fee) = sign_lease(guard, &view, LeaseStep::Renew);
+    let (tag, fee) = sign_lease(guard, &view, LeaseStep::Renew, None);
     finalize_tag(guard, &view, tag, fee).await
 }
 

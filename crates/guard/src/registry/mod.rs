@@ -12,11 +12,13 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use anyhow::{Context as _, bail, ensure};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{Queries, Rules, schedule};
-use tovana_protocol::registry::{Lease, RegistryTag};
+use tovana_protocol::registry::{Lease, RegistryTag, SettledCommittee};
 use tovana_protocol::{Amount, BaseHeight};
 
 use self::entrance::wait_for_finalized_view;
@@ -28,6 +30,8 @@ use crate::health::Duty;
 use crate::lease::confirm_post;
 use crate::settlement::SettledView;
 use crate::{Guard, NodeKind, Service};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) fn build_services(guard: &Guard) -> Vec<Service> {
     match (guard.kind, Rules::from_genesis(&guard.genesis).get_early_window()) {
@@ -60,11 +64,36 @@ pub fn check_cosigning_allowed(guard: &Guard) -> anyhow::Result<()> {
     }
 }
 
-/// Returns the renewal to post at the current tip, if the watcher has a reason to.
-pub(crate) fn build_renewal(guard: &Guard) -> Option<Post> {
+/// Returns the committee in this watcher's newest confirmed renewal, or `None` if there is none or
+/// settlement catches up first. A replay gets one base block to do so.
+pub(crate) async fn recover_statement(guard: &Guard) -> Option<SettledCommittee> {
+    guard.base.wait_until_synced().await;
+    let fetch_statement = async {
+        guard.base.wait_for_tip(guard.base.get_tip_height().next()).await;
+        let (base, address) = (guard.base.get_client(), guard.keys.get_address());
+        loop {
+            match statement::fetch_last_statement(base, &guard.network_id, address).await {
+                Ok(statement) => return statement,
+                Err(error) => guard.health.report(Duty::Lease, Err(error)),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    };
+    tokio::select! {
+        _ = guard.settlement.wait_for_height(guard.base.get_finalized_height()) => None,
+        statement = fetch_statement => statement,
+    }
+}
+
+/// Returns the renewal to post at the current tip, if the watcher has a reason to. It names no older
+/// committee than `last_statement`.
+pub(crate) fn build_renewal(
+    guard: &Guard,
+    last_statement: Option<SettledCommittee>,
+) -> Option<Post> {
     let (view, head) = (guard.settlement.get_view(), guard.side_chain.get_head());
     let step = run_planner(guard, &view, |planner| planner.plan_lease(&head))?;
-    let (tag, fee) = sign_lease(guard, &view, step);
+    let (tag, fee) = sign_lease(guard, &view, step, last_statement);
     // A member that is replaying settlement may not see its entry yet, and must not buy another.
     let address = guard.keys.get_address();
     let is_member = head.get_member(&address).or(view.ledger.get_member(&address)).is_some()
@@ -127,13 +156,18 @@ fn run_planner<T>(guard: &Guard, view: &SettledView, plan: impl FnOnce(&Planner)
 }
 
 /// Returns a renewal for the current tip, and its fee.
-fn sign_lease(guard: &Guard, view: &SettledView, step: LeaseStep) -> (RegistryTag, Amount) {
+fn sign_lease(
+    guard: &Guard,
+    view: &SettledView,
+    step: LeaseStep,
+    last_statement: Option<SettledCommittee>,
+) -> (RegistryTag, Amount) {
+    let current = schedule::get_settled_committee(&view.records);
     let lease = Lease {
         height: guard.base.get_tip_height(),
-        settled: statement::select_newest(
-            &guard.database,
-            schedule::get_settled_committee(&view.records),
-        ),
+        settled: last_statement
+            .filter(|it| it.side_height > current.side_height)
+            .unwrap_or(current),
         is_terminated: step == LeaseStep::Terminate,
     };
     let fee = schedule::get_registry(&view.records).compute_lease_fee(
