@@ -48,7 +48,8 @@ class Client:
     ) -> None:
         """`network_id` and `genesis_operators` are trusted, so they must not come from the node.
 
-        Only era 2 needs `accepts_takeovers`, with which a third of a committee can name the next.
+        Only era 2 needs `accepts_takeovers`, with which a third of a committee can name the next
+        if every watcher of `watcher_urls` lists that takeover.
 
         `watcher_urls` are the `api_url`s of the cosigning watchers, which get the certificate of
         each verified receipt. An honest node posts it too, but a faulty one can withhold it.
@@ -130,10 +131,24 @@ class Client:
             height = change["certified_header"]["header"]["height"]
             if height < start:
                 raise VerificationError(f"the committee change at height {height} is out of order")
-            self._committees[height + 1] = formats.verify_committee_change(
+            successor = formats.verify_committee_change(
                 self._network_id, committee, change, accepts_takeovers=self._accepts_takeovers
             )
+            if formats.is_takeover(change):
+                self._confirm_takeover(change["certified_header"]["header"])
+            self._committees[height + 1] = successor
         return bool(changes)
+
+    def _confirm_takeover(self, header: Json) -> None:
+        """A watcher lists only what its own settlement admitted, and only one need be honest."""
+        height = header["height"]
+        if not self._watcher_urls:
+            raise VerificationError(f"the takeover at height {height} needs watcher_urls")
+        for url in self._watcher_urls:
+            changes = _request_json(f"{url}/v1/committees?from_height={height}", None)
+            encoding.COMMITTEE_CHANGES(changes)
+            if not changes or changes[0]["certified_header"]["header"] != header:
+                raise VerificationError(f"{url} does not list the takeover at height {height}")
 
     def _send_request(self, path: str, body: Json | None = None) -> Any:
         return _request_json(self._api_url + path, body)

@@ -135,13 +135,17 @@ def build_vote_message(network_id: bytes, certified_header: Json) -> bytes:
     return message + _compute_digest(Domain.HEADER, encoding.HEADER(certified_header["header"]))
 
 
+def is_takeover(change: Json) -> bool:
+    return bool(change["certified_header"]["certificate"]["view"] == _TAKEOVER_VIEW)
+
+
 def verify_committee_change(
     network_id: bytes, committee: list[bytes], change: Json, *, accepts_takeovers: bool = False
 ) -> list[bytes]:
     """Returns the committee that `committee` named as its successor, or that took over from it."""
     successor = [decode_address(address) for address in change["next_committee"]]
     certificate = change["certified_header"]["certificate"]
-    if accepts_takeovers and certificate["view"] == _TAKEOVER_VIEW:
+    if accepts_takeovers and is_takeover(change):
         verify_certificate(network_id, successor, change["certified_header"])
         voters = {successor[index] for index, _ in certificate["votes"]}
         if len(voters.intersection(committee)) <= (len(committee) - 1) // 3:

@@ -19,7 +19,10 @@ use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis, SideHeight};
 
 use crate::api::{CommitteeQuery, route};
 use crate::poll::READ_TIMEOUT;
-use crate::{Client, ClientError, MAX_REGISTRY_AGE, NodeClient, NodeError};
+use crate::{
+    Client, ClientError, MAX_REGISTRY_AGE, NodeClient, NodeError, OfflineReceipt,
+    VerificationError, Verifier,
+};
 
 /// The cosigning and retired watchers after the final block at `height`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,25 +104,45 @@ impl Client {
         result.map(drop).map_err(|error| NodeError::UnreadableRegistry(error.to_string()))
     }
 
-    /// Asks the cosigning watchers for the takeover at `height`. A node lists only those that its
-    /// own settlement admitted. If none does, their leases may show that it has settled.
-    pub(crate) async fn confirm_takeover(&self, height: SideHeight) -> Result<(), NodeError> {
+    /// Like [`OfflineReceipt::verify`], but has the watchers confirm a takeover. It sends no request
+    /// for any other receipt, or if the client trusts the committee that took over.
+    pub async fn verify_offline_receipt(&self, offline: &OfflineReceipt) -> Result<(), NodeError> {
+        let verifier = self.get_verifier().copy_trust(&self.get_network().genesis);
+        match offline.verify_with(&verifier) {
+            Err(VerificationError::UnconfirmedTakeover { height, .. }) => {
+                let header_height = offline.receipt.certified_header.header.height;
+                self.confirm_takeover(&verifier, height, header_height).await
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Asks the cosigning watchers for the takeover at `height`, unless their leases show that it has
+    /// settled. A node lists only those that its own settlement admitted.
+    pub(crate) async fn confirm_takeover(
+        &self,
+        verifier: &Verifier,
+        height: SideHeight,
+        header_height: SideHeight,
+    ) -> Result<(), NodeError> {
         self.read_registry_once().await?;
         let registry = self.get_registry_snapshot().registry;
+        verifier.set_settled_committees(registry.list_settled_committees(self.get_parameters()));
         let ask = async |node: &NodeClient| {
             let query = CommitteeQuery { from_height: height };
             let call = node.call(&route::LIST_COMMITTEE_CHANGES, &[], &query);
-            let changes = tokio::time::timeout(READ_TIMEOUT, call).await.ok()?.ok()?;
-            changes.into_iter().next().filter(|it| it.certified_header.header.height == height)
+            if let Ok(Ok(changes)) = tokio::time::timeout(READ_TIMEOUT, call).await
+                && let Some(change) = changes.first()
+            {
+                verifier.confirm_takeover(node.get_entry().address, change);
+            }
         };
         let watchers =
             self.get_network().nodes.iter().filter(|it| registry.is_cosigning(&it.address));
         let watchers: Vec<_> = watchers.cloned().map(NodeClient::new).collect();
         let mut answers: FuturesUnordered<_> = watchers.iter().map(ask).collect();
-        while let Some(answer) = answers.next().await {
-            if answer.is_some_and(|change| self.get_verifier().confirm_takeover(&change)) {
-                break;
-            }
+        while let Err(error) = verifier.check_takeovers(header_height) {
+            answers.next().await.ok_or(error)?;
         }
         Ok(())
     }

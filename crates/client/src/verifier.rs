@@ -35,7 +35,8 @@ pub enum VerificationError {
     #[error("the header at height {0} follows no settled committee that a watcher signed")]
     RetiredCommittee(SideHeight),
     #[error(
-        "no cosigning watcher confirms the takeover by committee {committee} at height {height}"
+        "not every live cosigning watcher confirms the takeover by committee {committee} at height \
+         {height}"
     )]
     UnconfirmedTakeover { height: SideHeight, committee: Digest },
     #[error("the header names state root {expected}, not {actual}")]
@@ -58,10 +59,10 @@ pub struct Verifier {
     accepts_takeovers: bool,
     changes: RwLock<BTreeMap<SideHeight, CommitteeChange>>,
     trusted_committees: RwLock<BTreeSet<Digest>>,
-    /// The digests of the takeover headers that a cosigning watcher has listed.
-    confirmed_takeovers: RwLock<BTreeSet<Digest>>,
-    /// Empty until the watcher registry has been read.
-    settled_committees: RwLock<Vec<SettledCommittee>>,
+    /// Each cosigning watcher with the digest of a takeover header that it has listed.
+    confirmed_takeovers: RwLock<BTreeSet<(Address, Digest)>>,
+    /// By live cosigning watcher. Empty until the watcher registry has been read.
+    settled_committees: RwLock<Vec<(Address, SettledCommittee)>>,
     /// Newest first. A block's receipts share a header, so its votes are checked once.
     verified_headers: Mutex<VecDeque<Arc<CertifiedHeader>>>,
     newest_height: AtomicU64,
@@ -149,16 +150,19 @@ impl Verifier {
         self.trusted_committees.write().insert(digest);
     }
 
-    /// `listed` is a cosigning watcher's answer. Returns whether it is a change that this verifier has.
-    pub(crate) fn confirm_takeover(&self, listed: &CommitteeChange) -> bool {
-        let header = &listed.certified_header.header;
-        let known =
-            self.changes.read().get(&header.height).map(|it| it.certified_header.header.clone());
-        let is_known = known.as_ref() == Some(header);
+    pub(crate) fn confirm_takeover(&self, watcher: Address, listed: &CommitteeChange) {
+        let digest = listed.certified_header.header.compute_digest();
+        let is_known = (self.changes.read().get(&listed.certified_header.header.height))
+            .is_some_and(|known| known.certified_header.header.compute_digest() == digest);
         if is_known {
-            self.confirmed_takeovers.write().insert(header.compute_digest());
+            self.confirmed_takeovers.write().insert((watcher, digest));
         }
-        is_known
+    }
+
+    /// Returns a verifier that knows no change, and trusts the same committees.
+    pub(crate) fn copy_trust(&self, genesis: &Genesis) -> Self {
+        let trusted_committees = self.trusted_committees.read().clone().into();
+        Self { trusted_committees, ..Self::new(genesis) }
     }
 
     /// An honest operator votes only for the takeover that its own settlement has made due. The base
@@ -199,7 +203,7 @@ impl Verifier {
         Ok(certified)
     }
 
-    pub(crate) fn set_settled_committees(&self, statements: Vec<SettledCommittee>) {
+    pub(crate) fn set_settled_committees(&self, statements: Vec<(Address, SettledCommittee)>) {
         *self.settled_committees.write() = statements;
         self.verified_headers
             .lock()
@@ -211,34 +215,36 @@ impl Verifier {
     ///
     /// One watcher's statement is enough, or a single liar could make wallets refuse every receipt.
     fn check_settled_committee(&self, height: SideHeight) -> Result<(), VerificationError> {
-        let statements = self.settled_committees.read();
-        let is_followed = |&&SettledCommittee { side_height, committee }: &&SettledCommittee| {
-            let (_, known) = self.get_committee(height.min(side_height.next()));
-            height >= side_height && known.compute_digest() == committee
-        };
-        match statements.iter().filter(is_followed).map(|it| it.side_height).max() {
-            Some(settled_height) => self.check_takeovers(settled_height, height),
-            None if statements.is_empty() => Ok(()),
-            None => Err(VerificationError::RetiredCommittee(height)),
+        let statements = self.settled_committees.read().clone();
+        if !statements.is_empty()
+            && !statements.iter().any(|(_, statement)| self.follows_statement(height, statement))
+        {
+            return Err(VerificationError::RetiredCommittee(height));
         }
+        self.check_takeovers(height)
     }
 
-    /// A third of a committee can sign a takeover that no base block holds. So the last one below
-    /// `height` must have settled, or have the word of a watcher or the user.
-    fn check_takeovers(
-        &self,
-        settled_height: SideHeight,
-        height: SideHeight,
-    ) -> Result<(), VerificationError> {
-        let changes = self.changes.read();
-        let last = changes.range(..height).rfind(|(_, it)| it.certified_header.is_takeover());
-        let Some((&height, change)) = last else { return Ok(()) };
-        let header = &change.certified_header.header;
-        let is_confirmed = height <= settled_height
-            || self.confirmed_takeovers.read().contains(&header.compute_digest())
-            || self.trusted_committees.read().contains(&header.next_committee);
-        let error =
-            VerificationError::UnconfirmedTakeover { height, committee: header.next_committee };
+    fn follows_statement(&self, height: SideHeight, statement: &SettledCommittee) -> bool {
+        let (_, known) = self.get_committee(height.min(statement.side_height.next()));
+        height >= statement.side_height && known.compute_digest() == statement.committee
+    }
+
+    /// A third of a committee can sign a takeover that no base block holds, and only one watcher need
+    /// be honest. So every live one must confirm the last takeover below `height`, or the user must.
+    pub(crate) fn check_takeovers(&self, height: SideHeight) -> Result<(), VerificationError> {
+        let last = (self.changes.read().range(..height))
+            .rfind(|(_, change)| change.certified_header.is_takeover())
+            .map(|(_, change)| change.certified_header.header.clone());
+        let Some(takeover) = last else { return Ok(()) };
+        let (digest, committee) = (takeover.compute_digest(), takeover.next_committee);
+        let has_confirmed = |(watcher, statement): &(Address, SettledCommittee)| {
+            (statement.side_height >= takeover.height && self.follows_statement(height, statement))
+                || self.confirmed_takeovers.read().contains(&(*watcher, digest))
+        };
+        let statements = self.settled_committees.read();
+        let is_confirmed = (!statements.is_empty() && statements.iter().all(has_confirmed))
+            || self.trusted_committees.read().contains(&committee);
+        let error = VerificationError::UnconfirmedTakeover { height: takeover.height, committee };
         is_confirmed.then_some(()).ok_or(error)
     }
 
@@ -295,12 +301,18 @@ impl Verifier {
 }
 
 impl OfflineReceipt {
+    /// Refuses a receipt after a takeover, which needs [`Client::verify_offline_receipt`](crate::Client).
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerificationError> {
-        let verifier = Verifier::new(genesis);
+        self.verify_with(&Verifier::new(genesis))
+    }
+
+    /// `verifier` must know no change.
+    pub(crate) fn verify_with(&self, verifier: &Verifier) -> Result<(), VerificationError> {
         for change in &self.committee_changes {
             verifier.apply_change(change.clone())?;
         }
-        let (_, committee) = verifier.get_committee(self.receipt.certified_header.header.height);
-        Ok(self.receipt.verify(&verifier.network_id, &committee)?)
+        let height = self.receipt.certified_header.header.height;
+        self.receipt.verify(&verifier.network_id, &verifier.get_committee(height).1)?;
+        verifier.check_takeovers(height)
     }
 }

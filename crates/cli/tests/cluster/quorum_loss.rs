@@ -75,7 +75,7 @@ async fn four_of_seven_operators_resume_and_keep_the_last_receipt() -> Result<()
     devnet.erase_data(operators[3])?;
     devnet.restart_nodes(&operators[3..])?;
     let last = execute_transfer(&devnet, &client, 2).await?;
-    client.get_verifier().export_receipt(last.clone()).verify(&devnet.network.genesis)?;
+    client.verify_offline_receipt(&client.get_verifier().export_receipt(last.clone())).await?;
     for node in [WATCHER, operators[3]] {
         let node = devnet.connect_node(node)?;
         for id in [id, last.operation.compute_id()] {

@@ -82,6 +82,10 @@ impl Fixture {
     async fn sign_new_committee(&self, watcher: u8, side_height: u64) {
         let committee = Committee::from_iter(NEW_OPERATORS.map(get_address)).compute_digest();
         let settled = SettledCommittee { side_height: SideHeight(side_height), committee };
+        self.sign_statement(watcher, settled).await;
+    }
+
+    async fn sign_statement(&self, watcher: u8, settled: SettledCommittee) {
         let height = self.client.get_base_tip().await.unwrap();
         let lease = Lease { height: height.next(), settled, is_terminated: false };
         self.finalize_tag(lease.sign(self.client.get_network_id(), &derive_keys(watcher).identity))
@@ -190,6 +194,45 @@ async fn takeover_by_14_operators_needs_the_word_of_a_watcher() {
         let error = fixture.submit_transfer(0).await.err().map(|error| error.to_string());
         assert_eq!(error.is_none(), is_admitted, "{error:?}");
     }
+}
+
+/// The successor is the second watcher. The genesis watcher lists the takeover, and may also sign it.
+#[tokio::test]
+async fn takeover_needs_every_live_watcher_online_and_in_a_receipt_file() {
+    for (is_admitted, is_signed) in [(true, false), (false, false), (false, true)] {
+        let mut fixture = start_fixture(Era::Two).await;
+        fixture.chain.lock().take_over(14);
+        let receipt = fixture.submit_transfer(0).await.unwrap();
+        let offline = fixture.client.get_verifier().export_receipt(receipt);
+        offline.verify(&fixture.client.get_network().genesis).unwrap_err();
+
+        fixture.admit_successor().await;
+        fixture.add_watcher(SUCCESSOR, Honest).await;
+        let Header { height, next_committee, .. } =
+            offline.committee_changes[0].certified_header.header;
+        if is_signed {
+            let settled = SettledCommittee { side_height: height, committee: next_committee };
+            fixture.sign_statement(GENESIS_WATCHER, settled).await;
+        }
+        if !is_admitted {
+            fixture.chain.lock().set_response(41..42, route::LIST_COMMITTEE_CHANGES.path, "[]");
+        }
+        assert_eq!(fixture.submit_transfer(1).await.is_ok(), is_admitted);
+        assert_eq!(fixture.client.verify_offline_receipt(&offline).await.is_ok(), is_admitted);
+        fixture.client.get_verifier().trust_committee(next_committee);
+        fixture.client.verify_offline_receipt(&offline).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn takeover_needs_no_watcher_whose_lease_has_lapsed() {
+    let fixture = start_fixture(Era::Two).await;
+    fixture.admit_successor().await;
+    fixture.admin.mine_blocks(LEASE_BLOCKS).await.unwrap();
+    let origin = RegistryOrigin::from_genesis(&fixture.client.get_network().genesis);
+    fixture.sign_statement(GENESIS_WATCHER, origin.settled).await;
+    fixture.chain.lock().take_over(14);
+    fixture.submit_transfer(0).await.unwrap();
 }
 
 /// A client cannot tell a false statement from an honest one that a retired committee contradicts.

@@ -118,10 +118,14 @@ impl Registry {
     }
 
     /// Lists what the cosigning watchers signed whose leases were live at the newest renewal.
-    pub fn list_settled_committees(&self, parameters: &Parameters) -> Vec<SettledCommittee> {
+    pub fn list_settled_committees(
+        &self,
+        parameters: &Parameters,
+    ) -> Vec<(Address, SettledCommittee)> {
         let height =
             self.list_cosigning().map(|entry| entry.lease.height).max().unwrap_or_default();
-        self.list_live_cosigning(parameters, height).map(|entry| entry.lease.settled).collect()
+        let entries = self.list_live_cosigning(parameters, height);
+        entries.map(|entry| (entry.address, entry.lease.settled)).collect()
     }
 
     /// Checks that a vault may be funded at `tip`: every cosigning watcher with a live lease signed

@@ -66,7 +66,7 @@ struct Options {
     /// How long to retry a request to the side ledger.
     #[arg(long, global = true, value_name = "D", value_parser = humantime::parse_duration, default_value = "30s")]
     timeout: Duration,
-    /// Accept this committee's takeover, although at most a third of its predecessor voted for it.
+    /// Accept this committee's takeover without a third of its predecessor, or without the watchers.
     #[arg(
         long,
         global = true,
@@ -127,7 +127,7 @@ enum Command {
     Watch(account::WatchArguments),
     /// Download an operation's receipt to a file.
     Receipt(receipts::ReceiptArguments),
-    /// Verify a receipt file, offline and with no wallet.
+    /// Verify a receipt file with no wallet. Only one that follows a takeover needs the network.
     Verify(receipts::VerifyArguments),
 }
 
@@ -168,7 +168,7 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
         Command::Statement(arguments) => statement::show_statement(session, arguments).await,
         Command::Watch(arguments) => account::watch_payments(session, arguments).await,
         Command::Receipt(arguments) => receipts::download_receipt(session, arguments).await,
-        Command::Verify(arguments) => receipts::verify_receipt(session, &arguments),
+        Command::Verify(arguments) => receipts::verify_receipt(session, &arguments).await,
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use serde::Deserialize as _;
 use serde_json::{Value, json};
-use tovana_client::{Client, OfflineReceipt, format_time};
+use tovana_client::{Client, NodeError, OfflineReceipt, VerificationError, format_time};
 use tovana_protocol::{OperationId, Receipt};
 use tovana_storage::{ExistingFile, FileAccess, write_output_file};
 
@@ -69,10 +69,10 @@ pub fn load_newest_receipt(store: &Store) -> anyhow::Result<Option<Receipt>> {
     newest.map(|path| Ok(read_json::<OfflineReceipt>(&path)?.receipt)).transpose()
 }
 
-pub fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow::Result<()> {
-    let genesis = session.load_network()?.genesis;
+pub async fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow::Result<()> {
+    let client = session.get_client()?;
     let document: Value = read_json(&arguments.file)?;
-    let verify = || {
+    let verify = async || {
         let offline = OfflineReceipt::deserialize(&document)?;
         // One spelling for each receipt lets verifiers in other languages give the same verdict.
         let canonical = json!(offline);
@@ -81,14 +81,20 @@ pub fn verify_receipt(session: &Session, arguments: &VerifyArguments) -> anyhow:
             document.as_object().is_some_and(|fields| fields.iter().all(is_canonical)),
             "a value is not spelled as nodes write it, such as hex in upper case"
         );
-        Ok(offline.verify(&genesis).map(|()| offline)?)
+        match client.verify_offline_receipt(&offline).await {
+            Err(NodeError::InvalidProof(error)) => Err(error.into()),
+            result => Ok(result.map(|()| offline)?),
+        }
     };
-    let offline = verify().with_context(|| {
-        format!(
-            "{} is not a valid receipt of network {}",
-            arguments.file.display(),
-            genesis.compute_network_id()
-        )
+    let offline = verify().await.map_err(|error: anyhow::Error| {
+        let is_undecided = error.is::<NodeError>()
+            || matches!(error.downcast_ref(), Some(VerificationError::UnconfirmedTakeover { .. }));
+        let verdict = match is_undecided {
+            true => "follows a takeover, and cannot be confirmed as a receipt",
+            false => "is not a valid receipt",
+        };
+        let (path, network_id) = (arguments.file.display(), client.get_network_id());
+        error.context(format!("{path} {verdict} of network {network_id}"))
     })?;
     let (operation, header) =
         (&offline.receipt.operation, &offline.receipt.certified_header.header);
