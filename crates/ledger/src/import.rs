@@ -290,9 +290,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     ) -> u64 {
         let Ok(operation) = self.config.rules.decode_operation(bytes) else { return 0 };
         let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
-        if let Err(error) = &result {
-            self.defer_exit(position, &operation, error);
-        }
+        self.defer_exit(position, &operation, &result, None);
         let error_code = result.err().map(|error| error.get_code().into());
         let operation = Box::new(operation);
         self.host.emit_event(Event::PostedOperation { position, operation, error_code });

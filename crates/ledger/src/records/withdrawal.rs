@@ -85,13 +85,15 @@ pub(crate) struct ConnectorUse {
     pub copy_digest: Option<Digest>,
 }
 
-/// A posted withdrawal that failed in a forced import, and waits for the overtaken log.
+/// A posted withdrawal of a forced import that waits for the overtaken log.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct DeferredExit {
     pub position: TransactionPosition,
     pub operation: Operation,
-    /// The import in which it last failed.
-    pub attempt_height: BaseHeight,
+    /// If so, only its nonce is unused.
+    pub has_executed: bool,
+    /// The import of its last retry. Its own import retries it too, which keeps the queue in order.
+    pub retry_height: Option<BaseHeight>,
 }
 
 /// A withdrawal that executed or was deferred in a forced import.

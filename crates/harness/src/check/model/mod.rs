@@ -8,6 +8,7 @@
 mod bonds;
 mod claims;
 mod data_posts;
+mod deferred_exits;
 mod equivocations;
 mod members;
 mod payments;
@@ -39,10 +40,6 @@ use super::{Chain, ChainTransaction, get_first_era};
 
 /// The most vaults, payments or operations of one base transaction that count.
 const MAX_TAG_ITEMS: usize = 256;
-
-/// An exit that fails with one of these in a forced import executes again in a later import.
-const DEFERRED_EXIT_CODES: [&str; 4] =
-    ["insufficient_balance", "nonce_gap", "unknown_idempotency_key", "idempotency_key_reused"];
 
 /// The error is a code of `docs/ledger.md`. A rule changes nothing before its last check.
 type RuleResult<T = ()> = Result<T, &'static str>;
@@ -81,8 +78,7 @@ pub(super) struct Model<'a> {
     logged_height: BaseHeight,
     /// Since `logged_height`, by sender and signed nonce: whether a forced exit used that nonce.
     forced_exits: HashMap<(Address, u64), bool>,
-    /// The encoded exits that failed in a forced import, each with the height of its last attempt.
-    deferred_exits: VecDeque<(Vec<u8>, BaseHeight)>,
+    deferred_exits: VecDeque<deferred_exits::DeferredExit>,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
@@ -287,16 +283,6 @@ impl<'a> Model<'a> {
         }
     }
 
-    fn retry_deferred_exits(&mut self, mut task_count: u64) {
-        while task_count < MAX_DUE_TASKS
-            && let Some((bytes, _)) =
-                self.deferred_exits.pop_front_if(|(_, height)| *height < self.height)
-        {
-            task_count += 2 + (bytes.len() as u64).div_ceil(ITEM_COST);
-            self.execute_operation(&bytes, Route::Posted, true).ok();
-        }
-    }
-
     fn import_tag(&mut self, entry: &ChainTransaction) {
         match entry.get_tag(self.era) {
             Some(&Tag::Deposit { vault_count, .. }) => {
@@ -338,16 +324,12 @@ impl<'a> Model<'a> {
                     is_verified || signed.verify_signature(&self.network_id),
                     "invalid_signature",
                 )?;
-                let key = (signed.sender, signed.nonce);
-                let is_forced_exit = route == Route::Posted
-                    && self.logged_height < self.height
-                    && signed.action.get_withdrawal().is_some();
-                self.execute_action(signed).inspect_err(|code| {
-                    if is_forced_exit && DEFERRED_EXIT_CODES.contains(code) {
-                        self.forced_exits.entry(key).or_default();
-                        self.deferred_exits.push_back((bytes.to_vec(), self.height));
+                match route {
+                    Route::Posted if signed.action.get_withdrawal().is_some() => {
+                        self.execute_exit(signed)
                     }
-                })
+                    _ => self.execute_action(signed),
+                }
             }
             Operation::RegisterVault(certificate) => self.register_vault(&certificate),
             Operation::ProveConnector { sender, nonce, position } => {

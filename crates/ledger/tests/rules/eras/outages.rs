@@ -225,6 +225,16 @@ fn paid_exit_that_overtook_its_funds_is_debited_once_and_voids_no_later_receipt(
 }
 
 #[test]
+fn exits_that_overtook_a_transfer_use_their_nonces_after_it() {
+    let mut network = start_network(Era::Two, 4);
+    [1, 2, 9].into_iter().for_each(|nonce| force_exit(&mut network, nonce, AMOUNT));
+    assert!(log_transfers(&mut network, &[(0, 700)]).is_empty());
+    network.mine_blocks(1);
+    assert_eq!(network.state.get_account(&OWNER.get_address()).nonce, 3);
+    assert_eq!(network.state.list_pending_withdrawals().count(), 3);
+}
+
+#[test]
 fn unpaid_deferred_exit_ends_at_its_deadline_or_once_the_log_imports_again() {
     let interruptions: [fn(&mut TestNetwork); 3] =
         [|_| {}, simulate_outage, |it| it.mine_blocks(1)];
