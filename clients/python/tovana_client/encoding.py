@@ -165,7 +165,9 @@ ACTION = _define_enum(
     join_with_proof=_define_struct(application=_APPLICATION, key_proof=SIGNATURE),
     pay=_define_struct(
         identity=_define_enum(
-            salt=_define_hex(16), key=_define_struct(key=BYTES_32, previous=BYTES_32)
+            salt=_define_hex(16),
+            key=_define_struct(key=BYTES_32, previous=BYTES_32),
+            locked=_define_struct(key=BYTES_32, lock=BYTES_32, owner=BYTES_32),
         ),
         reference=_encode_text,
         kind=_define_enum(transfer=_TRANSFER, withdraw=_WITHDRAWAL),

@@ -130,6 +130,7 @@ declare_errors! {
         ("the payment with this idempotency_key executed with nonce {nonce}"),
     "idempotency_key_reused": IdempotencyKeyReused { nonce: u64 } =>
         ("the payment with nonce {nonce} has the same idempotency_key and other terms"),
+    "locked_transfer": LockedTransfer => ("only a withdrawal can have the identity `locked`"),
     "unknown_idempotency_key": UnknownIdempotencyKey(Digest) =>
         ("previous is not zero, and no payment has used idempotency key {0}"),
     "vault_not_registered": VaultNotRegistered(VaultIndex) =>

@@ -38,9 +38,22 @@ pub enum PaymentIdentity {
     /// only if that chain ends in `previous`, which is zero for an unused key. So a payroll of any
     /// length takes one record.
     Key { key: Digest, previous: Digest },
+    /// The first payment under `key`, which must be a withdrawal. It also takes the idempotency key
+    /// `lock`, whose record must be absent or have the digest `owner`. So the withdrawals of one
+    /// owner execute in any order, and exclude those of every other.
+    Locked { key: Digest, lock: Digest, owner: Digest },
 }
 
 impl PaymentIdentity {
+    /// Returns the idempotency key, and the digest in which its hash chain must end.
+    pub fn get_chain_link(self) -> Option<(Digest, Digest)> {
+        match self {
+            Self::Salt(_) => None,
+            Self::Key { key, previous } => Some((key, previous)),
+            Self::Locked { key, .. } => Some((key, Digest::ZERO)),
+        }
+    }
+
     /// Returns the identity of the first payment under `key`.
     pub fn from_key(key: Digest) -> Self {
         Self::Key { key, previous: Digest::ZERO }
@@ -57,7 +70,8 @@ impl PaymentIdentity {
     }
 
     fn hash_terms(self, kind: u8, payee: [u8; 32], amount: Amount, reference: &str) -> Digest {
-        Digest::hash_value(Domain::PaymentTerms, &(self, kind, payee, amount, reference))
+        let identity = if let Self::Locked { key, .. } = self { Self::from_key(key) } else { self };
+        Digest::hash_value(Domain::PaymentTerms, &(identity, kind, payee, amount, reference))
     }
 }
 
@@ -72,7 +86,7 @@ pub enum PaymentKind {
 
 impl Payment {
     /// Returns the end of the key's hash chain after this payment. A retry from another device has
-    /// its own connector and fee, so those are left out.
+    /// its own connector, fee and lock, so those are left out.
     pub fn compute_chain_digest(&self) -> Digest {
         let Self { identity, reference, kind } = self;
         match kind {

@@ -52,10 +52,7 @@ impl IdempotencyKey {
 impl PaymentLabel {
     pub fn from_action(action: &Action) -> Self {
         let Action::Pay(payment) = action else { return Self::default() };
-        let key = match payment.identity {
-            PaymentIdentity::Key { key, .. } => Some(IdempotencyKey(key)),
-            PaymentIdentity::Salt(_) => None,
-        };
+        let key = payment.identity.get_chain_link().map(|(key, _)| IdempotencyKey(key));
         Self { reference: payment.reference.clone(), key }
     }
 

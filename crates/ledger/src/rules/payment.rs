@@ -70,6 +70,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
         let (account, key_fee) =
             (self.store.get_account(&sender), self.check_key(sender, payment)?);
+        self.check_lock(sender, payment)?;
         match &payment.kind {
             PaymentKind::Transfer { recipient, amount } => {
                 let key = get_account_key(&sender);
@@ -82,7 +83,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 self.collect_fee(&sender, key_fee)?;
             }
         }
-        if let PaymentIdentity::Key { key, .. } = payment.identity {
+        if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
+            self.record_key((sender, lock), nonce, owner);
+        }
+        if let Some((key, _)) = payment.identity.get_chain_link() {
             self.record_key((sender, key), nonce, payment.compute_chain_digest());
         }
         Ok(())
@@ -101,7 +105,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
     /// Checks that the payment continues its key's hash chain. Returns the fee for a new record.
     fn check_key(&self, sender: Address, payment: &Payment) -> Result<Amount, LedgerError> {
-        let PaymentIdentity::Key { key, previous } = payment.identity else {
+        let Some((key, previous)) = payment.identity.get_chain_link() else {
             return Ok(Amount::ZERO);
         };
         match self.store.get_payment_record(sender, key) {
@@ -112,6 +116,20 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 Err(LedgerError::DuplicatePayment { nonce: record.nonce })
             }
             Some(record) => Err(LedgerError::IdempotencyKeyReused { nonce: record.nonce }),
+        }
+    }
+
+    /// A lock's record has no fee of its own, so only a withdrawal, which has a larger one, takes it.
+    fn check_lock(&self, sender: Address, payment: &Payment) -> Result<(), LedgerError> {
+        let PaymentIdentity::Locked { lock, owner, .. } = payment.identity else { return Ok(()) };
+        if let PaymentKind::Transfer { .. } = payment.kind {
+            return Err(LedgerError::LockedTransfer);
+        }
+        match self.store.get_payment_record(sender, lock) {
+            Some(record) if record.chain_digest != owner => {
+                Err(LedgerError::IdempotencyKeyReused { nonce: record.nonce })
+            }
+            _ => Ok(()),
         }
     }
 

@@ -82,7 +82,12 @@ impl Model<'_> {
             return self.create_withdrawal((sender, nonce), (**withdrawal).clone(), Some(&payment));
         }
         let mut key_fee = 0;
-        if let PaymentIdentity::Key { key, previous } = payment.identity {
+        if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
+            require(matches!(payment.kind, PaymentKind::Withdraw(_)), "locked_transfer")?;
+            let record = self.payments.chains.get(&(sender, lock));
+            require(record.is_none_or(|(end, _)| *end == owner), "idempotency_key_reused")?;
+        }
+        if let Some((key, previous)) = payment.identity.get_chain_link() {
             let end = self.payments.chains.get(&(sender, key)).map(|(end, _)| *end);
             require(end.unwrap_or(Digest::ZERO) == previous, "idempotency_key_reused")?;
             key_fee = u64::from(end.is_none()) * self.fees.record_fee.0;
@@ -101,7 +106,10 @@ impl Model<'_> {
                 self.collect_fee(sender, key_fee);
             }
         }
-        if let PaymentIdentity::Key { key, .. } = payment.identity {
+        if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
+            self.payments.extend_chain((sender, lock), owner, self.height, self.logged_height);
+        }
+        if let Some((key, _)) = payment.identity.get_chain_link() {
             let digest = payment.compute_chain_digest();
             self.payments.extend_chain((sender, key), digest, self.height, self.logged_height);
         }

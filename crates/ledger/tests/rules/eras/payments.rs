@@ -170,3 +170,36 @@ fn posted_withdrawal_with_a_key_ignores_its_nonce_and_pays_for_its_record() {
     let account = network.state.get_account(&SENDER.get_address());
     assert_eq!((account.balance.0, account.nonce), (expected_balance, 1));
 }
+
+#[test]
+fn lock_admits_the_withdrawals_of_one_owner_on_both_routes() {
+    let mut network = start_network(Era::Two, 4);
+    let build_identity = |key, owner| {
+        let [key, lock, owner] = [key, 9, owner].map(|byte| Digest([byte; 32]));
+        PaymentIdentity::Locked { key, lock, owner }
+    };
+    let transfer = Action::Pay(build_row(build_identity(1, 1)).into());
+    assert_eq!(network.execute_action(SENDER, transfer).err(), Some(LedgerError::LockedTransfer));
+    for (identity, is_posted, is_executed) in [
+        (build_identity(1, 1), true, true),
+        (build_identity(1, 1), false, false),
+        (build_identity(2, 2), false, false),
+        (build_identity(2, 2), true, false),
+        (PaymentIdentity::from_key(Digest([9; 32])), true, false),
+        (build_identity(2, 1), false, true),
+    ] {
+        let (withdrawal, _) = network.build_withdrawal(SENDER, Amount(500));
+        let debit = u64::from(is_executed) * (500 + withdrawal.fee.0 + 100);
+        let expected_balance = network.get_balance(SENDER).0 - debit;
+        let kind = PaymentKind::Withdraw(withdrawal.into());
+        let action = Action::Pay(Payment { identity, reference: String::new(), kind }.into());
+        if is_posted {
+            let exit = network.sign_action(SENDER, action);
+            let transaction = network.build_posted(&[exit]);
+            network.mine_block(vec![transaction]);
+        } else {
+            assert_eq!(network.execute_action(SENDER, action).is_ok(), is_executed);
+        }
+        assert_eq!(network.get_balance(SENDER).0, expected_balance, "{identity:?}");
+    }
+}
