@@ -165,3 +165,24 @@ async fn one_of_two_copies_of_an_operator_stops() {
     let (failure, ..) = wait_for(futures::future::select_all(failures)).await;
     assert!(matches!(failure, Failure::DuplicateOperator { .. }), "{failure}");
 }
+
+/// Never finishes its verdict on the block of view 3.
+struct StalledVerdict;
+
+impl Interceptor for StalledVerdict {
+    fn edit_verdict(&self, block: &Block, is_valid: bool) -> BoxFuture<'static, bool> {
+        match block.get_header().view {
+            3 => Box::pin(std::future::pending()),
+            _ => Box::pin(std::future::ready(is_valid)),
+        }
+    }
+}
+
+/// A restart between a notarize vote and its certificate leaves such a view too.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sole_operator_abandons_the_descendants_of_an_uncertified_block() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.nodes[0].interceptor = Some(Arc::new(StalledVerdict));
+    cluster.start_node(0).await;
+    wait_for(cluster.get_replica(0).wait_for_view(|view| view.header.view > 3)).await;
+}

@@ -152,9 +152,12 @@ impl Pacemaker {
 
     /// Whether this node may vote for its first proposal of `term` before the parent is certified.
     /// That saves a round trip, but loses the term if the outgoing leader withholds the parent.
+    /// A sole operator's early vote would notarize the block, so after one uncertified view it would
+    /// build every later term on that view.
     pub fn trusts_predecessor(&self, term: u64) -> bool {
         let distrust_terms = DISTRUST_TURNS * self.leaders.len() as u64;
-        !self.suspensions.has_failed(term.saturating_sub(1))
+        self.leaders.len() > 1
+            && !self.suspensions.has_failed(term.saturating_sub(1))
             && self.last_own_failure.is_none_or(|failure| term > failure + distrust_terms)
     }
 
