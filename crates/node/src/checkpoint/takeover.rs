@@ -85,8 +85,7 @@ async fn cast_votes(
         let mut vote = None;
         if let Some(takeover) = draft_own_takeover(&context, &view)
             && context.replica.get_status().has_recovered_journal
-            && let Ok(checkpoint) = prove_backlog(&context, &view).await
-            && !checkpoint.is_some_and(|it| is_admissible(&view.records, &view.ledger, tip, it))
+            && let Ok(false) = has_admissible_backlog(&context, &view).await
         {
             let is_due = tip.count_blocks_since(*first_tip.get_or_insert(tip)) >= delay_blocks;
             let message = takeover.build_vote_message(&context.network_id);
@@ -99,17 +98,18 @@ async fn cast_votes(
     }
 }
 
-/// Returns a checkpoint of what the replica holds beyond the admitted log.
-async fn prove_backlog(
+/// Whether the replica holds segments beyond the admitted log that a checkpoint could add to it.
+pub(crate) async fn has_admissible_backlog(
     context: &Context,
     view: &SettledView,
-) -> anyhow::Result<Option<Checkpoint>> {
+) -> anyhow::Result<bool> {
     let start = schedule::get_admitted_position(&view.records);
     if context.replica.call(&GetBacklog { start: start.clone() }).await?.is_none() {
-        return Ok(None);
+        return Ok(false);
     }
     let poster_key = context.keys.payout.get_output_key();
-    Ok(Some(context.replica.call(&ProveCheckpoint { start, poster_key }).await?))
+    let checkpoint = context.replica.call(&ProveCheckpoint { start, poster_key }).await?;
+    Ok(is_admissible(&view.records, &view.ledger, context.base.get_tip_height(), checkpoint))
 }
 
 /// The log of a slashed quorum is not, and waiting for it would halt the side chain for good.

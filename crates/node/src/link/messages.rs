@@ -85,6 +85,8 @@ define_requests! {
     ReleaseStake {} -> (), timeout_seconds: 90;
     /// Returns one stored page at most.
     ReadSettledSegments { log: LogId, start: u64 } -> Vec<Segment>;
+    /// Takes the head's nonces, and returns an account whose last action is yet to settle.
+    FindUnsettledSender { nonces: Vec<(Address, u64)> } -> Option<Address>;
     /// Says why the replica process is about to exit.
     ReportFailure { reason: String, is_duplicate_operator: bool } -> ();
 }
@@ -125,6 +127,9 @@ pub struct ReplicaStatus {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GuardStatus {
     pub settled_position: LogPosition,
+    /// The length of the longest checkpointed log whose data the guard has. `None` while the guard
+    /// is behind the base ledger.
+    pub stored_segment_count: Option<u64>,
     pub takeovers: Vec<TakeoverRecord>,
     pub precedence: SettledPrecedence,
     pub peers: Vec<Peer>,

@@ -13,15 +13,16 @@ use tokio::sync::{Semaphore, mpsc};
 use tovana_guard::repayment::{accept_redeem_offer, has_repay};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, get_settled_position, list_takeovers};
-use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode};
+use tovana_protocol::{Action, Address, Amount, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode};
 use tovana_transport::link::route;
 use tovana_transport::run_blocking;
 
 use super::messages::{
-    GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals, ReadSettledSegments, ReleaseStake,
-    SETTLED_LEDGER_PATH, SettledPrecedence,
+    FindUnsettledSender, GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals,
+    ReadSettledSegments, ReleaseStake, SETTLED_LEDGER_PATH, SettledPrecedence,
 };
 use crate::Context;
+use crate::checkpoint::takeover::has_admissible_backlog;
 
 /// For the parts of the status that signal no change.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,6 +30,9 @@ const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 
 /// A replayed ledger may share no memory with the newest one.
 static REPLAY_PERMIT: Semaphore = Semaphore::const_new(1);
+
+/// Public requests cause these checks, and each verifies a certificate.
+static BACKLOG_CHECK_PERMIT: Semaphore = Semaphore::const_new(1);
 
 pub(super) fn build_routes(context: &Context) -> Router {
     let accept_withdrawals = async |context: Context, OfferWithdrawals { offers, tip }| {
@@ -45,6 +49,7 @@ pub(super) fn build_routes(context: &Context) -> Router {
         .with_state(context.clone())
         .merge(route(context, wait_for_status))
         .merge(route(context, read_settled_segments))
+        .merge(route(context, find_unsettled_sender))
         .merge(route(context, accept_withdrawals))
         .merge(route(context, accept_vaults))
         .merge(route(context, release_stake))
@@ -70,7 +75,12 @@ fn read_status(context: &Context) -> GuardStatus {
     let is_current = context.base.is_synced() && !context.is_settlement_behind(&settled);
     let has_settled_all =
         settled.progress.segment_count > 0 && settled.list_pending_checkpoints().next().is_none();
+    let stored_counts = (settled.list_pending_checkpoints())
+        .filter(|checkpoint| context.settlement.data.is_stored(checkpoint))
+        .map(|checkpoint| checkpoint.segment_count);
     GuardStatus {
+        stored_segment_count: is_current
+            .then(|| stored_counts.fold(settled.progress.segment_count, u64::max)),
         settled_position: get_settled_position(&settled.records),
         takeovers: list_takeovers(&settled.records).collect(),
         precedence: match settled.progress.mode {
@@ -85,6 +95,22 @@ fn read_status(context: &Context) -> GuardStatus {
         base_fee: Amount(context.broadcaster.get_status().fee_rate),
         drain_plan: context.get_drain_plan(),
     }
+}
+
+/// A log that can never settle does not count, or its senders could never exit.
+async fn find_unsettled_sender(
+    context: Context,
+    FindUnsettledSender { nonces }: FindUnsettledSender,
+) -> anyhow::Result<Option<Address>> {
+    let view = context.settlement.get_view();
+    let is_ahead =
+        |(sender, nonce): &(Address, u64)| *nonce > view.ledger.get_account(sender).nonce;
+    let Some((sender, _)) = nonces.into_iter().find(is_ahead) else { return Ok(None) };
+    if view.list_pending_checkpoints().next().is_some() {
+        return Ok(Some(sender));
+    }
+    let _permit = BACKLOG_CHECK_PERMIT.acquire().await?;
+    Ok(has_admissible_backlog(&context, &view).await?.then_some(sender))
 }
 
 async fn accept_vaults(context: Context, offer: OfferVaults) -> anyhow::Result<Vec<VaultIndex>> {

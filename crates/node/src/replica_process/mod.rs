@@ -4,6 +4,7 @@
 
 mod context;
 mod launch;
+mod ledger_routes;
 mod routes;
 mod services;
 mod stake_release;

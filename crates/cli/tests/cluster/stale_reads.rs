@@ -1,0 +1,126 @@
+//! A watcher with no quorum reports no balance that it knows to be outdated.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tovana_client::api::{Account, ErrorCode, SettlementStatus, route};
+use tovana_client::{Client, NodeError};
+use tovana_harness::devnet::{Devnet, DevnetConfig, Links, NodeId};
+use tovana_harness::scenarios::build_short_parameters;
+use tovana_harness::scenarios::disputes::WATCHER;
+use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::base::Tag;
+use tovana_protocol::{Action, Address, Amount, SignedAction};
+
+use crate::late_checkpoint::broadcast_tag;
+use crate::support::{EXECUTABLE, Fixture};
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+const PAYER: u64 = 0;
+const IDLE_USER: u64 = 1;
+
+fn get_address(devnet: &Devnet, account_index: u64) -> Address {
+    devnet.config.get_accounts().derive_account_key(account_index).get_address()
+}
+
+/// Returns `None` if the watcher answers `unavailable`.
+async fn read_account(devnet: &Devnet, account_index: u64) -> Result<Option<Account>> {
+    let address = get_address(devnet, account_index);
+    match devnet.connect_node(WATCHER)?.call(&route::GET_ACCOUNT, &[&address], &()).await {
+        Err(NodeError::Refused(error)) if error.code == ErrorCode::Unavailable => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+async fn wait_for_payer_nonce(devnet: &Devnet, expected: Option<u64>) -> Result<()> {
+    wait_until(&format!("the watcher reports nonce {expected:?}"), TIMEOUT, async || {
+        Ok(read_account(devnet, PAYER).await?.map(|account| account.nonce) == expected)
+    })
+    .await
+}
+
+/// Mines one block at a time, each once the settlement of `node` has the previous one.
+async fn mine_until(
+    devnet: &Devnet,
+    node: NodeId,
+    condition: impl Fn(&SettlementStatus) -> bool,
+) -> Result<()> {
+    let node = devnet.connect_node(node)?;
+    let parameters = &devnet.network.genesis.parameters;
+    for _ in 0..4 * parameters.inclusion_timeout {
+        let tip = devnet.base_admin.mine_blocks(1).await?;
+        let status = wait_for("settlement has the final blocks", TIMEOUT, async || {
+            let status = node.call(&route::GET_SETTLEMENT, &[], &()).await?;
+            Ok((status.height.0 + parameters.confirmations > tip).then_some(status))
+        });
+        if condition(&status.await?) {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the condition is false after 4 times inclusion_timeout")
+}
+
+/// Returns a devnet whose genesis has settled.
+async fn start_devnet(fixture: &Fixture) -> Result<Devnet> {
+    let config = DevnetConfig {
+        account_count: 2,
+        block_interval: None,
+        has_challenging_operators: false,
+        parameters: build_short_parameters(),
+        era_2: fixture.options.era_2,
+        ..DevnetConfig::new(&fixture.options.output_directory, EXECUTABLE)
+    };
+    let devnet = Devnet::start(config).await?;
+    let height = devnet.base.get_tip_height().await?;
+    mine_until(&devnet, WATCHER, |status| status.imported_height >= height).await?;
+    Ok(devnet)
+}
+
+async fn execute_transfer(devnet: &Devnet) -> Result<()> {
+    let client = Client::new(devnet.network.clone())?;
+    let key = devnet.config.get_accounts().derive_account_key(PAYER);
+    let action = Action::Transfer { recipient: get_address(devnet, 2), amount: Amount(400) };
+    let transfer = SignedAction::sign(client.get_network_id(), &key, 0, action).into();
+    let submit = async || Ok(Some(client.submit(&transfer).await?));
+    wait_for("the operators issue a receipt", TIMEOUT, submit).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await?;
+    execute_transfer(&devnet).await?;
+    wait_for_payer_nonce(&devnet, Some(1)).await?;
+    devnet.kill_nodes(&devnet.config.list_members());
+    broadcast_tag(&devnet, &Tag::Operations(Vec::new())).await?;
+    devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.inclusion_timeout + 20).await?;
+
+    devnet.start_node(WATCHER)?;
+    let read_idle_account = async || read_account(&devnet, IDLE_USER).await;
+    wait_for("the settled ledger answers", TIMEOUT, read_idle_account).await?;
+    assert_eq!(read_account(&devnet, PAYER).await?, None);
+    let addresses = [IDLE_USER, PAYER].map(|index| get_address(&devnet, index)).to_vec();
+    devnet.connect_node(WATCHER)?.call(&route::LIST_ACCOUNTS, &[], &addresses).await.unwrap_err();
+
+    mine_until(&devnet, WATCHER, |status| !status.pending_checkpoints.is_empty()).await?;
+    assert_eq!(read_account(&devnet, PAYER).await?, None);
+    mine_until(&devnet, WATCHER, |status| status.pending_checkpoints.is_empty()).await?;
+    wait_for_payer_nonce(&devnet, Some(1)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_that_is_cut_off_stops_reporting_accounts() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, mut links) = (start_devnet(&fixture).await?, Links::default());
+    links.route_node(&devnet, WATCHER, |peer| devnet.get_listen_addresses(peer)).await?;
+    devnet.restart_nodes(&[WATCHER])?;
+    let watcher = devnet.connect_node(WATCHER)?;
+    let is_synced = async || Ok(watcher.call(&route::GET_STATUS, &[], &()).await?.is_synced);
+    wait_until("the watcher is synced", TIMEOUT, is_synced).await?;
+
+    links.set_cuts(devnet.list_running_nodes().into_iter().map(|node| (node, WATCHER)).collect());
+    execute_transfer(&devnet).await?;
+    wait_for_payer_nonce(&devnet, None).await?;
+    links.set_cuts(Default::default());
+    wait_for_payer_nonce(&devnet, Some(1)).await
+}

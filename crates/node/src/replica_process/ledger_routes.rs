@@ -1,0 +1,105 @@
+//! Chooses between the replica's head and the guard's settled ledger, for reads that have no proof.
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES};
+use tovana_ledger::Queries;
+use tovana_protocol::Address;
+use tovana_replica::LedgerSource;
+
+use super::ReplicaContext;
+use crate::link::messages::{FindUnsettledSender, SettledPrecedence};
+use crate::{NodeKind, query};
+
+/// A replica that starts gets a block within this time, unless it reaches no quorum.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) fn build_routes(context: &ReplicaContext) -> Router {
+    let source = LedgerSource::from_replica(context.replica.clone());
+    tovana_replica::build_router(context.replica.clone())
+        .merge(query::build_routes(source))
+        .route_layer(from_fn_with_state(context.clone(), forward_without_quorum))
+}
+
+/// With no quorum, a user learns the nonce for a forced exit from the guard's settled ledger.
+async fn forward_without_quorum(
+    State(context): State<ReplicaContext>,
+    path: MatchedPath,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let is_payment_query = query::PAYMENT_PATHS.contains(&path.as_str());
+    if query::LEDGER_PATHS.contains(&path.as_str())
+        && has_no_quorum(&context)
+        && !(is_payment_query && context.replica.has_dropped_operations())
+    {
+        if is_payment_query && let Ok(parameters) = parameters {
+            request = check_accounts_settled(&context, &parameters, request).await?;
+        }
+        return Ok(context.guard.forward_request(request).await.into_response());
+    }
+    // A watcher answers from an old head too, because exits need that while no quorum is up.
+    if is_payment_query && (context.kind == NodeKind::Operator || may_lack_blocks(&context)) {
+        context.replica.wait_for_recent_view().await?;
+    }
+    Ok(next.run(request).await)
+}
+
+fn has_no_quorum(context: &ReplicaContext) -> bool {
+    let (replica, status) = (&context.replica, context.guard_status.borrow());
+    let is_settled_newer = match status.precedence {
+        SettledPrecedence::Never => false,
+        SettledPrecedence::UntilSynced => {
+            let head_count = replica.get_view().header.segment_count;
+            let settled_count = status.settled_position.log.get_leaf_count();
+            // Operators issue receipts before the first checkpoint after an outage is final.
+            replica.is_stalled(QUORUM_TIMEOUT)
+                && (head_count < settled_count
+                    || (head_count == settled_count && !replica.is_synced()))
+        }
+        SettledPrecedence::UntilImported(height) => {
+            replica.get_view().state.get_imported_height() < height
+        }
+    };
+    is_settled_newer && replica.has_recovered_journal()
+}
+
+/// Whether the base ledger shows a longer log than the head's, or could show one that this node has
+/// not read. A checkpoint whose data is withheld does not count, or it could block every exit.
+fn may_lack_blocks(context: &ReplicaContext) -> bool {
+    let head_count = context.replica.get_view().header.segment_count;
+    context.guard_status.borrow().stored_segment_count.is_none_or(|count| count > head_count)
+}
+
+/// Fails if an account in the path or the body has a logged action that is going to settle. An exit
+/// of its settled balance would take the funds of that action's receipt.
+async fn check_accounts_settled(
+    context: &ReplicaContext,
+    parameters: &RawPathParams,
+    request: Request,
+) -> Result<Request, ApiError> {
+    let (parts, body) = request.into_parts();
+    let body = (to_bytes(body, MAX_REQUEST_BYTES).await)
+        .map_err(|error| ApiError::new(ErrorCode::RequestTooLarge, error))?;
+    // The guard refuses what does not parse.
+    let mut addresses: Vec<Address> = serde_json::from_slice(&body).unwrap_or_default();
+    addresses.extend(parameters.iter().filter_map(|(_, value)| value.parse::<Address>().ok()));
+    let view = context.replica.get_view();
+    let nonces = addresses.into_iter().map(|it| (it, view.state.get_account(&it).nonce)).collect();
+    drop(view);
+    let message = match context.guard.call(&FindUnsettledSender { nonces }).await {
+        Ok(None) => return Ok(Request::from_parts(parts, Body::from(body))),
+        Ok(Some(sender)) => format!(
+            "{sender} has operations with receipts that have not settled; retry once the last checkpoint has"
+        ),
+        Err(error) => format!("{error:#}"),
+    };
+    Err(ApiError::new(ErrorCode::Unavailable, message))
+}
