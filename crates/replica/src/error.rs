@@ -92,6 +92,12 @@ impl StoreError {
             _ => false,
         }
     }
+
+    /// Whether the database itself found the damage. A quorum can certify an undecodable operation,
+    /// and a rollback can remove a row during a read.
+    pub(crate) fn is_corrupt_table(&self) -> bool {
+        matches!(self, Self::Database(_)) && self.is_corruption()
+    }
 }
 
 impl From<fjall::Error> for StoreError {

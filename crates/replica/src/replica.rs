@@ -79,6 +79,9 @@ impl Replica {
 
     /// Stops every task and syncs the log. The files close when the last clone drops.
     pub async fn stop(&self) {
+        if let Some(Failure::Store(error)) = self.failure.get_failure() {
+            self.chain.log.record_failure(error);
+        }
         self.cancellation.cancel();
         self.tasks.close();
         let chain = Arc::clone(&self.chain);

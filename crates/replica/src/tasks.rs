@@ -55,6 +55,10 @@ impl FailureSignal {
         result.map_err(|error| self.report(error.into())).ok()
     }
 
+    pub fn get_failure(&self) -> Option<&Failure> {
+        self.0.get()
+    }
+
     pub async fn wait(&self) -> Failure {
         self.0.wait().await.clone()
     }
@@ -112,7 +116,16 @@ impl Tasks {
             }
             record = self.chain.wait_for_takeover() => Interruption::Takeover(record.into()),
             result = self.chain.index.wait_for_damage() => result.map(|()| Interruption::DamagedIndex)?,
+            error = self.wait_for_replaceable_log() => return Err(error),
         })
+    }
+
+    /// Returns once the log is corrupt and a quorum is up. In an outage, the log may be the only
+    /// copy of the last blocks.
+    async fn wait_for_replaceable_log(&self) -> StoreError {
+        let error = self.chain.log.wait_for_corruption().await;
+        self.chain.wait_for_view(|view| self.chain.is_recent(view)).await;
+        error
     }
 
     fn spawn_all(&self, tasks: &Generation) {

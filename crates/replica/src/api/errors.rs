@@ -30,6 +30,7 @@ impl From<StoreError> for ApiError {
             StoreError::IndexBehind { .. }
             | StoreError::IndexDamaged
             | StoreError::HeadersMissing => Self::new(ErrorCode::Unavailable, error),
+            _ if error.is_corrupt_table() => Self::new(ErrorCode::Unavailable, error),
             _ => Self::new(ErrorCode::Internal, error),
         }
     }

@@ -92,9 +92,18 @@ pub struct Chain {
 impl Chain {
     /// Loads the newest snapshot, and replays the log after it.
     pub async fn open(config: &Config, base: Follower) -> Result<Arc<Self>, StoreError> {
+        std::fs::create_dir_all(&config.data_directory)?;
+        let log = Arc::new(Log::open(&config.data_directory.join("log"))?);
+        let result = Self::recover(config, base, Arc::clone(&log)).await;
+        result.inspect_err(|error| log.record_failure(error))
+    }
+
+    async fn recover(
+        config: &Config,
+        base: Follower,
+        log: Arc<Log>,
+    ) -> Result<Arc<Self>, StoreError> {
         let directory = config.data_directory.clone();
-        std::fs::create_dir_all(&directory)?;
-        let log = Arc::new(Log::open(&directory.join("log"))?);
         // The log's lock shows that no other process writes here.
         tovana_storage::remove_partial_files(&directory)?;
         let index = IndexHandle::open(directory.join("index"), &log)?;

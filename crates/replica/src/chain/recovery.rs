@@ -26,7 +26,8 @@ impl Chain {
         let head = self.log.find_last_header(self.log.get_settled_count()?, settled_height)?;
         let segment_count = head.as_ref().map_or(0, |head| head.certified.header.segment_count);
         tracing::warn!(segment_count, "rolling back to the settled log");
-        let state = load_state(&self.snapshots, &self.load_genesis_state, segment_count).await?;
+        let state =
+            load_state(&self.log, &self.snapshots, &self.load_genesis_state, segment_count).await?;
         let state = skip_to_takeover(&self.executor, &self.log, state, head.as_ref()).await?;
         let state = replay_log(&self.executor, &self.statements, state, segment_count).await?;
         self.run_write(move |chain| {
@@ -103,14 +104,14 @@ impl Chain {
 /// past resumption. It then ends there, and peers supply the rest again.
 pub(super) async fn recover_state(
     executor: &Arc<Executor>,
-    log: &Log,
+    log: &Arc<Log>,
     snapshots: &Snapshots,
     statements: &Statements,
     load_genesis: &GenesisLoader,
 ) -> Result<ChainState, StoreError> {
     loop {
         let extent = log.get_extent().clone();
-        let state = load_state(snapshots, load_genesis, extent.segment_count).await?;
+        let state = load_state(log, snapshots, load_genesis, extent.segment_count).await?;
         let start = state.log.get_segment_count();
         let segment_count = if extent.gap.as_ref().is_some_and(|gap| start < gap.end) {
             extent.count_contiguous()
@@ -146,18 +147,29 @@ async fn skip_to_takeover(
 }
 
 async fn load_state(
+    log: &Arc<Log>,
     snapshots: &Snapshots,
     load_genesis: &GenesisLoader,
     segment_count: u64,
 ) -> Result<ChainState, StoreError> {
     let (path, load_genesis) = (snapshots.path.clone(), Arc::clone(load_genesis));
+    let log = Arc::clone(log);
     let state = run_blocking(move || match load_snapshot(&path, segment_count)? {
-        Some(state) => Ok(state),
-        None => load_genesis().map(|tree| ChainState { tree, log: LogState::default() }),
+        Some(state) if has_logged_byte_count(&log, &state.log)? => Ok::<_, StoreError>(state),
+        _ => Ok(ChainState { tree: load_genesis()?, log: LogState::default() }),
     })
     .await?;
     snapshots.reset_schedule(&state.log);
     Ok(state)
+}
+
+/// A snapshot's state root does not cover its `byte_count`, so a stored header must confirm that.
+fn has_logged_byte_count(log: &Log, state: &LogState) -> Result<bool, StoreError> {
+    let segment_count = state.get_segment_count();
+    let record = log.list_headers(segment_count.saturating_sub(1)).next().transpose()?;
+    let header =
+        record.map(|it| it.certified.header).filter(|it| it.segment_count == segment_count);
+    Ok(header.is_none_or(|header| header.byte_count == state.byte_count))
 }
 
 /// A snapshot only saves time. One that is ahead of the log is deleted, since it may be of a fork.

@@ -2,19 +2,20 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::{Database, Keyspace, KvSeparationOptions, PersistMode};
+use fjall::{Database, Guard, Keyspace, KvSeparationOptions, PersistMode};
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tovana_api::CommitteeChange;
 use tovana_chain::remove_directory;
 use tovana_protocol::{
     BaseHeight, CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode,
     merkle,
 };
+use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::continuity::{Continuity, MARKER_PREFIX};
 use super::{build_keyspace_options, decode_entry, open_database, read_value};
@@ -26,6 +27,8 @@ pub(super) const HEAD_KEY: &[u8] = b"head";
 pub(super) const GAP_KEY: &[u8] = b"gap";
 const TAKEOVER_PREFIX: &[u8] = b"takeover";
 const SETTLED_KEY: &[u8] = b"settled";
+/// A file with this extension, beside the directory, makes the next start read every row.
+const SUSPECT_EXTENSION: &str = "suspect";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeaderRecord {
@@ -97,6 +100,9 @@ pub struct Log {
     pub(super) continuity: Continuity,
     pub(super) extent: watch::Sender<Extent>,
     pub(super) recent_segments: RwLock<VecDeque<(u64, Arc<HashedSegment>)>>,
+    directory: PathBuf,
+    /// The first corruption that a read found.
+    corruption: Arc<SetOnce<StoreError>>,
 }
 
 impl Log {
@@ -137,10 +143,49 @@ impl Log {
             recent_segments: RwLock::default(),
             extent: watch::Sender::default(),
             database,
+            directory: directory.to_owned(),
+            corruption: Arc::default(),
         };
+        let suspect_path = directory.with_extension(SUSPECT_EXTENSION);
+        if suspect_path.try_exists()? {
+            tracing::warn!("verifying the log after a failure");
+            for keyspace in
+                [&log.metadata, &log.epochs, &log.nodes, &log.headers, &log.forks, &log.segments]
+            {
+                keyspace.iter().try_for_each(|entry| entry.value().map(drop))?;
+            }
+            std::fs::remove_file(suspect_path)?;
+        }
         let segment_count = log.get_head()?.map_or(0, |head| head.certified.header.segment_count);
         log.extent.send_replace(Extent { segment_count, gap: read_value(&log.metadata, GAP_KEY)? });
         Ok(log)
+    }
+
+    pub async fn wait_for_corruption(&self) -> StoreError {
+        self.corruption.wait().await.clone()
+    }
+
+    /// Makes the next [`Self::open`] verify the log, if a corrupt table may have caused the fatal
+    /// `error`. A compaction that reads one poisons the database, and does not say why.
+    pub fn record_failure(&self, error: &StoreError) {
+        let is_poisoned = matches!(error, StoreError::Database(cause) if matches!(**cause, fjall::Error::Poisoned));
+        if is_poisoned || error.is_corrupt_table() {
+            let path = self.directory.with_extension(SUSPECT_EXTENSION);
+            // This fails on a full disk, which needs no verification.
+            write_file_atomically(&path, FileAccess::Public, |file| writeln!(file, "{error}")).ok();
+        }
+    }
+
+    fn read_value<T: BorshDeserialize>(
+        &self,
+        keyspace: &Keyspace,
+        key: impl AsRef<[u8]>,
+    ) -> Result<Option<T>, StoreError> {
+        record_corruption(&self.corruption, read_value(keyspace, key))
+    }
+
+    fn decode_entry<T: BorshDeserialize>(&self, entry: Guard) -> Result<T, StoreError> {
+        record_corruption(&self.corruption, decode_entry(entry))
     }
 
     pub fn get_extent(&self) -> watch::Ref<'_, Extent> {
@@ -157,7 +202,7 @@ impl Log {
     }
 
     pub fn get_head(&self) -> Result<Option<HeaderRecord>, StoreError> {
-        read_value(&self.metadata, HEAD_KEY)
+        self.read_value(&self.metadata, HEAD_KEY)
     }
 
     /// Lists the headers that cover segment `index`, oldest first, without those that add nothing.
@@ -165,7 +210,9 @@ impl Log {
         &self,
         index: u64,
     ) -> impl Iterator<Item = Result<HeaderRecord, StoreError>> + use<> {
-        self.headers.range(index.saturating_add(1).to_be_bytes()..MARKER_PREFIX).map(decode_entry)
+        let corruption = Arc::clone(&self.corruption);
+        let entries = self.headers.range(index.saturating_add(1).to_be_bytes()..MARKER_PREFIX);
+        entries.map(move |entry| record_corruption(&corruption, decode_entry(entry)))
     }
 
     /// Returns the newest header that adds a segment, and is within both limits and before any gap.
@@ -176,7 +223,7 @@ impl Log {
     ) -> Result<Option<HeaderRecord>, StoreError> {
         let max_segment_count = max_segment_count.min(self.get_extent().count_contiguous());
         for entry in self.headers.range(..=max_segment_count.to_be_bytes()).rev() {
-            let record: HeaderRecord = decode_entry(entry)?;
+            let record: HeaderRecord = self.decode_entry(entry)?;
             if record.certified.header.height <= max_height {
                 return Ok(Some(record));
             }
@@ -186,7 +233,7 @@ impl Log {
 
     /// Returns the number of segments that are known to be those of the settled log.
     pub fn get_settled_count(&self) -> Result<u64, StoreError> {
-        Ok(read_value(&self.metadata, SETTLED_KEY)?.unwrap_or(0))
+        Ok(self.read_value(&self.metadata, SETTLED_KEY)?.unwrap_or(0))
     }
 
     pub fn set_settled_count(&self, segment_count: u64) -> Result<(), StoreError> {
@@ -230,25 +277,25 @@ impl Log {
     }
 
     pub fn get_committee_change(&self, epoch: u64) -> Result<Option<CommitteeChange>, StoreError> {
-        read_value(&self.epochs, epoch.to_be_bytes())
+        self.read_value(&self.epochs, epoch.to_be_bytes())
     }
 
     /// Returns the last takeover up to `epoch`.
     pub fn find_takeover(&self, epoch: u64) -> Result<Option<TakeoverStart>, StoreError> {
         let keys = build_takeover_key(0)..=build_takeover_key(epoch);
-        self.metadata.range(keys).next_back().map(decode_entry).transpose()
+        self.metadata.range(keys).next_back().map(|it| self.decode_entry(it)).transpose()
     }
 
     pub fn list_takeovers(&self) -> Result<Vec<TakeoverStart>, StoreError> {
-        self.metadata.prefix(TAKEOVER_PREFIX).map(decode_entry).collect()
+        self.metadata.prefix(TAKEOVER_PREFIX).map(|it| self.decode_entry(it)).collect()
     }
 
     pub fn list_committee_changes(&self) -> Result<Vec<CommitteeChange>, StoreError> {
-        self.epochs.range(..MARKER_PREFIX).map(decode_entry).collect()
+        self.epochs.range(..MARKER_PREFIX).map(|it| self.decode_entry(it)).collect()
     }
 
     pub fn get_segment(&self, index: u64) -> Result<Option<Segment>, StoreError> {
-        read_value(&self.segments, index.to_be_bytes())
+        self.read_value(&self.segments, index.to_be_bytes())
     }
 
     /// Lists the newest segments with their indexes, oldest first.
@@ -272,12 +319,12 @@ impl Log {
     }
 
     pub fn has_invalid_signature(&self, index: u64) -> Result<bool, StoreError> {
-        Ok(self.metadata.contains_key(index.to_be_bytes())?)
+        Ok(self.read_value::<()>(&self.metadata, index.to_be_bytes())?.is_some())
     }
 
     pub fn read_digests(&self, range: Range<u64>) -> Result<Vec<Digest>, StoreError> {
         let keys = build_node_key(0, range.start)..build_node_key(0, range.end);
-        self.nodes.range(keys).map(decode_entry).collect()
+        self.nodes.range(keys).map(|it| self.decode_entry(it)).collect()
     }
 
     /// Proves segment `index` against the root of the first `segment_count` segments.
@@ -304,7 +351,7 @@ impl Log {
     }
 
     fn read_node(&self, level: u32, index: u64) -> Result<Digest, StoreError> {
-        read_value(&self.nodes, build_node_key(level, index))?
+        self.read_value(&self.nodes, build_node_key(level, index))?
             .ok_or(StoreError::Missing { kind: "Merkle node", index })
     }
 
@@ -315,8 +362,18 @@ impl Log {
         segment_count: u64,
         index: u64,
     ) -> Result<Option<(Segment, merkle::Proof)>, StoreError> {
-        read_value(&self.forks, build_fork_key(log_root, segment_count, index))
+        self.read_value(&self.forks, build_fork_key(log_root, segment_count, index))
     }
+}
+
+fn record_corruption<T>(
+    corruption: &SetOnce<StoreError>,
+    result: Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    if let Some(error) = result.as_ref().err().filter(|error| error.is_corrupt_table()) {
+        corruption.set(error.clone()).ok();
+    }
+    result
 }
 
 pub(super) fn build_node_key(level: u32, index: u64) -> Vec<u8> {

@@ -4,10 +4,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use borsh::BorshDeserialize as _;
 use tovana_api::{ErrorCode, HistoryQuery, StatementQuery, route};
 use tovana_client::NodeError;
 use tovana_ledger::testkit::Actor;
-use tovana_protocol::{OperationId, Parameters, Receipt, SideHeight};
+use tovana_protocol::{
+    CertifiedHeader, FormatVersion, OperationId, Parameters, Receipt, SideHeight, StateCommitment,
+    encode, merkle,
+};
 
 use crate::carryover::apply_takeover;
 use crate::cluster::{Cluster, wait_for};
@@ -174,4 +178,78 @@ async fn a_node_that_takes_segments_from_settlement_downloads_their_headers() {
     assert_unavailable(&changes.unwrap_err());
     cluster.start_node(0).await;
     assert_eq!(read_history(&cluster, 1).await, expected);
+}
+
+/// The fields of a snapshot file before its `byte_count`.
+type SnapshotPrefix = (FormatVersion, CertifiedHeader, StateCommitment, merkle::Accumulator);
+
+/// Returns a cluster whose watcher is stopped, and has a snapshot from after the returned receipt.
+async fn stop_watcher_with_snapshot() -> (Cluster, Receipt) {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.tuning.snapshot_interval_operations = 1;
+    cluster.start_all().await;
+    // A large segment is stored in a blob file, which a start does not read.
+    let receipts = cluster.execute_transfers(0, 500).await.into_iter();
+    let receipt = receipts.max_by_key(|it| it.proof.operation_proof.leaf_count).unwrap();
+    let path = cluster.get_directory(1).join("snapshot");
+    let read_segment_count = || {
+        let (_, _, state, _) =
+            SnapshotPrefix::deserialize(&mut fs::read(&path).ok()?.as_slice()).unwrap();
+        Some(state.segment_count)
+    };
+    while read_segment_count() < Some(receipt.certified_header.header.segment_count) {
+        cluster.execute_transfers(0, 10).await;
+    }
+    wait_for_receipts(&cluster, 1, &cluster.execute_transfers(0, 1).await).await;
+    read_history(&cluster, 1).await;
+    cluster.stop_node(1).await;
+    (cluster, receipt)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_with_a_corrupt_table_is_downloaded_again() {
+    let (mut cluster, receipt) = stop_watcher_with_snapshot().await;
+    let directory = cluster.get_directory(1).join("log");
+    let database = fjall::Database::builder(&directory).open().unwrap();
+    for name in database.list_keyspace_names() {
+        database.keyspace(&name, Default::default).unwrap().rotate_memtable_and_wait().unwrap();
+    }
+    drop(database);
+    // As after a rotation of the journal, only the tables have the rows.
+    fs::write(directory.join("0.jnl"), []).unwrap();
+    for path in list_files(&directory.join("keyspaces")) {
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(offset) = memchr::memmem::find(
+            &bytes,
+            encode(&receipt.operation).last_chunk::<40>().map(|it| &it[..20]).unwrap(),
+        ) {
+            bytes[offset] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    cluster.start_node(1).await;
+    let (node, id) =
+        (cluster.build_client([1]).get_nodes()[0].clone(), receipt.operation.compute_id());
+    assert_unavailable(&node.call(&route::GET_RECEIPT, &[&id], &()).await.unwrap_err());
+    // The guard restarts a replica that has failed.
+    wait_for(cluster.get_replica(1).wait_for_failure()).await;
+    cluster.stop_node(1).await;
+    cluster.start_node(1).await;
+    cluster.assert_proved(1, &[receipt]).await;
+}
+
+/// The state root does not cover the snapshot's `byte_count`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_with_a_corrupt_byte_count_is_ignored() {
+    let (mut cluster, _) = stop_watcher_with_snapshot().await;
+    let path = cluster.get_directory(1).join("snapshot");
+    let mut bytes = fs::read(&path).unwrap();
+    let mut remainder = bytes.as_slice();
+    SnapshotPrefix::deserialize(&mut remainder).unwrap();
+    let offset = bytes.len() - remainder.len();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+    cluster.start_node(1).await;
+    wait_for_receipts(&cluster, 1, &cluster.execute_transfers(0, 1).await).await;
+    assert_eq!(cluster.read_counter(1, "certified_violations"), 0);
 }

@@ -109,7 +109,7 @@ impl Files {
         let obsolete = self.closed.pop_front_if(|file| file.highest_view < self.first_live_view);
         let path = match obsolete {
             Some(file) => file.path,
-            None => create_file(&self.directory, self.closed.len(), 0)?,
+            None => create_file(&self.directory, 0)?,
         };
         self.next_sequence += 1;
         OpenFile::start(path, self.next_sequence)
@@ -146,16 +146,17 @@ impl OpenFile {
 
 fn preallocate_files(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
-    for index in fs::read_dir(directory)?.count()..PREALLOCATED_FILE_COUNT {
-        create_file(directory, index, FILE_BYTES)?;
+    for _ in fs::read_dir(directory)?.count()..PREALLOCATED_FILE_COUNT {
+        create_file(directory, FILE_BYTES)?;
     }
     // The node may have created the two parents just now.
     let mut directories = directory.ancestors().take(3).filter(|path| path.is_dir());
     directories.try_for_each(|path| File::open(path)?.sync_all())
 }
 
-fn create_file(directory: &Path, index: usize, length: usize) -> io::Result<PathBuf> {
-    let path = directory.join(index.to_string());
+fn create_file(directory: &Path, length: usize) -> io::Result<PathBuf> {
+    let mut paths = (0u64..).map(|index| directory.join(index.to_string()));
+    let path = paths.find(|path| !path.exists()).expect("the range is unbounded");
     let mut file = File::create_new(&path)?;
     file.write_all(&vec![0; length])?;
     file.sync_all()?;
@@ -218,6 +219,17 @@ mod tests {
         // Intact records of views 10 to 12 follow the newest one in its file.
         assert_eq!(list_views(directory.path()), Vec::from_iter(13..=21));
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 3);
+    }
+
+    #[test]
+    fn a_deleted_file_does_not_prevent_new_ones() {
+        let directory = tempfile::tempdir().unwrap();
+        drop(Files::open(directory.path()).unwrap());
+        fs::remove_file(directory.path().join("0")).unwrap();
+        let (mut files, _) = Files::open(directory.path()).unwrap();
+        (1..=4).for_each(|view| files.append(&build_record(view, FILE_BYTES)).unwrap());
+        files.sync().unwrap();
+        assert_eq!(list_views(directory.path()), [1, 2, 3, 4]);
     }
 
     #[test]
