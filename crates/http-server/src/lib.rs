@@ -30,7 +30,7 @@ use tower_http::cors::CorsLayer;
 
 use self::eviction::{Holder, select_victims};
 use self::meter::ByteBudget;
-pub use self::meter::ConnectionMeter;
+pub use self::meter::{BodyOverhead, ConnectionMeter};
 
 /// After an outage, thousands of requests may wait for an earlier nonce. If they took every stream,
 /// the request with that nonce would queue behind them until their timeout.

@@ -41,6 +41,10 @@ impl ByteBudget {
     }
 }
 
+/// As an extension of a response: the bytes that its body holds besides the chunks that it yields.
+#[derive(Clone, Copy)]
+pub struct BodyOverhead(pub usize);
+
 /// Each request has that of its connection as an extension.
 pub struct ConnectionMeter {
     budget: Arc<ByteBudget>,
@@ -89,11 +93,13 @@ impl ConnectionMeter {
                 Bytes::copy_from_slice(&chunk)
             })
         });
+        let response = router.oneshot(request).await?;
+        charge.add_bytes(response.extensions().get::<BodyOverhead>().map_or(0, |it| it.0));
         let charge_chunk = move |chunk: Bytes| {
             let _charge = Charge::new(&charge.meter, chunk.len());
             Bytes::from_owner(ChargedChunk { chunk, _charge })
         };
-        Ok(router.oneshot(request).await?.map(|body| map_chunks(body, charge_chunk)))
+        Ok(response.map(|body| map_chunks(body, charge_chunk)))
     }
 }
 

@@ -113,3 +113,26 @@ pub(super) async fn offload_queries(
     };
     tokio::task::spawn_blocking(respond).await.map_err(|_| HttpError::Unavailable)
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt as _;
+
+    use super::*;
+    use crate::BaseConfig;
+
+    #[tokio::test]
+    #[should_panic(expected = "a flood made the base ledger refuse a submission")]
+    async fn a_flood_of_submissions_keeps_no_other_out() {
+        let BaseConfig { genesis, finality_key, .. } = BaseConfig::for_test(Vec::new());
+        let ledger = Arc::new(RwLock::new(Ledger::new(genesis)));
+        let (feed, user) = (watch::channel(Feed::default()).1, watch::channel(()).1);
+        let state = PublicState::new(Arc::clone(&ledger), feed, finality_key, user);
+        // The lock stands in for slow verification.
+        let _guard = ledger.write();
+        for _ in 0..=MAX_CONCURRENT_SUBMISSIONS {
+            let result = state.submit_package(Vec::new()).now_or_never();
+            assert!(result.is_none(), "a flood made the base ledger refuse a submission");
+        }
+    }
+}

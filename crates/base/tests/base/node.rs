@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::consensus::deserialize;
+use bitcoin::hashes::{Hash as _, sha256};
 use bitcoin::{Block, ScriptBuf, TxOut};
 use tovana_base::{
     BLOCK_SLOT_COUNT, BaseConfig, BaseNode, Congestion, FinalityRecord, Ledger, NodeError, Reorg,
@@ -98,4 +99,14 @@ async fn block_above_four_megabytes_is_served() {
     }
     let tip = node.get_admin().mine_blocks(1).await.unwrap();
     assert_eq!(fetch_block(&node, tip).await.txdata.len(), 13);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the coin list has no limit")]
+async fn a_coin_list_stays_small_however_many_outputs_strangers_create() {
+    let script_hash = sha256::Hash::hash(build_output(1).script_pubkey.as_bytes());
+    let node = BaseNode::start(BaseConfig::for_test(vec![build_output(1); 20_000])).await.unwrap();
+    let body =
+        fetch(&node, &format!("/scripthash/{script_hash}/utxo")).await.bytes().await.unwrap();
+    assert!(body.len() <= 1 << 20, "the coin list has no limit");
 }

@@ -1,15 +1,17 @@
 //! Balances, history and incoming payments.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use futures::{Stream, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use futures::{TryStreamExt, stream};
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{
     Account, ApiError, DEFAULT_PAGE_ENTRIES, ErrorCode, HistoryEntry, HistoryPage, HistoryQuery,
     MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery, PaymentRecord,
 };
+use tovana_http_server::BodyOverhead;
 use tovana_ledger::Queries;
 use tovana_protocol::{Address, Digest, Operation, Receipt};
 
@@ -19,11 +21,11 @@ use crate::segment::Position;
 use crate::store::{Direction, Index};
 use crate::{Replica, StoreError, View};
 
-const MAX_PAYMENT_STREAMS: usize = 1_024;
 /// Each stream holds this many receipts in memory at most.
-const STREAM_PAGE_ENTRIES: usize = 64;
-
-static STREAM_PERMITS: Semaphore = Semaphore::const_new(MAX_PAYMENT_STREAMS);
+const STREAM_PAGE_ENTRIES: usize = 32;
+/// The size of such a page. The server's byte budget thus limits the streams, and closes those of
+/// the source that has the most. A limit on their number would let one client take all.
+const STREAM_OVERHEAD: BodyOverhead = BodyOverhead(256 * 1024);
 
 pub async fn get_account(
     State(source): State<LedgerSource>,
@@ -152,21 +154,17 @@ pub async fn stream_payments(
     Path(address): Path<Address>,
     Query(query): Query<PaymentQuery>,
     headers: HeaderMap,
-) -> Result<Sse<impl Stream<Item = Result<Event, ApiError>>>, ApiError> {
-    let message = format!("this node already serves {MAX_PAYMENT_STREAMS} payment streams");
-    let permit =
-        STREAM_PERMITS.try_acquire().map_err(|_| ApiError::new(ErrorCode::Overloaded, message))?;
+) -> Result<impl IntoResponse, ApiError> {
     let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let start = match last_event_id.or(query.after) {
         Some(position) => position.saturating_add(1),
         None => replica.wait_for_recent_view().await?.get_end_position().0,
     };
-    let pages =
-        stream::try_unfold((replica, start, permit), move |(replica, start, permit)| async move {
-            let (events, next_start) = read_payments(&replica, address, start).await?;
-            Ok::<_, ApiError>(Some((stream::iter(events), (replica, next_start, permit))))
-        });
-    Ok(Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default()))
+    let pages = stream::try_unfold((replica, start), move |(replica, start)| async move {
+        let (events, next_start) = read_payments(&replica, address, start).await?;
+        Ok::<_, ApiError>(Some((stream::iter(events), (replica, next_start))))
+    });
+    Ok((Extension(STREAM_OVERHEAD), Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default())))
 }
 
 /// Waits until the log reaches `start`. Returns a page of events, and the start of the next page.

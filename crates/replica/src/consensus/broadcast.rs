@@ -40,7 +40,9 @@ use crate::runtime::{self, Instant};
 const MAX_VIEWS_AHEAD: u64 = 32;
 const MAX_VIEWS_BEHIND: u64 = 10;
 /// A leader may replace the first proposal of its term once, and follow a manifest with the block.
-const MAX_MESSAGES_PER_VIEW: u8 = 4;
+const MAX_MESSAGES_PER_VIEW: usize = 4;
+/// The tolerated faulty operators share this. Each peer may fill an equal part with cached views.
+const MAX_FAULTY_BYTES: usize = 416 << 20;
 /// A batch took a shorter path than the manifest that names it, so it is rarely later.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(40);
 /// A batch that is this late was withheld, and not delayed by load.
@@ -72,7 +74,8 @@ enum Content {
 struct ViewEntry {
     blocks: Vec<Arc<Block>>,
     shards: ShardSets,
-    message_counts: HashMap<PublicKey, u8>,
+    /// The length of each admitted message, by peer.
+    message_lengths: HashMap<PublicKey, Vec<usize>>,
     /// This leader's block while others may request it, and the number of requests so far.
     requestable: Option<(Arc<Block>, usize)>,
 }
@@ -117,10 +120,14 @@ impl Broadcaster {
         let mut inbox = Inbox::new(receiver);
         while let Some((peer, bytes)) = inbox.receive_message().await {
             let Ok(Message { view, content }) = decode(bytes.as_ref()) else { continue };
+            // Candidates are connected too, and the bound on faults does not cover them.
+            if self.leaders.scheme.participants().index(&peer).is_none() {
+                continue;
+            }
             if let Content::MissingBatches(digests) = content {
                 // Its view has passed.
                 self.accept_report(&peer, &digests);
-            } else if self.admit(&peer, view) {
+            } else if self.admit(&peer, view, bytes.len()) {
                 self.accept_content(peer, view, content);
             }
         }
@@ -153,17 +160,17 @@ impl Broadcaster {
     }
 
     /// Counts a message against its sender's allowance, and forgets past views.
-    fn admit(&self, peer: &PublicKey, view: u64) -> bool {
+    fn admit(&self, peer: &PublicKey, view: u64, length: usize) -> bool {
         let current = self.leaders.current_view.borrow().get();
         let window = current.saturating_sub(MAX_VIEWS_BEHIND)..current + MAX_VIEWS_AHEAD;
         let mut views = self.views.lock();
         views.retain(|view, _| *view >= window.start);
-        if !window.contains(&view) {
-            return false;
-        }
-        let count = views.entry(view).or_default().message_counts.entry(peer.clone()).or_default();
-        *count = count.saturating_add(1);
-        *count <= MAX_MESSAGES_PER_VIEW
+        let max_bytes = MAX_FAULTY_BYTES / self.get_fault_count().max(1);
+        window.contains(&view) && record_message(&mut views, (peer, view), length, max_bytes)
+    }
+
+    fn get_fault_count(&self) -> usize {
+        (self.leaders.scheme.participants().len() - 1) / 3
     }
 
     fn find_block(&self, digest: Digest) -> Option<Arc<Block>> {
@@ -197,7 +204,7 @@ impl Broadcaster {
     }
 
     fn accept_report(&self, voter: &PublicKey, digests: &[Digest]) {
-        let fault_count = (self.leaders.scheme.participants().len() - 1) / 3;
+        let fault_count = self.get_fault_count();
         let (voter, now) = (to_address(voter), Instant::now());
         for digest in digests.iter().take(MAX_REPORTED_BATCHES) {
             self.chain.mempool.batches.report_missing(digest, voter, fault_count, now);
@@ -272,5 +279,40 @@ impl Broadcaster {
 
     fn send_content(&self, recipients: Recipients<PublicKey>, view: u64, content: Content) {
         self.sender.clone().send(recipients, encode(&Message { view, content }), false);
+    }
+}
+
+/// Returns `false` if `peer` has sent enough messages for `view`, or would exceed `max_bytes` in all.
+fn record_message(
+    views: &mut BTreeMap<u64, ViewEntry>,
+    (peer, view): (&PublicKey, u64),
+    length: usize,
+    max_bytes: usize,
+) -> bool {
+    let byte_count: usize =
+        views.values().filter_map(|entry| entry.message_lengths.get(peer)).flatten().sum();
+    let lengths = views.entry(view).or_default().message_lengths.entry(peer.clone()).or_default();
+    let is_admitted = lengths.len() < MAX_MESSAGES_PER_VIEW && byte_count + length <= max_bytes;
+    lengths.extend(is_admitted.then_some(length));
+    is_admitted
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer as _;
+    use commonware_cryptography::ed25519::PrivateKey;
+
+    use super::super::MAX_BLOCK_BYTES;
+    use super::*;
+
+    #[test]
+    fn each_of_40_operators_can_cache_four_full_blocks() {
+        let mut views = BTreeMap::new();
+        for peer in [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key()) {
+            let is_admitted = |view: &u64| {
+                record_message(&mut views, (&peer, *view), MAX_BLOCK_BYTES, MAX_FAULTY_BYTES / 13)
+            };
+            assert_eq!((0..MAX_VIEWS_AHEAD).filter(is_admitted).count(), 4);
+        }
     }
 }

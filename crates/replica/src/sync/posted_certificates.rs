@@ -4,6 +4,7 @@
 //! shorter ones out, and no node could supply its data. Repeating it after each voiding would keep
 //! earlier receipts from settling, and a takeover from becoming due.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +15,11 @@ use tovana_signatures::verify_certificates;
 
 use super::{SyncError, commit_proposals};
 use crate::chain::Chain;
-use crate::{StoreError, run_blocking, runtime};
+use crate::runtime::{self, Instant};
+use crate::{StoreError, run_blocking};
 
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RETRIED_CERTIFICATES: usize = 16;
 
 /// Returns only if the disk fails.
 pub async fn follow_checkpoints(chain: Arc<Chain>) -> StoreError {
@@ -29,25 +32,49 @@ pub async fn follow_checkpoints(chain: Arc<Chain>) -> StoreError {
     }
 }
 
-/// Reads the blocks that the head has not imported, until the head changes.
+/// Reads the blocks that the head has not imported, until the head changes. Retries their
+/// certificates, because shards may arrive later, and consensus may start later.
 async fn scan_base_blocks(chain: &Arc<Chain>) -> Result<(), StoreError> {
     let head = chain.get_view().header.clone();
-    let mut height = head.base_height;
+    let (mut height, mut certificates) = (head.base_height.next(), BTreeMap::new());
+    let mut retry_time = Instant::now() + STALL_TIMEOUT;
     loop {
-        height = height.next();
-        let block = runtime::select! {
+        let new_certificates = runtime::select! {
             biased;
             _ = chain.wait_for_view(|view| view.header != head) => return Ok(()),
-            block = chain.executor.base.wait_for_finalized_block(height) => block?,
+            () = runtime::sleep_until(retry_time) => {
+                for certified in certificates.values() {
+                    offer_certificate(chain, certified).await?;
+                }
+                retry_time = Instant::now() + STALL_TIMEOUT;
+                continue;
+            }
+            block = chain.executor.base.wait_for_finalized_block(height) => {
+                let (block, reader) = (block?, Arc::clone(chain));
+                run_blocking(move || list_new_certificates(&reader, &block)).await
+            }
         };
-        let reader = Arc::clone(chain);
-        for certified in run_blocking(move || list_new_certificates(&reader, &block)).await {
-            // An operator has the blocks in its consensus journal, and a watcher as shards.
-            chain.posted_certificates.send(certified.clone()).ok();
-            if let Err(SyncError::Store(error)) = commit_proposals(chain, certified).await {
-                return Err(error);
+        height = height.next();
+        for certified in new_certificates {
+            offer_certificate(chain, &certified).await?;
+            certificates.insert(certified.header.height, certified);
+            // The commit of a lower one starts a new scan.
+            if certificates.len() > MAX_RETRIED_CERTIFICATES {
+                certificates.pop_last();
             }
         }
+    }
+}
+
+/// An operator has the blocks in its consensus journal, and a watcher as shards.
+async fn offer_certificate(
+    chain: &Arc<Chain>,
+    certified: &CertifiedHeader,
+) -> Result<(), StoreError> {
+    chain.posted_certificates.send(certified.clone()).ok();
+    match commit_proposals(chain, certified.clone()).await {
+        Err(SyncError::Store(error)) => Err(error),
+        _ => Ok(()),
     }
 }
 

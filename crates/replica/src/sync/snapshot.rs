@@ -3,13 +3,15 @@
 //! It verifies the committee changes from its own head, then the snapshot against a certified
 //! state root, and continues from there. That leaves a gap in its log, which `backfill` closes.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use tovana_api::CommitteeChange;
-use tovana_ledger::schedule;
-use tovana_protocol::SideHeight;
+use tovana_ledger::{Queries, schedule};
+use tovana_protocol::{NetworkId, SideHeight};
 use tovana_signatures::verify_certificates;
+use tovana_state::Tree;
 
 use super::Peers;
 use super::download::{SyncError, download_commits};
@@ -99,7 +101,18 @@ fn read_snapshot(
     cursor.height = SideHeight(certified.header.height.0.saturating_sub(1));
     cursor.log = preamble.log.clone();
     let snapshot = preamble.receive_tree(reader).map_err(SyncError::Snapshot)?;
+    check_network(&snapshot.state.tree, &chain.network_id).map_err(SyncError::Snapshot)?;
     Ok(Some(Jump { snapshot, cursor, committee_changes }))
+}
+
+/// A faulty quorum can certify any tree, and the ledger panics on one without a configuration.
+fn check_network(tree: &Tree, network_id: &NetworkId) -> io::Result<()> {
+    match catch_unwind(AssertUnwindSafe(|| tree.get_config().network_id)) {
+        Ok(actual) if actual == *network_id => Ok(()),
+        _ => {
+            Err(io::Error::other(format!("snapshot has no configuration of network {network_id}")))
+        }
+    }
 }
 
 /// Moves `cursor` to `epoch`, and returns the changes that it passed.
@@ -122,4 +135,19 @@ fn follow_changes(
     }
     Violation::check_field("epoch", epoch, cursor.epoch)?;
     Ok(changes)
+}
+
+#[cfg(test)]
+mod tests {
+    use tovana_ledger::testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn a_snapshot_needs_the_configuration_of_this_network() {
+        let TestNetwork { state, config, .. } = TestNetwork::start();
+        check_network(&state, &config.network_id).unwrap();
+        check_network(&state, &NetworkId([0; 32])).unwrap_err();
+        check_network(&Tree::default(), &config.network_id).unwrap_err();
+    }
 }

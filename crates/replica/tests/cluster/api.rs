@@ -126,3 +126,30 @@ async fn history_pages_and_the_payment_stream_list_each_transfer_once() {
     }
     assert_eq!(client.get_receipt_by_nonce(sender, 75).await.unwrap(), None);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_source_cannot_hold_every_payment_stream() {
+    let mut cluster = Cluster::configure(Default::default(), 1).await;
+    cluster.start_node(0).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, recipient) = (listener.local_addr().unwrap(), Actor::User(1).get_address());
+    let router = tovana_replica::build_router(cluster.get_replica(0).clone());
+    let server =
+        tokio::spawn(tovana_http_server::serve_router(listener, router, Default::default()));
+    let url = format!("http://{address}/v1/accounts/{recipient}/payments?after=0");
+    let [stranger, user] = [2, 3].map(|host| {
+        let builder = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+        builder.local_address(std::net::IpAddr::from([127, 0, 0, host])).build().unwrap()
+    });
+    let mut streams = Vec::new();
+    for _ in 0..3_500 {
+        streams.extend(stranger.get(&url).send().await);
+    }
+    let mut stream = user.get(&url).send().await.unwrap().error_for_status().unwrap();
+    // The server has closed the stranger's first connection.
+    wait_for(async { while streams[0].chunk().await.is_ok() {} }).await;
+    drop(streams);
+    cluster.execute_transfers(0, 2).await;
+    wait_for(async { while !stream.chunk().await.unwrap().unwrap().starts_with(b"id") {} }).await;
+    server.abort();
+}

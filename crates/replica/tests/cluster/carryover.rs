@@ -7,11 +7,11 @@ use std::sync::Arc;
 use tovana_api::{BalanceQuery, route};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{TakeoverRecord, build_takeover_state};
-use tovana_ledger::testkit::Actor;
+use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Takeover;
-use tovana_protocol::{Header, Segment, SideHeight, merkle};
+use tovana_protocol::{Action, Amount, Era, Header, Segment, SideHeight, encode, merkle};
 
-use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
 use crate::damage::assert_unavailable;
 use crate::outage::stall_transfer;
 
@@ -125,4 +125,27 @@ async fn a_head_that_is_a_takeover_certifies_no_receipt_and_gives_no_past_balanc
     let (address, query) = (Actor::User(2).get_address(), BalanceQuery { cursor: 0 });
     let balance = node.call(&route::GET_PAST_BALANCE, &[&address], &query).await;
     assert_unavailable(&balance.unwrap_err());
+}
+
+/// The settled log takes the funds of user 1's first transfer, but not of its second.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a failed action voided the next receipt of its sender")]
+async fn a_carried_action_that_fails_voids_no_later_receipt() {
+    let mut cluster = Cluster::configure_era(Era::Two, Default::default(), 1).await;
+    cluster.start_node(0).await;
+    let (replica, recipient) = (cluster.get_replica(0), Actor::User(2).get_address());
+    let [first, second] = [(0, STARTING_BALANCE.0 + 1_000), (1, 1)].map(|(nonce, amount)| {
+        cluster.sign(Actor::User(1), nonce, Action::Transfer { recipient, amount: Amount(amount) })
+    });
+    let id = second.compute_id();
+    wait_for(replica.wait_until_synced()).await;
+    for operation in [cluster.sign_transfer(0, STARTING_BALANCE.0 / 2), first, second] {
+        wait_for(replica.execute(operation)).await.unwrap();
+    }
+    let conflicting = Segment::Operations(vec![encode(&cluster.sign_transfer(0, 1))]);
+    apply_takeover(&cluster, 0, &[conflicting]).await;
+    cluster.execute_transfers(0, 1).await;
+    if replica.get_receipt(id).await.unwrap().is_none() {
+        fail_as_expected("a failed action voided the next receipt of its sender");
+    }
 }

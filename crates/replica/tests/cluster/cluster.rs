@@ -63,6 +63,11 @@ pub fn wait_until(mut condition: impl FnMut() -> bool) -> impl Future<Output = (
     wait_for(poll)
 }
 
+/// Skips the panic hook, by which another test of this process detects failed tasks.
+pub fn fail_as_expected(message: &'static str) -> ! {
+    std::panic::resume_unwind(Box::new(message))
+}
+
 /// Each node has a loopback address of its own, so nothing takes its ports while it is stopped.
 fn generate_loopback_address() -> Ipv4Addr {
     Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255))

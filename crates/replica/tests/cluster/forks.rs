@@ -8,7 +8,7 @@ use tovana_protocol::{
 };
 use tovana_replica::SubmitError;
 
-use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
 use crate::mock_peer::{MockPeer, certify_log};
 
 /// Returns a log of one transfer in each segment.
@@ -173,4 +173,21 @@ async fn an_operator_leaves_its_own_fork_once_a_peer_follows_the_settled_log() {
     peer.serve_commit(0, &certify_log(&cluster, &log, |_, _| {}), &log);
     wait_until(|| list_stored_segments(&cluster, 0) == log).await;
     assert_eq!(cluster.read_counter(0, "rollbacks"), 1);
+}
+
+/// Over 32 full blocks that become final through the last one form such a commit.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the watcher cannot download the commit")]
+async fn a_watcher_downloads_a_commit_of_over_256_mib() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    let log = vec![Segment::Operations(vec![vec![0; 8_192]; 4]); 8_192];
+    let peer = MockPeer::start(&cluster, Vec::new()).await;
+    peer.serve_commit(0, &certify_log(&cluster, &log, |_, _| {}), &log);
+    drop(log);
+    cluster.start_node(1).await;
+    let has_commit = || cluster.get_replica(1).get_view().header.segment_count > 0;
+    wait_until(|| has_commit() || peer.count_requests(0) > 2).await;
+    if !has_commit() {
+        fail_as_expected("the watcher cannot download the commit");
+    }
 }

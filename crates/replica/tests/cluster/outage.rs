@@ -315,3 +315,31 @@ async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served()
         assert!(watcher.get_receipt(receipt.operation.compute_id()).await.unwrap().is_some());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_commits_a_checkpointed_block_whose_shards_arrive_after_its_scan() {
+    const PATH: &str = "/v1/sync/proposals";
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_node(0).await;
+    let url = format!("{}{PATH}", cluster.peers.borrow()[0].url);
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let (mut feed, mut frames) = (client.get(url).send().await.unwrap(), Vec::new());
+    let header = cluster.execute_transfers(0, 1).await.remove(0).certified_header.header;
+    // The next block's frame names it too, so its own frame is then complete.
+    while memchr::memmem::find_iter(&frames, &header.compute_digest().0).count() < 2 {
+        frames.extend(feed.chunk().await.unwrap().unwrap());
+    }
+    cluster.stop_node(0).await;
+    finalize_checkpoint(&cluster, &header).await;
+    cluster.start_node(1).await;
+    // The scan starts after a stall of 2 s.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(
+        axum::serve(listener, Router::new().route(PATH, get(async || frames))).into_future(),
+    );
+    cluster.peers.send_modify(|peers| peers[0].url = url);
+    wait_for(cluster.get_replica(1).wait_for_view(|view| view.header == header)).await;
+}
