@@ -30,6 +30,9 @@ class Devnet:
     def list_nodes(self, role: str) -> list[dict[str, str]]:
         return [node for node in self.network["nodes"] if node["role"] == role]
 
+    def get_transfer_fee(self) -> int:
+        return int(self.network["genesis"]["era_2"]["fees"]["transfer_fee"])
+
     def mine_blocks(self, block_count: int) -> None:
         url, headers = (
             f"{self.network['base_admin_url']}/mine",
@@ -74,13 +77,13 @@ def start_devnet(directory: Path, options: str) -> Iterator[Devnet]:
 
 @pytest.fixture(scope="session")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with start_devnet(tmp_path_factory.mktemp("devnet"), f"{DEVNET_OPTIONS} --era-1") as devnet:
+    with start_devnet(tmp_path_factory.mktemp("devnet"), DEVNET_OPTIONS) as devnet:
         yield devnet
 
 
 @pytest.fixture(scope="module")
-def era_2_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
-    with start_devnet(tmp_path_factory.mktemp("era-2"), DEVNET_OPTIONS) as devnet:
+def era_1_devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
+    with start_devnet(tmp_path_factory.mktemp("era-1"), f"{DEVNET_OPTIONS} --era-1") as devnet:
         yield devnet
 
 

@@ -96,14 +96,14 @@ def test_search_finds_every_txid_that_the_wallet_prints(page: Page, devnet: Devn
         expect(page.locator("#result")).to_contain_text(re.compile(f"{txid}.*{expected}"))
 
 
-def test_fees_rows_and_states_agree_with_the_statement(page: Page, era_2_devnet: Devnet) -> None:
-    devnet, result = era_2_devnet, page.locator("#result")
-    page.goto(devnet.list_nodes("cosigning_watcher")[0]["api_url"])
+def test_fees_rows_and_states_agree_with_the_statement(page: Page, devnet: Devnet) -> None:
+    """It finds its entries by their amounts, which no other test uses."""
+    result = page.locator("#result")
     devnet.run_wallet("faucet", "500000")
-    devnet.run_wallet("deposit", "123000")
-    devnet.run_wallet("send", get_address(Ed25519PrivateKey.generate()), "1234")
-    devnet.run_wallet("withdraw", "56780", "--idempotency-key=explorer")
-    devnet.run_wallet("exit", "45000")
+    devnet.run_wallet("deposit", "124000")
+    devnet.run_wallet("send", get_address(Ed25519PrivateKey.generate()), "1235")
+    devnet.run_wallet("withdraw", "56790", "--idempotency-key=explorer")
+    devnet.run_wallet("exit", "46000")
     output = subprocess.check_output(devnet.build_wallet_command("statement"), text=True)
     entries = [json.loads(line) for line in output.splitlines()]
 
@@ -111,16 +111,16 @@ def test_fees_rows_and_states_agree_with_the_statement(page: Page, era_2_devnet:
         changes = [(it["change"], it) for it in entries if it["change"]["kind"] == kind]
         return next(it for change, it in changes if change["credit"] + change["debit"] == amount)
 
-    for kind, amount, fee in [("transfer", 1234, 110), ("withdrawal", 56780, 1100)]:
+    for kind, amount, fee in [("transfer", 1235, 110), ("withdrawal", 56790, 1100)]:
         operation_id = find_entry(kind, amount)["cause"]["operation_id"]
         own_entries = [it for it in entries if it["cause"]["operation_id"] == operation_id]
         assert sum(it["change"]["fee"] for it in own_entries) == fee
         submit_search(page, operation_id)
         expect(result).to_contain_text(f"Amount{amount:,}Fee{fee:,}Nonce")
-    submit_search(page, find_entry("exit", 45000)["cause"]["txid"])
+    submit_search(page, find_entry("exit", 46000)["cause"]["txid"])
     expect(result).to_contain_text("exit: paid")
     submit_search(page, devnet.run_wallet("address")["address"])
-    for kind, text, amount in [("deposit", "+", 123000), ("exit", "\u2212", 45000)]:
+    for kind, text, amount in [("deposit", "+", 124000), ("exit", "\u2212", 46000)]:
         change = find_entry(kind, amount)["change"]
         expect(result).to_contain_text(
             f"{kind}{text}{amount:,}{change['fee']:,}{change['balance']:,}"
@@ -151,7 +151,7 @@ def test_bad_queries_are_explained_as_text(page: Page) -> None:
 
 
 def test_false_claim_is_followed_to_its_reject(page: Page, tmp_path: Path) -> None:
-    options = "--era-1 --short-windows --block-interval 300ms"
+    options = "--short-windows --block-interval 300ms"
     options += " --misbehave operator-0=false-claim-at:60"
     with start_devnet(tmp_path, options) as devnet:
         page.goto(devnet.list_nodes("cosigning_watcher")[0]["api_url"])

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Devnet, start_devnet
+from conftest import Devnet
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from tovana_client import (
     ApiError,
@@ -42,7 +42,8 @@ def build_client(devnet: Devnet, network_id: bytes, watcher_urls: Sequence[str] 
 
 @pytest.fixture
 def key(devnet: Devnet, request: pytest.FixtureRequest) -> Ed25519PrivateKey:
-    """The key of a new account with a balance of 1,000."""
+    """The key of a new account with a balance of 1,000. RECIPIENT costs it no `record_fee`."""
+    devnet.run_wallet("send", RECIPIENT, "1")
     key = Ed25519PrivateKey.from_private_bytes(request.node.name.encode()[-32:].ljust(32))
     devnet.run_wallet("send", get_address(key), "1000")
     return key
@@ -62,12 +63,14 @@ def list_mutations(value: Any) -> Iterator[Any]:
         yield value[:-1] + ("2" if value[-1] == "0" else "0")
 
 
-def test_transfer_is_paid_once(client: Client, network_id: bytes, key: Ed25519PrivateKey) -> None:
+def test_transfer_is_paid_once(
+    devnet: Devnet, client: Client, network_id: bytes, key: Ed25519PrivateKey
+) -> None:
     transfer = sign_transfer(network_id, key, 0, RECIPIENT, 300)
     receipts = [client.submit_transfer(transfer) for _ in range(2)]
     assert [receipt["operation"] for receipt in receipts] == [transfer, transfer]
     account = client.get_account(get_address(key))
-    assert (account["balance"], account["nonce"]) == (700, 1)
+    assert (account["balance"], account["nonce"]) == (700 - devnet.get_transfer_fee(), 1)
 
 
 def test_certificate_reaches_a_watcher_although_others_fail(
@@ -92,7 +95,11 @@ def test_certificate_reaches_a_watcher_although_others_fail(
 
 
 def test_stale_node_does_not_give_a_payment_the_receipt_of_an_earlier_one(
-    client: Client, network_id: bytes, key: Ed25519PrivateKey, monkeypatch: pytest.MonkeyPatch
+    devnet: Devnet,
+    client: Client,
+    network_id: bytes,
+    key: Ed25519PrivateKey,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     send_request, sender = client._send_request, get_address(key)
     stale_account = client.get_account(sender)
@@ -104,7 +111,7 @@ def test_stale_node_does_not_give_a_payment_the_receipt_of_an_earlier_one(
     for _ in range(2):
         nonce = client.get_account(sender)["nonce"]
         client.submit_transfer(sign_transfer(network_id, key, nonce, RECIPIENT, 250))
-    assert send_request(f"/v1/accounts/{sender}")["balance"] == 500
+    assert send_request(f"/v1/accounts/{sender}")["balance"] == 500 - 2 * devnet.get_transfer_fee()
 
 
 def test_identifier_matches_the_wallet(
@@ -128,15 +135,16 @@ def test_altered_receipt_is_rejected(
 
 
 def test_refusals_have_stable_codes(
-    client: Client, network_id: bytes, key: Ed25519PrivateKey
+    devnet: Devnet, client: Client, network_id: bytes, key: Ed25519PrivateKey
 ) -> None:
     client.submit_transfer(sign_transfer(network_id, key, 0, RECIPIENT, 1))
     forged = sign_transfer(network_id, key, 1, RECIPIENT, 1)
     forged["signed"]["action"]["transfer"]["amount"] = 2
+    max_amount = 2**64 - 1 - devnet.get_transfer_fee()
     for code, transfer in {
         "nonce_used": sign_transfer(network_id, key, 0, RECIPIENT, 2),
         "nonce_too_high": sign_transfer(network_id, key, 2**64 - 1, RECIPIENT, 1),
-        "insufficient_balance": sign_transfer(network_id, key, 1, RECIPIENT, 2**64 - 1),
+        "insufficient_balance": sign_transfer(network_id, key, 1, RECIPIENT, max_amount),
         "invalid_amount": sign_transfer(network_id, key, 1, RECIPIENT, 0),
         "wrong_network": sign_transfer(bytes(32), key, 1, RECIPIENT, 1),
         "invalid_signature": forged,
@@ -145,7 +153,7 @@ def test_refusals_have_stable_codes(
         with pytest.raises(ApiError) as refusal:
             client.submit_transfer(transfer)
         assert refusal.value.code == code
-    assert client.get_account(get_address(key))["balance"] == 999
+    assert client.get_account(get_address(key))["balance"] == 999 - devnet.get_transfer_fee()
 
 
 @pytest.mark.parametrize(
@@ -205,22 +213,22 @@ def test_redirect_to_another_server_is_not_followed() -> None:
         Client(url, bytes(32), [RECIPIENT]).get_account(RECIPIENT)
 
 
-def test_payments_of_era_2_have_identities(tmp_path: Path) -> None:
-    with start_devnet(tmp_path, "--accounts 1") as devnet:
-        network_id = bytes.fromhex(devnet.run_wallet("address")["network_id"])
-        client, key = build_client(devnet, network_id), Ed25519PrivateKey.generate()
-        funding = devnet.run_wallet("send", get_address(key), "1000", "--reference=año")
-        receipt = json.loads(Path(funding["receipt_file"]).read_text())["receipt"]
-        # The client's node has executed the transfer once it returns the receipt.
-        client.submit_transfer(receipt["operation"])
+def test_payments_of_era_2_have_identities(
+    devnet: Devnet, client: Client, network_id: bytes
+) -> None:
+    key = Ed25519PrivateKey.generate()
+    funding = devnet.run_wallet("send", get_address(key), "1000", "--reference=año")
+    receipt = json.loads(Path(funding["receipt_file"]).read_text())["receipt"]
+    # The client's node has executed the transfer once it returns the receipt.
+    client.submit_transfer(receipt["operation"])
 
-        def submit_payment(nonce: int, text: str | None) -> None:
-            payment = sign_payment(network_id, key, nonce, RECIPIENT, 5, idempotency_key=text)
-            client.submit_transfer(payment)
+    def submit_payment(nonce: int, text: str | None) -> None:
+        payment = sign_payment(network_id, key, nonce, RECIPIENT, 5, idempotency_key=text)
+        client.submit_transfer(payment)
 
+    submit_payment(0, None)
+    with pytest.raises(ApiError, match="nonce_used"):
         submit_payment(0, None)
-        with pytest.raises(ApiError, match="nonce_used"):
-            submit_payment(0, None)
-        submit_payment(1, "invoice 7")
-        with pytest.raises(ApiError, match="duplicate_payment"):
-            submit_payment(2, "invoice 7")
+    submit_payment(1, "invoice 7")
+    with pytest.raises(ApiError, match="duplicate_payment"):
+        submit_payment(2, "invoice 7")

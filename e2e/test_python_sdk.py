@@ -89,19 +89,19 @@ def create_user(devnet: Devnet, directory: Path) -> User:
     return user
 
 
-@pytest.fixture(params=["devnet", "era_2_devnet"])
+@pytest.fixture(params=["era_1_devnet", "devnet"])
 def user(request: pytest.FixtureRequest, tmp_path: Path) -> User:
     return create_user(request.getfixturevalue(request.param), tmp_path)
 
 
 @pytest.fixture
-def era_1_user(devnet: Devnet, tmp_path: Path) -> User:
-    return create_user(devnet, tmp_path)
+def era_1_user(era_1_devnet: Devnet, tmp_path: Path) -> User:
+    return create_user(era_1_devnet, tmp_path)
 
 
 @pytest.fixture
-def era_2_user(era_2_devnet: Devnet, tmp_path: Path) -> User:
-    return create_user(era_2_devnet, tmp_path)
+def era_2_user(devnet: Devnet, tmp_path: Path) -> User:
+    return create_user(devnet, tmp_path)
 
 
 def test_mnemonic_gives_the_documented_keys_of_the_wallet(devnet: Devnet, tmp_path: Path) -> None:
@@ -277,8 +277,8 @@ def test_superseded_withdrawal_of_era_1_fails_permanently(era_1_user: User) -> N
         assert not wallet.list_unfinished_keys()
 
 
-def test_client_fails_over_from_silent_operators(era_1_user: User) -> None:
-    user, text = era_1_user, era_1_user.network_file.read_text()
+def test_client_fails_over_from_silent_operators(era_2_user: User) -> None:
+    user, text = era_2_user, era_2_user.network_file.read_text()
     with socket.create_server(("127.0.0.1", 0)) as server:
         silent_url = f"https://127.0.0.1:{server.getsockname()[1]}"
         for operator in user.devnet.list_nodes("operator")[:2]:
@@ -288,26 +288,27 @@ def test_client_fails_over_from_silent_operators(era_1_user: User) -> None:
         assert [entry.debit for entry in user.list_entries()] == [0, 2, 2]
 
 
-def test_tls_refuses_a_server_with_the_key_of_another_member(era_1_user: User) -> None:
-    text, pattern = era_1_user.network_file.read_text(), re.compile('api_url = ".*"')
+def test_tls_refuses_a_server_with_the_key_of_another_member(era_2_user: User) -> None:
+    text, pattern = era_2_user.network_file.read_text(), re.compile('api_url = ".*"')
     urls = pattern.findall(text)
     rotated = iter(urls[1:] + urls[:1])
-    era_1_user.network_file.write_text(pattern.sub(lambda _: next(rotated), text))
+    era_2_user.network_file.write_text(pattern.sub(lambda _: next(rotated), text))
     with pytest.raises(tovana.UnavailableError, match="certificate"):
-        Client(era_1_user.network_file, timeout_seconds=2).get_account(generate_address())
+        Client(era_2_user.network_file, timeout_seconds=2).get_account(generate_address())
 
 
-def test_bad_arguments_raise_typed_errors_and_store_nothing(era_1_user: User) -> None:
-    user, wallet = era_1_user, era_1_user.open_wallet()
+def test_bad_arguments_raise_typed_errors_and_store_nothing(era_2_user: User) -> None:
+    user, wallet = era_2_user, era_2_user.open_wallet()
     valid: dict[str, Any] = {"recipient": generate_address(), "amount": 1, "idempotency_key": "a"}
+    # The balance is refused before the wallet asks whether the recipient is new.
+    fee = Client(user.network_file).quote_transfer_fee([wallet.address])
     for name, value, error_class, message in [
         ("amount", 0, tovana.InvalidArgumentError, "amount at index 0 is 0"),
         ("amount", 2.5, tovana.InvalidArgumentError, "is 2.5"),
         ("amount", 2**64, tovana.InvalidArgumentError, str(2**64)),
-        ("amount", BALANCE + 1, tovana.InsufficientBalanceError, str(BALANCE + 1)),
+        ("amount", BALANCE + 1, tovana.InsufficientBalanceError, str(BALANCE + 1 + fee)),
         ("recipient", "tov1x", tovana.InvalidArgumentError, "recipient at index 0.*tov1x"),
         ("idempotency_key", "", tovana.InvalidArgumentError, "key has 0 bytes"),
-        ("reference", "invoice", tovana.RequiresEra2Error, "a reference"),
     ]:
         arguments = valid.copy()
         arguments[name] = value
@@ -323,6 +324,13 @@ def test_bad_arguments_raise_typed_errors_and_store_nothing(era_1_user: User) ->
         Wallet(Client(user.network_file), "abandon " * 23, user.directory)
     with pytest.raises(tovana.InvalidArgumentError, match="missing"):
         Client(user.directory / "missing.toml")
+    assert not wallet.list_unfinished_keys()
+
+
+def test_reference_is_refused_in_era_1(era_1_user: User) -> None:
+    wallet = era_1_user.open_wallet()
+    with pytest.raises(tovana.RequiresEra2Error, match="a reference"):
+        wallet.send_payment(generate_address(), 1, idempotency_key="a", reference="invoice")
     assert not wallet.list_unfinished_keys()
 
 
