@@ -5,7 +5,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use tovana_chain::ToBitcoin;
 use tovana_client::Client;
-use tovana_client::api::route;
+use tovana_client::api::{Dispute, route};
 use tovana_dispute::graph::challenge;
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::history::HistoryWriter;
@@ -105,7 +105,15 @@ async fn an_operator_gets_no_third_channel_while_two_of_its_games_are_in_play() 
     let claimant = devnet.get_address(WATCHER);
     wait_for_log(&devnet, CHEATER, &format!("{claimant} allows this node no more channels"))
         .await?;
-    let disputes = devnet.connect_node(WATCHER)?.call(&route::LIST_DISPUTES, &[], &()).await?;
-    assert_eq!(disputes.iter().filter(|game| game.claimant == Some(claimant)).count(), 2);
+    let mut games = devnet.connect_node(WATCHER)?.call(&route::LIST_DISPUTES, &[], &()).await?;
+    games.retain(|game| game.claimant == Some(claimant));
+    // On a slow machine the challenger misses a Select, and the Dismiss frees a channel.
+    let count_in_play = |height| {
+        let has_ended =
+            |game: &&Dispute| game.dismiss.as_ref().is_some_and(|it| it.height < height);
+        games.iter().filter(|game| game.challenge.height <= height && !has_ended(game)).count()
+    };
+    let max_count = games.iter().map(|game| count_in_play(game.challenge.height)).max();
+    assert_eq!(max_count, Some(2), "{games:?}");
     Ok(())
 }
