@@ -254,7 +254,6 @@ def test_key_that_is_used_during_the_wait_for_a_connector_is_no_refusal(
     assert second.make_withdrawal(first.base_address, amount, idempotency_key="a") == payouts
 
 
-@pytest.mark.xfail(strict=True, reason="a stored batch is submitted again with no comparison")
 def test_stored_batch_and_single_withdrawal_with_one_key_pay_once(era_2_user: User) -> None:
     row = f"tovana.Row(wallet.base_address, {AMOUNT})"
     era_2_user.run_until_killed(f"wallet.withdraw_batch([{row}], idempotency_key='a')", "stored")
@@ -262,6 +261,26 @@ def test_stored_batch_and_single_withdrawal_with_one_key_pay_once(era_2_user: Us
     other.make_withdrawal(wallet.base_address, AMOUNT, idempotency_key="a")
     wallet.resume_operation("a")
     assert wallet.get_base_balance() == AMOUNT
+
+
+def test_stored_row_that_another_host_has_corrected_is_dropped(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    paid, corrected = Row(wallet.base_address, AMOUNT), Row(generate_payee(era_2_user), 7_000)
+    # Both later versions of the batch then name the same owner of its key.
+    era_2_user.open_wallet("first").withdraw_batch([paid], idempotency_key="a")
+    rows = f"[tovana.Row(wallet.base_address, amount) for amount in ({AMOUNT}, 7000)]"
+    era_2_user.run_until_killed(f"wallet.withdraw_batch({rows}, idempotency_key='a')", "stored")
+    era_2_user.open_wallet("second").withdraw_batch([paid, corrected], idempotency_key="a")
+    with pytest.raises(tovana.WithdrawalError) as raised:
+        wallet.resume_operation("a")
+    [(row, error)] = raised.value.failures
+    assert row.amount == 7_000 and isinstance(error, tovana.IdempotencyKeyReusedError)
+    assert wallet.get_base_balance() == AMOUNT
+
+
+def generate_payee(user: User) -> str:
+    client, directory = Client(user.network_file), user.directory / "payee"
+    return Wallet(client, tovana.generate_mnemonic(), directory).base_address
 
 
 def test_superseded_withdrawal_of_era_1_fails_permanently(era_1_user: User) -> None:

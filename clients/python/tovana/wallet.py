@@ -143,8 +143,8 @@ class Wallet:
         on_progress: ProgressCallback | None = None,
     ) -> list[Payout]:
         """Waits for the final payouts: one, or several if `amount` exceeds the ledger's limit."""
-        rows = _convert_rows([Row(destination, amount, reference)])
-        return self._run_withdrawals(rows, idempotency_key, fee, on_progress, is_batch=False)
+        rows = [Row(destination, amount, reference)]
+        return self._run_withdrawals(_convert_rows(rows), idempotency_key, fee, on_progress)
 
     def withdraw_batch(
         self,
@@ -156,7 +156,7 @@ class Wallet:
     ) -> list[Payout]:
         """Like `make_withdrawal`, for up to 4,096 payouts. `fee` applies to each."""
         return self._run_withdrawals(
-            _convert_rows(rows), idempotency_key, fee, on_progress, is_batch=True
+            _convert_rows(rows), idempotency_key, fee, on_progress
         )
 
     def list_unfinished_keys(self) -> list[str]:
@@ -176,7 +176,7 @@ class Wallet:
         with self._store.lock_operation(stored) as operation:
             if operation.kind == "deposit":
                 return self._complete_deposit(operation, None, on_progress)
-            return self._complete_withdrawals(operation, on_progress)
+            return self._complete_withdrawals(operation, on_progress, is_resumed=True)
 
     def _list_unfinished(self, kind: Kind) -> list[Operation]:
         return [operation for operation in self._store.list_unfinished() if operation.kind == kind]
@@ -253,8 +253,6 @@ class Wallet:
         key: str,
         fee: int | None,
         on_progress: ProgressCallback | None,
-        *,
-        is_batch: bool,
     ) -> list[Payout]:
         check_integer("fee", fee or 0)
         requested = _build_operation(key, "withdrawal", sorted(rows))
@@ -264,22 +262,24 @@ class Wallet:
         if stored is not None and stored.terms_digest == unsorted.terms_digest:
             requested = unsorted
         with self._store.lock_operation(requested) as operation:
-            if not operation.state:
-                plan = self._native.plan_withdrawals(rows, key, is_batch, fee)
+            is_resumed = bool(operation.state)
+            if not is_resumed:
+                plan = self._native.plan_withdrawals(rows, key, fee)
                 with self._lock_nonces():
                     self._store.save_state(operation, self._native.sign_withdrawals(plan))
                     next_nonce = self._native.submit_withdrawals(operation.state)
                     self._store.advance_counter("next_nonce", next_nonce)
                 _report_event(on_progress, '{"event": "submitted"}')
-            return _sort_payouts(self._complete_withdrawals(operation, on_progress), rows)
+            payouts = self._complete_withdrawals(operation, on_progress, is_resumed=is_resumed)
+            return _sort_payouts(payouts, rows)
 
     def _complete_withdrawals(
-        self, operation: Operation, on_progress: ProgressCallback | None
+        self, operation: Operation, on_progress: ProgressCallback | None, *, is_resumed: bool
     ) -> list[Payout]:
         if not operation.is_finished:
             self._store.save_state(operation, self._native.renew_withdrawals(operation.state))
             parts = self._native.complete_withdrawals(
-                operation.state, partial(_report_event, on_progress)
+                operation.key, operation.state, is_resumed, partial(_report_event, on_progress)
             )
             is_finished = all("unresolved" not in part["state"] for part in json.loads(parts))
             self._store.save_state(operation, parts, is_finished=is_finished)

@@ -181,6 +181,11 @@ impl BaseClient {
         self.fetch_json(self.post("/tovana/unknown").json(txids)).await
     }
 
+    /// Lists the mempool transactions that have `key` in an output script.
+    pub async fn search_mempool(&self, key: &[u8; 32]) -> Result<Vec<Txid>, ClientError> {
+        self.fetch_json(self.get(&format!("/tovana/mempool/{}", OutputKey(*key)))).await
+    }
+
     pub async fn broadcast(&self, transaction: &Transaction) -> Result<(), ClientError> {
         self.broadcast_package(std::slice::from_ref(transaction)).await
     }

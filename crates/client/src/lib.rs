@@ -38,9 +38,10 @@ pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, Node
 pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
-    Conflict, DepositProgress, FinalConnector, IdempotencyKey, KeyedPayer, PaymentLabel,
-    PaymentOutcome, PayrollEntry, PendingDeposit, PendingWithdrawal, RandomizedSigner,
-    SpareConnector, TransferQuote, Wallet, WithdrawalProgress, WithdrawalRow,
+    Conflict, DepositProgress, FinalConnector, IdempotencyKey, KeyLock, KeyedPayer, PaymentLabel,
+    PaymentOutcome, PayrollEntry, PendingDeposit, PendingWithdrawal, RandomizedSigner, RowOutcome,
+    RunIdentity, SpareConnector, TransferQuote, Wallet, WithdrawalLocks, WithdrawalProgress,
+    WithdrawalRow, WithdrawalRun,
 };
 pub use watcher_accounts::WatcherAccount;
 pub use watchers::UnsafeVault;

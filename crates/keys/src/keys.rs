@@ -38,6 +38,12 @@ impl BaseKey {
         Signature(CONTEXT.sign_schnorr_no_aux_rand(&message, &self.0).serialize())
     }
 
+    /// Like [`Self::sign_sighash`], but each `entropy` gives another signature.
+    pub fn sign_sighash_with_entropy(&self, sighash: [u8; 32], entropy: [u8; 32]) -> Signature {
+        let message = Message::from_digest(sighash);
+        Signature(CONTEXT.sign_schnorr_with_aux_rand(&message, &self.0, &entropy).serialize())
+    }
+
     /// Derives a secret that the owner of `other` derives too, by Diffie-Hellman. Returns `None` if
     /// `other` is not on the curve.
     pub fn derive_shared_secret(

@@ -151,13 +151,12 @@ impl Wallet {
         })
     }
 
-    /// Derives the rows' keys as `tovana wallet withdraw` does: `is_batch` stands for `--file`.
+    /// Derives the rows' keys as `tovana wallet withdraw` does.
     fn plan_withdrawals(
         &self,
         py: Python,
         rows: Vec<Row>,
         key: &str,
-        is_batch: bool,
         fee: Option<u64>,
     ) -> Result<WithdrawalPlan> {
         let key = IdempotencyKey::from_text(key)?;
@@ -166,16 +165,12 @@ impl Wallet {
             let destination = parse_base_address(&text).map_err(|error| {
                 Error::from_argument(&format!("destination {text:.100?} at index {index}"), error)
             })?;
-            let label = PaymentLabel { reference, key };
+            let label = PaymentLabel { reference, key: None };
             Ok(WithdrawalRow { destination, amount: Amount(amount), label })
         };
-        let mut rows = rows.into_iter().enumerate().map(build_row).collect::<Result<Vec<_>>>()?;
+        let rows = rows.into_iter().enumerate().map(build_row).collect::<Result<Vec<_>>>()?;
         run_task(py, async || {
-            if let Some(key) = key {
-                let (client, sender) = (self.shared.get_client(), self.shared.get_address());
-                client.assign_withdrawal_keys(sender, key, &mut rows, is_batch).await?;
-            }
-            WithdrawalPlan::prepare(&self.shared, &rows, fee.map(Amount)).await
+            WithdrawalPlan::prepare(&self.shared, key, rows, fee.map(Amount)).await
         })
     }
 
@@ -206,12 +201,15 @@ impl Wallet {
     fn complete_withdrawals(
         &self,
         py: Python,
+        key: &str,
         parts: &str,
+        is_resumed: bool,
         on_progress: Py<PyAny>,
     ) -> Result<String> {
         run_task_with_progress(py, Some(&on_progress), async |progress| {
             let mut parts: Vec<_> = from_str(parts)?;
-            withdrawal::complete_parts(&self.shared, &mut parts, progress).await;
+            let key = IdempotencyKey::from_text(key)?;
+            withdrawal::complete_parts(&self.shared, key, &mut parts, is_resumed, progress).await?;
             Ok(to_string(&parts)?)
         })
     }

@@ -1,6 +1,7 @@
 //! The steps of a withdrawal, between which Python stores it. A row above the ledger's limit is
 //! paid in several *parts*.
 
+use std::collections::HashSet;
 use std::mem::take;
 
 use futures::future::try_join_all;
@@ -8,15 +9,16 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use pyo3::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tovana_client::api::{ErrorCode, UnpaidWithdrawal, WithdrawalState};
+use tovana_client::api::{ApiError, ErrorCode, UnpaidWithdrawal, WithdrawalState};
 use tovana_client::{
-    ClientError, FinalConnector, PendingWithdrawal, SpareConnector, Wallet, WithdrawalRow,
+    ClientError, FinalConnector, IdempotencyKey, PendingWithdrawal, RowOutcome, RunIdentity,
+    SpareConnector, Wallet, WithdrawalLocks, WithdrawalRow, WithdrawalRun,
 };
 use tovana_keys::format_base_address;
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Amount, Operation, encode};
+use tovana_protocol::{Amount, Operation, Withdrawal, encode};
 
-use crate::error::{Failure, Result};
+use crate::error::{Error, Failure, Result};
 use crate::runtime::ProgressSender;
 
 const CONCURRENT_READ_COUNT: usize = 16;
@@ -25,7 +27,10 @@ const CONCURRENT_READ_COUNT: usize = 16;
 #[pyclass(module = "tovana._native")]
 #[derive(Default)]
 pub struct WithdrawalPlan {
-    /// Each row, with its state if the ledger has a record of its idempotency key.
+    key: Option<IdempotencyKey>,
+    /// Not split, and without keys.
+    requested_rows: Vec<WithdrawalRow>,
+    /// Each part, with its state if the ledger has a record of its idempotency key.
     rows: Vec<(WithdrawalRow, Option<PartState>)>,
     connectors: Vec<FinalConnector>,
     fee: Amount,
@@ -63,13 +68,12 @@ impl Part {
 impl WithdrawalPlan {
     pub async fn prepare(
         wallet: &Wallet,
-        rows: &[WithdrawalRow],
+        key: Option<IdempotencyKey>,
+        requested_rows: Vec<WithdrawalRow>,
         fee: Option<Amount>,
     ) -> Result<Self> {
         let client = wallet.get_client();
-        let rows = client.split_withdrawals(rows)?;
-        let mut plan =
-            Self { rows: rows.into_iter().map(|it| (it, None)).collect(), ..Self::default() };
+        let mut plan = Self { key, requested_rows, ..Self::default() };
         let account = client.get_account(wallet.get_address()).await?;
         plan.read_states(wallet).await?;
         let due_rows = plan.list_due_rows();
@@ -88,13 +92,20 @@ impl WithdrawalPlan {
     pub async fn sign_parts(&mut self, wallet: &mut Wallet) -> Result<Vec<Part>> {
         // The balance may have fallen, and keys may have been used, during the wait for connectors.
         let account = wallet.refresh_account().await?;
-        self.read_states(wallet).await?;
+        let locks = self.read_states(wallet).await?;
         let due_rows = self.list_due_rows();
-        let Self { rows, connectors, fee } = take(self);
+        let Self { rows, connectors, fee, .. } = take(self);
+        if due_rows.len() > connectors.len() {
+            return Err(Error::new(
+                "unavailable",
+                "the records of the idempotency key have changed",
+            ));
+        }
         if !due_rows.is_empty() {
             wallet.check_withdrawals(&account, &due_rows, fee).await?;
         }
-        let signed = wallet.sign_rows(&due_rows, connectors, fee, account.nonce).await?;
+        let mut signed = wallet.sign_rows(&due_rows, connectors, fee, account.nonce).await?;
+        locks.assign_locks(&mut signed);
         let mut new_states = signed.into_iter().map(|pending| PartState::Pending(pending.into()));
         let build_part = |(row, state): (WithdrawalRow, Option<PartState>)| Part {
             destination: format_base_address(row.destination),
@@ -106,14 +117,20 @@ impl WithdrawalPlan {
     }
 
     /// Call it after reading the account. The balance has then not been debited for a due row.
-    async fn read_states(&mut self, wallet: &Wallet) -> Result<()> {
-        let due_rows = self.list_due_rows();
-        let reads = Vec::from_iter(due_rows.iter().map(|row| read_recorded_state(wallet, row)));
+    async fn read_states(&mut self, wallet: &Wallet) -> Result<WithdrawalLocks> {
+        let (client, mut rows) = (wallet.get_client(), self.requested_rows.clone());
+        let locks = match self.key {
+            Some(key) => {
+                client.assign_withdrawal_keys(wallet.get_address(), key, &mut rows).await?
+            }
+            None => WithdrawalLocks::default(),
+        };
+        let parts = client.split_withdrawals(&rows)?;
+        let reads = Vec::from_iter(parts.iter().map(|part| read_recorded_state(wallet, part)));
         let states: Vec<_> =
             stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-        let unknown = self.rows.iter_mut().filter(|(_, state)| state.is_none());
-        unknown.zip(states).for_each(|((_, state), recorded)| *state = recorded);
-        Ok(())
+        self.rows = parts.into_iter().zip(states).collect();
+        Ok(locks)
     }
 
     fn list_due_rows(&self) -> Vec<WithdrawalRow> {
@@ -151,21 +168,37 @@ pub async fn renew_parts(wallet: &Wallet, parts: &mut [Part]) {
 }
 
 /// Leaves no part in the state `Pending`.
-pub async fn complete_parts(wallet: &Wallet, parts: &mut [Part], progress: ProgressSender) {
-    follow_parts(wallet, parts.iter_mut(), &progress).await;
+pub async fn complete_parts(
+    wallet: &Wallet,
+    key: IdempotencyKey,
+    parts: &mut [Part],
+    is_resumed: bool,
+    progress: ProgressSender,
+) -> Result<()> {
+    let terms: HashSet<_> = parts.iter().map(|it| (it.destination.clone(), it.amount)).collect();
+    // Under one key, a withdrawal with a part's terms is that part or a further row.
+    let is_distinct =
+        |it: &Withdrawal| terms.contains(&(format_base_address(it.destination), it.amount));
+    let (identity, is_distinct) = (RunIdentity::Key(key), &is_distinct);
+    let mut run = WithdrawalRun { withdrawals: &[], identity, is_resumed, is_distinct };
+    follow_parts(wallet, &run, parts.iter_mut().collect(), &progress).await?;
+    run.is_resumed = false;
     let is_pending = |part: &Part| matches!(part.state, PartState::Pending(_));
     while parts.iter().any(is_pending) {
-        follow_parts(wallet, parts.iter_mut().filter(|it| is_pending(it)), &progress).await;
+        let pending_parts = parts.iter_mut().filter(|it| is_pending(it)).collect();
+        follow_parts(wallet, &run, pending_parts, &progress).await?;
     }
+    Ok(())
 }
 
 async fn follow_parts(
     wallet: &Wallet,
-    parts: impl Iterator<Item = &mut Part>,
+    run: &WithdrawalRun<'_>,
+    parts: Vec<&mut Part>,
     progress: &ProgressSender,
-) {
+) -> Result<()> {
     let mut unfinished: Vec<_> =
-        parts.filter_map(|part| Some((part.get_pending()?.clone(), part))).collect();
+        parts.into_iter().filter_map(|part| Some((part.get_pending()?.clone(), part))).collect();
     unfinished.sort_by_key(|(pending, _)| pending.nonce);
     let withdrawals: Vec<_> = unfinished.iter().map(|(pending, _)| pending.clone()).collect();
     let report_progress = |nonce, event| {
@@ -173,8 +206,16 @@ async fn follow_parts(
         event["nonce"] = json!(nonce);
         progress.send_event(event);
     };
-    let results = wallet.follow_withdrawals(&withdrawals, report_progress).await;
-    let update_part = async |((pending, part), result): ((_, &mut Part), _)| {
+    let run = WithdrawalRun { withdrawals: &withdrawals, ..*run };
+    let results = wallet.follow_run(&run, report_progress).await?;
+    let update_part = async |((pending, part), outcome): ((_, &mut Part), _)| {
+        let result = match outcome {
+            RowOutcome::Followed(result) => result,
+            RowOutcome::Dropped(error) => {
+                Err(ClientError::Refused(ApiError::new(ErrorCode::IdempotencyKeyReused, error)))
+            }
+            RowOutcome::Repeated { .. } => return part.state = PartState::Paid(None),
+        };
         part.state = match result {
             Ok(txid) => PartState::Paid(Some(txid)),
             Err(error @ ClientError::Refused(_)) => resolve_refusal(wallet, pending, error).await,
@@ -184,6 +225,7 @@ async fn follow_parts(
     };
     let results = stream::iter(unfinished.into_iter().zip(results));
     results.for_each_concurrent(CONCURRENT_READ_COUNT, update_part).await;
+    Ok(())
 }
 
 /// Another device may have made the same withdrawal under the same key. Reporting the refusal would

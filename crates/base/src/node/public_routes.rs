@@ -8,6 +8,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use bitcoin::consensus::deserialize;
 use bitcoin::{BlockHash, Txid};
+use hex::FromHex as _;
 
 use super::http::{HttpError, MAX_BODY_BYTES, PublicState, offload_queries};
 use super::{esplora, feed};
@@ -19,6 +20,7 @@ pub(super) fn build_router(state: PublicState) -> Router {
         .route("/tovana/finality/{height}", get(get_finality))
         .route("/tovana/fee-market", get(get_fee_market))
         .route("/tovana/block-fees/{hash}", get(get_block_fees))
+        .route("/tovana/mempool/{key}", get(search_mempool))
         .route("/tovana/package", post(submit_package))
         .route("/tovana/unknown", post(list_unknown))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -66,6 +68,19 @@ async fn submit_package(
 }
 
 /// Returns the txids that are neither confirmed nor in the mempool, which need a rebroadcast.
+async fn search_mempool(
+    State(state): State<PublicState>,
+    Path(key): Path<String>,
+) -> Result<Json<Vec<Txid>>, HttpError> {
+    let key = <[u8; 32]>::from_hex(key).map_err(HttpError::from_display)?;
+    let (finder, ledger) = (memchr::memmem::Finder::new(&key), state.ledger.read());
+    let candidates = ledger.mempool.list_active().filter(|candidate| {
+        let mut outputs = candidate.transaction.output.iter();
+        outputs.any(|output| finder.find(output.script_pubkey.as_bytes()).is_some())
+    });
+    Ok(Json(candidates.map(|candidate| candidate.txid).collect()))
+}
+
 async fn list_unknown(
     State(state): State<PublicState>,
     Json(mut txids): Json<Vec<Txid>>,

@@ -235,6 +235,7 @@ async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() ->
     let signed_height = devnet.base.get_tip_height().await?;
     let exit = PendingWithdrawal {
         label: Default::default(),
+        lock: None,
         nonce: 0,
         withdrawal,
         signed_height,

@@ -14,7 +14,7 @@ use tovana_client::api::server::Json;
 use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
-use tovana_keys::{BaseKey, ToBitcoin as _, format_base_address};
+use tovana_keys::{BaseKey, Keys, ToBitcoin as _, format_base_address};
 use tovana_protocol::base::TxOut;
 use tovana_protocol::{Address, Amount, SecretKey};
 
@@ -53,6 +53,10 @@ impl<'a> Case<'a> {
 
     pub async fn restore_wallet(&self, name: &str) -> User {
         restore_account(self.devnet, self.account_index, name).await
+    }
+
+    pub fn get_keys(&self) -> Keys {
+        self.devnet.config.get_accounts().derive_account_keys(self.account_index.into())
     }
 
     fn derive_seed(&self, index: u8) -> [u8; 32] {
@@ -138,6 +142,7 @@ macro_rules! run_cases {
         assert!(failed_cases.is_empty(), "{failed_cases:?}");
     }};
 }
+pub(crate) use run_cases;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_payroll_row_is_paid_once_whatever_options_and_devices_finish_it() {

@@ -21,7 +21,9 @@ mod signer;
 mod validity;
 mod withdrawal;
 mod withdrawal_keys;
+mod withdrawal_locks;
 mod withdrawal_rows;
+mod withdrawal_run;
 mod withdrawal_tracker;
 
 use tovana_keys::{BaseKey, Keys};
@@ -37,7 +39,9 @@ pub use self::payroll::PayrollEntry;
 pub use self::quote::TransferQuote;
 pub use self::signer::RandomizedSigner;
 pub use self::withdrawal::{PendingWithdrawal, WithdrawalProgress};
+pub use self::withdrawal_locks::{KeyLock, WithdrawalLocks};
 pub use self::withdrawal_rows::WithdrawalRow;
+pub use self::withdrawal_run::{RowOutcome, RunIdentity, WithdrawalRun};
 use crate::api::{Account, ErrorCode};
 use crate::{Client, ClientError};
 

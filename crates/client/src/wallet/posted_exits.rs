@@ -4,20 +4,21 @@
 //! repeated command pays again.
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
+use parking_lot::Mutex;
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutPoint, Tag, Txid};
-use tovana_protocol::{Address, BaseHeight, Operation, decode};
+use tovana_protocol::{Address, BaseHeight, Operation, SignedAction, decode};
 
-use super::{PaymentLabel, PendingWithdrawal};
+use super::{KeyLock, PaymentLabel, PendingWithdrawal};
 use crate::api::{MAX_LISTED_WITHDRAWALS, route};
 use crate::base_ledger::count_confirmations;
-use crate::poll::READ_TIMEOUT;
+use crate::poll::{Poll, READ_TIMEOUT};
 use crate::{Client, ClientError, NodeClient};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
 impl Client {
-    /// Lists the unpaid exits of `sender` that any watcher has seen posted. The base ledger and the
+    /// Lists the unpaid exits of `sender` that are posted, or in the mempool. The base ledger and the
     /// sender's signature confirm each. They are watch-only, because a post needs no new signature.
     /// An exit that executes during this call may be missing, so read the unpaid ones afterwards.
     pub async fn list_posted_exits(
@@ -28,20 +29,26 @@ impl Client {
         let Some(watchers) = self.restrict_to_watchers().ok().filter(|_| is_needed) else {
             return Ok(Vec::new());
         };
+        // In this order, a post that confirms in between is not missed.
+        let base = self.get_base_client();
+        let unconfirmed = self.retry_base_request(|| base.search_mempool(&sender.0)).await?;
         let ask = |node: NodeClient| async move {
             let mut txids = node.call(&route::LIST_EXIT_POSTS, &[&sender], &()).await?;
             txids.truncate(MAX_LISTED_WITHDRAWALS);
             if txids.is_empty() {
-                return Ok(None);
+                return Ok((txids, None));
             }
             let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
-            Ok(Some((node, txids, imported)))
+            Ok((txids, Some((node, imported))))
         };
+        let mut lists = watchers.ask_all(READ_TIMEOUT, ask).await;
+        if lists.is_empty() {
+            lists.push((self.search_unimported_blocks(sender).await?, None));
+        }
+        lists.push((unconfirmed.iter().map(|txid| txid.to_protocol()).collect(), None));
         let mut exits = Vec::<PendingWithdrawal>::new();
-        for (node, txids, imported) in
-            watchers.ask_all(READ_TIMEOUT, ask).await.into_iter().flatten()
-        {
-            let read_post = |txid| self.read_post(sender, txid, &node, imported);
+        for (txids, source) in lists {
+            let read_post = |txid| self.read_post(sender, txid, source.as_ref());
             let reads: Vec<_> = txids.into_iter().map(read_post).collect();
             let posts: Vec<_> =
                 stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
@@ -55,31 +62,83 @@ impl Client {
         Ok(exits)
     }
 
-    /// Returns the exits of `sender` in a transaction that can still be paid. The ledger of `node`
-    /// has imported the base blocks up to `imported`.
+    /// Finds the posts of `sender` without the watchers' index.
+    async fn search_unimported_blocks(&self, sender: Address) -> Result<Vec<Txid>, ClientError> {
+        let (base, tip) = (self.get_base_client(), self.get_base_tip().await?);
+        let min_imported = &Mutex::new(tip);
+        let ask = |node: NodeClient| async move {
+            let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
+            let mut min_imported = min_imported.lock();
+            *min_imported = imported.min(*min_imported);
+            Ok(())
+        };
+        Poll::for_read(self, self.get_honest_threshold()).run(self, ask, |(), ()| true).await?;
+        // An older post has passed its deadline.
+        let lifetime_blocks = self.get_parameters().inclusion_timeout.saturating_mul(2);
+        let first_height = min_imported.lock().next().0.max(tip.0.saturating_sub(lifetime_blocks));
+        let read_block =
+            |height| self.retry_base_request(move || base.get_block(BaseHeight(height)));
+        let mut blocks =
+            stream::iter(first_height..=tip.0).map(read_block).buffered(CONCURRENT_READ_COUNT);
+        let mut txids = Vec::new();
+        while let Some(block) = blocks.try_next().await? {
+            for transaction in block.iter().flat_map(|block| &block.txdata) {
+                if !self.decode_withdrawals(sender, transaction).is_empty() {
+                    txids.push(transaction.compute_txid().to_protocol());
+                }
+            }
+        }
+        Ok(txids)
+    }
+
+    /// Returns the withdrawals in a base transaction that `sender` has signed.
+    pub(super) async fn read_posted_withdrawals(
+        &self,
+        sender: Address,
+        txid: Txid,
+    ) -> Result<Vec<SignedAction>, ClientError> {
+        let base = self.get_base_client();
+        let transaction =
+            self.retry_base_request(|| base.get_transaction(txid.to_bitcoin())).await?;
+        Ok(transaction.map(|it| self.decode_withdrawals(sender, &it)).unwrap_or_default())
+    }
+
+    fn decode_withdrawals(
+        &self,
+        sender: Address,
+        transaction: &bitcoin::Transaction,
+    ) -> Vec<SignedAction> {
+        let Some(Tag::Operations(operations)) = Tag::from_transaction(&transaction.to_protocol())
+        else {
+            return Vec::new();
+        };
+        let decode_withdrawal = |bytes: &Vec<u8>| {
+            let Ok(Operation::Signed(signed)) = decode(bytes) else { return None };
+            let is_match = signed.sender == sender
+                && signed.action.get_withdrawal().is_some()
+                && signed.verify_signature(self.get_network_id());
+            is_match.then_some(signed)
+        };
+        operations.iter().filter_map(decode_withdrawal).collect()
+    }
+
+    /// Returns the exits of `sender` in a transaction that can still be paid. `source` is the watcher
+    /// that listed it, and the last base block that its ledger has imported.
     async fn read_post(
         &self,
         sender: Address,
         txid: Txid,
-        node: &NodeClient,
-        imported: BaseHeight,
+        source: Option<&(NodeClient, BaseHeight)>,
     ) -> Result<Vec<PendingWithdrawal>, ClientError> {
-        let (base, txid, mut exits) = (self.get_base_client(), txid.to_bitcoin(), Vec::new());
-        let height = self.retry_base_request(|| base.get_confirmation_height(txid)).await?;
-        let transaction = self.retry_base_request(|| base.get_transaction(txid)).await?;
-        let tag = transaction.and_then(|it| Tag::from_transaction(&it.to_protocol()));
-        let (Some(height), Some(Tag::Operations(operations))) = (height, tag) else {
-            return Ok(exits);
-        };
+        let (base, mut exits) = (self.get_base_client(), Vec::new());
+        let height =
+            self.retry_base_request(|| base.get_confirmation_height(txid.to_bitcoin())).await?;
         let tip = self.get_base_tip().await?;
-        for bytes in operations {
-            let Ok(Operation::Signed(signed)) = decode(&bytes) else { continue };
+        let height = height.unwrap_or(tip);
+        for signed in self.read_posted_withdrawals(sender, txid).await? {
             let Some(withdrawal) = signed.action.get_withdrawal().cloned() else { continue };
             let outpoint @ OutPoint { txid, vout } = withdrawal.connector.outpoint;
-            if signed.sender != sender
-                || !signed.verify_signature(self.get_network_id())
-                || withdrawal.connector_deadline <= tip
-            {
+            if withdrawal.connector_deadline <= tip {
                 continue;
             }
             // The payment is on its way until it is final.
@@ -87,9 +146,13 @@ impl Client {
             let is_paid = spend.and_then(|spend| spend.height).is_some_and(|height| {
                 count_confirmations(height, tip) >= self.get_parameters().confirmations
             });
-            let has_ended = height <= imported
-                && (node.call(&route::GET_CONNECTOR_USE, &[&sender, &txid, &vout], &()).await)
-                    .is_ok_and(|usage| usage.is_none_or(|usage| !usage.is_pending));
+            let has_ended = match source.filter(|(_, imported)| height <= *imported) {
+                Some((node, _)) => {
+                    (node.call(&route::GET_CONNECTOR_USE, &[&sender, &txid, &vout], &()).await)
+                        .is_ok_and(|usage| usage.is_none_or(|usage| !usage.is_pending))
+                }
+                None => false,
+            };
             if !is_paid && !has_ended {
                 exits.push(PendingWithdrawal {
                     nonce: signed.nonce,
@@ -98,6 +161,7 @@ impl Client {
                     is_forced: false,
                     is_watch_only: true,
                     label: PaymentLabel::from_action(&signed.action),
+                    lock: KeyLock::from_action(&signed.action),
                 });
             }
         }

@@ -6,7 +6,7 @@ use tovana_keys::ToBitcoin as _;
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutPoint;
 
-use super::{PendingWithdrawal, Wallet};
+use super::{KeyLock, PendingWithdrawal, Wallet};
 use crate::api::{ErrorCode, WithdrawalState, route};
 use crate::poll::READ_TIMEOUT;
 use crate::{ClientError, NodeClient, NodeError};
@@ -26,14 +26,16 @@ pub(super) enum Validity {
     Closed,
     /// Era 2: another payment has its idempotency key.
     KeyUsed,
+    /// Era 2: its lock has another owner.
+    LockTaken,
     /// Era 2: it was signed in era 1 for more than `max_vault_amount`, and did not execute there.
     TooLarge,
 }
 
 impl Validity {
     /// The reasons for which an honest operator refuses a withdrawal that has not executed.
-    pub const REFUSALS: [Self; 4] =
-        [Self::Unfunded, Self::Superseded, Self::KeyUsed, Self::TooLarge];
+    pub const REFUSALS: [Self; 5] =
+        [Self::Unfunded, Self::Superseded, Self::KeyUsed, Self::LockTaken, Self::TooLarge];
 }
 
 pub(super) struct ValidityReport {
@@ -115,6 +117,11 @@ impl Wallet {
         imported: BaseHeight,
     ) -> Result<Validity, NodeError> {
         let (sender, client) = (self.get_address(), &self.client);
+        let mut is_lock_taken = false;
+        if let Some(KeyLock { key, owner }) = pending.lock {
+            let record = node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?;
+            is_lock_taken = record.is_some_and(|record| record.chain_digest != owner);
+        }
         let record = match pending.label.key {
             Some(key) => node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?,
             None => None,
@@ -130,6 +137,7 @@ impl Wallet {
             Some(usage) if usage.is_pending => Validity::Pending,
             Some(_) => Validity::Closed,
             None if record.is_some() => Validity::KeyUsed,
+            None if is_lock_taken => Validity::LockTaken,
             None if is_too_large => Validity::TooLarge,
             None if !is_funded => Validity::Unfunded,
             None => Validity::Executable,

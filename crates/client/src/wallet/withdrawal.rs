@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Operation, Payment, PaymentKind, Receipt, Signature, SignedAction,
-    Withdrawal, encode,
+    Action, Amount, BaseHeight, Operation, Payment, PaymentIdentity, PaymentKind, Receipt,
+    Signature, SignedAction, Withdrawal, encode,
 };
 
 use super::validity::Validity;
 use super::withdrawal_tracker::{PostingOrder, PostingTurn, WithdrawalTracker};
-use super::{FinalConnector, PaymentLabel, SpareConnector, Wallet, WithdrawalRow};
+use super::{FinalConnector, KeyLock, PaymentLabel, SpareConnector, Wallet, WithdrawalRow};
 use crate::api::{Account, ApiError, ErrorCode, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
 use crate::directory::compute_retry_delay;
 use crate::poll::READ_TIMEOUT;
@@ -40,6 +40,9 @@ pub struct PendingWithdrawal {
     pub is_watch_only: bool,
     #[serde(default)]
     pub label: PaymentLabel,
+    /// It has an effect only with a key in `label`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock: Option<KeyLock>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -75,7 +78,13 @@ impl PendingWithdrawal {
         if !has_payment_identities && *label == PaymentLabel::default() {
             return Action::Withdraw(withdrawal);
         }
-        let (identity, reference) = (label.get_withdrawal_identity(), label.reference.clone());
+        let identity = match label.key.zip(self.lock) {
+            Some((key, lock)) => {
+                PaymentIdentity::Locked { key: key.0, lock: lock.key.0, owner: lock.owner }
+            }
+            None => label.get_withdrawal_identity(),
+        };
+        let reference = label.reference.clone();
         Action::Pay(Payment { identity, reference, kind: PaymentKind::Withdraw(withdrawal) }.into())
     }
 }
@@ -195,8 +204,9 @@ impl Wallet {
             connector_signature: Signature([0; 64]),
         };
         let sighash = withdrawal.compute_sighash().ok_or(ClientError::InvalidAmount(amount))?;
-        withdrawal.connector_signature = key.sign_sighash(sighash);
-        let (is_forced, is_watch_only, label) = Default::default();
+        // The Payout's witness then shows whose withdrawal it pays, if a copied wallet shares the spare.
+        withdrawal.connector_signature = key.sign_sighash_with_entropy(sighash, rand::random());
+        let (is_forced, is_watch_only, label, lock) = Default::default();
         Ok(PendingWithdrawal {
             nonce,
             withdrawal,
@@ -204,6 +214,7 @@ impl Wallet {
             is_forced,
             is_watch_only,
             label,
+            lock,
         })
     }
 
@@ -223,13 +234,24 @@ impl Wallet {
                     if signed.action.get_withdrawal() == Some(&withdrawal)
                         && signed.verify_signature(self.client.get_network_id()) =>
                 {
-                    Some(PaymentLabel::from_action(&signed.action))
+                    Some((
+                        PaymentLabel::from_action(&signed.action),
+                        KeyLock::from_action(&signed.action),
+                    ))
                 }
                 _ => None,
             };
-            let (is_forced, is_watch_only, label) =
+            let (is_forced, is_watch_only, (label, lock)) =
                 (false, label.is_none(), label.unwrap_or_default());
-            PendingWithdrawal { nonce, withdrawal, signed_height, is_forced, is_watch_only, label }
+            PendingWithdrawal {
+                nonce,
+                withdrawal,
+                signed_height,
+                is_forced,
+                is_watch_only,
+                label,
+                lock,
+            }
         };
         Ok(join_all(unpaid.into_iter().map(recover)).await)
     }
@@ -450,13 +472,19 @@ impl Wallet {
     /// Whether the ledger of era 2 has debited the withdrawal in `action`, under any nonce.
     pub async fn has_executed(&self, action: &Action) -> Result<bool, ClientError> {
         let withdrawal = action.get_withdrawal().expect("only withdrawals are submitted");
+        Ok(self.find_connector_nonce(withdrawal).await?.is_some())
+    }
+
+    /// Returns the nonce under which the ledger of era 2 has debited `withdrawal`.
+    pub(super) async fn find_connector_nonce(
+        &self,
+        withdrawal: &Withdrawal,
+    ) -> Result<Option<u64>, ClientError> {
         let (OutPoint { txid, vout }, sender) = (withdrawal.connector.outpoint, self.get_address());
         let (route, vote_count) = (&route::GET_CONNECTOR_USE, self.client.get_honest_threshold());
-        Ok(self
-            .client
-            .read_agreed(route, &[&sender, &txid, &vout], &(), vote_count)
-            .await?
-            .is_some())
+        let usage =
+            self.client.read_agreed(route, &[&sender, &txid, &vout], &(), vote_count).await?;
+        Ok(usage.map(|usage| usage.nonce))
     }
 
     /// Returns the operators' refusal if every watcher confirms its reason. Any other refusal may

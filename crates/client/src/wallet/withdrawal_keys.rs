@@ -11,18 +11,15 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount, Digest, SignedAction};
 
-use super::{IdempotencyKey, WithdrawalRow};
-use crate::api::{EntryKind, PaymentRecord, WithdrawalState};
-use crate::{Client, ClientError, StatementFilter};
+use super::withdrawal_locks::is_batch_lock;
+use super::{IdempotencyKey, WithdrawalLocks, WithdrawalRow};
+use crate::api::{PaymentRecord, WithdrawalState};
+use crate::{Client, ClientError};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 const KEY_LIFETIME: Duration = Duration::from_hours(91 * 24);
 /// [`IdempotencyKey::list_row_keys`] allows for this many slots of a destination that it cannot see.
 const MAX_UNSEEN_SLOTS: usize = 64;
-
-/// A single withdrawal searches only this many nonces for a batch with its key, because a program
-/// makes many of them.
-const SINGLE_SEARCH_NONCES: u64 = 256;
 
 type Slot = (IdempotencyKey, Option<PaymentRecord>);
 
@@ -52,36 +49,24 @@ impl IdempotencyKey {
 }
 
 impl Client {
-    /// Gives each of `rows`, which are not split yet, its key under the user's `key`. Unless
-    /// `is_batch`, `rows` is a single withdrawal. Fails if a row is new while a withdrawal under
-    /// `key` equals no row, because the new row may be its corrected version.
+    /// Gives each of `rows`, which are not split yet, its key under the user's `key`, and returns
+    /// their locks. Fails if a row is new while a withdrawal under `key` equals no row, because the
+    /// new row may be its corrected version. A single withdrawal is a batch of one row.
     pub async fn assign_withdrawal_keys(
         &self,
         sender: Address,
         key: IdempotencyKey,
         rows: &mut [WithdrawalRow],
-        is_batch: bool,
-    ) -> Result<(), ClientError> {
-        let mut first_nonce = 0;
-        if is_batch && !self.assign_slots(sender, key, rows).await? {
-            return Ok(());
-        }
-        if let (false, [row]) = (is_batch, &mut *rows) {
-            // A batch of this one row may have used the key.
-            let (slot, record) =
-                self.read_slot(sender, key.derive_row_key(row.destination, 0)).await?;
-            row.label.key = Some(if record.is_some() { slot } else { key });
-            // An exit must not depend on the history.
-            if record.is_some() || !self.trusts_quorum {
-                return Ok(());
-            }
-            first_nonce =
-                self.get_account(sender).await?.nonce.saturating_sub(SINGLE_SEARCH_NONCES);
+    ) -> Result<WithdrawalLocks, ClientError> {
+        let record = self.read_payment_record(sender, key).await?;
+        let locks = WithdrawalLocks::for_batch(key, record, rows);
+        if !self.assign_slots(sender, key, rows).await? || record.is_none() {
+            return Ok(locks);
         }
         // No record lists a batch's destinations.
         let start = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(KEY_LIFETIME);
         let start_ms = start.as_secs() * 1_000;
-        let sent = self.list_sent_withdrawals(sender, first_nonce, start_ms).await?;
+        let sent = self.list_sent_withdrawals(sender, 0, start_ms).await?;
         let sent_rows: Vec<_> =
             sent.iter().filter_map(|it| WithdrawalRow::from_action(&it.action)).collect();
         let mut omitted_keys = key.list_row_keys(&sent_rows);
@@ -93,33 +78,52 @@ impl Client {
                 self.require_refund(sender, signed.nonce).await?;
             }
         }
-        if is_batch { self.check_omitted_exits(sender, key, rows, start_ms).await } else { Ok(()) }
+        let mut nonces = self.check_omitted_exits(sender, key, rows, start_ms).await?;
+        nonces.extend(sent.iter().map(|signed| signed.nonce));
+        // During forced progress, neither the history nor the statement shows an exit.
+        match record.filter(|record| !nonces.contains(&record.nonce)) {
+            Some(record) if !self.has_row_with_nonce(sender, rows, record.nonce).await? => {
+                self.require_refund(sender, record.nonce).await.map(|()| locks)
+            }
+            _ => Ok(locks),
+        }
     }
 
-    /// Fails if a forced exit has used `key` for a destination that `rows` lacks.
+    async fn has_row_with_nonce(
+        &self,
+        sender: Address,
+        rows: &[WithdrawalRow],
+        nonce: u64,
+    ) -> Result<bool, ClientError> {
+        for part in self.split_withdrawals(rows)? {
+            if self.find_keyed_withdrawal(sender, &part).await? == Some(nonce) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails if a forced exit has used `key` for a destination that `rows` lacks. Returns the nonces
+    /// of all exits.
     async fn check_omitted_exits(
         &self,
         sender: Address,
         key: IdempotencyKey,
         rows: &[WithdrawalRow],
         start_ms: u64,
-    ) -> Result<(), ClientError> {
+    ) -> Result<HashSet<u64>, ClientError> {
         let mut destinations: HashSet<_> = rows.iter().map(|row| row.destination).collect();
-        let (account, start_ms) = (Some(sender), Some(start_ms));
-        let filter = StatementFilter { account, start_ms, ..StatementFilter::default() };
-        let mut statement = self.open_statement(filter).await?;
-        while let Some(entries) = statement.read_page().await? {
-            for entry in entries.iter().filter(|entry| entry.change.kind == EntryKind::Exit) {
-                if let Some(destination) = entry.cause.destination
-                    && destinations.insert(destination)
-                    && let (_, Some(record)) =
-                        self.read_slot(sender, key.derive_row_key(destination, 0)).await?
-                {
-                    self.require_refund(sender, record.nonce).await?;
-                }
+        let exits = self.list_executed_exits(sender, 0, start_ms).await?;
+        for entry in &exits {
+            if let Some(destination) = entry.cause.destination
+                && destinations.insert(destination)
+                && let (_, Some(record)) =
+                    self.read_slot(sender, key.derive_row_key(destination, 0)).await?
+            {
+                self.require_refund(sender, record.nonce).await?;
             }
         }
-        Ok(())
+        Ok(exits.iter().filter_map(|entry| entry.cause.nonce).collect())
     }
 
     /// Like [`Self::assign_withdrawal_keys`], but ignores what `key` has paid to other destinations.
@@ -131,8 +135,9 @@ impl Client {
         rows: &mut [WithdrawalRow],
     ) -> Result<bool, ClientError> {
         let limit = self.get_withdrawal_limit();
-        // A single withdrawal uses the key itself.
-        let mut single = self.read_payment_record(sender, key).await?;
+        // An older wallet's single withdrawal has the key itself.
+        let mut single =
+            self.read_payment_record(sender, key).await?.filter(|record| !is_batch_lock(record));
         let mut groups = HashMap::<_, Vec<_>>::new();
         for row in rows {
             match single.take_if(|record| record.chain_digest == row.hash_terms(key, limit)) {

@@ -142,15 +142,16 @@ impl<'a> WithdrawalTracker<'a> {
     }
 
     /// A copy of the wallet may have signed the same spare, under the same nonce, into another
-    /// payment. Only one of the two withdrawals executes.
+    /// payment or an equal one. Only one of the two withdrawals executes.
     async fn check_payment(&self, txid: Txid) -> Result<Option<Txid>, ClientError> {
         let base = self.wallet.client.get_base_client();
         let Some(payout) = base.get_transaction(txid.to_bitcoin()).await? else { return Ok(None) };
-        let (payout, withdrawal) = (payout.to_protocol(), &self.pending.withdrawal);
-        let mut payments = payout.inputs.iter().zip(&payout.outputs);
-        let payment =
-            payments.find(|(input, _)| input.previous_output == withdrawal.connector.outpoint);
-        if payment.map(|(_, output)| output) != withdrawal.build_payment().as_ref() {
+        let withdrawal = &self.pending.withdrawal;
+        let connector = withdrawal.connector.outpoint.to_bitcoin();
+        // The signature covers the payment.
+        let input = payout.input.iter().find(|input| input.previous_output == connector);
+        let signature = input.and_then(|input| input.witness.nth(0)).unwrap_or_default();
+        if !signature.starts_with(&withdrawal.connector_signature.0) {
             return Err(self.report_superseded());
         }
         Ok(Some(txid))
@@ -241,6 +242,14 @@ impl<'a> WithdrawalTracker<'a> {
             Validity::KeyUsed => Err(build_refusal(
                 ErrorCode::DuplicatePayment,
                 format_args!("another command has used the withdrawal's idempotency key"),
+            )),
+            Validity::LockTaken => Err(build_refusal(
+                ErrorCode::IdempotencyKeyReused,
+                format_args!(
+                    "the withdrawal of {} was not made, because another command has withdrawn an \
+                     equal row, or other rows under its idempotency key",
+                    withdrawal.amount
+                ),
             )),
             Validity::TooLarge => Err(build_refusal(
                 ErrorCode::InvalidAmount,

@@ -43,6 +43,7 @@ impl Fixture {
             is_forced: false,
             is_watch_only: false,
             label: Default::default(),
+            lock: None,
         }
     }
 
@@ -85,8 +86,10 @@ impl RunningWithdrawal {
 #[tokio::test]
 async fn withdrawal_completes_when_its_payout_is_final() {
     let fixture = Fixture::start().await;
-    let pending = fixture.build_withdrawal().await;
+    let mut pending = fixture.build_withdrawal().await;
     let payout = fixture.broadcast_payout(pending.withdrawal.build_payment().unwrap()).await;
+    pending.withdrawal.connector_signature =
+        Signature(payout.input[0].witness[0].try_into().unwrap());
     let mut running = fixture.start_withdrawal(pending);
     for confirmation_count in 1..=fixture.client.get_parameters().confirmations {
         fixture.admin.mine_blocks(1).await.unwrap();
@@ -97,7 +100,8 @@ async fn withdrawal_completes_when_its_payout_is_final() {
 
 #[tokio::test]
 async fn spend_of_the_connector_into_another_payment_is_no_payout() {
-    for (recipient, amount) in [(202, 5_000), (201, 4_999)] {
+    // The last is the equal payment of a copied wallet, which has another signature.
+    for (recipient, amount) in [(202, 5_000), (201, 4_999), (201, 5_000)] {
         let fixture = Fixture::start().await;
         let pending = fixture.build_withdrawal().await;
         let key = derive_keys(recipient).payout.get_output_key();

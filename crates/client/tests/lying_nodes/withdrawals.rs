@@ -45,6 +45,7 @@ impl Fixture {
         };
         let build_exit = |nonce| PendingWithdrawal {
             label: Default::default(),
+            lock: None,
             nonce,
             withdrawal: withdrawal.clone(),
             signed_height: BaseHeight(0),

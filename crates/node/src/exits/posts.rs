@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -16,6 +17,8 @@ use tovana_protocol::base::{Tag, Txid};
 use tovana_protocol::{Address, BaseHeight, MAX_SEGMENT_OPERATIONS, NetworkId, Operation, decode};
 
 use crate::{Context, Service};
+
+const TIP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The posts in each finalized block that the settled ledger has not imported.
 type Index = Arc<Mutex<BTreeMap<BaseHeight, Vec<(Address, Txid)>>>>;
@@ -43,6 +46,15 @@ async fn list_posts(
     State(state): State<(Context, Index)>,
     Path(sender): Path<Address>,
 ) -> ApiResult<Vec<Txid>> {
+    // The wallet has searched the mempool, so this must cover each block that was mined before.
+    let wait_for_tip = async {
+        let tip = state.0.base.get_client().get_tip_height().await.ok()?;
+        state.0.base.wait_for_tip(tip).await;
+        Some(())
+    };
+    tokio::time::timeout(TIP_TIMEOUT, wait_for_tip).await.ok().flatten().ok_or_else(|| {
+        ApiError::new(ErrorCode::Unavailable, "the node is behind the base ledger")
+    })?;
     let read = move |(context, index): &(Context, Index)| {
         // In this order, a block that becomes final in between is not missed.
         let blocks = context.base.list_unfinalized_blocks();

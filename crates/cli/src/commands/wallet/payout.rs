@@ -5,16 +5,17 @@ use std::collections::HashMap;
 use anyhow::Context as _;
 use futures::future::join_all;
 use serde_json::json;
-use tovana_client::api::{ApiError, ErrorCode, UnpaidWithdrawal, WithdrawalState};
-use tovana_client::{ClientError, PendingWithdrawal, Wallet, WithdrawalProgress};
+use tovana_client::api::{UnpaidWithdrawal, WithdrawalState};
+use tovana_client::{
+    ClientError, PendingWithdrawal, RowOutcome, Wallet, WithdrawalProgress, WithdrawalRun,
+};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Operation, Parameters};
+use tovana_protocol::{Operation, Parameters, Withdrawal};
 
 use super::history::{TransactionKind, mark_repeated_report, report_transaction};
 use super::session::Session;
 use super::store::Store;
-use super::withdrawal_identity::RepeatedRow;
-use super::withdrawal_store::{Run, merge_untracked, select_untracked};
+use super::withdrawal_store::{Run, list_withdrawals, merge_untracked, select_untracked};
 use crate::base_address::format_base_address;
 
 pub async fn load_runs(session: &Session, store: &Store) -> anyhow::Result<Vec<Run>> {
@@ -74,7 +75,7 @@ async fn finish_run(
     run.renew_deadlines(wallet, store).await?;
     let parameters = wallet.get_client().get_parameters();
     let mut new_nonces = HashMap::new();
-    let mut print_progress = |nonce, progress| {
+    let print_progress = |nonce, progress| {
         if let WithdrawalProgress::Acknowledged { receipt } = &progress
             && let Operation::Signed(signed) = &receipt.operation
         {
@@ -87,37 +88,27 @@ async fn finish_run(
         }
         session.console.print_progress(&value, text)
     };
-    let (mut repeated_rows, mut errors) = (Vec::<RepeatedRow>::new(), Vec::new());
-    let mut needs_check = run.is_interrupted;
-    let (due_rows, results) = loop {
-        if needs_check {
-            repeated_rows = match run.list_repeated_rows(wallet, store).await {
-                // An exit must not depend on a node's answer.
-                result if run.withdrawals.iter().any(|pending| pending.is_forced) => {
-                    session.console.warn_on_error(result).unwrap_or_default()
-                }
-                result => result.context("the withdrawal is unfinished")?,
-            };
-        }
-        let is_due = |(index, _): &(usize, _)| repeated_rows.iter().all(|it| it.index != *index);
-        let due_rows = run.withdrawals.iter().enumerate().filter(is_due);
-        let due_rows: Vec<_> = due_rows.map(|(_, pending)| pending.clone()).collect();
-        let has_repeat = || async {
-            let rows = run.list_repeated_rows(wallet, store).await;
-            rows.map_or(true, |rows| rows.len() > repeated_rows.len())
-        };
-        match wallet.follow_withdrawals_unless(&due_rows, &mut print_progress, has_repeat).await {
-            Some(results) => break (due_rows, results),
-            None => needs_check = true,
-        }
+    // Each stored run was compared with this one before it was signed.
+    let is_distinct = |withdrawal: &Withdrawal| {
+        let stored = list_withdrawals(store).unwrap_or_default();
+        stored.iter().any(|pending| pending.withdrawal.connector == withdrawal.connector)
     };
-    for RepeatedRow { index, other_nonce, is_certain } in repeated_rows {
-        match is_certain {
-            true => report_repeat(session, &run.withdrawals[index], other_nonce)?,
-            false => errors.push(build_repeat_error(&run.withdrawals[index], other_nonce)),
-        }
-    }
-    for (pending, result) in due_rows.iter().zip(results) {
+    let (withdrawals, identity, is_resumed) = (&run.withdrawals, run.identity, run.is_interrupted);
+    let signed = WithdrawalRun { withdrawals, identity, is_resumed, is_distinct: &is_distinct };
+    let outcomes = wallet
+        .follow_run(&signed, print_progress)
+        .await
+        .context("the withdrawal is unfinished: cannot read what other devices have withdrawn")?;
+    let mut errors = Vec::new();
+    for (pending, outcome) in withdrawals.iter().zip(outcomes) {
+        let result = match outcome {
+            RowOutcome::Followed(result) => result,
+            RowOutcome::Dropped(error) => Err(error),
+            RowOutcome::Repeated { nonce } => {
+                report_repeat(session, pending, nonce)?;
+                continue;
+            }
+        };
         match result {
             Ok(txid) => {
                 let nonce = *new_nonces.get(&pending.nonce).unwrap_or(&pending.nonce);
@@ -173,17 +164,6 @@ fn report_repeat(session: &Session, pending: &PendingWithdrawal, nonce: u64) -> 
         &json!({ "is_repeat": true, "amount": amount, "destination": address, "nonce": nonce }),
         format!("Another command has withdrawn {amount} to {address}, with nonce {nonce}."),
     )
-}
-
-fn build_repeat_error(pending: &PendingWithdrawal, nonce: u64) -> ClientError {
-    let (amount, destination) = (pending.withdrawal.amount, pending.withdrawal.destination);
-    let message = format!(
-        "the withdrawal of {amount} to {} was dropped, because another command has withdrawn the \
-         same row or a corrected one with nonce {nonce}; if it is a further payment, withdraw it by \
-         itself",
-        format_base_address(destination)
-    );
-    ClientError::Refused(ApiError::new(ErrorCode::DuplicatePayment, message))
 }
 
 fn report_payout(

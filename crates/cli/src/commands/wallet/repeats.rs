@@ -9,10 +9,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, bail, ensure};
-use tovana_client::api::{Account, EntryKind, StatementEntry};
-use tovana_client::{
-    Client, IdempotencyKey, PaymentLabel, SentAction, StatementFilter, WithdrawalRow, format_time,
-};
+use tovana_client::api::{Account, StatementEntry};
+use tovana_client::{Client, IdempotencyKey, PaymentLabel, SentAction, WithdrawalRow, format_time};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Action, Amount};
 
@@ -206,7 +204,9 @@ impl Search<'_> {
         keyed_rows: &[Row],
         mut gaps: Gaps,
     ) -> anyhow::Result<()> {
-        let exits = self.list_exits(gaps.start_ms.saturating_sub(TIME_MARGIN_MS)).await;
+        let (address, first_nonce) = (self.account.address, self.first_nonce.unwrap_or(0));
+        let start_ms = gaps.start_ms.saturating_sub(TIME_MARGIN_MS);
+        let exits = self.client.list_executed_exits(address, first_nonce, start_ms).await;
         let exits = exits.context("nothing was sent: cannot read the account's forced exits")?;
         let (start_ms, mut keyed_rows) = (self.compute_start_ms()?, keyed_rows.to_vec());
         for StatementEntry { timestamp_ms, change, cause, .. } in exits {
@@ -237,24 +237,6 @@ impl Search<'_> {
             "nothing was sent: nonce {nonce} is a forced exit that the statement does not show \
              yet, so it may have paid a row of this file; try again later"
         )
-    }
-
-    async fn list_exits(&self, start_ms: u64) -> anyhow::Result<Vec<StatementEntry>> {
-        let (account, start_ms) = (Some(self.account.address), (start_ms > 0).then_some(start_ms));
-        let filter = StatementFilter { account, start_ms, ..StatementFilter::default() };
-        let (mut statement, mut exits) = (self.client.open_statement(filter).await?, Vec::new());
-        while let Some(entries) = statement.read_page().await? {
-            // The post of a withdrawal that had executed debits nothing.
-            for entry in entries.into_iter().filter(|entry| entry.change.debit > Amount::ZERO) {
-                // An exit that used no nonce has a very high one, so only its position dates it.
-                if entry.cause.nonce.is_some_and(|nonce| Some(nonce) < self.first_nonce) {
-                    exits.clear();
-                } else if entry.change.kind == EntryKind::Exit {
-                    exits.push(entry);
-                }
-            }
-        }
-        Ok(exits)
     }
 
     /// Visits the account's payments, newest first.

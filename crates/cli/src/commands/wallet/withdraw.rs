@@ -12,7 +12,7 @@ use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
 use tovana_client::api::{Account, WithdrawalState};
 use tovana_client::{
     Client, FinalConnector, IdempotencyKey, PaymentLabel, PendingWithdrawal, SpareConnector,
-    Wallet, WatcherAccount, WithdrawalRow,
+    Wallet, WatcherAccount, WithdrawalLocks, WithdrawalRow,
 };
 use tovana_protocol::Amount;
 use tovana_protocol::base::OutputKey;
@@ -210,8 +210,13 @@ impl Order<'_> {
             if let Some(run) = self.find_interrupted_run()? {
                 return Ok(Some(run));
             }
-            let account = wait_for_free_nonce(session, self.wallet.get_client(), store).await?;
-            let rows = self.list_due_rows(&account).await?;
+            let (client, mut locks) = (self.wallet.get_client(), WithdrawalLocks::default());
+            if matches!(self.request, Request::File { .. }) && !connectors.is_empty() {
+                let parts = client.split_withdrawals(&self.rows)?;
+                locks = client.select_row_locks(self.wallet.get_address(), &parts).await?;
+            }
+            let account = wait_for_free_nonce(session, client, store).await?;
+            let rows = self.list_due_rows(&account, &mut locks).await?;
             if rows.is_empty() {
                 return Ok(None);
             }
@@ -220,7 +225,7 @@ impl Order<'_> {
                 self.confirm_rows(&rows, total)?;
                 spare = take_spare(store, account.nonce)?;
             } else if spare.take().is_none_or(|spare| spare.is_usable_at(account.nonce)) {
-                return self.sign_run(&rows, account.nonce, connectors).await.map(Some);
+                return self.sign_run(&rows, account.nonce, connectors, locks).await.map(Some);
             }
             drop(lock);
             let obtained = self.obtain_connectors(spare, account.nonce, rows.len()).await;
@@ -244,19 +249,32 @@ impl Order<'_> {
         Ok(Some(run))
     }
 
-    /// Returns the parts that are not withdrawn yet, with their keys.
-    async fn list_due_rows(&self, account: &Account) -> anyhow::Result<Vec<WithdrawalRow>> {
+    /// Returns the parts that are not withdrawn yet, with their keys. A keyed request sets `locks`.
+    async fn list_due_rows(
+        &self,
+        account: &Account,
+        locks: &mut WithdrawalLocks,
+    ) -> anyhow::Result<Vec<WithdrawalRow>> {
         let (client, mut rows) = (self.wallet.get_client(), self.rows.clone());
         match self.request {
-            Request::Keyed { key, is_file } => {
-                let assign =
-                    client.assign_withdrawal_keys(account.address, key, &mut rows, is_file);
-                assign.await.context("nothing was sent")?;
+            Request::Keyed { key, .. } => {
+                let assign = client.assign_withdrawal_keys(account.address, key, &mut rows);
+                *locks = assign.await.context("nothing was sent")?;
                 Ok(self.partition_by_key_use(&rows).await?.0)
             }
             Request::WholeBalance => {
+                let next_nonce = account.nonce;
                 let WatcherAccount { account, min_balance } =
                     client.read_watcher_account(account.address).await?;
+                ensure!(
+                    account.nonce >= next_nonce,
+                    "nothing was sent: the watchers' balance of {} lacks this wallet's payments with \
+                     nonces {} to {}, whose funds the exit would take; try again once they have \
+                     settled, or pass the AMOUNT that they left",
+                    account.balance,
+                    account.nonce,
+                    next_nonce - 1
+                );
                 ensure!(
                     min_balance == account.balance,
                     "nothing was sent: the watchers report balances from {min_balance} to {}; pass \
@@ -397,6 +415,7 @@ impl Order<'_> {
         rows: &[WithdrawalRow],
         mut first_nonce: u64,
         connectors: Vec<FinalConnector>,
+        locks: WithdrawalLocks,
     ) -> anyhow::Result<Run> {
         ensure!(rows.len() <= connectors.len(), "the account's history changed; try again");
         // Exits of era 2 need not wait for each other, but a pending one blocks its own nonce.
@@ -411,6 +430,7 @@ impl Order<'_> {
         let mut withdrawals =
             self.wallet.sign_rows(rows, connectors, self.fee, first_nonce).await?;
         withdrawals.iter_mut().for_each(|pending| pending.is_forced = self.is_forced);
+        locks.assign_locks(&mut withdrawals);
         let run = Run::create(&self.store, withdrawals, self.request.get_identity())?;
         let console = &self.session.console;
         let nonces = first_nonce..first_nonce + rows.len() as u64;

@@ -6,7 +6,7 @@ use std::fs::File;
 
 use anyhow::Context as _;
 use serde::{Deserialize, Serialize};
-use tovana_client::{IdempotencyKey, PendingWithdrawal, Wallet, WithdrawalRow};
+use tovana_client::{PendingWithdrawal, RunIdentity, Wallet, WithdrawalRow};
 use tovana_protocol::Withdrawal;
 
 use super::history::has_payout_record;
@@ -25,17 +25,6 @@ pub struct Run {
     pub is_interrupted: bool,
     /// Whether another directory's command made these withdrawals for the same request.
     pub is_repeat: bool,
-}
-
-/// What tells a run's rows from equal withdrawals.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RunIdentity {
-    /// Each command without a file or a key is a payment of its own.
-    Command,
-    /// Nothing does: a file without a key from the user, or any run of an older wallet.
-    Unknown,
-    Key(IdempotencyKey),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,174 @@
+//! Withdrawals of devices that cannot see each other's work, and withdrawals in an outage.
+
+use axum::Router;
+use axum::routing::get;
+use futures::FutureExt as _;
+use futures::future::join_all;
+use serde_json::Value;
+use tovana_client::api::route;
+use tovana_client::api::server::Json;
+use tovana_client::{Client, PendingWithdrawal, Wallet};
+use tovana_harness::devnet::NodeId;
+use tovana_harness::wait::wait_until;
+use tovana_protocol::Role;
+
+use crate::support::Fixture;
+use crate::wallet_recovery::{start_server, write_network};
+use crate::wallet_repeats::{Case, run_cases, start_devnet};
+use crate::wallet_user::{TIMEOUT, User};
+
+impl Case<'_> {
+    /// Acts as a node that has received the first device's stored withdrawal, and posts it later.
+    /// Returns whether it is paid.
+    async fn post_withdrawal(&self, pending: PendingWithdrawal) -> bool {
+        let wallet =
+            Wallet::new(Client::new(self.devnet.network.clone()).unwrap(), self.get_keys());
+        let exit = PendingWithdrawal { is_forced: true, ..pending };
+        let result = tokio::time::timeout(TIMEOUT, wallet.complete_withdrawal(&exit, |_| {}));
+        result.await.unwrap().is_ok()
+    }
+
+    /// Leaves the command signed and unsent on the first device. Returns its last withdrawal.
+    async fn store_withdrawal(&self, arguments: &[&str]) -> PendingWithdrawal {
+        self.first.store_command(arguments).await;
+        let entries = std::fs::read_dir(self.first.find_store_directory().join("withdrawals"));
+        let mut paths = entries.unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.extension().is_some_and(|it| it == "json")).unwrap();
+        let record: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let withdrawals = record["value"]["withdrawals"].as_array().unwrap();
+        serde_json::from_value(withdrawals.last().unwrap().clone()).unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn different_commands_for_one_row_pay_it_once() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    run_cases!(
+        &devnet,
+        check_unkeyed_files,
+        check_file_and_single_withdrawal,
+        check_corrected_keyed_file,
+        check_key_reused_by_exit,
+        check_row_withdrawn_by_exit,
+        check_lagging_watcher,
+    );
+}
+
+async fn check_unkeyed_files(case: Case<'_>) {
+    let file = case.write_rows("destination", &[(0, 5_000)]);
+    let pending = case.store_withdrawal(&["withdraw", &file]).await;
+    let extended = case.write_rows("destination", &[(1, 7_000), (0, 5_000)]);
+    case.second.list_results(&["withdraw", &extended, "--from-nonce=0"]).await;
+    case.second.run_wallet(&["withdraw", &file, "--from-nonce=2"]).await;
+    assert!(!case.post_withdrawal(pending).await);
+    assert_eq!(case.list_base_payments(0).await, [5_000, 5_000]);
+}
+
+async fn check_file_and_single_withdrawal(case: Case<'_>) {
+    let (file, key) =
+        (case.write_rows("destination", &[(0, 3_000), (0, 5_000)]), "--idempotency-key=may");
+    let pending = case.store_withdrawal(&["withdraw", &file, key]).await;
+    case.second.run_wallet(&["withdraw", "5000", "--to", &case.derive_destination(0), key]).await;
+    assert!(!case.post_withdrawal(pending).await);
+    case.second.run_wallet(&["withdraw", &file, key]).await;
+    assert_eq!(case.list_base_payments(0).await, [3_000, 5_000]);
+}
+
+async fn check_corrected_keyed_file(case: Case<'_>) {
+    let [original, corrected] = [0, 1].map(|it| case.write_rows("destination", &[(it, 5_000)]));
+    let pending = case.store_withdrawal(&["withdraw", &original, "--idempotency-key=may"]).await;
+    case.second.run_wallet(&["withdraw", &corrected, "--idempotency-key=may"]).await;
+    assert!(!case.post_withdrawal(pending).await);
+}
+
+async fn check_key_reused_by_exit(case: Case<'_>) {
+    let (file, key) = (case.write_rows("destination", &[(0, 5_000)]), "--idempotency-key=may");
+    case.first.run_wallet(&["withdraw", &file, key]).await;
+    case.wait_for_nodes().await;
+    let exit = ["exit", "5000", "--to", &case.derive_destination(1), key];
+    case.second.expect_error(&exit, "idempotency_key_reused").await;
+}
+
+async fn check_row_withdrawn_by_exit(case: Case<'_>) {
+    case.first.store_command(&["withdraw", &case.write_rows("destination", &[(0, 5_000)])]).await;
+    case.second.run_wallet(&["exit", "5000", "--to", &case.derive_destination(0)]).await;
+    case.wait_for_nodes().await;
+    case.first.expect_error(&["resume"], "was dropped").await;
+    assert_eq!(case.list_base_payments(0).await, [5_000]);
+}
+
+/// The watcher shows the account as it was before the second device's withdrawal.
+async fn check_lagging_watcher(case: Case<'_>) {
+    let mut network = case.devnet.network.clone();
+    let client = Client::new(network.clone()).unwrap();
+    let account = client.get_account(case.get_keys().get_address()).await.unwrap();
+    let router = Router::new()
+        .route(route::GET_ACCOUNT.path, get(async move || Json(account)))
+        .route(route::LIST_EXIT_POSTS.path, get(async || Json(Value::Array(Vec::new()))))
+        .route(route::LIST_WITHDRAWALS.path, get(async || Json(Value::Array(Vec::new()))));
+    let watcher = network.nodes.iter_mut().find(|node| node.role != Role::Operator).unwrap();
+    watcher.api_url = start_server(router).await;
+    let network = write_network(&case.first, &network);
+
+    case.first.store_command(&["withdraw", &case.write_rows("destination", &[(0, 5_000)])]).await;
+    case.second.run_wallet(&["withdraw", "5000", "--to", &case.derive_destination(0)]).await;
+    case.wait_for_nodes().await;
+    case.first.expect_error(&["resume", &network], "was dropped").await;
+
+    case.first.run_wallet(&["send", &case.derive_recipient(0).to_string(), "10"]).await;
+    case.first.expect_error(&["exit", &network], "lacks this wallet's payments").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "both the row and its correction are paid")]
+async fn dropped_row_of_a_file_without_a_key_cannot_be_posted() {
+    let is_paid = {
+        let fixture = Fixture::acquire().await;
+        let devnet = start_devnet(&fixture).await;
+        let case = Case::create(&devnet, 0).await;
+        let [original, corrected] =
+            [5_000, 6_000].map(|amount| case.write_rows("destination", &[(0, amount)]));
+        let pending = case.store_withdrawal(&["withdraw", &original]).await;
+        case.second.run_wallet(&["withdraw", &corrected]).await;
+        case.wait_for_nodes().await;
+        case.first.expect_error(&["resume"], "was dropped").await;
+        case.post_withdrawal(pending).await
+    };
+    assert!(!is_paid, "both the row and its correction are paid");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quorum() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let (case, admin) = (Case::create(&devnet, 0).await, &devnet.base_admin);
+    let exit = ["exit", "5000", "--to", &case.derive_destination(0)];
+    // The connector is final once this command has signed.
+    case.first.store_command(&[&["withdraw"], &exit[1..]].concat()).await;
+    admin.set_block_interval(None).await.unwrap();
+    let (mut command, address) = (case.first.start_command(&exit), case.get_keys().get_address());
+    let is_posted = async || Ok(!devnet.base.search_mempool(&address.0).await?.is_empty());
+    wait_until("the exit is in the mempool", TIMEOUT, is_posted).await.unwrap();
+    command.child.kill().await.unwrap();
+    assert!(case.second.start_command(&exit).wait_for_refusal().await, "in the mempool");
+
+    admin.mine_blocks(1).await.unwrap();
+    devnet.kill_nodes(&[NodeId::Watcher(0)]);
+    let withdraw = case.second.start_command(&[&["withdraw"], &exit[1..]].concat());
+    assert!(withdraw.wait_for_refusal().await, "with no watcher");
+
+    let case = Case::create(&devnet, 1).await;
+    devnet.start_node(NodeId::Watcher(0)).unwrap();
+    case.first.run_wallet(&["send", &case.derive_recipient(0).to_string(), "10"]).await;
+    admin.set_block_interval(devnet.config.block_interval).await.unwrap();
+    devnet.kill_nodes(&devnet.list_operators()[..2]);
+    let devices = [(&case.first, 0, "--yes"), (&case.second, 1, "--idempotency-key=may")];
+    let sign_file = async |(device, index, option): (&User, u8, &str)| {
+        let file = case.write_rows("destination", &[(index, 5_000)]);
+        device.kill_at_event(&["withdraw", &file, option], "signed").await;
+    };
+    let has_stopped = async || Ok(case.first.run_wallet(&["balance"]).await["is_proved"] == false);
+    wait_until("no root is recent", TIMEOUT, has_stopped).await.unwrap();
+    join_all(devices.map(sign_file)).await;
+}
