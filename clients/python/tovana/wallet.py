@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 from os import PathLike
 from pathlib import Path
+from weakref import ref
 
 from . import _native
 from ._store import Kind, Operation, Store
@@ -84,7 +85,7 @@ class Wallet:
     def __init__(self, client: Client, mnemonic: str, state_directory: str | PathLike[str]) -> None:
         """Restores the keys of `tovana wallet`. `state_directory` holds no secret key."""
         self._client = client
-        self._native = _native.Wallet(client._native, mnemonic)
+        self._native = _native.Wallet(client._native, mnemonic, partial(_list_deposits, ref(self)))
         self.address = self._native.get_address()
         self.base_address = self._native.get_base_address()
         self._store = Store(Path(state_directory, f"{client.network_id[:16]}-{self.address}"))
@@ -126,8 +127,7 @@ class Wallet:
         with self._store.lock_operation(requested) as operation:
             if not operation.state:
                 with self._store.acquire_lock("coins"):
-                    others = [it.state for it in self._list_unfinished("deposit")]
-                    state = self._native.certify_deposit(amount, fee, max_fee, others)
+                    state = self._native.certify_deposit(amount, fee, max_fee)
                     self._store.save_state(operation, state)
                 _report_event(on_progress, '{"event": "registered"}')
             return self._complete_deposit(operation, max_fee, on_progress)
@@ -155,9 +155,7 @@ class Wallet:
         on_progress: ProgressCallback | None = None,
     ) -> list[Payout]:
         """Like `make_withdrawal`, for up to 4,096 payouts. `fee` applies to each."""
-        return self._run_withdrawals(
-            _convert_rows(rows), idempotency_key, fee, on_progress
-        )
+        return self._run_withdrawals(_convert_rows(rows), idempotency_key, fee, on_progress)
 
     def list_unfinished_keys(self) -> list[str]:
         """Lists the keys of the stored operations that may still move money, oldest first."""
@@ -284,6 +282,12 @@ class Wallet:
             is_finished = all("unresolved" not in part["state"] for part in json.loads(parts))
             self._store.save_state(operation, parts, is_finished=is_finished)
         return _parse_payouts(operation.state)
+
+
+def _list_deposits(reference: ref[Wallet]) -> list[str]:
+    """The garbage collector cannot free a cycle through the native wallet, so `reference` is weak."""
+    wallet = reference()
+    return [it.state for it in wallet._list_unfinished("deposit")] if wallet else []
 
 
 def _build_operation(key: str, kind: Kind, terms: object) -> Operation:

@@ -89,10 +89,12 @@ pub enum ClientError {
     #[error("the base payment cannot confirm: {0}")]
     PaymentConflict(Conflict),
     #[error(
-        "the base payment spends transaction {txid}, which the base ledger does not have; it \
+        "it spends transaction {txid}, which the base ledger does not have; it \
          confirms if anyone broadcasts that transaction again"
     )]
     MissingParent { txid: tovana_protocol::base::Txid },
+    #[error("cannot list the base coins that unfinished work has reserved")]
+    ReservedCoins(#[source] std::io::Error),
     #[error("cannot save the payroll's progress")]
     Save(#[source] std::io::Error),
     #[error(transparent)]

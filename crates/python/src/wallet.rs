@@ -41,11 +41,24 @@ pub fn check_idempotency_key(key: &str) -> Result<()> {
 
 #[pymethods]
 impl Wallet {
+    /// `list_deposits` returns the unfinished deposits, whose inputs nothing else may spend.
     #[new]
-    fn restore(client: &Client, mnemonic: &str) -> Result<Self> {
+    fn restore(client: &Client, mnemonic: &str, list_deposits: Py<PyAny>) -> Result<Self> {
         let seed = parse_mnemonic(mnemonic).map_err(|it| Error::from_argument("mnemonic", it))?;
-        let shared =
-            sdk::Wallet::new(client.sdk.clone(), Keys::from_seed(seed)).with_descriptor_key();
+        let list_reserved = move || {
+            // `Python::attach` would crash a daemon thread that outlives the interpreter.
+            let deposits = Python::try_attach(|py| list_deposits.call0(py)?.extract(py));
+            let deposits: Vec<String> = deposits.ok_or(std::io::ErrorKind::Interrupted)??;
+            let mut reserved = Vec::new();
+            for deposit in &deposits {
+                let inputs = from_str::<PendingDeposit>(deposit)?.terms.inputs;
+                reserved.extend(inputs.iter().map(|input| input.to_bitcoin()));
+            }
+            Ok(reserved)
+        };
+        let shared = sdk::Wallet::new(client.sdk.clone(), Keys::from_seed(seed))
+            .with_descriptor_key()
+            .with_reserved_coins(list_reserved);
         Ok(Self { signer: shared.clone().into(), shared, client: client.clone() })
     }
 
@@ -100,21 +113,16 @@ impl Wallet {
         })
     }
 
-    /// Certifies a deposit that spends no input of the `unfinished` deposits.
     fn certify_deposit(
         &self,
         py: Python,
         amount: u64,
         fee: Option<u64>,
         max_fee: Option<u64>,
-        unfinished: Vec<String>,
     ) -> Result<String> {
         run_task(py, async || {
-            let (client, amount, mut reserved) = (&self.client.sdk, Amount(amount), Vec::new());
-            for deposit in &unfinished {
-                let inputs = from_str::<PendingDeposit>(deposit)?.terms.inputs;
-                reserved.extend(inputs.iter().map(|input| input.to_bitcoin()));
-            }
+            let (client, amount) = (&self.client.sdk, Amount(amount));
+            let reserved = self.shared.list_reserved_coins()?;
             self.shared.check_deposit_amount(amount)?;
             let fee = client.select_fee(fee.map(Amount), client.quote_base_fee(), amount).await?;
             let max_fee = max_fee.map(Amount);

@@ -4,7 +4,6 @@
 use std::collections::HashSet;
 use std::mem::take;
 
-use futures::future::try_join_all;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use pyo3::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -82,9 +81,9 @@ impl WithdrawalPlan {
         }
         let fee = client.select_withdrawal_fee(fee, &due_rows).await?;
         wallet.check_withdrawals(&account, &due_rows, fee).await?;
-        let obtain_connector =
-            async |_| wallet.obtain_connector(&SpareConnector::generate(account.nonce)).await;
-        let connectors = try_join_all((0..due_rows.len()).map(obtain_connector)).await?;
+        let spares =
+            Vec::from_iter(due_rows.iter().map(|_| SpareConnector::generate(account.nonce)));
+        let connectors = wallet.obtain_connectors(&spares, &due_rows, fee).await?;
         Ok(Self { connectors, fee, ..plan })
     }
 

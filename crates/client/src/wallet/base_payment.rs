@@ -4,11 +4,10 @@ use std::collections::HashSet;
 
 use bitcoin::{Transaction, Txid};
 use tovana_base_client::ClientError as BaseError;
-use tovana_keys::ToBitcoin as _;
 use tovana_protocol::BaseHeight;
 
 use super::Wallet;
-use super::conflict::{Conflict, ConflictDetector};
+use super::conflict::Package;
 use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::{Client, ClientError};
 
@@ -17,8 +16,7 @@ const MAX_ANCESTOR_COUNT: usize = 256;
 struct PaymentTracker<'a> {
     client: &'a Client,
     transaction: &'a Transaction,
-    conflicts: ConflictDetector,
-    ancestors: Vec<(&'a Transaction, ConflictDetector)>,
+    package: Package,
     broadcast_height: Option<BaseHeight>,
 }
 
@@ -29,14 +27,18 @@ impl Wallet {
         &self,
         transaction: &Transaction,
     ) -> Result<Vec<Transaction>, ClientError> {
+        self.list_unsettled_transactions(list_parents(transaction)).await
+    }
+
+    /// Lists those of `txids` and of their ancestors that are not final.
+    pub(super) async fn list_unsettled_transactions(
+        &self,
+        mut txids: Vec<Txid>,
+    ) -> Result<Vec<Transaction>, ClientError> {
         let (client, base) = (&self.client, self.client.get_base_client());
         let (tip, final_count) =
             (client.get_base_tip().await?, client.get_parameters().confirmations);
-        let list_parents = |child: &Transaction| {
-            Vec::from_iter(child.input.iter().map(|input| input.previous_output.txid))
-        };
-        let (mut txids, mut seen_txids) = (list_parents(transaction), HashSet::<Txid>::new());
-        let mut ancestors = Vec::new();
+        let (mut ancestors, mut seen_txids) = (Vec::new(), HashSet::new());
         while let Some(txid) = txids.pop().filter(|_| ancestors.len() < MAX_ANCESTOR_COUNT) {
             if !seen_txids.insert(txid) {
                 continue;
@@ -73,11 +75,8 @@ impl Wallet {
         ancestors: &[Transaction],
         mut on_progress: impl FnMut(u32),
     ) -> Result<(), ClientError> {
-        let (client, conflicts) = (&self.client, ConflictDetector::default());
-        let ancestors =
-            ancestors.iter().rev().map(|it| (it, ConflictDetector::default())).collect();
-        let mut tracker =
-            PaymentTracker { client, transaction, conflicts, ancestors, broadcast_height: None };
+        let (client, package) = (&self.client, Package::new(transaction, ancestors));
+        let mut tracker = PaymentTracker { client, transaction, package, broadcast_height: None };
         let (timer, final_count) =
             (PollTimer::start(client), client.get_parameters().confirmations);
         let mut last_count = None;
@@ -109,31 +108,16 @@ impl PaymentTracker<'_> {
         match client.broadcast_transaction(transaction).await {
             // Such a transaction may still confirm, so only a final conflict ends it.
             Err(ClientError::Base(BaseError::Rejected(it))) if !it.reason.is_permanent() => {
-                self.restore_ancestors(tip).await?;
+                self.package.restore_ancestors(client, tip).await?;
+                client.broadcast_transaction(transaction).await.ok();
             }
             result => result?,
         }
         self.broadcast_height = Some(tip);
         Ok(0)
     }
+}
 
-    /// Fails if an input of the payment or of an ancestor is finally spent. A parent that is merely
-    /// unknown proves nothing, because anyone who has seen it can broadcast it again.
-    async fn restore_ancestors(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let txids: HashSet<_> = self.ancestors.iter().map(|(it, _)| it.compute_txid()).collect();
-        let ancestors = self.ancestors.iter_mut().map(|(it, conflicts)| (*it, conflicts));
-        for (transaction, conflicts) in ancestors.chain([(self.transaction, &mut self.conflicts)]) {
-            if self.client.broadcast_transaction(transaction).await.is_ok() {
-                continue;
-            }
-            match conflicts.find_conflict(self.client, transaction, tip).await? {
-                Some(Conflict::MissingParent { txid }) if !txids.contains(&txid.to_bitcoin()) => {
-                    return Err(ClientError::MissingParent { txid });
-                }
-                Some(Conflict::MissingParent { .. }) | None => {}
-                Some(conflict) => return Err(ClientError::PaymentConflict(conflict)),
-            }
-        }
-        Ok(())
-    }
+fn list_parents(child: &Transaction) -> Vec<Txid> {
+    child.input.iter().map(|input| input.previous_output.txid).collect()
 }

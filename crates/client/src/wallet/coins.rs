@@ -3,6 +3,8 @@
 //! [`Keys::get_descriptor_key`]: tovana_keys::Keys::get_descriptor_key
 
 use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
 
 use bitcoin::{OutPoint, Sequence, Transaction, TxIn, TxOut, absolute, transaction};
 use tovana_base_client::{Coin, MAX_INPUT_COUNT};
@@ -11,6 +13,8 @@ use tovana_protocol::Amount;
 
 use super::Wallet;
 use crate::ClientError;
+
+pub(super) type ReservedCoins = Arc<dyn Fn() -> io::Result<Vec<OutPoint>> + Send + Sync>;
 
 #[derive(Clone, Copy)]
 pub(super) struct OwnedCoin {
@@ -23,6 +27,16 @@ impl Wallet {
     #[must_use]
     pub fn with_descriptor_key(self) -> Self {
         Self { base_key: self.keys.get_descriptor_key(), ..self }
+    }
+
+    /// `list` returns the inputs of the caller's unfinished transactions. No payment, fee bump, post
+    /// or connector then spends them.
+    #[must_use]
+    pub fn with_reserved_coins(
+        self,
+        list: impl Fn() -> io::Result<Vec<OutPoint>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { reserved_coins: Arc::new(list), ..self }
     }
 
     /// The key that receives change, and that owns the inputs of a deposit.
@@ -74,7 +88,7 @@ impl Wallet {
         fee: Amount,
         reserved: &[OutPoint],
     ) -> Result<Transaction, ClientError> {
-        let mut coins = self.list_owned_coins().await?;
+        let mut coins = self.list_unreserved_coins().await?;
         coins.retain(|owned| !reserved.contains(&owned.coin.outpoint));
         let inputs = select_coins(coins, sum_costs(&outputs, fee), MAX_INPUT_COUNT)?;
         // The highest bit disables the relative lock time of BIP 68.
@@ -82,15 +96,14 @@ impl Wallet {
         Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
     }
 
-    /// Broadcasts a transaction with `outputs` at the current base fee.
-    pub(super) async fn post_outputs(
-        &self,
-        outputs: Vec<TxOut>,
-    ) -> Result<bitcoin::Txid, ClientError> {
-        let fee = self.client.quote_base_fee().await?;
-        let transaction = self.sign_base_payment(outputs, fee, &[]).await?;
-        self.client.broadcast_transaction(&transaction).await?;
-        Ok(transaction.compute_txid())
+    pub fn list_reserved_coins(&self) -> Result<Vec<OutPoint>, ClientError> {
+        (self.reserved_coins)().map_err(ClientError::ReservedCoins)
+    }
+
+    pub(super) async fn list_unreserved_coins(&self) -> Result<Vec<OwnedCoin>, ClientError> {
+        let (mut coins, reserved) = (self.list_owned_coins().await?, self.list_reserved_coins()?);
+        coins.retain(|owned| !reserved.contains(&owned.coin.outpoint));
+        Ok(coins)
     }
 
     pub(super) fn list_base_keys(&self) -> [BaseKey; 2] {

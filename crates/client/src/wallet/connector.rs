@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use bitcoin::Transaction;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tovana_keys::{BaseKey, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Amount, BaseHeight, Connector, Digest};
 
-use super::Wallet;
+use super::{Wallet, WithdrawalRow};
 use crate::api::{ConnectorRequest, ErrorCode, SpareConnectorRequest, route};
 use crate::base_ledger::{PollTimer, count_confirmations};
 use crate::{Client, ClientError, NodeClient, NodeError};
@@ -80,6 +82,29 @@ impl Wallet {
         &self,
         spare: &SpareConnector,
     ) -> Result<FinalConnector, ClientError> {
+        self.obtain_connector_within(spare, self.client.get_parameters().min_withdrawal_fee).await
+    }
+
+    /// Like [`Self::obtain_connector`], for each of `rows`. If no node supplies one, the wallet pays
+    /// a base fee of at most the row's amount or `fee`, whichever is more.
+    pub async fn obtain_connectors(
+        &self,
+        spares: &[SpareConnector],
+        rows: &[WithdrawalRow],
+        fee: Amount,
+    ) -> Result<Vec<FinalConnector>, ClientError> {
+        let mut requests = Vec::new();
+        for (spare, row) in spares.iter().zip(rows) {
+            requests.push(self.obtain_connector_within(spare, row.amount.max(fee)));
+        }
+        try_join_all(requests).await
+    }
+
+    pub(super) async fn obtain_connector_within(
+        &self,
+        spare: &SpareConnector,
+        max_fee: Amount,
+    ) -> Result<FinalConnector, ClientError> {
         let key = self.derive_key(spare);
         let request = ConnectorRequest::sign(
             self.client.get_network_id(),
@@ -88,16 +113,22 @@ impl Wallet {
             key.get_output_key(),
         );
         let mut next_request_height = self.client.get_base_tip().await?.add_blocks(SUPPLIER_BLOCKS);
+        let mut funding = None;
         // Operators that censor this account refuse too.
         if self.client.list_coins(request.key).await?.is_empty()
             && let Err(error) = request_connector(&self.client, &request).await
             && self.ask_watchers(&request).await.is_err()
         {
-            self.fund_connector(request.key).await.map_err(|_| error)?;
+            funding =
+                Some(self.fund_connector(request.key, max_fee).await.map_err(|it| match it {
+                    ClientError::FeeExceedsAmount { .. } => it,
+                    _ => error,
+                })?);
         }
         let timer = PollTimer::start(&self.client);
         loop {
-            let connector = self.poll_connector(&request, &mut next_request_height).await;
+            let connector =
+                self.poll_connector(&request, funding.as_ref(), &mut next_request_height).await;
             if let Some(connector) = timer.finish_poll(connector).await? {
                 return Ok(FinalConnector { connector, key });
             }
@@ -107,12 +138,16 @@ impl Wallet {
     async fn poll_connector(
         &self,
         request: &ConnectorRequest,
+        funding: Option<&Transaction>,
         next_request_height: &mut BaseHeight,
     ) -> Result<Option<Connector>, ClientError> {
         match self.find_connector(request.key).await? {
             ConnectorState::Final(connector) => return Ok(Some(connector)),
             ConnectorState::Unconfirmed { tip } if tip >= *next_request_height => {
                 *next_request_height = tip.add_blocks(SUPPLIER_BLOCKS);
+                if let Some(transaction) = funding {
+                    self.client.broadcast_transaction(transaction).await.ok();
+                }
                 // The first supplier may have been a lying operator, and so may all the others.
                 if self.ask_watchers(request).await.is_err() {
                     let _ = request_connector(&self.client, request).await;
@@ -151,8 +186,15 @@ impl Wallet {
         .await
     }
 
-    async fn fund_connector(&self, key: OutputKey) -> Result<(), ClientError> {
-        self.post_outputs(vec![TxOut::to_key(key, Amount::ZERO).to_bitcoin()]).await.map(drop)
+    async fn fund_connector(
+        &self,
+        key: OutputKey,
+        max_fee: Amount,
+    ) -> Result<Transaction, ClientError> {
+        let fee = self.client.select_fee(None, self.client.quote_base_fee(), max_fee).await?;
+        let outputs = vec![TxOut::to_key(key, Amount::ZERO).to_bitcoin()];
+        let transaction = self.sign_base_payment(outputs, fee, &[]).await?;
+        self.client.broadcast_transaction(&transaction).await.map(|()| transaction)
     }
 }
 

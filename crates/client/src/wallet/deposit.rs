@@ -41,6 +41,9 @@ pub struct PendingDeposit {
     /// The limit for the fees of the deposit and its child. `None` is [`Self::compute_max_fee`].
     #[serde(default)]
     pub max_fee: Option<Amount>,
+    /// From [`Wallet::list_unsettled_ancestors`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<Transaction>,
     /// False once the deposit has been stored, because an earlier process may have broadcast it. If
     /// the vault becomes unsafe, it is then cancelled on the base ledger, not merely dropped.
     #[serde(skip)]
@@ -120,6 +123,8 @@ impl Wallet {
         self.check_deposit_amount(amount)?;
         let required = amount.checked_add(fee).ok_or(ClientError::InvalidAmount(amount))?;
         let coins = self.select_deposit_inputs(coins, required)?;
+        let parents = coins.iter().map(|owned| owned.coin.outpoint.txid).collect();
+        let ancestors = self.list_unsettled_transactions(parents).await?;
         let terms = DepositTerms {
             inputs: coins.iter().map(|owned| owned.coin.outpoint.to_protocol()).collect(),
             amount,
@@ -147,7 +152,14 @@ impl Wallet {
             (0..vault_count).map(|_| self.client.certifications.start_task()).collect();
         let response = poll.run(&self.client, ask, |_, _| true).await?;
         let input_amounts = coins.iter().map(|owned| owned.coin.amount.to_protocol()).collect();
-        Ok(PendingDeposit { terms, input_amounts, response, max_fee: None, is_new: true })
+        Ok(PendingDeposit {
+            terms,
+            input_amounts,
+            response,
+            max_fee: None,
+            ancestors,
+            is_new: true,
+        })
     }
 
     /// Refuses an `amount` whose last vault would hold less than `min_vault_amount`.

@@ -7,7 +7,7 @@ use tovana_protocol::{Amount, BaseHeight};
 
 use super::Wallet;
 use super::coins::{OwnedCoin, select_coins, sum_coins};
-use super::conflict::ConflictDetector;
+use super::conflict::Package;
 use super::deposit::{DepositProgress, PendingDeposit};
 use crate::ClientError;
 
@@ -20,21 +20,22 @@ pub(super) struct Funding<'a> {
     pub transaction: Transaction,
     has_attempted: bool,
     next_attempt_height: BaseHeight,
-    conflicts: ConflictDetector,
+    package: Package,
 }
 
 impl<'a> Funding<'a> {
     pub fn new(wallet: &'a Wallet, deposit: &'a PendingDeposit) -> Result<Self, ClientError> {
         let is_owner = |key: &BaseKey| key.get_output_key() == deposit.terms.change_key;
         let key = wallet.list_base_keys().into_iter().find(is_owner).unwrap_or(wallet.base_key);
+        let transaction = wallet.sign_deposit(deposit, &key)?;
         Ok(Self {
-            transaction: wallet.sign_deposit(deposit, &key)?,
+            package: Package::new(&transaction, &deposit.ancestors),
+            transaction,
             wallet,
             deposit,
             key,
             has_attempted: false,
             next_attempt_height: BaseHeight(0),
-            conflicts: ConflictDetector::default(),
         })
     }
 
@@ -69,6 +70,7 @@ impl<'a> Funding<'a> {
         if let Err(error) = client.broadcast_transaction(&self.transaction).await {
             tracing::debug!(%error, "the base ledger did not accept the deposit");
             self.check_inputs(tip).await?;
+            client.broadcast_transaction(&self.transaction).await.ok();
         }
         match self.has_attempted {
             false => Ok(Some(DepositProgress::Broadcast { txid: txid.to_protocol() })),
@@ -84,8 +86,12 @@ impl<'a> Funding<'a> {
     }
 
     async fn check_inputs(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
-        let conflict = self.conflicts.find_conflict(&self.wallet.client, &self.transaction, tip);
-        conflict.await?.map_or(Ok(()), |conflict| Err(ClientError::DepositConflict(conflict)))
+        match self.package.restore_ancestors(&self.wallet.client, tip).await {
+            Err(ClientError::PaymentConflict(conflict)) => {
+                Err(ClientError::DepositConflict(conflict))
+            }
+            result => result,
+        }
     }
 
     /// Spends the inputs back to the wallet, at a rate above that of the deposit and its child.
@@ -94,7 +100,7 @@ impl<'a> Funding<'a> {
         let inputs = deposit.terms.inputs.iter().zip(&deposit.input_amounts);
         let inputs: Vec<_> =
             inputs.map(|(input, amount)| self.build_coin(input.to_bitcoin(), *amount)).collect();
-        let (_, child_fee) = self.read_child().await?;
+        let (_, child_fee, _) = self.read_child().await?;
         let own_rate = deposit.get_fee().max(Amount(deposit.get_fee().0.midpoint(child_fee.0)));
         let market_rate = client.quote_base_fee().await?.min(deposit.get_max_fee());
         let fee = own_rate.saturating_add(Amount(1)).max(market_rate).min(sum_coins(&inputs));
@@ -113,14 +119,16 @@ impl<'a> Funding<'a> {
         if required_fee <= self.deposit.get_fee() {
             return Ok(None);
         }
-        let (mut inputs, previous_fee) = self.read_child().await?;
-        let mut coins = self.wallet.list_owned_coins().await?;
+        let (mut inputs, previous_fee, earlier_fee) = self.read_child().await?;
+        let mut coins = self.wallet.list_unreserved_coins().await?;
         coins.retain(|owned| {
             let is_input = self.deposit.terms.inputs.contains(&owned.coin.outpoint.to_protocol());
             owned.coin.height.is_some() && !is_input
         });
         let affordable_fee = sum_coins(&inputs).saturating_add(sum_coins(&coins));
-        let allowed_fee = max_fee.saturating_sub(self.deposit.get_fee()).min(affordable_fee);
+        let allowed_fee = max_fee
+            .saturating_sub(self.deposit.get_fee().saturating_add(earlier_fee))
+            .min(affordable_fee);
         let fee = required_fee.min(allowed_fee);
         if fee <= previous_fee {
             let is_limited = previous_fee < required_fee;
@@ -138,30 +146,40 @@ impl<'a> Funding<'a> {
         Ok(is_accepted.then_some(DepositProgress::FeeBumped { fee }))
     }
 
-    /// Returns the inputs and the fee of the current child, or else the change and no fee.
-    async fn read_child(&self) -> Result<(Vec<OwnedCoin>, Amount), ClientError> {
+    /// Returns the inputs and the fee of the current child, or else the change and no fee. The last
+    /// value is the fee of earlier children, which a payment has made irreplaceable.
+    async fn read_child(&self) -> Result<(Vec<OwnedCoin>, Amount, Amount), ClientError> {
         let base = self.wallet.client.get_base_client();
         let vout = self.deposit.response.certificates.len() as u32;
         let outpoint = OutPoint { txid: self.transaction.compute_txid(), vout };
         let mut change = self.build_coin(outpoint, self.deposit.terms.change_amount);
+        let (reserved, mut earlier_fee) = (self.wallet.list_reserved_coins()?, Amount::ZERO);
         loop {
             let Some(spend) = base.get_spend(change.coin.outpoint).await? else { break };
             let Some(child) = base.get_transaction(spend.txid).await? else { break };
             if let [output] = child.output.as_slice()
-                && self.find_owned_output(&child, 0).is_some()
+                && let Some(OwnedCoin { coin, .. }) = self.find_owned_output(&child, 0)
             {
                 let inputs = self.list_owned_inputs(&child).await?;
                 let fee = sum_coins(&inputs).saturating_sub(output.value.to_protocol());
-                return Ok((inputs, fee));
+                if !reserved.contains(&coin.outpoint)
+                    && base.get_spend(coin.outpoint).await?.is_none()
+                {
+                    return Ok((inputs, fee, earlier_fee));
+                }
+                earlier_fee = earlier_fee.saturating_add(fee);
             }
             // A payment has spent the change. Replacing it would undo it, so its change is used.
             let mut vouts = (0..child.output.len() as u32).rev();
             match vouts.find_map(|vout| self.find_owned_output(&child, vout)) {
                 Some(next_change) => change = next_change,
-                None => return Ok((Vec::new(), self.deposit.get_max_fee())),
+                None => return Ok((Vec::new(), self.deposit.get_max_fee(), earlier_fee)),
             }
         }
-        Ok((vec![change], Amount::ZERO))
+        Ok(match reserved.contains(&change.coin.outpoint) {
+            true => (Vec::new(), self.deposit.get_max_fee(), earlier_fee),
+            false => (vec![change], Amount::ZERO, earlier_fee),
+        })
     }
 
     async fn list_owned_inputs(&self, child: &Transaction) -> Result<Vec<OwnedCoin>, ClientError> {

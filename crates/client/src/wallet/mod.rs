@@ -53,6 +53,7 @@ pub struct Wallet {
     /// Every lower nonce is known to be used. `None` until the account is first read.
     next_nonce: Option<u64>,
     salt: InstanceSalt,
+    reserved_coins: coins::ReservedCoins,
 }
 
 impl Wallet {
@@ -63,6 +64,7 @@ impl Wallet {
             keys,
             next_nonce: None,
             salt: InstanceSalt::generate(),
+            reserved_coins: std::sync::Arc::new(|| Ok(Vec::new())),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Getting an operation onto the base ledger, where no operator can censor it.
 
-use bitcoin::Txid;
+use bitcoin::{Transaction, Txid};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, encode};
@@ -25,6 +25,8 @@ pub(super) struct Posting {
     is_final: bool,
     /// The base fees of the transactions that the wallet itself has broadcast.
     fee_total: Amount,
+    /// The last of those transactions.
+    own_transaction: Option<Transaction>,
     /// The block that holds the operation, as of the last poll.
     pub height: Option<BaseHeight>,
 }
@@ -39,6 +41,7 @@ impl Posting {
             next_attempt_height,
             is_final: false,
             fee_total: Amount::ZERO,
+            own_transaction: None,
             height: None,
         }
     }
@@ -100,6 +103,10 @@ impl Posting {
         let fee = wallet.client.quote_base_fee().await?;
         let fee_total = self.fee_total.saturating_add(fee);
         if fee_total > self.get_fee_limit().max(wallet.client.get_parameters().min_withdrawal_fee) {
+            // The base ledger may have dropped it, and its fee is counted already.
+            if let Some(transaction) = &self.own_transaction {
+                wallet.client.broadcast_transaction(transaction).await.ok();
+            }
             return Ok(None);
         }
         let outputs = vec![Tag::Operations(vec![encode(&self.operation)]).to_output().to_bitcoin()];
@@ -111,7 +118,8 @@ impl Posting {
         };
         // A broadcast that fails may still have reached the base ledger.
         self.fee_total = fee_total;
-        wallet.client.broadcast_transaction(&transaction).await?;
+        let transaction = self.own_transaction.insert(transaction);
+        wallet.client.broadcast_transaction(transaction).await?;
         Ok(Some(transaction.compute_txid()))
     }
 

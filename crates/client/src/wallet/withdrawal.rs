@@ -104,7 +104,7 @@ impl Wallet {
         let account = self.refresh_account().await?;
         self.check_withdrawals(&account, &rows, fee).await?;
         let spares: Vec<_> = rows.iter().map(|_| SpareConnector::generate(account.nonce)).collect();
-        let connectors = try_join_all(spares.iter().map(|it| self.obtain_connector(it))).await?;
+        let connectors = self.obtain_connectors(&spares, &rows, fee).await?;
         let withdrawals = self.sign_rows(&rows, connectors, fee, account.nonce).await?;
         let results = self.complete_withdrawals(&withdrawals, |_, it| on_progress(it)).await;
         let txids: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
@@ -155,7 +155,7 @@ impl Wallet {
         self.check_withdrawals(&account, &[row], fee).await?;
         let spare = spare.filter(|spare| spare.is_usable_at(account.nonce));
         let spare = spare.unwrap_or_else(|| SpareConnector::generate(account.nonce));
-        let connector = self.obtain_connector(&spare).await?;
+        let connector = self.obtain_connector_within(&spare, amount.max(fee)).await?;
         let tip = self.client.get_base_tip().await?;
         self.sign_connector(connector, destination, amount, fee, account.nonce, tip)
     }

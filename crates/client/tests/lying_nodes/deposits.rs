@@ -204,10 +204,7 @@ async fn deposit_whose_input_was_replaced_fails() {
     fixture.confirm_transaction(&replacement).await;
     let error =
         fixture.mine_until(fixture.start_deposit(&deposit).task).await.unwrap().unwrap_err();
-    assert!(
-        matches!(error, ClientError::DepositConflict(Conflict::MissingParent { .. })),
-        "{error}"
-    );
+    assert!(matches!(error, ClientError::DepositConflict(Conflict::SpentInput { .. })), "{error}");
 }
 
 #[tokio::test]
@@ -473,4 +470,62 @@ async fn refusal_does_not_request_a_new_list_of_watchers_twice() {
         fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no broadcast")).await;
     assert!(result.unwrap_err().to_string().contains(NO_WATCHER));
     assert!(fixture.chain.lock().replaced_response_count <= 1);
+}
+
+#[tokio::test]
+async fn deposit_whose_parent_was_dropped_is_not_reported_as_failed() {
+    for has_ancestors in [true, false] {
+        let fixture = Fixture::start().await;
+        let parent =
+            fixture.wallet.sign_base_payment(vec![build_coin(200, 20_000)], FEE, &[]).await;
+        fixture.client.broadcast_transaction(&parent.unwrap()).await.unwrap();
+        let mut record = json!(fixture.certify_deposit(&[WATCHER]).await.unwrap());
+        record.as_object_mut().unwrap().retain(|name, _| has_ancestors || name != "ancestors");
+        fixture.admin.drop_transactions(None).await.unwrap();
+        fixture.chain.lock().behaviours.fill(MisreportsBridge);
+        let running = fixture.start_deposit(&serde_json::from_value(record).unwrap());
+        match fixture.mine_until(running.task).await.unwrap() {
+            Ok(()) => assert!(has_ancestors),
+            Err(ClientError::MissingParent { .. }) => assert!(!has_ancestors),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn fee_bump_and_payment_spend_no_reserved_coin() {
+    let mut fixture = Fixture::start().await;
+    let reserved = fixture.wallet.list_coins().await.unwrap()[0].outpoint;
+    fixture.wallet = fixture.wallet.clone().with_reserved_coins(move || Ok(vec![reserved]));
+    // An exit's post and a connector are signed by this call too.
+    assert!(fixture.wallet.sign_base_payment(Vec::new(), FEE, &[]).await.is_err());
+    fixture.admin.request_coins(vec![build_coin(200, AMOUNT.0 + FEE.0)]).await.unwrap();
+    fixture.admin.mine_blocks(1).await.unwrap();
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.set_fee_rate(5_000).await;
+    let mut running = fixture.start_deposit(&deposit);
+    let is_limited = |event: &_| matches!(event, DepositProgress::FeeLimited { .. });
+    fixture.mine_until(running.wait_for(is_limited)).await;
+    assert!(fixture.client.get_base_client().get_spend(reserved).await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn fee_bump_evicts_no_payment_that_spends_the_previous_one() {
+    let fixture = Fixture::start().await;
+    let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
+    fixture.set_fee_rate(5_000).await;
+    let is_limited = |event: &_| matches!(event, DepositProgress::FeeLimited { .. });
+    let mut running = fixture.start_deposit(&deposit);
+    fixture.mine_until(running.wait_for(is_limited)).await;
+    running.task.abort();
+    let payment =
+        fixture.wallet.sign_base_payment(vec![build_coin(1, 500)], FEE, &[]).await.unwrap();
+    fixture.client.broadcast_transaction(&payment).await.unwrap();
+
+    let mut running =
+        fixture.start_deposit(&PendingDeposit { max_fee: Some(Amount(2_000)), ..deposit });
+    let events = fixture.mine_until(running.wait_for(is_limited)).await;
+    let base = fixture.client.get_base_client();
+    assert!(base.get_transaction(payment.compute_txid()).await.unwrap().is_some());
+    assert_eq!(events[1], DepositProgress::FeeBumped { fee: Amount(1_600) });
 }

@@ -377,3 +377,21 @@ async fn post_has_failed_only_once_a_later_block_is_imported() {
     fixture.mine_until(fixture.wait_for_replaced_responses(3)).await;
     assert!(!exits.task.is_finished());
 }
+
+#[tokio::test]
+async fn own_connector_has_a_fee_limit_and_is_broadcast_again() {
+    let fixture = Fixture::start().await;
+    let (wallet, spare) = (fixture.wallet.clone(), tovana_client::SpareConnector::generate(0));
+    let task = tokio::spawn(async move { wallet.obtain_connector(&spare).await });
+    while fixture.wallet.list_coins().await.unwrap()[0].height.is_some() {
+        assert!(!task.is_finished(), "no node supplies a connector, and the wallet funds none");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    fixture.admin.drop_transactions(None).await.unwrap();
+    fixture.mine_until(task).await.unwrap().unwrap();
+
+    fixture.set_fee_rate(50_000).await;
+    let spare = tovana_client::SpareConnector::generate(0);
+    let error = fixture.mine_until(fixture.wallet.obtain_connector(&spare)).await.unwrap_err();
+    assert!(matches!(error, ClientError::FeeExceedsAmount { .. }), "{error}");
+}

@@ -13,6 +13,7 @@ use tovana_keys::Keys;
 use tovana_node::genesis::NETWORK_FILE_NAME;
 
 use super::Options;
+use super::base_coins::list_reserved_coins;
 use super::console::Console;
 use super::era::apply_stored_era;
 use super::hints::Hints;
@@ -132,7 +133,7 @@ impl Session {
         let key_file = self.load_key_file()?;
         let client = self.get_client()?;
         let store = self.open_store(&client);
-        Ok((build_wallet(client, &key_file, self.unlock_seed(&key_file)?), store))
+        Ok((build_wallet(client, store.clone(), &key_file, self.unlock_seed(&key_file)?), store))
     }
 
     pub fn unlock_seed(&self, key_file: &KeyFile) -> anyhow::Result<[u8; 32]> {
@@ -145,9 +146,11 @@ impl Session {
         request: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<(Wallet, T)> {
         let (key_file, client) = (self.load_key_file()?, self.get_client()?);
-        let passphrase = self.read_passphrase(&key_file)?;
+        let (passphrase, store) = (self.read_passphrase(&key_file)?, self.open_store(&client));
         let wallet = tokio::task::spawn_blocking(move || {
-            key_file.decrypt_seed(&passphrase).map(|seed| build_wallet(client, &key_file, seed))
+            key_file
+                .decrypt_seed(&passphrase)
+                .map(|seed| build_wallet(client, store, &key_file, seed))
         });
         tokio::try_join!(async { wallet.await? }, request)
     }
@@ -167,8 +170,9 @@ impl Session {
     }
 }
 
-pub fn build_wallet(client: Client, key_file: &KeyFile, seed: [u8; 32]) -> Wallet {
-    let wallet = Wallet::new(client, Keys::from_seed(seed));
+pub fn build_wallet(client: Client, store: Store, key_file: &KeyFile, seed: [u8; 32]) -> Wallet {
+    let wallet = Wallet::new(client, Keys::from_seed(seed))
+        .with_reserved_coins(move || list_reserved_coins(&store).map_err(io::Error::other));
     if key_file.has_descriptor_address { wallet.with_descriptor_key() } else { wallet }
 }
 

@@ -35,6 +35,7 @@ pub const RECEIPTS: Collection = Collection("receipts");
 const LOCK_EXTENSION: &str = "lock";
 const ORIGIN_EXTENSION: &str = "origin";
 
+#[derive(Clone)]
 pub struct Store {
     directory: PathBuf,
 }

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use futures::future::try_join_all;
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use serde_json::json;
 use tovana_client::api::batch::MAX_BATCH_OPERATIONS;
@@ -113,7 +112,8 @@ pub async fn start_withdrawal(
 pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::Result<()> {
     let (key_file, client) = (session.load_key_file()?, session.get_client()?);
     let (store, client) = (session.open_store(&client), client.restrict_to_watchers()?);
-    let wallet = build_wallet(client.clone(), &key_file, session.unlock_seed(&key_file)?);
+    let wallet =
+        build_wallet(client.clone(), store.clone(), &key_file, session.unlock_seed(&key_file)?);
     if let Some(receipt) = session.console.warn_on_error(load_newest_receipt(&store)).flatten() {
         client.offer_certificate(&receipt.certified_header).await;
     }
@@ -228,7 +228,7 @@ impl Order<'_> {
                 return self.sign_run(&rows, account.nonce, connectors, locks).await.map(Some);
             }
             drop(lock);
-            let obtained = self.obtain_connectors(spare, account.nonce, rows.len()).await;
+            let obtained = self.obtain_connectors(spare, account.nonce, &rows).await;
             connectors = obtained.context("the withdrawal was not made, and no money has moved")?;
         }
     }
@@ -399,15 +399,15 @@ impl Order<'_> {
         &self,
         spare: Option<SpareConnector>,
         nonce: u64,
-        count: usize,
+        rows: &[WithdrawalRow],
     ) -> anyhow::Result<Vec<FinalConnector>> {
-        let mut spares = Vec::from_iter(spare);
+        let (mut spares, count) = (Vec::from_iter(spare), rows.len());
         spares.resize_with(count, || SpareConnector::generate(nonce));
         if !self.wallet.is_spare_final(&spares[count - 1]).await? {
             let text = "Waiting up to 6 base blocks for the withdrawal connector to be final.";
             self.session.console.print_progress(&json!({ "event": "requesting_connector" }), text);
         }
-        Ok(try_join_all(spares.iter().map(|spare| self.wallet.obtain_connector(spare))).await?)
+        Ok(self.wallet.obtain_connectors(&spares, rows, self.fee).await?)
     }
 
     async fn sign_run(
