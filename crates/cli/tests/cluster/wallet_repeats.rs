@@ -11,12 +11,14 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tovana_client::api::route;
 use tovana_client::api::server::Json;
-use tovana_client::{Client, Wallet};
+use tovana_client::{Client, IdempotencyKey, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
 use tovana_keys::{BaseKey, Keys, ToBitcoin as _, format_base_address};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Address, Amount, SecretKey};
+use tovana_protocol::{
+    Action, Address, Amount, Digest, Payment, PaymentIdentity, PaymentKind, SecretKey,
+};
 
 use crate::support::Fixture;
 use crate::wallet_recovery::{start_server, write_network};
@@ -156,6 +158,7 @@ async fn each_payroll_row_is_paid_once_whatever_options_and_devices_finish_it() 
         check_advice_after_equal_payment,
         check_unfunded_payroll,
         check_keyed_transfer,
+        check_payroll_replaced_by_prefix,
         check_concurrent_reports,
         check_payroll_of_older_wallet,
         check_expired_key,
@@ -227,6 +230,30 @@ async fn check_unfunded_payroll(case: Case<'_>) {
     case.first.expect_error(&["resume"], "insufficient_balance").await;
     assert_eq!(case.list_unfinished().await, json!(["payroll \"may\""]));
     assert_eq!(case.list_balances(3).await, [0, 900_000, 100]);
+    assert_eq!(case.first.run_wallet(&["cancel", "may"]).await["cancelled_count"], 1);
+    assert_eq!(case.list_unfinished().await, json!([]));
+}
+
+/// A node submits the interrupted command's second row after the replacement is paid.
+async fn check_payroll_replaced_by_prefix(case: Case<'_>) {
+    let [original, reduced] =
+        [&[(0, 10), (1, 10)][..], &[(0, 10)]].map(|rows| case.write_rows("recipient", rows));
+    case.first.store_command(&["send", &original, "--name=may"]).await;
+    case.first.run_wallet(&["send", &reduced, "--name=may"]).await;
+    let key = IdempotencyKey::from_text("may").unwrap().0;
+    let build_row = |index, previous| Payment {
+        identity: PaymentIdentity::Key { key, previous },
+        reference: String::new(),
+        kind: PaymentKind::Transfer { recipient: case.derive_recipient(index), amount: Amount(10) },
+    };
+    let removed = build_row(1, build_row(0, Digest::ZERO).compute_chain_digest());
+    let mut wallet =
+        Wallet::new(Client::new(case.devnet.network.clone()).unwrap(), case.get_keys());
+    wallet.submit_action(&wallet.sign_action(1, Action::Pay(removed.into()))).await.ok();
+    assert_eq!(
+        (case.list_unfinished().await, case.list_balances(2).await),
+        (json!([]), vec![10, 0])
+    );
 }
 
 async fn check_keyed_transfer(case: Case<'_>) {
@@ -488,4 +515,14 @@ async fn resume_gives_equal_rows_of_two_payrolls_their_own_nonces() {
     }
     assert_eq!(case.first.list_results(&["resume"]).await.len(), 2);
     assert_eq!(case.list_balances(1).await, [20]);
+
+    // Each signed row of era 1 needs only its nonce, so a cancellation uses all of them.
+    let file = case.write_rows("recipient", &[(1, 30), (2, 40)]);
+    case.first.store_command(&["send", &file, "--name=march"]).await;
+    assert_eq!(case.first.run_wallet(&["cancel", "march"]).await["cancelled_count"], 2);
+    case.first.wait_for_balance("nonce", 4).await;
+    assert_eq!(
+        (case.list_unfinished().await, case.list_balances(3).await),
+        (json!([]), vec![20, 0, 0])
+    );
 }

@@ -5,6 +5,7 @@ use anyhow::Context as _;
 use tovana_client::{ClientError, KeyedPayer, Wallet};
 use tovana_protocol::Amount;
 
+use super::cancel::revoke_signatures;
 use super::nonces::load_min_nonce;
 use super::payroll::Payroll;
 use super::payroll_identity::match_network_record;
@@ -30,6 +31,12 @@ pub async fn pay_keyed_payroll(
     // It is set when the payroll is stored, which is just before the first signature.
     let mut first_nonce = None;
     let pay_rows = async {
+        if payroll.needs_revocation() {
+            save_payroll(store, &payroll)?;
+            revoke_signatures(&mut wallet, &payroll).await?;
+            payroll.has_removed_rows = false;
+            save_payroll(store, &payroll)?;
+        }
         loop {
             let account = payer.read_progress(&mut wallet, &mut payroll.entries).await?;
             let client = wallet.get_client();
@@ -60,6 +67,7 @@ pub async fn pay_keyed_payroll(
             false => Err(error),
         };
     }
+    payroll.has_removed_rows = false;
     record_nonces(session, store, &payroll, first_nonce.or(searched_nonce).unwrap_or_default());
     report_keyed_payroll(session, store, &payroll, Some(payer), fee).await
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod base_coins;
+mod cancel;
 mod console;
 mod deposit;
 mod era;
@@ -119,6 +120,8 @@ enum Command {
     Exit(withdraw::ExitArguments),
     /// Finish every interrupted transfer, deposit and withdrawal.
     Resume(deposit::Limits),
+    /// End an unfinished payroll, so that its unpaid rows are never paid.
+    Cancel(cancel::Arguments),
     /// List sent and received operations, newest first.
     History(history::HistoryArguments),
     /// List every change of the balance, oldest first, or export it as CSV.
@@ -133,13 +136,13 @@ enum Command {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let session = Session::new(arguments.options)?;
-    use Command::{Balance, Deposit, Exit, Refresh, Resume, Send, Withdraw};
+    use Command::{Balance, Cancel, Deposit, Exit, Refresh, Resume, Send, Withdraw};
     match &arguments.command {
         Send(arguments) if arguments.is_plain_transfer() => {
             era::follow_upgrade_if_due(&session).await
         }
         Balance(_) => era::follow_upgrade_if_due(&session).await,
-        Refresh | Send(_) | Deposit(_) | Withdraw(_) | Exit(_) | Resume(_) => {
+        Refresh | Send(_) | Deposit(_) | Withdraw(_) | Exit(_) | Resume(_) | Cancel(_) => {
             era::follow_upgrade(&session).await
         }
         _ => {}
@@ -164,6 +167,7 @@ async fn run_command(session: &Session, command: Command) -> anyhow::Result<()> 
         Command::Withdraw(arguments) => withdraw::start_withdrawal(session, arguments).await,
         Command::Exit(arguments) => withdraw::start_exit(session, arguments).await,
         Command::Resume(limits) => resume_work(session, &limits).await,
+        Command::Cancel(arguments) => cancel::cancel_payroll(session, arguments).await,
         Command::History(arguments) => history::show_history(session, arguments).await,
         Command::Statement(arguments) => statement::show_statement(session, arguments).await,
         Command::Watch(arguments) => account::watch_payments(session, arguments).await,

@@ -39,6 +39,13 @@ pub struct Payroll {
     /// No payment with a lower nonce is an unpaid row. `None` until the history has been searched.
     #[serde(default)]
     pub start_nonce: Option<u64>,
+    /// Whether an earlier version has signed rows that this one lacks, and they may still execute.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_removed_rows: bool,
+    /// Whether this version has a row that the earlier one lacks. Its hash chain then diverges, which
+    /// stops the removed rows.
+    #[serde(skip)]
+    pub is_divergent: bool,
 }
 
 pub fn read_payroll_file(
@@ -116,7 +123,7 @@ impl Payroll {
 
     /// A single transfer is unfinished until it is reported, and so removed.
     pub fn is_unfinished(&self) -> bool {
-        self.name.is_none() || self.count_unpaid() > 0
+        self.name.is_none() || self.has_removed_rows || self.count_unpaid() > 0
     }
 
     pub fn count_unpaid(&self) -> usize {
@@ -160,6 +167,16 @@ impl Payroll {
     /// Compares recipients, amounts and references, in any order.
     pub fn has_same_terms(&self, other: &Self) -> bool {
         self.list_terms() == other.list_terms()
+    }
+
+    /// Whether `other` has each of these rows, as often.
+    pub fn is_subset(&self, other: &Self) -> bool {
+        let mut remaining = other.list_terms().into_iter();
+        self.list_terms().into_iter().all(|terms| remaining.any(|other| other == terms))
+    }
+
+    pub fn needs_revocation(&self) -> bool {
+        self.has_removed_rows && !self.is_divergent
     }
 
     fn list_terms(&self) -> Vec<((Address, Amount), &str)> {

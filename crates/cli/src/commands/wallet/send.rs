@@ -88,7 +88,7 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
     }
     let mut fee = None;
     let confirm_and_read = async {
-        if payroll.count_unpaid() > 0 {
+        if payroll.count_unpaid() > 0 || payroll.needs_revocation() {
             let (quote, text, quoted_fee) = build_quote(session, &payroll, is_file).await?;
             session.console.confirm_payment(&quote, text)?;
             fee = payroll.has_unsigned_rows().then_some(quoted_fee);
@@ -212,8 +212,11 @@ async fn build_quote(
     let recipients: Vec<_> = payroll.list_unpaid().map(|entry| entry.recipient).collect();
     let has_new_key =
         payroll.is_keyed && payroll.entries.iter().all(|it| it.id.is_none() || it.is_outside_key);
-    let TransferQuote { fee, new_account_count } =
+    let TransferQuote { mut fee, new_account_count } =
         session.connect().await?.quote_transfers(&recipients, has_new_key).await?;
+    if payroll.needs_revocation() {
+        fee = fee.saturating_add(session.get_client()?.get_rules().get_fees().transfer_fee);
+    }
     let mut text = match is_file {
         false => format!(
             "Sending a transfer of {total} to {}. Fee: {fee}.",

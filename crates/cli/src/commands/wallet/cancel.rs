@@ -1,0 +1,96 @@
+//! `cancel`, which ends an unfinished payroll.
+//!
+//! A node that has received a signed row can submit it until its nonce is used. So the wallet uses
+//! that nonce, with a transfer to itself.
+
+use anyhow::Context as _;
+use serde_json::json;
+use tovana_client::{ClientError, Wallet};
+use tovana_protocol::{Amount, Operation};
+
+use super::nonces::NonceSet;
+use super::payroll::Payroll;
+use super::payroll_store::{list_unfinished_payrolls, save_payroll};
+use super::session::Session;
+use super::store::PAYROLLS;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The payroll's name, as `balance` lists it, or a transfer's idempotency key.
+    name: String,
+}
+
+pub async fn cancel_payroll(
+    session: &Session,
+    Arguments { name }: Arguments,
+) -> anyhow::Result<()> {
+    let (mut wallet, store) = session.open_wallet()?;
+    let _lock = session.lock_store(&store).await?;
+    let mut payrolls = list_unfinished_payrolls(&store)?.into_iter();
+    let payroll = payrolls.find(|payroll| payroll.name.as_ref() == Some(&name));
+    let mut payroll =
+        payroll.with_context(|| format!("no unfinished payroll is named {name:?}"))?;
+    let fee = wallet.get_client().get_rules().get_fees().transfer_fee;
+    let text = format!("Cancelling the unpaid rows of the {payroll}. Fee: {fee}.");
+    session.console.confirm_payment(&json!({ "fee": fee }), text)?;
+    revoke_signatures(&mut wallet, &payroll).await?;
+    match read_paid_rows(&wallet, &mut payroll).await {
+        Err(error @ ClientError::KeyReused { .. }) => {
+            store.remove(PAYROLLS, &payroll.get_file_name())?;
+            let text =
+                format!("Ended the {payroll}. The statement shows what is paid, because {error}.");
+            return session.console.print_result(&json!({ "name": name }), text);
+        }
+        result => result?,
+    }
+
+    let (cancelled_count, row_count) = (payroll.count_unpaid(), payroll.entries.len());
+    let value =
+        json!({ "name": name, "cancelled_count": cancelled_count, "rows": payroll.entries });
+    let text = format!(
+        "Cancelled {cancelled_count} of the {row_count} rows of the {payroll}. The others are paid."
+    );
+    payroll.entries.retain(|entry| entry.id.is_some());
+    payroll.has_removed_rows = false;
+    NonceSet::record_paid(&store, &payroll)?;
+    match payroll.is_file() && !payroll.entries.is_empty() {
+        true => save_payroll(&store, &payroll)?,
+        false => store.remove(PAYROLLS, &payroll.get_file_name())?,
+    }
+    session.console.print_result(&value, text)
+}
+
+/// No earlier signature of a row executes afterwards. Under a key, a signed row needs the one before
+/// it, so one nonce stops them all.
+pub async fn revoke_signatures(wallet: &mut Wallet, payroll: &Payroll) -> anyhow::Result<()> {
+    let mut last_nonce = payroll.list_unpaid().filter_map(|entry| entry.nonce).max();
+    if payroll.is_keyed {
+        last_nonce = Some(wallet.refresh_account().await?.nonce);
+    }
+    while Some(wallet.get_next_nonce().await?) <= last_nonce {
+        wallet.transfer(wallet.get_address(), Amount(1)).await.context(
+            "cannot revoke the signatures of unpaid rows, which takes a transfer of 1 to this \
+             wallet, and its fee",
+        )?;
+    }
+    Ok(())
+}
+
+async fn read_paid_rows(wallet: &Wallet, payroll: &mut Payroll) -> Result<(), ClientError> {
+    let (client, sender) = (wallet.get_client(), wallet.get_address());
+    if payroll.is_keyed {
+        return client
+            .read_paid_entries(sender, payroll.get_key()?, &mut payroll.entries)
+            .await
+            .map(drop);
+    }
+    for entry in payroll.entries.iter_mut().filter(|entry| entry.id.is_none()) {
+        if let Some(nonce) = entry.nonce
+            && let Some(receipt) = client.get_receipt_by_nonce(sender, nonce).await?
+            && matches!(&receipt.operation, Operation::Signed(it) if it.action == entry.build_action())
+        {
+            entry.id = Some(receipt.operation.compute_id());
+        }
+    }
+    Ok(())
+}
