@@ -94,6 +94,23 @@ async fn repeat_base_payment(devnet: &Devnet, owner: &Keys) -> Result<()> {
     Ok(())
 }
 
+async fn repeat_payments_after_disk_loss(devnet: &Devnet, owner: &Keys) -> Result<()> {
+    devnet.kill_nodes(&[NODE]);
+    devnet.erase_data(NODE)?;
+    devnet.start_node(NODE)?;
+    wait_until_ready(devnet).await?;
+    let address = format_base_address(owner.payout.get_output_key());
+    for command in
+        [format!("send {} {AMOUNT}", owner.get_address()), format!("send-base {address} {AMOUNT}")]
+    {
+        let message = run_payment(devnet, &command).await.unwrap_err().to_string();
+        let (_, id) = message.split_once("pass --after ").expect(&message);
+        let sent = run_payment(devnet, &format!("{command} --after {id:.64}")).await?;
+        assert_eq!(sent["is_repeat"], false);
+    }
+    Ok(())
+}
+
 /// Without a quorum, the node cannot know whether it has joined.
 async fn send_all_without_quorum(devnet: &Devnet, owner: &Keys) -> Result<()> {
     devnet.kill_nodes(&devnet.list_operators());
@@ -121,5 +138,6 @@ async fn repeated_commands_of_the_owner_pay_once_and_keep_the_reserve() -> Resul
     check_output_paths(&devnet).await?;
     repeat_side_payment(&devnet, &owner).await?;
     repeat_base_payment(&devnet, &owner).await?;
+    repeat_payments_after_disk_loss(&devnet, &owner).await?;
     send_all_without_quorum(&devnet, &owner).await
 }

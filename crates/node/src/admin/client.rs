@@ -16,8 +16,10 @@ use super::token::{TOKEN_DIRECTORY_PATH, TOKEN_FILE_NAME, read_token};
 use super::{STATUS_PATH, upgrade};
 use crate::NodeStatus;
 use crate::membership::{Approval, MembershipChange, MembershipStatus, messages};
-use crate::treasury::messages::{ACKNOWLEDGEMENT_PATH, PAYMENT_PATH, TREASURY_PATH};
-use crate::treasury::{PaymentRequest, SentPayment, Treasury};
+use crate::treasury::messages::{
+    ACKNOWLEDGEMENT_PATH, KNOWN_PAYMENTS_PATH, PAYMENT_PATH, TREASURY_PATH,
+};
+use crate::treasury::{KnownPayments, PaymentRequest, SentPayment, Treasury};
 
 /// Calls have no timeout, because creating a claim tree root takes 6 base blocks.
 pub struct NodeAdminClient {
@@ -72,6 +74,10 @@ impl NodeAdminClient {
     /// returns the same payment.
     pub async fn send_payment(&self, request: PaymentRequest) -> anyhow::Result<SentPayment> {
         self.send_command(PAYMENT_PATH, &request).await
+    }
+
+    pub async fn list_known_payments(&self) -> anyhow::Result<KnownPayments> {
+        self.send_command(KNOWN_PAYMENTS_PATH, &()).await
     }
 
     pub async fn acknowledge_payment(&self, request: PaymentRequest) -> anyhow::Result<()> {

@@ -10,6 +10,7 @@ use crate::membership::MembershipStatus;
 pub(crate) const TREASURY_PATH: &str = "/treasury";
 pub(crate) const PAYMENT_PATH: &str = "/treasury/payments";
 pub(crate) const ACKNOWLEDGEMENT_PATH: &str = "/treasury/acknowledgements";
+pub(crate) const KNOWN_PAYMENTS_PATH: &str = "/treasury/known-payments";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -41,6 +42,15 @@ pub struct SentPayment {
 pub enum PaymentProof {
     Receipt(Box<Receipt>),
     Txid(Txid),
+}
+
+/// What a command needs to find the payments that the node has lost with its data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownPayments {
+    /// Receives the change of each base payment.
+    pub payout_key: OutputKey,
+    /// The operation identifier or txid of each of the owner's payments that the node remembers.
+    pub ids: Vec<String>,
 }
 
 /// A payment that may have been made, and that no command has reported.

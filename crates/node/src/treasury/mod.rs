@@ -11,8 +11,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 
 pub use self::messages::{
-    CoinEntry, CoinFlow, Holding, Location, PaymentProof, PaymentRequest, SentPayment, Treasury,
-    UnreportedPayment,
+    CoinEntry, CoinFlow, Holding, KnownPayments, Location, PaymentProof, PaymentRequest,
+    SentPayment, Treasury, UnreportedPayment,
 };
 pub(crate) use self::sending::Payments;
 use crate::Context;
@@ -28,7 +28,10 @@ pub(crate) fn build_admin_routes() -> Router<Context> {
     let acknowledge = async |State(context), Json(request)| {
         build_response(sending::acknowledge_payment(&context, request))
     };
+    let list_known =
+        async |State(context), Json(()): Json<()>| build_response(sending::list_known(&context));
     Router::new()
+        .route(messages::KNOWN_PAYMENTS_PATH, post(list_known))
         .route(messages::TREASURY_PATH, post(read))
         .route(messages::PAYMENT_PATH, post(send))
         .route(messages::ACKNOWLEDGEMENT_PATH, post(acknowledge))

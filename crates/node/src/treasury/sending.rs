@@ -20,7 +20,7 @@ use tovana_protocol::{Action, Address, Amount, Operation, SignedAction};
 use tovana_storage::Table;
 
 use super::reserve::Reserve;
-use super::{PaymentProof, PaymentRequest, SentPayment, UnreportedPayment};
+use super::{KnownPayments, PaymentProof, PaymentRequest, SentPayment, UnreportedPayment};
 use crate::Context;
 use crate::exits::LedgerCheck;
 use crate::link::messages::{CheckHead, GetNonce, GetReceipt};
@@ -35,6 +35,7 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The amount and the nonce.
 const SIDE_PAYMENTS: Table<PaymentRequest, (Amount, u64)> = Table::new("owner_side_payments");
 const BASE_PAYMENTS: Table<PaymentRequest, BasePayment> = Table::new("owner_base_payments");
+const PAYMENT_IDS: Table<String, ()> = Table::new("owner_payment_ids");
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct BasePayment {
@@ -111,6 +112,15 @@ pub(super) fn acknowledge_payment(
     Ok(())
 }
 
+pub(super) fn list_known(context: &Context) -> anyhow::Result<KnownPayments> {
+    let ids = context.database.list(PAYMENT_IDS)?.into_iter().map(|(id, ())| id).collect();
+    Ok(KnownPayments { payout_key: context.keys.payout.get_output_key(), ids })
+}
+
+fn record_id(context: &Context, id: impl ToString) -> anyhow::Result<()> {
+    Ok(block_in_place(|| context.database.put(PAYMENT_IDS, &id.to_string(), &()))?)
+}
+
 /// Leaves out the payments that can never be made.
 pub(super) async fn list_unreported(context: &Context) -> anyhow::Result<Vec<UnreportedPayment>> {
     let (next_nonce, mut payments) = (context.replica.call(&GetNonce {}).await?, Vec::new());
@@ -175,6 +185,7 @@ async fn send_balance(
     if stored_nonce.is_none() {
         let check = LedgerCheck::Transfer(sign_transfer(next_nonce));
         context.replica.call(&CheckHead { check }).await?.context("nothing was sent")?;
+        record_id(context, sign_transfer(next_nonce).compute_id())?;
         block_in_place(|| context.database.put(SIDE_PAYMENTS, &request, &(amount, next_nonce)))?;
     }
     let result = context.replica.execute(sign_transfer(stored_nonce.unwrap_or(next_nonce))).await;
@@ -235,6 +246,7 @@ async fn submit_payment(
             .inspect_err(|_| context.broadcaster.release(&transaction))?;
     }
     let (txid, amount) = (transaction.compute_txid(), payment.amount);
+    record_id(&context, txid.to_protocol())?;
     let mut broadcast = Broadcast::new(Class::Exit, transaction);
     if let Some(vout) = payment.anchor_vout {
         broadcast = broadcast.with_anchor(vout, context.keys.payout);

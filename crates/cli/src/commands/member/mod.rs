@@ -1,5 +1,6 @@
 //! `tovana member`: the seat and the money of a running node.
 
+mod repeats;
 mod report;
 mod send;
 

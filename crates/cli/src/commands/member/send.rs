@@ -9,6 +9,7 @@ use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount};
 
 use super::print_json;
+use super::repeats::check_lost_payments;
 use crate::base_address::{format_base_address, parse_base_address};
 use crate::output::{confirm_on_terminal, print_result};
 
@@ -38,6 +39,9 @@ struct Terms {
     /// Send as much as the node can spare.
     #[arg(long, conflicts_with = "amount")]
     all: bool,
+    /// Pay again after this equal payment, which the node has lost with its data.
+    #[arg(long, value_name = "ID")]
+    after: Option<String>,
     /// Do not ask for confirmation at a terminal.
     #[arg(long, short)]
     yes: bool,
@@ -55,8 +59,14 @@ pub async fn send_balance(
     if !terms.yes {
         confirm_on_terminal(&format!("Send {amount} of the node's balance to {recipient}?"))?;
     }
-    send_payment(admin, PaymentRequest::Side { recipient, amount }, &recipient.to_string(), is_json)
-        .await
+    send_payment(
+        admin,
+        PaymentRequest::Side { recipient, amount },
+        &terms,
+        &recipient.to_string(),
+        is_json,
+    )
+    .await
 }
 
 async fn find_max_transfer(admin: &NodeAdminClient, recipient: Address) -> anyhow::Result<Amount> {
@@ -78,16 +88,19 @@ pub async fn send_coins(
         confirm_on_terminal(&format!("Send {quantity} base coins of the node to {address}?"))?;
     }
     eprintln!("Waiting until the payment is final, which takes 6 to 12 base blocks.");
-    send_payment(admin, PaymentRequest::Base { destination, amount }, &address, is_json).await
+    send_payment(admin, PaymentRequest::Base { destination, amount }, &terms, &address, is_json)
+        .await
 }
 
 /// The node forgets the payment only once it is printed, so no failure lets a repeat pay again.
 async fn send_payment(
     admin: &NodeAdminClient,
     request: PaymentRequest,
+    terms: &Terms,
     address: &str,
     is_json: bool,
 ) -> anyhow::Result<()> {
+    check_lost_payments(admin, request, terms.after.as_deref()).await?;
     let sent = admin.send_payment(request).await?;
     let amount = sent.amount;
     match sent.proof {
