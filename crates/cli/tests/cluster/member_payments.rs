@@ -111,6 +111,16 @@ async fn repeat_payments_after_disk_loss(devnet: &Devnet, owner: &Keys) -> Resul
     Ok(())
 }
 
+async fn repeat_payment_of_whole_balance(devnet: &Devnet, owner: &Keys) -> Result<()> {
+    let (admin, recipient) = (devnet.connect_admin(NODE), owner.get_address());
+    let fee = Client::new(devnet.network.clone())?.get_rules().get_fees().transfer_fee;
+    let amount = admin.get_membership().await?.balance.saturating_sub(fee);
+    admin.send_payment(PaymentRequest::Side { recipient, amount }).await?;
+    restart_node(devnet).await?;
+    assert_eq!(run_payment(devnet, &format!("send {recipient} --all")).await?["is_repeat"], true);
+    Ok(())
+}
+
 /// Without a quorum, the node cannot know whether it has joined.
 async fn send_all_without_quorum(devnet: &Devnet, owner: &Keys) -> Result<()> {
     devnet.kill_nodes(&devnet.list_operators());
@@ -139,5 +149,6 @@ async fn repeated_commands_of_the_owner_pay_once_and_keep_the_reserve() -> Resul
     repeat_side_payment(&devnet, &owner).await?;
     repeat_base_payment(&devnet, &owner).await?;
     repeat_payments_after_disk_loss(&devnet, &owner).await?;
+    repeat_payment_of_whole_balance(&devnet, &owner).await?;
     send_all_without_quorum(&devnet, &owner).await
 }

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tovana_client::api::route;
 use tovana_client::api::server::Json;
-use tovana_client::{Client, IdempotencyKey, Wallet};
+use tovana_client::{Client, IdempotencyKey, KeyedPayer, PayrollEntry, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
 use tovana_keys::{BaseKey, Keys, ToBitcoin as _, format_base_address};
@@ -158,6 +158,8 @@ async fn each_payroll_row_is_paid_once_whatever_options_and_devices_finish_it() 
         check_advice_after_equal_payment,
         check_unfunded_payroll,
         check_keyed_transfer,
+        check_conflict_after_timeout,
+        check_rows_that_differ_in_references,
         check_payroll_replaced_by_prefix,
         check_concurrent_reports,
         check_payroll_of_older_wallet,
@@ -199,7 +201,20 @@ async fn check_payroll_finished_elsewhere(case: Case<'_>) {
         let result = case.first.run_wallet(&["send", &file, "--name", &name, &from_nonce]).await;
         assert_eq!((&result["is_repeat"], case.list_unfinished().await), (&json!(true), json!([])));
     }
+    case.wait_for_nodes().await;
+    let arguments = ["send", &case.write_rows("recipient", &[(1, 10)]), "--name=may"];
+    case.restore_wallet("third").await.expect_error(&arguments, "already paid 1 of these").await;
     assert_eq!(case.list_balances(2).await, [10, 10]);
+}
+
+async fn check_rows_that_differ_in_references(case: Case<'_>) {
+    let (recipient, mut rows) = (case.derive_recipient(0), String::new());
+    for nonce in 0..2 {
+        rows = format!("{recipient},10,INV-{nonce}\n{rows}");
+        let file = case.first.write_file("invoices.csv", &format!("recipient,amount,id\n{rows}"));
+        let arguments = ["send", "--file", &file, "--reference-column=id", "--from-nonce=0"];
+        assert_eq!(case.first.run_wallet(&arguments).await["rows"][0]["nonce"], nonce);
+    }
 }
 
 async fn check_name_with_from_nonce(case: Case<'_>) {
@@ -262,6 +277,21 @@ async fn check_keyed_transfer(case: Case<'_>) {
     assert_eq!(case.list_unfinished().await, json!([format!("transfer of 10 to {recipient}")]));
     assert_eq!(case.first.run_wallet(&["resume"]).await["amount"], 10);
     assert_eq!((case.list_unfinished().await, case.list_balances(1).await), (json!([]), vec![10]));
+}
+
+/// Another process pays the row after this one's read, which has taken the whole timeout.
+async fn check_conflict_after_timeout(case: Case<'_>) {
+    let client = Client::new(case.devnet.network.clone()).unwrap();
+    let mut wallet = Wallet::new(client.clone(), case.get_keys());
+    let mut entries = [PayrollEntry::new(case.derive_recipient(0), Amount(10))];
+    let mut payer = KeyedPayer::new(IdempotencyKey::from_text("may").unwrap());
+    payer.read_progress(&mut wallet, &mut entries).await.unwrap();
+    let arguments = ["send", &case.write_rows("recipient", &[(0, 10)]), "--name=may"];
+    tokio::join!(case.first.run_wallet(&arguments), tokio::time::sleep(client.get_timeout()));
+    assert!(!payer.pay_entries(&mut wallet, &mut entries, |_| {}).await.unwrap());
+    case.wait_for_nodes().await;
+    payer.read_progress(&mut wallet, &mut entries).await.unwrap();
+    assert!(payer.pay_entries(&mut wallet, &mut entries, |_| {}).await.unwrap());
 }
 
 async fn check_concurrent_reports(case: Case<'_>) {

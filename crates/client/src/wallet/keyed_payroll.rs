@@ -20,6 +20,7 @@ use crate::{Client, ClientError};
 const GROWTH_FACTOR: usize = 4;
 /// After this many used nonces in a row, the account is read again.
 const MAX_NONCE_ATTEMPTS: u32 = 8;
+const MARKER_REFERENCE: &str = "rows paid without this key";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentOutcome {
@@ -34,6 +35,8 @@ pub struct KeyedPayer {
     key: IdempotencyKey,
     /// The end of the key's hash chain, and when it last changed.
     progress: (Digest, Instant),
+    /// The refusal of the last submission, if another process may have caused it.
+    conflict: Option<ClientError>,
     batch_length: usize,
     max_nonce_attempts: u32,
     /// The number of entries that this payer's own operations have paid.
@@ -47,6 +50,7 @@ impl KeyedPayer {
         Self {
             key,
             progress: (Digest::ZERO, Instant::now()),
+            conflict: None,
             batch_length: MAX_BATCH_OPERATIONS,
             max_nonce_attempts: MAX_NONCE_ATTEMPTS,
             paid_count: 0,
@@ -99,6 +103,13 @@ impl KeyedPayer {
     ) -> Result<bool, ClientError> {
         let unpaid: Vec<_> =
             (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
+        // That process may yet pay the rows, so its conflict is no refusal of them.
+        if let Some(conflict) = self.conflict.take().filter(|_| !unpaid.is_empty())
+            && let elapsed = self.progress.1.elapsed()
+            && elapsed >= wallet.client.get_timeout()
+        {
+            return Err(ClientError::Unavailable { elapsed, last_error: conflict.to_string() });
+        }
         let (mut remaining, mut previous) = (unpaid.as_slice(), self.progress.0);
         while let Some(indexes @ [_, ..]) =
             remaining.split_off(..self.batch_length.min(remaining.len()))
@@ -108,11 +119,8 @@ impl KeyedPayer {
                 wallet.pay_chain(self.key, &mut previous, entries, indexes, attempt_count).await;
             self.paid_count += indexes.iter().filter(|&&index| entries[index].id.is_some()).count();
             self.receipt = match result {
-                Err(error)
-                    if is_conflict(&error)
-                        && self.progress.1.elapsed() < wallet.client.get_timeout() =>
-                {
-                    self.batch_length = 1;
+                Err(error) if is_conflict(&error) => {
+                    (self.conflict, self.batch_length) = (Some(error), 1);
                     return Ok(false);
                 }
                 result => result?,
@@ -165,11 +173,25 @@ impl Wallet {
         let mut payer = KeyedPayer::new(key);
         loop {
             let account = payer.read_progress(self, entries).await?;
+            // The key has only the transfer of `mark_key`.
+            if payer.progress.0 != Digest::ZERO
+                && entries.iter().all(|entry| entry.id.is_none())
+                && let Some(record) = self.client.read_payment_record(account.address, key).await?
+            {
+                return Err(ClientError::KeyReused { nonce: record.nonce });
+            }
             payer.check_entries(self, &account, entries).await?;
             if payer.pay_entries(self, entries, &mut on_progress).await? {
                 return Ok(payer.receipt);
             }
         }
+    }
+
+    /// Uses `key` for a transfer to this wallet. Call it if every row of the key's payroll was paid
+    /// without the key, so that no other device takes that payroll for a new one.
+    pub async fn mark_key(&mut self, key: IdempotencyKey) -> Result<(), ClientError> {
+        let label = PaymentLabel { reference: MARKER_REFERENCE.to_owned(), key: Some(key) };
+        self.pay(self.get_address(), Amount(1), label).await.map(drop)
     }
 
     /// A single entry that loses its nonce takes the next at once, because a proof of the changed
@@ -339,11 +361,13 @@ fn mark_paid_entries(
         let terms = (Some((entry.recipient, entry.amount)), entry.reference.clone());
         unpaid.entry(terms).or_default().push(entry);
     }
-    for (SignedAction { nonce, action, .. }, id) in actions.into_iter().rev() {
+    for (SignedAction { sender, nonce, action, .. }, id) in actions.into_iter().rev() {
         let terms = (action.get_transfer(), action.get_reference().to_owned());
-        let entry =
-            unpaid.get_mut(&terms).and_then(Vec::pop).ok_or(ClientError::KeyReused { nonce })?;
-        (entry.nonce, entry.id) = (Some(nonce), Some(id));
+        match unpaid.get_mut(&terms).and_then(Vec::pop) {
+            Some(entry) => (entry.nonce, entry.id) = (Some(nonce), Some(id)),
+            None if terms.0 == Some((sender, Amount(1))) && terms.1 == MARKER_REFERENCE => {}
+            None => return Err(ClientError::KeyReused { nonce }),
+        }
     }
     Ok(())
 }

@@ -44,13 +44,14 @@ pub enum PaymentProof {
     Txid(Txid),
 }
 
-/// What a command needs to find the payments that the node has lost with its data.
+/// What a command needs to tell whether it repeats a payment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownPayments {
     /// Receives the change of each base payment.
     pub payout_key: OutputKey,
     /// The operation identifier or txid of each of the owner's payments that the node remembers.
     pub ids: Vec<String>,
+    pub unreported: Vec<UnreportedPayment>,
 }
 
 /// A payment that may have been made, and that no command has reported.

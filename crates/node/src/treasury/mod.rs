@@ -28,8 +28,9 @@ pub(crate) fn build_admin_routes() -> Router<Context> {
     let acknowledge = async |State(context), Json(request)| {
         build_response(sending::acknowledge_payment(&context, request))
     };
-    let list_known =
-        async |State(context), Json(()): Json<()>| build_response(sending::list_known(&context));
+    let list_known = async |State(context), Json(()): Json<()>| {
+        build_response(sending::list_known(&context).await)
+    };
     Router::new()
         .route(messages::KNOWN_PAYMENTS_PATH, post(list_known))
         .route(messages::TREASURY_PATH, post(read))

@@ -112,9 +112,10 @@ pub(super) fn acknowledge_payment(
     Ok(())
 }
 
-pub(super) fn list_known(context: &Context) -> anyhow::Result<KnownPayments> {
+pub(super) async fn list_known(context: &Context) -> anyhow::Result<KnownPayments> {
     let ids = context.database.list(PAYMENT_IDS)?.into_iter().map(|(id, ())| id).collect();
-    Ok(KnownPayments { payout_key: context.keys.payout.get_output_key(), ids })
+    let unreported = list_unreported(context).await?;
+    Ok(KnownPayments { payout_key: context.keys.payout.get_output_key(), ids, unreported })
 }
 
 fn record_id(context: &Context, id: impl ToString) -> anyhow::Result<()> {

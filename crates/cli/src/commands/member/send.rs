@@ -4,7 +4,7 @@ use anyhow::ensure;
 use tovana_client::Client;
 use tovana_keys::parse_recipient;
 use tovana_node::NodeAdminClient;
-use tovana_node::treasury::{PaymentProof, PaymentRequest};
+use tovana_node::treasury::{PaymentProof, PaymentRequest, UnreportedPayment};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount};
 
@@ -54,7 +54,23 @@ pub async fn send_balance(
 ) -> anyhow::Result<()> {
     let amount = match terms.amount {
         Some(amount) => Amount(amount),
-        None => find_max_transfer(admin, recipient).await?,
+        None => {
+            // The balance no longer shows the amount of an earlier `--all`.
+            let mut has_resumed = false;
+            for UnreportedPayment { request, .. } in admin.list_known_payments().await?.unreported {
+                if matches!(request, PaymentRequest::Side { recipient: it, .. } if it == recipient)
+                {
+                    send_payment(admin, request, &terms, &recipient.to_string(), is_json).await?;
+                    has_resumed = true;
+                }
+            }
+            let (balance, fee) = read_balance_and_fee(admin, recipient).await?;
+            if balance <= fee && has_resumed {
+                return Ok(());
+            }
+            ensure!(balance > fee, "the node's balance is {balance}, and the fee is {fee}");
+            balance.saturating_sub(fee)
+        }
     };
     if !terms.yes {
         confirm_on_terminal(&format!("Send {amount} of the node's balance to {recipient}?"))?;
@@ -69,12 +85,13 @@ pub async fn send_balance(
     .await
 }
 
-async fn find_max_transfer(admin: &NodeAdminClient, recipient: Address) -> anyhow::Result<Amount> {
+async fn read_balance_and_fee(
+    admin: &NodeAdminClient,
+    recipient: Address,
+) -> anyhow::Result<(Amount, Amount)> {
     let client = Client::new(admin.get_network().await?)?;
     let fee = client.quote_transfers(&[recipient], false).await?.fee;
-    let balance = admin.get_membership().await?.balance;
-    ensure!(balance > fee, "the node's balance is {balance}, and the fee is {fee}");
-    Ok(balance.saturating_sub(fee))
+    Ok((admin.get_membership().await?.balance, fee))
 }
 
 pub async fn send_coins(

@@ -68,6 +68,11 @@ pub async fn pay_keyed_payroll(
         };
     }
     payroll.has_removed_rows = false;
+    if payroll.needs_key_marker() {
+        let result = wallet.mark_key(payroll.get_key()?).await;
+        let context = "the network has no record of this payroll's name; repeat the command";
+        session.console.warn_on_error(result.context(context));
+    }
     record_nonces(session, store, &payroll, first_nonce.or(searched_nonce).unwrap_or_default());
     report_keyed_payroll(session, store, &payroll, Some(payer), fee).await
 }

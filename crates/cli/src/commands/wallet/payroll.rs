@@ -46,6 +46,9 @@ pub struct Payroll {
     /// stops the removed rows.
     #[serde(skip)]
     pub is_divergent: bool,
+    /// Whether this command has seen a payment under the key.
+    #[serde(skip)]
+    pub has_key_record: bool,
 }
 
 pub fn read_payroll_file(
@@ -173,6 +176,14 @@ impl Payroll {
     pub fn is_subset(&self, other: &Self) -> bool {
         let mut remaining = other.list_terms().into_iter();
         self.list_terms().into_iter().all(|terms| remaining.any(|other| other == terms))
+    }
+
+    /// Whether the user has declared every row as paid, and no other device could tell.
+    pub fn needs_key_marker(&self) -> bool {
+        self.from_nonce.is_some()
+            && !self.has_key_record
+            && self.entries.iter().all(|entry| entry.is_outside_key)
+            && self.has_user_name()
     }
 
     pub fn needs_revocation(&self) -> bool {

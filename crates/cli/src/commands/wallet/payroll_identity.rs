@@ -3,9 +3,12 @@
 //! Three records are compared with the rows: the stored payrolls, the payments under the payroll's
 //! key, and the account's other payments. The last two are read again before each signature.
 
+use std::collections::HashMap;
+
 use anyhow::{Context as _, bail, ensure};
 use tovana_client::api::{Account, ApiError, ErrorCode};
-use tovana_client::{Client, ClientError};
+use tovana_client::{Client, ClientError, PayrollEntry, SentAction};
+use tovana_protocol::Digest;
 
 use super::nonces::{NonceSet, read_own_account};
 use super::payroll::Payroll;
@@ -36,7 +39,7 @@ pub async fn identify_payroll(
     if payroll.is_keyed {
         let (client, sender) = (session.connect().await?, session.load_key_file()?.address);
         let read = client.read_paid_entries(sender, payroll.get_key()?, &mut payroll.entries);
-        read.await.context("nothing was sent")?;
+        payroll.has_key_record = read.await.context("nothing was sent")? != Digest::ZERO;
     }
     if !payroll.has_unsigned_rows() {
         return Ok(None);
@@ -195,7 +198,8 @@ pub async fn match_network_record(
         let search = Search { client, account, from_nonce, first_nonce, excluded, kind, key, name };
         let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
         let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
-        for (entry, sent) in unsigned.into_iter().zip(search.match_rows(&rows).await?) {
+        let matches = match_references(&unsigned, search.match_rows(&rows).await?);
+        for (entry, sent) in unsigned.into_iter().zip(matches) {
             entry.is_outside_key = is_keyed && sent.is_some();
             (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
         }
@@ -204,9 +208,40 @@ pub async fn match_network_record(
     Ok(())
 }
 
+/// Among rows with one recipient and amount, moves each payment to a row with its reference.
+fn match_references(
+    entries: &[&mut PayrollEntry],
+    matches: Vec<Option<SentAction>>,
+) -> Vec<Option<SentAction>> {
+    let mut remaining = Vec::from_iter(matches.into_iter().flatten());
+    let mut assigned = vec![None; entries.len()];
+    for compares_references in [true, false] {
+        let mut indexes = HashMap::<_, Vec<_>>::new();
+        for (index, entry) in entries.iter().enumerate().rev().filter(|it| assigned[it.0].is_none())
+        {
+            let reference = compares_references.then(|| entry.reference.clone());
+            indexes
+                .entry((Some((entry.recipient, entry.amount)), reference))
+                .or_default()
+                .push(index);
+        }
+        for sent in std::mem::take(&mut remaining) {
+            let action = &sent.action.action;
+            let reference = compares_references.then(|| action.get_reference().to_owned());
+            match indexes.get_mut(&(action.get_transfer(), reference)).and_then(Vec::pop) {
+                Some(index) => assigned[index] = Some(sent),
+                None => remaining.push(sent),
+            }
+        }
+    }
+    assigned
+}
+
 /// Returns which payments may be rows of `payroll`, besides those in the record of its key.
 fn select_row_kind(client: &Client, payroll: &Payroll, has_searched: bool) -> Option<RowKind> {
-    let has_begun = payroll.start_nonce.is_some() || payroll.list_paid_nonces().next().is_some();
+    let has_begun = payroll.has_key_record
+        || payroll.start_nonce.is_some()
+        || payroll.list_paid_nonces().next().is_some();
     if payroll.is_keyed_transfer {
         (has_begun && !has_searched).then_some(RowKind::OwnTransfer)
     } else if !payroll.is_keyed || !payroll.has_user_name() || payroll.from_nonce.is_some() {

@@ -78,7 +78,7 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         quote["rows"] = json!(payroll.entries);
         return session.console.print_result(&quote, rows + &text);
     }
-    if !payroll.is_unfinished() {
+    if !payroll.is_unfinished() && !payroll.needs_key_marker() {
         NonceSet::record_paid(&store, &payroll)?;
         if payroll.is_keyed {
             return report_keyed_payroll(session, &store, &payroll, None, None).await;
@@ -88,7 +88,7 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
     }
     let mut fee = None;
     let confirm_and_read = async {
-        if payroll.count_unpaid() > 0 || payroll.needs_revocation() {
+        if payroll.count_unpaid() > 0 || payroll.is_keyed {
             let (quote, text, quoted_fee) = build_quote(session, &payroll, is_file).await?;
             session.console.confirm_payment(&quote, text)?;
             fee = payroll.has_unsigned_rows().then_some(quoted_fee);
@@ -214,7 +214,7 @@ async fn build_quote(
         payroll.is_keyed && payroll.entries.iter().all(|it| it.id.is_none() || it.is_outside_key);
     let TransferQuote { mut fee, new_account_count } =
         session.connect().await?.quote_transfers(&recipients, has_new_key).await?;
-    if payroll.needs_revocation() {
+    if payroll.needs_revocation() || payroll.needs_key_marker() {
         fee = fee.saturating_add(session.get_client()?.get_rules().get_fees().transfer_fee);
     }
     let mut text = match is_file {
