@@ -10,7 +10,7 @@ import socket
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -276,6 +276,29 @@ def test_stored_row_that_another_host_has_corrected_is_dropped(era_2_user: User)
     [(row, error)] = raised.value.failures
     assert row.amount == 7_000 and isinstance(error, tovana.IdempotencyKeyReusedError)
     assert wallet.get_base_balance() == AMOUNT
+
+
+def test_deposit_cannot_use_the_key_of_a_transfer(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    wallet.send_payment(generate_address(), 3, idempotency_key="a")
+    with pytest.raises(tovana.IdempotencyKeyReusedError):
+        wallet.make_deposit(AMOUNT, idempotency_key="a")
+
+
+def test_parallel_deposits_share_one_coin(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    era_2_user.devnet.run_wallet("faucet", str(3 * AMOUNT), f"--to={wallet.base_address}")
+    era_2_user.devnet.mine_blocks(1)
+    second: list[Future[tovana.Deposit]] = []
+    with ThreadPoolExecutor() as pool:
+
+        def start_second_deposit(progress: dict[str, Any]) -> None:
+            if progress["event"] == "registered":
+                second.append(pool.submit(wallet.make_deposit, AMOUNT, idempotency_key="b"))
+                wait(second, timeout=1)
+
+        first = wallet.make_deposit(AMOUNT, idempotency_key="a", on_progress=start_second_deposit)
+        assert first.txid != second[0].result().txid
 
 
 def generate_payee(user: User) -> str:

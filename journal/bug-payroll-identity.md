@@ -17,7 +17,7 @@ a prefix, so a named payroll can tell another named one from an unnamed completi
 check, and is never deleted. Advice names a first nonce only if no row has an older match.
 
 **Cost.** A resumed payroll reads the history since its start. An unnamed payroll makes no progress while another device uses every
-nonce. A keyed transfer writes one more file. A payroll cannot be cancelled, only replaced.
+nonce. A keyed transfer writes one more file.
 
 **Tests.** `each_payroll_row_is_paid_once_whatever_options_and_devices_finish_it`,
 `resume_gives_equal_rows_of_two_payrolls_their_own_nonces`, `every_schedule_pays_what_it_reports_and_no_row_twice`.

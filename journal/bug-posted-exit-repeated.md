@@ -8,8 +8,10 @@
 
 **Fix.** Guards index the withdrawals in unsettled blocks by sender, at `/v1/accounts/{address}/exits`. The wallet asks every watcher,
 reads each transaction from the base ledger, and checks its own signature. It follows such an exit, and never signs it again.
+It searches the mempool itself, and the unimported blocks too if no watcher answers. A watcher that is behind the base ledger does not answer.
 
-**Cost.** A guard reads each base block once more. A withdrawal waits up to 10 s for a silent watcher. A post that is only in the
-mempool is not shown.
+**Cost.** A guard reads each base block once more. A withdrawal waits up to 10 s for a silent watcher. An exit that waits in a relay's
+queue is not shown.
 
-**Test.** `check_posted_exit` in `each_base_payment_is_made_once_whatever_options_and_devices_finish_it`.
+**Test.** `check_posted_exit` in `each_base_payment_is_made_once_whatever_options_and_devices_finish_it`, and
+`restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quorum`.

@@ -17,8 +17,7 @@ A review of the first fix found eight more such cases, which the same tests now 
 Both sides of a comparison are split.
 
 **Cost.** A keyed batch with a new row reads 91 days of history. A file without a key also reads the statement. Each row of
-`--from-nonce` pays `record_fee`. Two devices that run *different* commands for one row at the same time give it two keys. They can
-still pay it twice, if it executes without losing its nonce, or as a forced exit.
+`--from-nonce` pays `record_fee`. [Locks](bug-commands-pay-one-row-twice.md) decide between different commands that run at once.
 
 **Tests.** `withdrawn_row_keeps_its_key_when_other_rows_change`,
 `each_base_payment_is_made_once_whatever_options_and_devices_finish_it`,

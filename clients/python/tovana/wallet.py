@@ -8,7 +8,7 @@ import hashlib
 import json
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from os import PathLike
@@ -124,13 +124,20 @@ class Wallet:
         check_integer("fee", fee or 0)
         check_integer("max_fee", max_fee or 0)
         requested = _build_operation(idempotency_key, "deposit", amount)
-        with self._store.lock_operation(requested) as operation:
+        with self._store.lock_operation(requested) as operation, ExitStack() as coin_lock:
             if not operation.state:
-                with self._store.acquire_lock("coins"):
-                    state = self._native.certify_deposit(amount, fee, max_fee)
-                    self._store.save_state(operation, state)
+                coin_lock.enter_context(self._store.acquire_lock("coins"))
+                state = self._native.certify_deposit(idempotency_key, amount, fee, max_fee)
+                self._store.save_state(operation, state)
                 _report_event(on_progress, '{"event": "registered"}')
-            return self._complete_deposit(operation, max_fee, on_progress)
+
+            def report_progress(event: Json) -> None:
+                # The next deposit needs this one's change, which the first broadcast creates.
+                coin_lock.close()
+                if on_progress is not None:
+                    on_progress(event)
+
+            return self._complete_deposit(operation, max_fee, report_progress)
 
     def make_withdrawal(
         self,

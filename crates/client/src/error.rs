@@ -84,6 +84,11 @@ pub enum ClientError {
          log may hold it; resuming it renews its deadline if the balance covers it"
     )]
     DeadlinePassed { deadline: BaseHeight },
+    #[error(
+        "the withdrawal with nonce {nonce} may have replaced this row, whose signature is not \
+         revoked yet: {reason}"
+    )]
+    Unrevoked { nonce: u64, reason: String },
     #[error("the deposit cannot confirm: {0}")]
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]

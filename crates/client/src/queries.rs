@@ -11,7 +11,7 @@ use crate::api::{
 };
 use crate::node::PathParameters;
 use crate::payments::get_position;
-use crate::poll::Poll;
+use crate::poll::{Poll, READ_TIMEOUT};
 use crate::{Client, ClientError, Network, NodeClient, NodeEntry, NodeError};
 
 /// The most by which nodes that agree on a history entry may differ in its time.
@@ -160,6 +160,20 @@ impl Client {
         };
         let mut nodes: Vec<NodeEntry> =
             Poll::for_read(self, self.get_honest_threshold()).run(self, ask, Vec::eq).await?;
+        // Operators could otherwise hide a watcher behind another URL.
+        let ask_own_entry = |node: NodeClient| async move {
+            let (known, members) =
+                (node.get_entry(), node.call(&route::LIST_MEMBERS, &[], &()).await?);
+            let own = members.into_iter().find(|status| status.member.address == known.address);
+            Ok((known.address, own.and_then(|it| it.api_url).unwrap_or(known.api_url.clone())))
+        };
+        if let Ok(watchers) = self.restrict_to_watchers() {
+            for (address, api_url) in watchers.ask_all(READ_TIMEOUT, ask_own_entry).await {
+                if let Some(node) = nodes.iter_mut().find(|node| node.address == address) {
+                    node.api_url = api_url;
+                }
+            }
+        }
         let is_removed = |known: &NodeEntry| {
             known.role == Role::CosigningWatcher
                 && !nodes

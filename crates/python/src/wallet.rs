@@ -116,12 +116,19 @@ impl Wallet {
     fn certify_deposit(
         &self,
         py: Python,
+        key: &str,
         amount: u64,
         fee: Option<u64>,
         max_fee: Option<u64>,
     ) -> Result<String> {
         run_task(py, async || {
             let (client, amount) = (&self.client.sdk, Amount(amount));
+            let (address, key) = (self.shared.get_address(), IdempotencyKey::from_text(key)?);
+            if client.has_payment_identities()
+                && let Some(record) = client.read_payment_record(address, key).await?
+            {
+                return Err(sdk::ClientError::KeyReused { nonce: record.nonce }.into());
+            }
             let reserved = self.shared.list_reserved_coins()?;
             self.shared.check_deposit_amount(amount)?;
             let fee = client.select_fee(fee.map(Amount), client.quote_base_fee(), amount).await?;

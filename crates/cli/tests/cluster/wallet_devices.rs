@@ -5,8 +5,8 @@ use axum::routing::get;
 use futures::FutureExt as _;
 use futures::future::join_all;
 use serde_json::Value;
-use tovana_client::api::route;
 use tovana_client::api::server::Json;
+use tovana_client::api::{UnpaidWithdrawal, route};
 use tovana_client::{Client, PendingWithdrawal, Wallet};
 use tovana_harness::devnet::NodeId;
 use tovana_harness::wait::wait_until;
@@ -52,6 +52,8 @@ async fn different_commands_for_one_row_pay_it_once() {
         check_key_reused_by_exit,
         check_row_withdrawn_by_exit,
         check_lagging_watcher,
+        check_dropped_row,
+        check_invented_withdrawal,
     );
 }
 
@@ -98,6 +100,21 @@ async fn check_row_withdrawn_by_exit(case: Case<'_>) {
     assert_eq!(case.list_base_payments(0).await, [5_000]);
 }
 
+/// One operator lists a withdrawal that has not executed, and the others do not answer.
+async fn check_invented_withdrawal(case: Case<'_>) {
+    let PendingWithdrawal { nonce, withdrawal, .. } =
+        case.store_withdrawal(&["withdraw", "5000"]).await;
+    let list_unpaid = async move || Json(vec![UnpaidWithdrawal { nonce, withdrawal }]);
+    let mut router = Some(Router::new().route(route::LIST_WITHDRAWALS.path, get(list_unpaid)));
+    let mut network = case.devnet.network.clone();
+    for node in network.nodes.iter_mut().filter(|node| node.role == Role::Operator) {
+        node.api_url = start_server(router.take().unwrap_or_default()).await;
+    }
+    let balance =
+        case.second.run_wallet(&["balance", &write_network(&case.second, &network)]).await;
+    assert_eq!(balance["unfinished"], Value::Array(Vec::new()));
+}
+
 /// The watcher shows the account as it was before the second device's withdrawal.
 async fn check_lagging_watcher(case: Case<'_>) {
     let mut network = case.devnet.network.clone();
@@ -120,22 +137,14 @@ async fn check_lagging_watcher(case: Case<'_>) {
     case.first.expect_error(&["exit", &network], "lacks this wallet's payments").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "both the row and its correction are paid")]
-async fn dropped_row_of_a_file_without_a_key_cannot_be_posted() {
-    let is_paid = {
-        let fixture = Fixture::acquire().await;
-        let devnet = start_devnet(&fixture).await;
-        let case = Case::create(&devnet, 0).await;
-        let [original, corrected] =
-            [5_000, 6_000].map(|amount| case.write_rows("destination", &[(0, amount)]));
-        let pending = case.store_withdrawal(&["withdraw", &original]).await;
-        case.second.run_wallet(&["withdraw", &corrected]).await;
-        case.wait_for_nodes().await;
-        case.first.expect_error(&["resume"], "was dropped").await;
-        case.post_withdrawal(pending).await
-    };
-    assert!(!is_paid, "both the row and its correction are paid");
+async fn check_dropped_row(case: Case<'_>) {
+    let [original, corrected] =
+        [5_000, 6_000].map(|amount| case.write_rows("destination", &[(0, amount)]));
+    let pending = case.store_withdrawal(&["withdraw", &original]).await;
+    case.second.run_wallet(&["withdraw", &corrected]).await;
+    case.wait_for_nodes().await;
+    case.first.expect_error(&["resume"], "was dropped").await;
+    assert!(!case.post_withdrawal(pending).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,4 +180,12 @@ async fn restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quor
     let has_stopped = async || Ok(case.first.run_wallet(&["balance"]).await["is_proved"] == false);
     wait_until("no root is recent", TIMEOUT, has_stopped).await.unwrap();
     join_all(devices.map(sign_file)).await;
+
+    // A restarted watcher serves no history while the operators are gone.
+    devnet.kill_nodes(&devnet.list_operators()[2..]);
+    devnet.restart_nodes(&[NodeId::Watcher(0)]).unwrap();
+    let arguments = ["withdraw", "7000", "--idempotency-key=june", "--timeout=120s"];
+    for event in ["signed", "escalating"] {
+        case.second.kill_at_event(&arguments, event).await;
+    }
 }

@@ -105,8 +105,12 @@ async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
     laptop.write_record(&format!("payrolls/{}", sha256::Hash::hash(b"may")), payroll);
     laptop.expect_error(&["resume"], "already paid 2 of these 2 rows").await;
     laptop.run_wallet(&["send", "--file", &file, "--name=may", "--from-nonce=0"]).await;
-    let balance = laptop.run_wallet(&["balance"]).await;
-    assert_eq!((&balance["nonce"], &balance["unfinished"]), (&json!(2), &json!([])));
+    // The third transfer records the name, and goes to the wallet itself.
+    laptop
+        .wait_for_balance("balance", STARTING_BALANCE - 10 - sum_transfer_fees(&devnet, 3, 4))
+        .await;
+    laptop.wait_for_balance("nonce", 3).await;
+    assert_eq!(laptop.run_wallet(&["balance"]).await["unfinished"], json!([]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -167,7 +171,8 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
     };
     // The second connection gives the certificate to the watcher.
     assert_eq!(count_connections(&["send", &recipient, "1"]).await, 2);
-    assert_eq!(count_connections(&["balance"]).await, 1);
+    // The list of unpaid withdrawals has no proof, so `f + 1` nodes must agree on it.
+    assert_eq!(count_connections(&["balance"]).await, 2);
 
     let hints = std::fs::read_to_string(user.find_store_directory().join("account/hints.json"));
     let (hints, mut remembered) = (hints.unwrap(), devnet.list_operators());

@@ -20,7 +20,7 @@ use crate::{Client, ClientError};
 const GROWTH_FACTOR: usize = 4;
 /// After this many used nonces in a row, the account is read again.
 const MAX_NONCE_ATTEMPTS: u32 = 8;
-const MARKER_REFERENCE: &str = "rows paid without this key";
+const MARKER_REFERENCE: &str = "marks an idempotency key as used";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentOutcome {
@@ -187,8 +187,8 @@ impl Wallet {
         }
     }
 
-    /// Uses `key` for a transfer to this wallet. Call it if every row of the key's payroll was paid
-    /// without the key, so that no other device takes that payroll for a new one.
+    /// Uses `key` for a transfer to this wallet, a *marker*. No payment that was signed as the first
+    /// under `key` executes afterwards, and no device takes the key for a new one.
     pub async fn mark_key(&mut self, key: IdempotencyKey) -> Result<(), ClientError> {
         let label = PaymentLabel { reference: MARKER_REFERENCE.to_owned(), key: Some(key) };
         self.pay(self.get_address(), Amount(1), label).await.map(drop)
@@ -335,6 +335,14 @@ impl Client {
         }
         Ok((chain, expected))
     }
+}
+
+/// Whether `record` is that of [`Wallet::mark_key`].
+pub(super) fn is_marker(sender: Address, key: IdempotencyKey, record: &PaymentRecord) -> bool {
+    let reference = MARKER_REFERENCE.to_owned();
+    let marker = PayrollEntry { reference, ..PayrollEntry::new(sender, Amount(1)) };
+    marker.build_payment(PaymentIdentity::from_key(key.0)).compute_chain_digest()
+        == record.chain_digest
 }
 
 fn hash_paid_entries(IdempotencyKey(key): IdempotencyKey, entries: &[PayrollEntry]) -> Digest {

@@ -11,6 +11,7 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount, Digest, SignedAction};
 
+use super::keyed_payroll::is_marker;
 use super::withdrawal_locks::is_batch_lock;
 use super::{IdempotencyKey, WithdrawalLocks, WithdrawalRow};
 use crate::api::{PaymentRecord, WithdrawalState};
@@ -44,7 +45,11 @@ impl IdempotencyKey {
             (0..count).map(move |index| self.derive_row_key(destination, index))
         };
         let slots = counts.into_iter().flat_map(list_slots).chain([self]);
-        slots.filter(|key| used.contains(key)).collect()
+        let list_parts = |slot: Self| {
+            let later_parts = (1u64..).map(move |index| slot.derive_child(index));
+            std::iter::once(slot).chain(later_parts).take_while(|key| used.contains(key))
+        };
+        slots.flat_map(list_parts).collect()
     }
 }
 
@@ -70,7 +75,7 @@ impl Client {
         let sent_rows: Vec<_> =
             sent.iter().filter_map(|it| WithdrawalRow::from_action(&it.action)).collect();
         let mut omitted_keys = key.list_row_keys(&sent_rows);
-        for assigned in rows.iter().filter_map(|row| row.label.key) {
+        for assigned in self.split_withdrawals(rows)?.iter().filter_map(|row| row.label.key) {
             omitted_keys.remove(&assigned);
         }
         for (signed, row) in sent.iter().zip(sent_rows) {
@@ -117,8 +122,9 @@ impl Client {
         for entry in &exits {
             if let Some(destination) = entry.cause.destination
                 && destinations.insert(destination)
-                && let (_, Some(record)) =
+                && let (slot, Some(record)) =
                     self.read_slot(sender, key.derive_row_key(destination, 0)).await?
+                && !is_marker(sender, slot, &record)
             {
                 self.require_refund(sender, record.nonce).await?;
             }
@@ -162,6 +168,7 @@ impl Client {
                 let slot = key.derive_row_key(destination, slots.len());
                 slots.push(self.read_slot(sender, slot).await?);
             }
+            slots.retain(|(key, record)| record.is_none_or(|it| !is_marker(sender, *key, &it)));
             if let Some(omitted) = match_slots(rows, &slots, limit) {
                 has_new_row = true;
                 for record in omitted.into_iter().chain(single.take()) {

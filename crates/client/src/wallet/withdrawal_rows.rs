@@ -151,6 +151,8 @@ mod tests {
                 parts.len()
             );
         }
+        let parts = Vec::from_iter(plan_rows(&[5, 25]).unwrap());
+        assert_eq!(IdempotencyKey::from_text("may").unwrap().list_row_keys(&parts).len(), 4);
         assert!(matches!(plan_rows(&[u64::MAX]), Err(ClientError::TooManyWithdrawals { .. })));
     }
 }

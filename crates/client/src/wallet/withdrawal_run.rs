@@ -3,6 +3,7 @@
 //! In era 2, a signed withdrawal stays valid whatever takes its nonce. So before a run is resumed or
 //! takes new nonces, it is compared with what other commands have withdrawn since.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,7 @@ impl Wallet {
         run: &WithdrawalRun<'_>,
         mut on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
     ) -> Result<Vec<RowOutcome>, ClientError> {
-        let (mut repeats, mut needs_check) = (HashMap::new(), run.is_resumed);
+        let (mut outcomes, mut needs_check) = (HashMap::new(), run.is_resumed);
         let mut results = loop {
             if needs_check {
                 match self.find_repeats(run).await {
@@ -70,27 +71,71 @@ impl Wallet {
                     Err(error) if run.withdrawals.iter().any(|pending| pending.is_forced) => {
                         tracing::warn!(%error, "cannot read what other devices have withdrawn");
                     }
-                    result => repeats = result?,
+                    result => self.end_repeats(run, result?, &mut outcomes).await?,
                 }
             }
             let rows = run.withdrawals.iter().enumerate();
-            let due_rows = rows.filter(|(index, _)| !repeats.contains_key(index));
+            let due_rows = rows.filter(|(index, _)| !outcomes.contains_key(index));
             let due_rows: Vec<_> = due_rows.map(|(_, pending)| pending.clone()).collect();
-            let repeat_count = repeats.len();
+            let is_new = |index| !outcomes.contains_key(&index);
             let has_repeat = || async move {
-                self.find_repeats(run).await.map_or(true, |repeats| repeats.len() > repeat_count)
+                self.find_repeats(run).await.map_or(true, |repeats| repeats.into_keys().any(is_new))
             };
             match self.follow_withdrawals_unless(&due_rows, &mut on_progress, has_repeat).await {
                 Some(results) => break results.into_iter(),
                 None => needs_check = true,
             }
         };
-        let build_outcome = |(index, pending)| match repeats.get(&index) {
-            Some(&Repeat { nonce, is_certain: true }) => RowOutcome::Repeated { nonce },
-            Some(&Repeat { nonce, .. }) => RowOutcome::Dropped(build_drop_error(pending, nonce)),
-            None => RowOutcome::Followed(results.next().expect("each due row has a result")),
-        };
-        Ok(run.withdrawals.iter().enumerate().map(build_outcome).collect())
+        let take_outcome =
+            |index| outcomes.remove(&index).or_else(|| results.next().map(RowOutcome::Followed));
+        Ok((0..run.withdrawals.len()).filter_map(take_outcome).collect())
+    }
+
+    /// Adds the outcomes of `repeats`. A row that has executed meanwhile gets none.
+    async fn end_repeats(
+        &self,
+        run: &WithdrawalRun<'_>,
+        repeats: HashMap<usize, Repeat>,
+        outcomes: &mut HashMap<usize, RowOutcome>,
+    ) -> Result<(), ClientError> {
+        let (mut signer, mut failure) = (self.clone(), None);
+        for (index, Repeat { nonce, is_certain }) in repeats {
+            let (Entry::Vacant(outcome), pending) =
+                (outcomes.entry(index), &run.withdrawals[index])
+            else {
+                continue;
+            };
+            if is_certain {
+                outcome.insert(RowOutcome::Repeated { nonce });
+                continue;
+            }
+            if failure.is_none() {
+                failure = signer.revoke_withdrawal(pending).await.err().map(|it| it.to_string());
+            }
+            if let Some(reason) = failure.clone() {
+                outcome.insert(RowOutcome::Followed(Err(ClientError::Unrevoked { nonce, reason })));
+            } else if self.find_connector_nonce(&pending.withdrawal).await?.is_none() {
+                outcome.insert(RowOutcome::Dropped(build_drop_error(pending, nonce)));
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that has received `pending` can post it, unless its key or its lock is taken.
+    async fn revoke_withdrawal(&mut self, pending: &PendingWithdrawal) -> Result<(), ClientError> {
+        // A row without a key was signed in era 1, where the loss of its nonce cancels it.
+        let Some(key) = pending.label.key else { return Ok(()) };
+        if let Some(lock) = pending.lock
+            && let Some(record) =
+                self.client.read_payment_record(self.get_address(), lock.key).await?
+            && record.chain_digest != lock.owner
+        {
+            return Ok(());
+        }
+        match self.mark_key(key).await {
+            Err(ClientError::KeyReused { .. } | ClientError::UnknownAction { .. }) => Ok(()),
+            result => result,
+        }
     }
 
     /// Maps the index of each unexecuted row that another command has withdrawn or corrected.
@@ -104,6 +149,25 @@ impl Wallet {
         {
             return Ok(HashMap::new());
         }
+        let Some(key) = run.get_locked_key() else { return self.compare_rows(run).await };
+        let record = self.client.read_payment_record(self.get_address(), key).await?;
+        let Some(record) = record.filter(|record| record.nonce >= run.withdrawals[0].nonce) else {
+            return Ok(HashMap::new());
+        };
+        let result = self.compare_rows(run).await;
+        // In an outage the history may be unreadable, and the run may be the last user of its key.
+        for pending in if result.is_err() { run.withdrawals } else { &[] } {
+            if self.find_connector_nonce(&pending.withdrawal).await? == Some(record.nonce) {
+                return Ok(HashMap::new());
+            }
+        }
+        result
+    }
+
+    async fn compare_rows(
+        &self,
+        run: &WithdrawalRun<'_>,
+    ) -> Result<HashMap<usize, Repeat>, ClientError> {
         // In this order, an exit that executes in between is not missed.
         let posted = self.client.list_posted_exits(self.get_address()).await?;
         let others = self.read_other_rows(run, &posted).await?;
@@ -178,7 +242,22 @@ impl Wallet {
                 executed.push((signed.nonce, signed));
             }
         }
-        let mut start_ms = 0;
+        match self.list_signed_exits(first_nonce).await {
+            // No node may be left that serves the statement, and the run must still become an exit.
+            Err(error) if !client.read_account(sender).await?.is_proved => {
+                tracing::warn!(%error, "cannot read the exits of other devices");
+            }
+            result => executed.extend(result?),
+        }
+        Ok(executed)
+    }
+
+    async fn list_signed_exits(
+        &self,
+        first_nonce: u64,
+    ) -> Result<Vec<(u64, SignedAction)>, ClientError> {
+        let (client, sender) = (&self.client, self.get_address());
+        let (mut executed, mut start_ms) = (Vec::new(), 0);
         if let Some(nonce) = first_nonce.checked_sub(1)
             && let Some(receipt) = client.get_receipt_by_nonce(sender, nonce).await?
         {
@@ -202,6 +281,12 @@ impl Wallet {
 }
 
 impl WithdrawalRun<'_> {
+    /// Returns the user's key, if its record shows the last withdrawal under it.
+    fn get_locked_key(&self) -> Option<IdempotencyKey> {
+        let key = self.withdrawals.first()?.lock?.key;
+        (self.identity == RunIdentity::Key(key)).then_some(key)
+    }
+
     fn list_rows(&self) -> Vec<WithdrawalRow> {
         self.withdrawals.iter().map(PendingWithdrawal::get_row).collect()
     }
@@ -240,12 +325,11 @@ impl WithdrawalRun<'_> {
 }
 
 fn build_drop_error(pending: &PendingWithdrawal, nonce: u64) -> ClientError {
-    let Withdrawal { amount, destination, connector_deadline, .. } = pending.withdrawal;
+    let Withdrawal { amount, destination, .. } = pending.withdrawal;
     let message = format!(
         "the withdrawal of {amount} to {} was dropped, because another command has withdrawn the \
-         same row or a corrected one with nonce {nonce}. A node that has received it may post it \
-         until base height {connector_deadline}. If it is a further payment that the statement \
-         lacks by then, withdraw it by itself",
+         same row or a corrected one with nonce {nonce}; if it is a further payment, withdraw it by \
+         itself",
         format_base_address(destination)
     );
     ClientError::Refused(ApiError::new(ErrorCode::DuplicatePayment, message))

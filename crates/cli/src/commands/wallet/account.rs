@@ -41,7 +41,7 @@ pub async fn show_balance(session: &Session, arguments: BalanceArguments) -> any
     let (key_file, store) = (session.load_key_file()?, session.open_store(&client));
     let read_side_ledger = async {
         let client = session.connect().await?;
-        let unpaid = client.list_unpaid_withdrawals(address, 1);
+        let unpaid = client.list_unpaid_withdrawals(address, client.get_honest_threshold());
         anyhow::Ok(tokio::try_join!(client.read_account(address), unpaid)?)
     };
     let (side, base_balance) =
