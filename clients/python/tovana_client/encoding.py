@@ -105,6 +105,11 @@ def _encode_text(value: Any) -> bytes:
     return U32(len(encoded)) + encoded
 
 
+def _encode_bytes(value: Any) -> bytes:
+    _require(isinstance(value, str), value, "a string")
+    return U32(len(value) // 2) + _define_hex(len(value) // 2)(value)
+
+
 U8, U32, U64 = map(_define_integer, (1, 4, 8))
 BYTES_32, SIGNATURE = map(_define_hex, (32, 64))
 VERSION = _define_enum(v1=None)
@@ -131,7 +136,7 @@ _VAULT_CERTIFICATE = _define_struct(
         key=BYTES_32,
         amount=U64,
         recipient=decode_address,
-        purpose=_define_enum(balance=None, stake=None, allocation=None),
+        purpose=_define_enum(balance=None, stake=None, allocation=None, sweep=None),
     ),
     proof=_MERKLE_PROOF,
     statement=_define_struct(
@@ -162,7 +167,11 @@ ACTION = _define_enum(
     release_stake=None,
     bond_watcher=_define_struct(endpoint=_ENDPOINT),
     announce=_define_struct(endpoint=_ENDPOINT),
-    join_with_proof=_define_struct(application=_APPLICATION, key_proof=SIGNATURE),
+    join_with_proof=_define_struct(
+        application=_APPLICATION,
+        key_proof=SIGNATURE,
+        root_proof=_define_struct(transaction=_encode_bytes, signature=SIGNATURE),
+    ),
     pay=_define_struct(
         identity=_define_enum(
             salt=_define_hex(16),
@@ -173,6 +182,9 @@ ACTION = _define_enum(
         kind=_define_enum(transfer=_TRANSFER, withdraw=_WITHDRAWAL),
     ),
 )
+_POSITION = _define_struct(height=U32, index=U32)
+_PROPOSAL = _define_struct(parent_view=U64, header_digest=BYTES_32)
+_VOTE = _define_pair(_define_enum(notarize=_PROPOSAL, nullify=None, finalize=_PROPOSAL), SIGNATURE)
 OPERATION = _define_enum(
     signed=_define_struct(
         version=VERSION,
@@ -183,10 +195,23 @@ OPERATION = _define_enum(
         signature=SIGNATURE,
     ),
     register_vault=_VAULT_CERTIFICATE,
-    prove_connector=_define_struct(
-        sender=decode_address, nonce=U64, position=_define_struct(height=U32, index=U32)
-    ),
+    prove_connector=_define_struct(sender=decode_address, nonce=U64, position=_POSITION),
     heartbeat=_define_struct(watcher=decode_address, height=U32, signature=SIGNATURE),
+    report_equivocation=_define_list(
+        _define_struct(
+            operator=decode_address, epoch=U64, view=U64, votes=_define_pair(_VOTE, _VOTE)
+        )
+    ),
+    cancel_registration=_define_struct(
+        vault_index=U32, deposit=_encode_bytes, input=_OUTPOINT, position=_POSITION
+    ),
+    redeem_amount=_define_struct(
+        claimant=decode_address,
+        redeem=_define_struct(
+            counter=U64, amount=U64, vault_indexes=_define_list(U32), min_substitute_amount=U64
+        ),
+        signature=SIGNATURE,
+    ),
 )
 HEADER = _define_struct(
     version=VERSION,
