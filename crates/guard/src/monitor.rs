@@ -21,7 +21,8 @@ impl Guard {
     /// Settlement judges a false Claim long before the settled ledger imports it.
     pub fn is_slashed(&self) -> bool {
         let (view, address) = (self.settlement.get_view(), self.keys.get_address());
-        self.list_ledgers().iter().filter_map(|ledger| ledger.get_member(&address)).any(|record| {
+        let ledgers = self.list_ledgers().into_iter().filter(|ledger| !ledger.is_provisional);
+        ledgers.filter_map(|ledger| ledger.get_member(&address)).any(|record| {
             record.status == MemberStatus::Slashed
                 || view.get_first_false_claim(&record.member.claim_root).is_some()
         })

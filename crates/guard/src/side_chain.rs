@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
+use tovana_ledger::schedule::{Mode, get_progress};
 use tovana_ledger::{MemberRecord, Queries, Roster, StandingWatcher};
 use tovana_protocol::base::OutPoint;
 use tovana_protocol::{Address, BaseHeight, Digest, Operation, Vault, VaultIndex};
@@ -48,6 +49,8 @@ pub struct LedgerSummary {
     pub imported_height: BaseHeight,
     /// Whether the genesis deposits are complete.
     pub is_open: bool,
+    /// Whether this is a head in forced progress, whose verdicts the resumption may reverse.
+    pub is_provisional: bool,
     /// The index after the highest registered one.
     pub next_vault_index: VaultIndex,
     /// Lower indexes belong to earlier eras.
@@ -65,6 +68,7 @@ impl LedgerSummary {
         Self {
             imported_height,
             is_open: ledger.is_open(),
+            is_provisional: false,
             next_vault_index: ledger.get_next_vault_index(),
             first_vault_index: ledger.get_first_vault_index(),
             roster: ledger.get_roster(imported_height),
@@ -75,7 +79,8 @@ impl LedgerSummary {
 
     /// A quorum can invent any number of members, so this may omit some that have no seat.
     pub fn from_head(ledger: &Tree) -> Self {
-        let mut summary = Self::from_ledger(ledger);
+        let is_provisional = get_progress(ledger).mode != Mode::Normal;
+        let mut summary = Self { is_provisional, ..Self::from_ledger(ledger) };
         if summary.members.len() > MAX_HEAD_MEMBERS {
             summary.members.sort_by_key(|record| !record.has_seat());
             summary.members.truncate(MAX_HEAD_MEMBERS);

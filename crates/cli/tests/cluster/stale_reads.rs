@@ -10,7 +10,7 @@ use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Action, Address, Amount, SignedAction};
+use tovana_protocol::{Action, Address, Amount, Operation, SignedAction, encode};
 
 use crate::late_checkpoint::broadcast_tag;
 use crate::support::{EXECUTABLE, Fixture};
@@ -18,6 +18,8 @@ use crate::support::{EXECUTABLE, Fixture};
 const TIMEOUT: Duration = Duration::from_secs(180);
 const PAYER: u64 = 0;
 const IDLE_USER: u64 = 1;
+const SIDE_PAYEE: u64 = 2;
+const BASE_PAYEE: u64 = 3;
 
 fn get_address(devnet: &Devnet, account_index: u64) -> Address {
     devnet.config.get_accounts().derive_account_key(account_index).get_address()
@@ -76,11 +78,17 @@ async fn start_devnet(fixture: &Fixture) -> Result<Devnet> {
     Ok(devnet)
 }
 
-async fn execute_transfer(devnet: &Devnet) -> Result<()> {
-    let client = Client::new(devnet.network.clone())?;
+/// Signs the transfer of `PAYER` with nonce 0.
+fn sign_transfer(devnet: &Devnet, recipient_index: u64) -> Operation {
     let key = devnet.config.get_accounts().derive_account_key(PAYER);
-    let action = Action::Transfer { recipient: get_address(devnet, 2), amount: Amount(400) };
-    let transfer = SignedAction::sign(client.get_network_id(), &key, 0, action).into();
+    let action =
+        Action::Transfer { recipient: get_address(devnet, recipient_index), amount: Amount(400) };
+    SignedAction::sign(&devnet.network.genesis.compute_network_id(), &key, 0, action).into()
+}
+
+async fn execute_transfer(devnet: &Devnet) -> Result<()> {
+    let (client, transfer) =
+        (Client::new(devnet.network.clone())?, sign_transfer(devnet, SIDE_PAYEE));
     let submit = async || Ok(Some(client.submit(&transfer).await?));
     wait_for("the operators issue a receipt", TIMEOUT, submit).await.map(drop)
 }
@@ -123,4 +131,29 @@ async fn a_watcher_that_is_cut_off_stops_reporting_accounts() -> Result<()> {
     wait_for_payer_nonce(&devnet, None).await?;
     links.set_cuts(Default::default());
     wait_for_payer_nonce(&devnet, Some(1)).await
+}
+
+/// No block is mined after the restart, so forced progress does not end.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quorum_that_returns_does_not_hide_the_order_of_forced_progress() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await?;
+    execute_transfer(&devnet).await?;
+    let (members, parameters) = (devnet.config.list_members(), &devnet.network.genesis.parameters);
+    devnet.kill_nodes(&members);
+    broadcast_tag(&devnet, &Tag::Operations(vec![encode(&sign_transfer(&devnet, BASE_PAYEE))]))
+        .await?;
+    let tip = devnet.base_admin.mine_blocks(parameters.inclusion_timeout + 20).await?;
+
+    devnet.restart_nodes(&members)?;
+    let watcher = devnet.connect_node(WATCHER)?;
+    wait_until("the head and settlement have every final block", TIMEOUT, async || {
+        let head_height = watcher.call(&route::GET_STATUS, &[], &()).await?.base_height;
+        let settled_height = watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.height;
+        Ok(head_height.min(settled_height).0 + parameters.confirmations > tip)
+    })
+    .await?;
+    let read_payee = async || read_account(&devnet, BASE_PAYEE).await;
+    assert_eq!(wait_for("the watcher answers", TIMEOUT, read_payee).await?.balance, Amount(400));
+    Ok(())
 }

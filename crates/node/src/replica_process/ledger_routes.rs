@@ -10,6 +10,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES};
 use tovana_ledger::Queries;
+use tovana_ledger::schedule::{Mode, get_progress};
 use tovana_protocol::Address;
 use tovana_replica::LedgerSource;
 
@@ -37,7 +38,7 @@ async fn forward_without_quorum(
 ) -> Result<Response, ApiError> {
     let is_payment_query = query::PAYMENT_PATHS.contains(&path.as_str());
     if query::LEDGER_PATHS.contains(&path.as_str())
-        && has_no_quorum(&context)
+        && (has_no_quorum(&context) || is_head_provisional(&context)?)
         && !(is_payment_query && context.replica.has_dropped_operations())
     {
         if is_payment_query && let Ok(parameters) = parameters {
@@ -69,6 +70,16 @@ fn has_no_quorum(context: &ReplicaContext) -> bool {
         }
     };
     is_settled_newer && replica.has_recovered_journal()
+}
+
+/// During forced progress, the head imports base blocks in log order, which the resumption replaces
+/// with settlement's. Fails if the settled ledger cannot answer either.
+fn is_head_provisional(context: &ReplicaContext) -> Result<bool, ApiError> {
+    let is_provisional = get_progress(&context.replica.get_view().state).mode != Mode::Normal;
+    if is_provisional && context.guard_status.borrow().stored_segment_count.is_none() {
+        return Err(ApiError::new(ErrorCode::Unavailable, "settlement is catching up"));
+    }
+    Ok(is_provisional)
 }
 
 /// Whether the base ledger shows a longer log than the head's, or could show one that this node has

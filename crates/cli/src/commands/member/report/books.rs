@@ -84,6 +84,9 @@ struct Totals {
     channel_bonds: i128,
     /// What was locked, less what was released.
     staked: i128,
+    /// What the statement shows as redeemed, less what was repaid.
+    redeemed: i128,
+    last_adjustment: Option<Timing>,
 }
 
 impl Timing {
@@ -156,7 +159,7 @@ impl Books {
                 totals.add_income(timing, flow, change);
             }
             CoinFlow::ChannelBonds => totals.channel_bonds -= change,
-            CoinFlow::Repayments => {}
+            CoinFlow::Repayments => totals.redeemed -= change,
         }
     }
 
@@ -194,12 +197,21 @@ impl Books {
             }
             EntryKind::Reward => totals.add_income(timing, "rewards", net),
             EntryKind::Fees => totals.add_income(timing, "fee_share", net),
-            EntryKind::Adjustment => totals.add_income(timing, "adjustments", net),
-            EntryKind::Redeem | EntryKind::Payout => {}
+            EntryKind::Adjustment => {
+                totals.add_income(timing, "adjustments", net);
+                totals.last_adjustment = Some(timing);
+            }
+            EntryKind::Redeem => totals.redeemed -= net,
+            EntryKind::Payout => {}
         }
     }
 
     pub fn close(mut self) -> Report {
+        // An adjustment that adds or undoes a Redeem only moves capital into or out of vaults.
+        if let Some(timing) = self.totals.last_adjustment {
+            let change = sum_holdings(&self.treasury.assignments) - self.totals.redeemed;
+            self.totals.add_income(timing, "adjustments", change);
+        }
         let mut capital = self.close_payouts();
         capital.extend(self.list_holdings());
         let capital = merge_holdings(capital);
@@ -290,5 +302,42 @@ fn clamp_amount(value: i128) -> Amount {
 fn add_to_sum(sums: &mut Sums, item: impl ToString, change: i128) {
     if change != 0 {
         *sums.entry(item.to_string()).or_default() += change;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tovana_ledger::BalanceChange;
+    use tovana_protocol::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn an_adjustment_that_undoes_a_redeem_is_no_income() {
+        let address = SecretKey::from_seed([1; 32]).get_address();
+        let treasury = json!({
+            "membership": {
+                "address": address, "balance": 107, "imported_height": 0, "next_epoch_height": 0,
+            },
+            "segment_count": 0, "assignments": [], "stake_deposits": [], "base_height": 0,
+            "coins": 0, "spare_coins": 0, "coin_entries": [],
+        });
+        let period = Boundary::default()..Boundary::default();
+        let mut books = Books::open(serde_json::from_value(treasury).unwrap(), period, Amount(100));
+        for (kind, credit, debit) in [(EntryKind::Redeem, 0, 100), (EntryKind::Adjustment, 107, 0)]
+        {
+            let (credit, debit) = (Amount(credit), Amount(debit));
+            let change =
+                BalanceChange { credit, debit, ..BalanceChange::new(address, kind, credit) };
+            books.record_side_entry(&StatementEntry {
+                cursor: 0,
+                timestamp_ms: 0,
+                change,
+                cause: Default::default(),
+            });
+        }
+        let Reconciliation { income, unexplained, .. } = books.close().reconciliation;
+        assert_eq!((income, unexplained), (7, 0));
     }
 }
