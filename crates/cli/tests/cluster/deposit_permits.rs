@@ -184,6 +184,20 @@ async fn restarted_watcher_alone_has_a_funded_vault_credited() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unfunded_vault_becomes_unfundable_and_its_registration_ends() -> Result<()> {
+    abandon_deposit(|_| Ok(())).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_that_lost_its_disk_and_mirror_revokes_a_registered_permit() -> Result<()> {
+    abandon_deposit(|devnet| {
+        devnet.kill_nodes(&[WATCHER]);
+        devnet.erase_data(WATCHER)?;
+        devnet.start_node(WATCHER)
+    })
+    .await
+}
+
+async fn abandon_deposit(inject_fault: impl FnOnce(&Devnet) -> Result<()>) -> Result<()> {
     let cluster = Cluster::start().await?;
     let (base, terms) = (&cluster.devnet.base, cluster.build_terms(AMOUNT).await?);
     let start = cluster.watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.height;
@@ -191,6 +205,7 @@ async fn unfunded_vault_becomes_unfundable_and_its_registration_ends() -> Result
     let index = response.certificates[0].vault.index;
     let get_vault = async || cluster.watcher.call(&route::GET_VAULT, &[&index], &()).await;
     wait_until("the vault is registered", TIMEOUT, async || Ok(get_vault().await.is_ok())).await?;
+    inject_fault(&cluster.devnet)?;
 
     let permit = response.permits[0].outpoint.to_bitcoin();
     let is_revoked = async || Ok(base.get_spend(permit).await?.is_some());

@@ -9,6 +9,7 @@ use super::registration::SignedDeposit;
 
 /// For each coordinator, so that a faulty one cannot use up another's share.
 pub const MAX_UNFUNDED_VAULTS: u32 = 1_024;
+const UNKNOWN_COORDINATOR: Address = Address([0; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum PermitError {
@@ -79,8 +80,22 @@ impl PermitPool {
 
     pub fn restore_signed(&mut self, deposit: &SignedDeposit) {
         let SignedDeposit { coordinator, permit, expiry_height, vault_count, txid, .. } = *deposit;
-        self.free.retain(|(_, free)| *free != permit);
         let assignment = Assignment { expiry_height, vault_count, signed_txid: Some(txid) };
+        self.set_assignment(coordinator, permit, assignment);
+    }
+
+    /// Starts a lifetime for a permit of the registered deposit `txid`, if its record is lost.
+    pub fn restore_registered(&mut self, permit: OutPoint, txid: Txid, tip: BaseHeight) {
+        if !self.assigned.values().any(|held| held.0.contains_key(&permit)) {
+            let expiry_height = tip.add_blocks(PERMIT_LIFETIME_BLOCKS);
+            let assignment = Assignment { expiry_height, vault_count: 0, signed_txid: Some(txid) };
+            self.set_assignment(UNKNOWN_COORDINATOR, permit, assignment);
+        }
+    }
+
+    fn set_assignment(&mut self, coordinator: Address, permit: OutPoint, assignment: Assignment) {
+        self.free.retain(|(_, free)| *free != permit);
+        self.remove_spent(&permit);
         self.assigned.entry(coordinator).or_default().0.insert(permit, assignment);
     }
 

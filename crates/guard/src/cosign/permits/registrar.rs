@@ -13,6 +13,7 @@ use tovana_protocol::{BaseHeight, Operation, Vault, VaultIndex, encode};
 use super::SIGNED_BATCHES;
 use super::cancellation::CancellationPlanner;
 use super::registration::{RegistrationStep, SignedDeposit};
+use super::supply::restore_permits;
 use crate::Guard;
 use crate::cosign::build_config;
 use crate::health::Duty;
@@ -149,7 +150,11 @@ pub(super) async fn cancel_registrations(guard: Guard) -> anyhow::Result<()> {
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
         let [settled_height, head_height] = guard.list_ledgers().map(|it| it.imported_height);
         let submissions = block_in_place(|| {
-            planner.update_vaults(&view.ledger, |vault| find_deposit(&guard, vault))?;
+            planner.update_vaults(&view.ledger, |vault| {
+                let deposit = find_deposit(&guard, vault)?;
+                deposit.iter().try_for_each(|deposit| restore_permits(&guard, deposit))?;
+                Ok(deposit)
+            })?;
             planner.collect_submissions(tip, |input| {
                 let spend = guard.base.get_spend(&input.to_bitcoin())?;
                 Ok(spend.filter(|spend| {

@@ -63,6 +63,22 @@ fn load_issuance(guard: &Guard, height: BaseHeight, txid: Txid) -> anyhow::Resul
     Ok(())
 }
 
+/// Returns this watcher's permits of a registered `deposit` to the pool, which revokes them in time.
+/// After a lost disk, only the recovered graph names them.
+pub(super) fn restore_permits(guard: &Guard, deposit: &Transaction) -> anyhow::Result<()> {
+    let expected = build_permit_output(guard.keys.claim.get_output_key());
+    for permit in deposit.inputs.iter().map(|input| input.previous_output) {
+        let Some(parent) = guard.base.get_transaction(&permit.txid.to_bitcoin())? else { continue };
+        // Other outputs under the claim key are not part of an issuance.
+        let is_permit = |vout: u32| parent.output.get(vout as usize) == Some(&expected);
+        if is_permit(permit.vout) && is_permit(PERMITS_PER_ISSUANCE - 1) {
+            let (txid, tip) = (deposit.compute_txid(), guard.base.get_tip_height());
+            guard.cosigner.permits.pool.lock().restore_registered(permit, txid, tip);
+        }
+    }
+    Ok(())
+}
+
 async fn issue_permits(guard: &Guard) -> anyhow::Result<()> {
     let address = guard.keys.get_address();
     loop {
