@@ -19,7 +19,7 @@ use crate::api::{
 };
 use crate::poll::Poll;
 use crate::queries::MAX_TIME_DIFFERENCE_MS;
-use crate::{Client, ClientError, NodeClient, NodeError};
+use crate::{Client, ClientError, NodeClient, NodeError, VerificationError};
 
 /// Nodes whose newest blocks are this close in time agree on the end of the log.
 const MAX_HEAD_DIFFERENCE_MS: u64 = 1_000;
@@ -120,7 +120,14 @@ impl Client {
             if let Some(certified) =
                 node.call(&route::FIND_HEADER, &[], &HeaderQuery { before_ms }).await?
             {
-                let header = &self.verify_header(&node, &certified).await?.header;
+                match self.verify_header(&node, &certified).await {
+                    // The certificate is valid, and only the present needs a header as new as the
+                    // settled state.
+                    Err(NodeError::InvalidProof(VerificationError::RetiredCommittee(_)))
+                        if before_ms.is_some() => {}
+                    result => drop(result?),
+                }
+                let header = &certified.header;
                 if before_ms.is_some_and(|before_ms| header.timestamp_ms >= before_ms) {
                     return Err(NodeError::from_invalid("the header is not before before_ms"));
                 }

@@ -183,6 +183,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_ACCOUNT_PROOF.path, get(prove_account))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(get_receipt_by_nonce))
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_changes))
+        .route(route::FIND_HEADER.path, get(async || axum::http::StatusCode::NOT_FOUND))
         .route(route::REQUEST_DEPOSIT.path, post(certify_deposit))
         .route(route::LIST_WATCHER_ACTIONS.path, get(list_watcher_actions))
         .route(route::LIST_MEMBERS.path, get(list_members))

@@ -165,6 +165,19 @@ async fn receipt_of_a_retired_committee_is_refused() {
 }
 
 #[tokio::test]
+async fn header_below_the_settled_height_bounds_a_past_period() {
+    let fixture = start_fixture(Era::Two).await;
+    let certified = fixture.submit_transfer(0).await.unwrap().certified_header;
+    let body = serde_json::to_string(&certified).unwrap();
+    fixture.chain.lock().set_response(0..41, route::FIND_HEADER.path, body);
+    fixture.sign_new_committee(GENESIS_WATCHER, 1_000).await;
+    fixture.client.read_registry().await.unwrap();
+    let header = fixture.client.find_header(Some(certified.header.timestamp_ms + 1)).await;
+    assert_eq!(header.unwrap(), Some(certified.header));
+    assert!(fixture.client.find_header(None).await.is_err(), "an old header ends the statement");
+}
+
+#[tokio::test]
 async fn nothing_is_submitted_without_a_recent_registry() {
     let mut fixture = start_fixture(Era::Two).await;
     let snapshot = fixture.client.read_registry().await.unwrap().unwrap();
