@@ -10,6 +10,7 @@ mod client;
 mod directory;
 mod era;
 mod error;
+mod new_watchers;
 mod node;
 mod payments;
 mod poll;

@@ -55,11 +55,22 @@ impl Client {
             if let Some(upgraded) = sdk.find_upgraded_network().await? {
                 sdk = build_client(upgraded)?;
             }
-            let (sender, first_read) = oneshot::channel();
-            let task = AbortOnDropHandle::new(tokio::spawn(follow_registry(sdk.clone(), sender)));
-            let first_read = timeout(sdk::REGISTRY_READ_TIMEOUT, first_read);
-            let _ = tokio::join!(first_read, sdk.select_near_operator());
-            Ok(Self { sdk, _registry_task: Arc::new(task) })
+            let start_client = async |sdk: sdk::Client| {
+                let (sender, first_read) = oneshot::channel();
+                let task =
+                    AbortOnDropHandle::new(tokio::spawn(follow_registry(sdk.clone(), sender)));
+                let first_read = timeout(sdk::REGISTRY_READ_TIMEOUT, first_read);
+                let _ = tokio::join!(first_read, sdk.select_near_operator());
+                Self { sdk, _registry_task: Arc::new(task) }
+            };
+            let client = start_client(sdk).await;
+            let watchers = client.sdk.find_new_watchers().await;
+            if watchers.is_empty() {
+                return Ok(client);
+            }
+            let mut network = client.sdk.get_network().clone();
+            network.nodes.extend(watchers);
+            Ok(start_client(build_client(network)?).await)
         })
     }
 

@@ -135,6 +135,20 @@ async fn watchers_join_and_leave_through_the_registry() -> anyhow::Result<()> {
     })
     .await?;
     user.run_wallet(&["send", &devnet.get_address(OPERATOR).to_string(), "1"]).await;
+
+    // The network file of genesis lacks the successor, and too few of its nodes are left for `refresh`.
+    let mut network = devnet.network.clone();
+    network
+        .nodes
+        .retain(|node| network.genesis.members.iter().any(|it| it.address == node.address));
+    devnet.kill_nodes(&[&devnet.list_operators()[1..], &[WATCHER]].concat());
+    let client = Client::new(network)?;
+    client.read_registry().await?;
+    wait_until("the client finds the successor", TIMEOUT, async || {
+        let found = client.find_new_watchers().await;
+        Ok(found.iter().map(|node| node.address).eq([devnet.get_address(successor)]))
+    })
+    .await?;
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Remembers an upgrade that the wallet's network file does not have.
+//! Remembers an upgrade that the wallet's network file does not have, and then its new watchers.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use tovana_client::{Client, Network};
 use tovana_protocol::{EraStart, FormatVersion};
 
+use super::new_watchers::{apply_stored_watchers, store_new_watchers};
 use super::session::Session;
 use super::store::write_json;
 use crate::files::read_json;
@@ -26,7 +27,7 @@ pub fn apply_stored_era(session: &Session, mut network: Network) -> Network {
     {
         network.genesis = network.genesis.to_upgraded(start);
     }
-    network
+    apply_stored_watchers(session, network)
 }
 
 /// Takes effect for the clients that are built afterwards. A command goes on after any failure,
@@ -35,6 +36,9 @@ pub async fn follow_upgrade(session: &Session) {
     if let Err(error) = store_new_era(session).await {
         tracing::debug!("cannot check for an upgrade: {error:#}");
     }
+    if let Err(error) = store_new_watchers(session).await {
+        tracing::debug!("cannot check for new watchers: {error:#}");
+    }
 }
 
 /// For a command that works in either era, and otherwise needs only one connection.
@@ -42,10 +46,7 @@ pub async fn follow_upgrade_if_due(session: &Session) {
     let (Ok(_), Ok(network)) = (session.load_key_file(), session.load_network()) else { return };
     let path = get_era_path(session, &network).with_extension("checked");
     let age = read_json::<SystemTime>(&path).ok().and_then(|time| time.elapsed().ok());
-    if network.genesis.era_2.is_none()
-        && age.is_none_or(|age| age > CHECK_INTERVAL)
-        && write_json(&path, &SystemTime::now()).is_ok()
-    {
+    if age.is_none_or(|age| age > CHECK_INTERVAL) && write_json(&path, &SystemTime::now()).is_ok() {
         tokio::time::timeout(CHECK_TIMEOUT, follow_upgrade(session)).await.ok();
     }
 }

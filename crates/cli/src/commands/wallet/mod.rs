@@ -12,6 +12,7 @@ mod history;
 pub mod key_file;
 mod keyed_send;
 mod label;
+mod new_watchers;
 mod nonces;
 mod payout;
 mod payroll;
