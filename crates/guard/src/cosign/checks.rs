@@ -42,6 +42,12 @@ pub(super) fn compute_allocation_end(
     last_seen.unwrap_or_default().add_blocks(parameters.certificate_lifetime)
 }
 
+/// The limit on vault indexes outgrows the allowances of 13 faulty coordinators, and not those of any
+/// number of former members. `records` has each ledger's record of the coordinator.
+pub(super) fn can_reserve_indexes(records: &[Option<MemberRecord>]) -> bool {
+    records.iter().flatten().any(MemberRecord::has_seat)
+}
+
 /// Counts each operator in `signers` once, and only with the keys that `get_record` returns.
 pub(super) fn has_operator_quorum(
     signers: &[Member],
@@ -118,6 +124,21 @@ mod tests {
                 - parameters.certificate_lifetime
         });
         assert_eq!(extensions, [0, 2]);
+    }
+
+    #[test]
+    fn only_a_seated_member_reserves_vault_indexes() {
+        let record = TestNetwork::start().get_member(Operator(0));
+        for (status, expected) in [
+            (MemberStatus::Seated, true),
+            (MemberStatus::Leaving, true),
+            (MemberStatus::Queued, false),
+            (MemberStatus::Left { height: BaseHeight(1) }, false),
+            (MemberStatus::Slashed, false),
+        ] {
+            let records = [None, Some(MemberRecord { status, ..record.clone() })];
+            assert_eq!(can_reserve_indexes(&records), expected, "{status:?}");
+        }
     }
 
     #[test]

@@ -9,8 +9,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tovana_bridge::check_last_vault;
 use tovana_bridge::presign::{MAX_MESSAGE_BYTES, Proposal, Record, Refusal, Request, Response};
+use tovana_ledger::Rules;
 use tovana_protocol::Address;
 
+use super::checks::can_reserve_indexes;
 use super::environment::has_operator_quorum;
 use super::permits::charge_proposal;
 use super::workers::run_job;
@@ -90,6 +92,13 @@ fn sign_request(
 ) -> Result<(Response, Option<Record>), Refusal> {
     let signer =
         guard.get_signer().filter(|_| !guard.is_paused_by_upgrade()).ok_or(Refusal::NotReady)?;
+    // In era 1, a member with no seat may coordinate.
+    if matches!(request, Request::Reserve { .. })
+        && Rules::from_genesis(&guard.genesis).requires_permits()
+        && !can_reserve_indexes(&guard.list_ledgers().map(|it| it.get_member(&coordinator)))
+    {
+        return Err(Refusal::from_reason("the coordinator has no seat"));
+    }
     let mut reservation = None;
     if let Request::Propose(proposal) = &request {
         check_proposal(guard, proposal)?;
