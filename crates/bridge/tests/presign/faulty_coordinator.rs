@@ -242,3 +242,19 @@ fn a_recovering_signer_accepts_only_the_graph_that_it_signed() {
     edited[2].proposal.deposits[0].amount = Amount(999);
     assert!(edited.iter().all(|graph| !graph.verify_for_signer(&cluster.config, &watcher)));
 }
+
+/// Neither the base ledger nor the settled one shows the first vault yet.
+#[test]
+#[should_panic(expected = "the watcher has signed an index twice")]
+fn restored_watcher_repeats_no_index_that_every_peer_hides() {
+    let mut cluster = Cluster::new(4, 1);
+    let [first_index, second_index] = [0, 1].map(|serial| {
+        let response = cluster.certify_deposit(&build_terms(serial, 1_000)).unwrap();
+        for index in 0..cluster.nodes.len() {
+            *cluster.nodes[index].disk.get_mut() = Default::default();
+            cluster.restart_signer(index);
+        }
+        response.certificates[0].vault.index
+    });
+    assert_ne!(first_index, second_index, "the watcher has signed an index twice");
+}

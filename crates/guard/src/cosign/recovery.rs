@@ -31,6 +31,7 @@ use super::workers::run_job;
 use crate::dispute::build_blocking_route;
 use crate::health::Duty;
 use crate::peer::PeerRequest;
+use crate::registry::is_disk_stale;
 use crate::{Guard, NodeKind};
 use tovana_transport::run_blocking;
 
@@ -87,11 +88,11 @@ pub(super) async fn start_signer(guard: Guard) -> anyhow::Result<()> {
     guard.cosigner.signer.set(signer).map_err(|_| anyhow!("the signer started twice"))
 }
 
-/// A watcher that has a reservation on disk signs however far it lags, or its absence would stop
-/// deposits. One that has none may have lost its disk, and the operators may hide what it signed.
+/// A watcher with a current disk signs however far it lags, or its absence would stop deposits.
+/// From one with an empty or stale disk, the operators may hide what it signed.
 /// It first executes settlement, which they cannot falsify, and skips every registered index.
 async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
-    if read_highest_reservation(guard).await?.is_some() {
+    if read_highest_reservation(guard).await?.is_some() && !is_disk_stale(guard).await {
         guard.side_chain.wait_for_head().await;
         return recover_graphs(guard).await;
     }

@@ -15,6 +15,7 @@ mod tests;
 use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
+use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{Queries, Rules, schedule};
@@ -64,20 +65,32 @@ pub fn check_cosigning_allowed(guard: &Guard) -> anyhow::Result<()> {
     }
 }
 
+async fn fetch_last_lease(guard: &Guard) -> Option<Lease> {
+    let (base, address) = (guard.base.get_client(), guard.keys.get_address());
+    loop {
+        match statement::fetch_last_lease(base, &guard.network_id, address).await {
+            Ok(lease) => return lease,
+            Err(error) => tracing::warn!(%error, "cannot read this watcher's last lease"),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Whether this watcher has renewed its lease since the state that its disk holds.
+pub(crate) async fn is_disk_stale(guard: &Guard) -> bool {
+    Rules::from_genesis(&guard.genesis).has_watcher_registry()
+        && (fetch_last_lease(guard).await).is_some_and(|lease| {
+            block_in_place(|| statement::precedes_lease(&guard.database, &lease))
+        })
+}
+
 /// Returns the committee in this watcher's newest confirmed renewal, or `None` if there is none or
 /// settlement catches up first. A replay gets one base block to do so.
 pub(crate) async fn recover_statement(guard: &Guard) -> Option<SettledCommittee> {
     guard.base.wait_until_synced().await;
     let fetch_statement = async {
         guard.base.wait_for_tip(guard.base.get_tip_height().next()).await;
-        let (base, address) = (guard.base.get_client(), guard.keys.get_address());
-        loop {
-            match statement::fetch_last_statement(base, &guard.network_id, address).await {
-                Ok(statement) => return statement,
-                Err(error) => guard.health.report(Duty::Lease, Err(error)),
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
+        fetch_last_lease(guard).await.map(|lease| lease.settled)
     };
     tokio::select! {
         _ = guard.settlement.wait_for_height(guard.base.get_finalized_height()) => None,
@@ -170,6 +183,9 @@ fn sign_lease(
             .unwrap_or(current),
         is_terminated: step == LeaseStep::Terminate,
     };
+    if guard.get_signer().is_some() {
+        block_in_place(|| statement::mark_disk_current(&guard.database, lease.height));
+    }
     let fee = schedule::get_registry(&view.records).compute_lease_fee(
         &guard.genesis.parameters,
         Rules::from_genesis(&guard.genesis).get_fees().standing_fee_per_block,
