@@ -38,8 +38,7 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub allocation: Allocation,
     pub members: Vec<Member>,
-    /// Selects the rules of era 2, which fix known faults of era 1. It is off by default because
-    /// those rules are incomplete, so set it only for a test network. See journal/era-2.md.
+    /// Selects the rules of era 2. A network without it starts in era 1.
     #[borsh(
         serialize_with = "trailing_option::serialize",
         deserialize_with = "trailing_option::deserialize"

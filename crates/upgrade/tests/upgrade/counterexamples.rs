@@ -7,6 +7,7 @@ use tovana_bridge::presign::Reservation;
 use tovana_keys::Keys;
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{MemberStatus, Queries, VaultStatus, schedule};
+use tovana_protocol::registry::Change;
 use tovana_protocol::{Amount, Era, Member, Vault};
 use tovana_upgrade::{
     Coin, Consent, Inventory, MAX_SWEEPS, OldVault, Participant, Plan, UpgradeError,
@@ -397,4 +398,17 @@ fn new_vaults_are_above_every_index_that_a_watcher_could_propose_in_era_1() {
         !reservation.verify(network_id, height),
         "an old channel can have a Reject for vault {index}"
     );
+}
+
+#[test]
+fn no_member_joins_a_plan_that_an_admitted_watcher_could_void_before_the_abort() {
+    let (mut world, entrant) = (World::new(Era::Two), Actor::Watcher(1));
+    let change = Change::Admit(entrant.get_address());
+    let admission = world.network.build_registry_change(change, &[Actor::Watcher(0), entrant]);
+    world.broadcast_after(0, admission);
+    world.mine_blocks(2);
+    run_attempt(&mut world, Step::Authorize);
+    world.mine_blocks(2 * world.get_parameters().select_timeout);
+    let error = propose_altered_plan(&mut world, |_| {});
+    assert!(matches!(error, UpgradeError::ExpiringRoster(_)), "{error}");
 }

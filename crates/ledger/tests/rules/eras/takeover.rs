@@ -26,7 +26,8 @@ fn post_checkpoint(network: &mut TestNetwork, committee: Range<u32>, voters: Ran
     quorum.header.epoch = network.quorum.header.epoch;
     quorum.header.next_committee = committee.compute_digest();
     network.quorum.segments.iter().for_each(|segment| quorum.append_segment(segment.clone()));
-    let mut checkpoint = quorum.sign_checkpoint(0);
+    let start = schedule::get_admitted_position(&network.state).log.get_leaf_count();
+    let mut checkpoint = quorum.sign_checkpoint(start);
     let voters: Vec<_> = voters.map(|index| Operator(index).get_address()).collect();
     let votes = &mut checkpoint.certified_header.certificate.votes;
     votes.retain(|(index, _)| voters.contains(&committee.get_operators()[usize::from(*index)]));
@@ -113,6 +114,20 @@ fn slashed_quorum_that_keeps_checkpointing_loses_the_side_chain() {
     assert!(post_takeover(network, draft_takeover(network).unwrap(), 9..12));
     network.quorum.header.epoch = u64::MAX;
     assert!(!post_checkpoint(network, 0..13, 0..9) && post_checkpoint(network, 9..13, 9..12));
+}
+
+#[test]
+fn slashed_voters_need_more_than_a_third_of_the_elected_committee_only_in_era_2() {
+    let run_history = |era| {
+        let mut network = start_network(era, 13);
+        (0..9).for_each(|index| assert!(!mine_claim(&mut network, Operator(index), VaultIndex(0))));
+        for _ in 0..3 {
+            network.mine_blocks(network.config.parameters.epoch_length);
+            assert!(post_checkpoint(&mut network, 0..13, 0..13));
+        }
+        [0..9, 1..10, 2..11].map(|voters| post_checkpoint(&mut network.clone(), 0..13, voters))
+    };
+    assert_eq!(Era::ALL.map(run_history), [[true; 3], [false, false, true]]);
 }
 
 #[test]
