@@ -73,8 +73,16 @@ async fn remittance_survives_a_crash_of_each_command() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn payroll_pays_each_row_once() {
+    finish_interrupted_payroll(Fixture::acquire().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payroll_pays_each_row_once_by_its_nonce_in_era_1() {
+    finish_interrupted_payroll(Fixture::acquire_era_1().await).await;
+}
+
+async fn finish_interrupted_payroll(fixture: Fixture) {
     const ROW_COUNT: u8 = 200;
-    let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let (user, _) =
         User::create(&devnet, "employer", &["--devnet-account", "0", "--no-passphrase"]).await;
@@ -104,9 +112,8 @@ async fn payroll_pays_each_row_once() {
         ROW_COUNT,
     );
     let quote = user.run_wallet(&["send", "--name=may", "--file", &file, "--dry-run"]).await;
-    // Each signed row is in flight, or has executed since the operators resumed.
-    let get_count = |field: &str| quote[field].as_u64().unwrap();
-    assert_eq!(get_count("unpaid_count") - get_count("in_flight_count"), 1, "{quote}");
+    // In era 2 the payroll's key identifies the rows, so the wallet stores no nonce for them.
+    assert_eq!(quote["in_flight_count"], devnet.config.era_2.map_or(ROW_COUNT - 1, |_| 0));
     user.run_wallet(&["send", "--name=may", "--file", &file]).await;
     assert_eq!(
         user.run_wallet(&["send", "--name=may", "--file", &file]).await["skipped_count"],

@@ -88,19 +88,22 @@ async fn demand_honest_data(run: &Run, tracker: &mut CheckpointTracker) -> anyho
     }
 
     set_game_schedule(run, WAITING_INTERVAL_MS, 0).await?;
-    let last_index = wait_for_next_checkpoints(run, tracker).await?;
+    wait_for_next_checkpoints(run, tracker).await?;
     demand_data().await?;
+    // The demand also covers newer checkpoints, which may be posted after older ones settle early.
+    tracker.follow_chain(&*run.read_final_chain().await?);
+    let last_index = tracker.checkpoints.len() as u64 - 1;
     wait_for_state(run, tracker, last_index, CheckpointState::Settled).await
 }
 
-/// Requires that every checkpoint so far settled, and that the demanded ones were posted first.
+/// Requires that no checkpoint is void, and that the demanded ones were posted before they settled.
 fn measure_posting(
     run: &Run,
     tracker: &CheckpointTracker,
     chain: &Chain,
 ) -> anyhow::Result<Vec<(&'static str, u64)>> {
     let (mut margins, mut demanded_bytes) = (Vec::new(), 0);
-    for tracked in &tracker.checkpoints {
+    for tracked in tracker.checkpoints.iter().filter(|it| it.state != CheckpointState::Pending) {
         let record = &tracked.record;
         ensure!(
             tracked.state != CheckpointState::Void,
@@ -196,16 +199,15 @@ async fn build_redemption(run: &Run, vaults: &[Vault]) -> anyhow::Result<Segment
     Ok(Segment::Operations(actions.map(|action| encode(&Operation::from(action))).into()))
 }
 
-/// Returns the index of a checkpoint that was built after this call began. One that is not final
+/// Waits for a checkpoint that was built after this call began. One that is not final
 /// yet may have been built before, so it waits for two.
 async fn wait_for_next_checkpoints(
     run: &Run,
     tracker: &mut CheckpointTracker,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<()> {
     tracker.follow_chain(&*run.read_final_chain().await?);
     let index = tracker.checkpoints.len() as u64 + 1;
-    wait_for_state(run, tracker, index, CheckpointState::Pending).await?;
-    Ok(index)
+    wait_for_state(run, tracker, index, CheckpointState::Pending).await
 }
 
 async fn wait_for_state(
