@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -19,13 +20,14 @@ from typing import Any
 import pytest
 import tovana
 import tovana_client
-from conftest import TIMEOUT_SECONDS, Devnet
+from conftest import TARGET_DIRECTORY, TIMEOUT_SECONDS, Devnet
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_python_client import build_client
 from tovana import Client, Row, Wallet
 
 BALANCE = 10_000_000
 AMOUNT = 1_000_000
+RELEASED_SDK_DIRECTORY = TARGET_DIRECTORY / "released/2ed60bf/python"
 
 # Kills itself once it has stored an operation, or at the progress event `kill_point`.
 CRASHING_PROGRAM = """
@@ -57,11 +59,21 @@ class User:
     def open_wallet(self, state_name: str = "state") -> Wallet:
         return Wallet(Client(self.network_file), self.mnemonic, self.directory / state_name)
 
-    def run_until_killed(self, call: str, kill_point: str) -> None:
+    def run_until_killed(
+        self, call: str, kill_point: str, package_directory: Path | None = None
+    ) -> None:
         arguments = [str(self.network_file), str(self.directory / "state"), kill_point]
         command = [sys.executable, "-c", CRASHING_PROGRAM + call, *arguments]
+        environment = (
+            os.environ | {"PYTHONPATH": str(package_directory)} if package_directory else None
+        )
         result = subprocess.run(
-            command, input=self.mnemonic, text=True, timeout=TIMEOUT_SECONDS, check=False
+            command,
+            env=environment,
+            input=self.mnemonic,
+            text=True,
+            timeout=TIMEOUT_SECONDS,
+            check=False,
         )
         assert result.returncode == -signal.SIGKILL
 
@@ -226,6 +238,32 @@ def test_killed_withdrawals_are_paid_once(user: User) -> None:
         assert wallet.resume_operation(key) == payouts
     assert not wallet.list_unfinished_keys()
     assert sum(it.debit for it in user.list_entries()) == wallet.get_base_balance() == 4 * AMOUNT
+
+
+@pytest.mark.skipif(not RELEASED_SDK_DIRECTORY.exists(), reason="needs `.ci/upgrade --build-only`")
+def test_unfinished_work_of_the_released_sdk_is_paid_once(era_1_user: User) -> None:
+    user, recipient = era_1_user, generate_address()
+    base_address, payee = user.open_wallet().base_address, generate_payee(user)
+    shutil.rmtree(user.directory / "state")
+    user.devnet.run_wallet("faucet", str(3 * AMOUNT), f"--to={base_address}")
+    rows = [Row(payee, 7_000), Row(payee, 5_000)]
+    rows_text = f"[tovana.Row({payee!r}, amount) for amount in (7000, 5000)]"
+    for call, kill_point in [
+        (f"make_deposit({AMOUNT}, idempotency_key='a', on_progress=on_progress)", "broadcast"),
+        (f"send_payment({recipient!r}, 3, idempotency_key='b')", "before_second_save"),
+        (f"withdraw_batch({rows_text}, idempotency_key='c')", "stored"),
+    ]:
+        user.run_until_killed(f"wallet.{call}", kill_point, RELEASED_SDK_DIRECTORY)
+    wallet = user.open_wallet()
+    assert wallet.list_unfinished_keys() == ["a", "b", "c"]
+    assert [wallet.resume_operation(key) for key in "abc"] == [
+        wallet.make_deposit(AMOUNT, idempotency_key="a"),
+        [wallet.send_payment(recipient, 3, idempotency_key="b")],
+        wallet.withdraw_batch(rows, idempotency_key="c"),
+    ]
+    entries = user.list_entries()
+    assert sum(entry.debit for entry in entries) == 12_003
+    assert sum(entry.credit for entry in entries) == BALANCE + AMOUNT
 
 
 def test_repeated_batch_may_change_its_order_and_no_destination(era_2_user: User) -> None:

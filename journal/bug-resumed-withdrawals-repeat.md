@@ -8,6 +8,6 @@
 - **Fix:** `Wallet::follow_run` serves both. It reads posted and executed exits too, and asks the watchers alone only if too few operators
   answer. It uses a dropped row's key for a transfer to the wallet itself, and the row is unfinished until that has executed.
 - **Cost:** A statement read at each comparison, and 110 in fees for a dropped row that no lock stops. During forced progress no statement
-  shows an exit that has been paid, so a resumed file without a key can still repeat another device's `exit`.
+  shows an executed exit, so the comparison of a file without a key can miss one that used no nonce.
 - **Test:** `check_row_withdrawn_by_exit`, `check_lagging_watcher` and `check_dropped_row` in `different_commands_for_one_row_pay_it_once`;
   `test_stored_row_that_another_host_has_corrected_is_dropped`.

@@ -148,6 +148,23 @@ async fn check_dropped_row(case: Case<'_>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "both the withdrawal and its repeat are paid")]
+async fn restored_wallet_does_not_repeat_a_withdrawal_that_only_a_relay_holds() {
+    let payments = {
+        let fixture = Fixture::acquire().await;
+        let devnet = start_devnet(&fixture).await;
+        let case = Case::create(&devnet, 0).await;
+        let arguments = ["withdraw", "5000", "--to", &case.derive_destination(0)];
+        let pending = case.store_withdrawal(&arguments).await;
+        let repeat = tokio::time::timeout(TIMEOUT, case.second.build_command(&arguments).output());
+        repeat.await.unwrap().unwrap();
+        case.post_withdrawal(pending).await;
+        case.list_base_payments(0).await
+    };
+    assert!(payments.len() < 2, "both the withdrawal and its repeat are paid");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quorum() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
