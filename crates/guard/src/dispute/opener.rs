@@ -92,11 +92,20 @@ async fn maintain_channels(guard: Guard, uncovered_count: Gauge) -> anyhow::Resu
         tasks: TaskSet::new(),
         uncovered_count,
     };
+    let replay_end_height = guard.base.get_finalized_height();
     loop {
         guard.base.wait_until_synced().await;
-        let result = opener.start_setups().await;
+        let final_height = guard.base.get_finalized_height();
+        let settled_height = guard.settlement.get_view().height;
+        let is_settled = settled_height >= replay_end_height
+            && final_height.count_blocks_since(settled_height)
+                <= guard.genesis.parameters.select_timeout;
+        let result = opener.start_setups(is_settled).await;
         guard.health.report(Duty::Channels, result.and(opener.recover_bonds(start_height).await));
-        heights.changed().await?;
+        tokio::select! {
+            result = heights.changed() => result?,
+            _ = guard.settlement.wait_for_height(final_height), if !is_settled => {}
+        }
     }
 }
 
@@ -110,7 +119,9 @@ impl Opener {
         Ok(())
     }
 
-    async fn start_setups(&mut self) -> anyhow::Result<()> {
+    /// Funds no root unless `is_settled`. An old settled ledger lists claimants that have since been
+    /// slashed, and a seat that this node may have left.
+    async fn start_setups(&mut self, is_settled: bool) -> anyhow::Result<()> {
         let guard = self.guard.clone();
         let role = find_role(&guard, &guard.keys.get_address());
         let Some(role) = role.filter(|_| guard.genesis.era_2.is_none() || !has_retired(&guard))
@@ -122,12 +133,10 @@ impl Opener {
         let targets = list_targets(&guard);
         self.resume_setups(&targets);
         for rules in guard.list_channel_rules() {
-            self.open_channels(
-                &rules,
-                self.list_missing_channels(&rules, role, &targets)?,
-                targets.len(),
-            )
-            .await?;
+            let missing = self.list_missing_channels(&rules, role, &targets)?;
+            if is_settled && !missing.is_empty() {
+                self.open_channels(&rules, missing, targets.len()).await?;
+            }
         }
         Ok(())
     }
@@ -140,12 +149,6 @@ impl Opener {
     ) -> anyhow::Result<()> {
         let guard = self.guard.clone();
         let amount = rules.get_root_amount(&guard.genesis.parameters);
-        // A channel starts at settlement's height, and must not be old from the start.
-        let settled_height = guard.settlement.get_view().height;
-        let lag_blocks = guard.base.get_finalized_height().count_blocks_since(settled_height);
-        if missing.is_empty() || lag_blocks > REPLACEMENT_AGE_BLOCKS / 2 {
-            return Ok(());
-        }
         // No deposit is signed, not even a stake, without a cosigning watcher's primary channels.
         let is_required = |channel: &&MissingChannel| {
             (guard.kind, channel.kind) == (NodeKind::Watcher, ChannelKind::Primary)

@@ -46,6 +46,8 @@ struct RootStatus {
     /// Another primary channel against the claimant covers every vault.
     has_replacement: bool,
     is_claimant_guilty: bool,
+    /// This node holds the root's channel, and so can send its Challenge.
+    is_held: bool,
     /// This node or the claimant has left, and has no vault to guard.
     is_party_retired: bool,
 }
@@ -70,7 +72,7 @@ impl RootStatus {
     fn is_obsolete(self) -> bool {
         match self.kind {
             ChannelKind::Spare => self.is_party_retired || !self.is_in_use,
-            ChannelKind::Primary if self.is_claimant_guilty => false,
+            ChannelKind::Primary if self.is_claimant_guilty && self.is_held => false,
             // After a restore from a stale disk, vaults may rely on a root that looks unused.
             ChannelKind::Primary => {
                 self.is_party_retired || (!self.is_in_use && self.has_replacement)
@@ -241,6 +243,7 @@ pub fn plan_root_spends(
             is_in_use: used_roots.contains(outpoint) || may_be_lent,
             has_replacement: covered_claim_roots.contains(&claim_root),
             is_claimant_guilty: settled.get_first_false_claim(&claim_root).is_some(),
+            is_held: held_roots.contains(outpoint),
             is_party_retired: has_retired
                 || is_released(guard, *outpoint)
                 || claimant.is_some_and(|it| is_retired(ledger, &it)),
@@ -293,6 +296,7 @@ mod tests {
             is_in_use: false,
             has_replacement: false,
             is_claimant_guilty: false,
+            is_held: true,
             is_party_retired: false,
         };
         let replaced = RootStatus { has_replacement: true, ..unused };
@@ -304,6 +308,8 @@ mod tests {
             (RootStatus { is_claimant_guilty: true, ..replaced }, [false, true]),
             (retired, [true, true]),
             (RootStatus { is_claimant_guilty: true, ..retired }, [false, true]),
+            (RootStatus { is_claimant_guilty: true, is_held: false, ..unused }, [false, true]),
+            (RootStatus { is_claimant_guilty: true, is_held: false, ..retired }, [true, true]),
         ] {
             let spare = RootStatus { kind: ChannelKind::Spare, ..status };
             assert_eq!([status, spare].map(RootStatus::is_obsolete), expected);
