@@ -93,6 +93,8 @@ pub struct Shared {
     pub peers: Peers,
     pub metrics: Metrics,
     pub health: Health,
+    /// Held while a membership change runs, from its first check until its action is final.
+    pub membership_lock: Arc<tokio::sync::Mutex<()>>,
     pub fronting_offers: FrontingOffers,
     pub(crate) side_chain: Arc<dyn SideChain>,
     pub(crate) segments: Arc<dyn SegmentSource>,
@@ -155,6 +157,7 @@ impl Guard {
             peers,
             metrics: Metrics::new("service_restarts"),
             health: Health::default(),
+            membership_lock: Arc::default(),
             side_chain,
             segments,
             settlement,

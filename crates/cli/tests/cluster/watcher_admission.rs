@@ -15,7 +15,7 @@ const STANDING: NodeId = NodeId::Watcher(1);
 const ENTRANT: NodeId = NodeId::Watcher(2);
 
 /// Returns the command, with the approval of the cosigning watcher.
-async fn prepare_join(devnet: &Devnet, node: NodeId, url: &str) -> Result<String> {
+pub async fn prepare_join(devnet: &Devnet, node: NodeId, url: &str) -> Result<String> {
     let directory = &devnet.config.directory;
     let apply = async || run_member(devnet, node, "apply").await.map(Some);
     let application = wait_for("the watcher applies", TIMEOUT, apply).await?;

@@ -150,8 +150,11 @@ async fn maintain_membership(guard: Guard) -> anyhow::Result<()> {
 }
 
 fn check_join(guard: &Guard, view: &SettledView) -> anyhow::Result<()> {
+    let is_idle = guard.membership_lock.try_lock().is_ok();
+    let head = guard.side_chain.get_head();
+    let lacks_join = |it: &Planner| it.is_join_overdue() || (is_idle && it.is_join_missing(&head));
     ensure!(
-        !run_planner(guard, view, |planner| planner.is_join_overdue()),
+        !run_planner(guard, view, lacks_join),
         "this watcher is admitted and has no seat, which stops deposits; repeat `member join`, or \
          run `member leave`"
     );

@@ -107,6 +107,14 @@ impl Planner<'_> {
             })
     }
 
+    /// Whether this watcher is admitted, and a recent `head` lacks its Join.
+    pub fn is_join_missing(&self, head: &LedgerSummary) -> bool {
+        self.registry.is_cosigning(&self.address)
+            && self.height.count_blocks_since(head.imported_height)
+                <= self.parameters.select_timeout
+            && [self.settled, head].iter().all(|ledger| ledger.get_member(&self.address).is_none())
+    }
+
     fn has_left(&self) -> bool {
         self.settled.get_member(&self.address).is_some_and(|record| {
             !matches!(record.status, MemberStatus::Queued | MemberStatus::Seated)

@@ -11,7 +11,8 @@ use tovana_guard::registry;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{
-    Action, Amount, Application, BaseHeight, Member, Role, RootProof, SignedAction,
+    Action, Address, Amount, Application, BaseHeight, Member, Role, RootProof, Signature,
+    SignedAction,
 };
 
 use super::directory::{announce_listed_endpoint, complete_endpoint, describe_network};
@@ -21,6 +22,12 @@ use crate::admin::build_response;
 use crate::exits::LedgerCheck;
 use crate::link::messages::{CheckHead, GetMembership, GetNonce, GetStandingBond};
 use crate::{Context, NodeKind};
+
+/// The registry entry that must precede an action.
+enum RegistryEntry {
+    Cosigning { approvals: Vec<(Address, Signature)> },
+    Standing,
+}
 
 pub(crate) fn build_admin_routes() -> Router<Context> {
     Router::new()
@@ -57,6 +64,7 @@ async fn apply_change(
     context: &Context,
     change: MembershipChange,
 ) -> anyhow::Result<MembershipStatus> {
+    let lock = context.membership_lock.clone().lock_owned().await;
     ensure!(
         context.replica.get_status().is_synced,
         "the node is still catching up with the side chain"
@@ -73,6 +81,7 @@ async fn apply_change(
     if is_in_effect(&change, &status) {
         return Ok(status);
     }
+    let mut entry = None;
     let action = match change {
         MembershipChange::Join { endpoint, mut approvals } => {
             check_balance(&status, context.genesis.parameters.get_stake(context.get_role()))?;
@@ -99,8 +108,7 @@ async fn apply_change(
                 build_join(context, Box::new(Application { member, endpoint, approvals }))?;
             if needs_entry {
                 check_admission(context, action.clone()).await?;
-                let height = registry::enter_as_cosigning(context, signatures).await?;
-                wait_for_import(context, height).await;
+                entry = Some(RegistryEntry::Cosigning { approvals: signatures });
             }
             action
         }
@@ -114,7 +122,7 @@ async fn apply_change(
                     context.replica.get_head().standing_watchers.len() < MAX_STANDING_WATCHERS,
                     "the ledger already has {MAX_STANDING_WATCHERS} standing watchers"
                 );
-                wait_for_import(context, registry::acquire_lease(context).await?).await;
+                entry = Some(RegistryEntry::Standing);
             }
             action
         }
@@ -126,6 +134,29 @@ async fn apply_change(
             Action::Leave
         }
     };
+    // A caller that disconnects must not leave `entry` without `action`.
+    let context = context.clone();
+    let task = tokio::spawn(async move {
+        let _lock = lock;
+        execute_change(&context, entry, action).await
+    });
+    task.await?
+}
+
+async fn execute_change(
+    context: &Context,
+    entry: Option<RegistryEntry>,
+    action: Action,
+) -> anyhow::Result<MembershipStatus> {
+    if let Some(entry) = entry {
+        let height = match entry {
+            RegistryEntry::Cosigning { approvals } => {
+                registry::enter_as_cosigning(context, approvals).await?
+            }
+            RegistryEntry::Standing => registry::acquire_lease(context).await?,
+        };
+        wait_for_import(context, height).await;
+    }
     let height = context.execute_action(action).await?.certified_header.header.height;
     context.replica.wait_for_status(|status| status.height >= height).await;
     fetch_status(context).await
