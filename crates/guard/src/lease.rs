@@ -8,7 +8,7 @@ use anyhow::anyhow;
 use tovana_broadcaster::{Class, Post, PostHandle};
 use tovana_ledger::{MemberRecord, Rules};
 use tovana_protocol::base::{LeaseRenewal, Tag};
-use tovana_protocol::registry::SettledCommittee;
+use tovana_protocol::registry::Lease;
 use tovana_protocol::{Address, BaseHeight, Parameters, Role};
 
 use crate::health::Duty;
@@ -43,8 +43,8 @@ pub fn count_remaining_lease_blocks(guard: &Guard) -> Option<u32> {
 
 async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     let interval = guard.genesis.parameters.lease_renewal_interval;
-    let last_statement = match Rules::from_genesis(&guard.genesis).has_watcher_registry() {
-        true => registry::recover_statement(&guard).await,
+    let mut last_lease = match Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+        true => registry::recover_lease(&guard).await,
         false => None,
     };
     loop {
@@ -53,8 +53,11 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
         let next_height = tip.add_blocks(interval);
 
         // The next renewal supersedes this one, so the handle ends with it.
-        let _handle = match build_renewal(&guard, tip, last_statement) {
-            Some(post) => confirm_post(&guard, Duty::Lease, post, next_height).await,
+        let _handle = match build_renewal(&guard, tip, last_lease) {
+            Some((post, lease)) => {
+                let handle = confirm_post(&guard, Duty::Lease, post, next_height).await;
+                handle.inspect(|_| last_lease = lease)
+            }
             None => {
                 guard.health.report(Duty::Lease, anyhow::Ok(()));
                 None
@@ -64,17 +67,18 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
+/// Only a renewal in the registry has a [`Lease`].
 fn build_renewal(
     guard: &Guard,
     tip: BaseHeight,
-    last_statement: Option<SettledCommittee>,
-) -> Option<Post> {
+    last_lease: Option<Lease>,
+) -> Option<(Post, Option<Lease>)> {
     if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
-        return registry::build_renewal(guard, last_statement);
+        return registry::build_renewal(guard, last_lease).map(|(post, lease)| (post, Some(lease)));
     }
     is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address()).then(|| {
         let renewal = LeaseRenewal::sign(&guard.network_id, &guard.keys.identity, tip);
-        Post::from_tag(Class::Move, &Tag::LeaseRenewal(renewal))
+        (Post::from_tag(Class::Move, &Tag::LeaseRenewal(renewal)), None)
     })
 }
 

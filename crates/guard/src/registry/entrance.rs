@@ -12,7 +12,7 @@ use tovana_protocol::registry::{
 use tovana_protocol::{Address, Amount, BaseHeight, Committee, Signature};
 
 use super::plan::{LeaseStep, list_announceable};
-use super::{build_post, sign_lease};
+use super::{build_post, draft_lease};
 use crate::Guard;
 use crate::dispute::list_signers;
 use crate::settlement::SettledView;
@@ -105,7 +105,8 @@ pub async fn acquire_lease(guard: &Guard) -> anyhow::Result<BaseHeight> {
     if entry.is_some_and(|entry| entry.has_live_lease(parameters, next_renewal)) {
         return Ok(view.height);
     }
-    let (tag, fee) = sign_lease(guard, &view, LeaseStep::Renew, None);
+    let (lease, fee) = draft_lease(guard, &view, LeaseStep::Renew, None);
+    let tag = lease.sign(&guard.network_id, &guard.keys.identity);
     finalize_tag(guard, &view, tag, fee).await
 }
 

@@ -84,34 +84,45 @@ pub(crate) async fn is_disk_stale(guard: &Guard) -> bool {
         })
 }
 
-/// Returns the committee in this watcher's newest confirmed renewal, or `None` if there is none or
-/// settlement catches up first. A replay gets one base block to do so.
-pub(crate) async fn recover_statement(guard: &Guard) -> Option<SettledCommittee> {
+/// Returns this watcher's newest confirmed lease, or `None` if there is none or settlement catches
+/// up first. A replay gets one base block to do so.
+pub(crate) async fn recover_lease(guard: &Guard) -> Option<Lease> {
     guard.base.wait_until_synced().await;
-    let fetch_statement = async {
+    let fetch_lease = async {
         guard.base.wait_for_tip(guard.base.get_tip_height().next()).await;
-        fetch_last_lease(guard).await.map(|lease| lease.settled)
+        fetch_last_lease(guard).await
     };
     tokio::select! {
         _ = guard.settlement.wait_for_height(guard.base.get_finalized_height()) => None,
-        statement = fetch_statement => statement,
+        lease = fetch_lease => lease,
     }
 }
 
 /// Returns the renewal to post at the current tip, if the watcher has a reason to. It names no older
-/// committee than `last_statement`.
-pub(crate) fn build_renewal(
-    guard: &Guard,
-    last_statement: Option<SettledCommittee>,
-) -> Option<Post> {
+/// committee than `last_lease`, which is the newest confirmed one.
+pub(crate) fn build_renewal(guard: &Guard, last_lease: Option<Lease>) -> Option<(Post, Lease)> {
     let (view, head) = (guard.settlement.get_view(), guard.side_chain.get_head());
-    let step = run_planner(guard, &view, |planner| planner.plan_lease(&head))?;
-    let (tag, fee) = sign_lease(guard, &view, step, last_statement);
+    let mut step = run_planner(guard, &view, |planner| planner.plan_lease(&head))?;
+    // A current view decides alone, in case the registry has refused `last_lease`.
+    let lag_blocks = guard.base.get_finalized_height().count_blocks_since(view.height);
+    let unread_lease = last_lease.filter(|it| {
+        it.height >= view.height && lag_blocks > guard.genesis.parameters.confirmations
+    });
+    if let Some(unread_lease) = unread_lease {
+        step = (!unread_lease.is_terminated).then_some(LeaseStep::Renew)?;
+    }
+    let (lease, mut fee) = draft_lease(guard, &view, step, last_lease.map(|it| it.settled));
+    if let Some(unread_lease) = unread_lease {
+        let fee_per_block = Rules::from_genesis(&guard.genesis).get_fees().standing_fee_per_block;
+        let block_count = lease.height.count_blocks_since(unread_lease.height);
+        fee = fee.min(Amount(fee_per_block.0.saturating_mul(block_count.into())));
+    }
+    let tag = lease.sign(&guard.network_id, &guard.keys.identity);
     // A member that is replaying settlement may not see its entry yet, and must not buy another.
     let address = guard.keys.get_address();
     let is_member = head.get_member(&address).or(view.ledger.get_member(&address)).is_some()
         && view.ledger.get_standing_watcher(&address).is_none();
-    Some(build_post(guard, tag, if is_member { Amount::ZERO } else { fee }))
+    Some((build_post(guard, tag, if is_member { Amount::ZERO } else { fee }), lease))
 }
 
 /// Returns the last height of the lease, if the watcher has a reason to renew it.
@@ -171,13 +182,13 @@ fn run_planner<T>(guard: &Guard, view: &SettledView, plan: impl FnOnce(&Planner)
     })
 }
 
-/// Returns a renewal for the current tip, and its fee.
-fn sign_lease(
+/// Returns a lease for the current tip, and its fee according to `view`.
+fn draft_lease(
     guard: &Guard,
     view: &SettledView,
     step: LeaseStep,
     last_statement: Option<SettledCommittee>,
-) -> (RegistryTag, Amount) {
+) -> (Lease, Amount) {
     let current = schedule::get_settled_committee(&view.records);
     let lease = Lease {
         height: guard.base.get_tip_height(),
@@ -195,7 +206,7 @@ fn sign_lease(
         &guard.keys.get_address(),
         lease.height,
     );
-    (lease.sign(&guard.network_id, &guard.keys.identity), fee)
+    (lease, fee)
 }
 
 fn build_post(guard: &Guard, tag: RegistryTag, fee: Amount) -> Post {
