@@ -238,10 +238,13 @@ async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
     // Until its deadline, a posted copy of a row could execute with any nonce.
     let unfinished = user.run_wallet(&["balance"]).await["unfinished"].take();
     assert_eq!(unfinished, json!(vec!["withdrawal of 300000"; 3]));
-    let deadline = rows[2].withdrawal.connector_deadline;
-    let block_count = deadline.count_blocks_since(devnet.base.get_tip_height().await.unwrap());
     let confirmations = devnet.network.genesis.parameters.confirmations;
-    devnet.base_admin.mine_blocks(block_count + confirmations).await.unwrap();
+    let end_height = rows[2].withdrawal.connector_deadline.add_blocks(confirmations);
+    // Checkpoints confirm between the steps. Forced progress would keep the rows unfinished.
+    while devnet.base.get_tip_height().await.unwrap() < end_height {
+        devnet.base_admin.mine_blocks(10).await.unwrap();
+        wait_for_final_import(&devnet).await.unwrap();
+    }
     wait_for_final_import(&devnet).await.unwrap();
     user.expect_error(&["resume"], "insufficient_balance").await;
     assert_eq!(user.run_wallet(&["balance"]).await["unfinished"], json!([]));
