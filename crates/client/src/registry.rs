@@ -137,9 +137,10 @@ impl Client {
                 verifier.confirm_takeover(node.get_entry().address, change);
             }
         };
-        let watchers =
+        let listed =
             self.get_network().nodes.iter().filter(|it| registry.is_cosigning(&it.address));
-        let watchers: Vec<_> = watchers.cloned().map(NodeClient::new).collect();
+        let watchers = [Vec::from_iter(listed.cloned()), self.find_new_watchers().await].concat();
+        let watchers: Vec<_> = watchers.into_iter().map(NodeClient::new).collect();
         let mut answers: FuturesUnordered<_> = watchers.iter().map(ask).collect();
         while let Err(error) = verifier.check_takeovers(header_height) {
             answers.next().await.ok_or(error)?;
