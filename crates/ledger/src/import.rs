@@ -155,7 +155,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             };
             if task_count < MAX_DUE_TASKS
                 && let Some(added_count) = (self.run_due_task(height).then_some(1))
-                    .or_else(|| self.retry_deferred_exit(cursor.origin))
+                    .or_else(|| self.retry_deferred_action(cursor.origin))
             {
                 let task_count = task_count + added_count;
                 return Some(ImportCursor { phase: Phase::Due { task_count }, ..cursor });

@@ -165,11 +165,35 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             NonceUse::Advances => nonce.saturating_add(1),
             NonceUse::Ignored | NonceUse::Shared => account.nonce,
         };
-        let needs_substitute = nonce_use != NonceUse::Advances && action.get_withdrawal().is_some();
+        let has_own_nonce = nonce_use == NonceUse::Advances;
+        let account = Account { nonce: next_nonce, ..account };
+        let result = self.apply_action(origin, route, signed, has_own_nonce, (key, account));
+        if result.is_ok() || (!is_candidate && self.is_overtaken(route)) {
+            // A transfer that succeeds has written the nonce with the balance.
+            if result.is_err() || !matches!(action, Action::Transfer { .. }) {
+                let account = Account { nonce: next_nonce, ..Account::read(self.store, &key) };
+                self.store.set(key, &account.to_bytes());
+            }
+            self.record_forced_exit(route, signed, nonce_use);
+            self.defer_payment(signed, has_own_nonce, &result, None);
+        }
+        result
+    }
+
+    /// Checks no signature or nonce. A transfer writes the sender's `account` under `key`.
+    pub(crate) fn apply_action(
+        &mut self,
+        origin: Origin,
+        route: Route,
+        signed: &SignedAction,
+        has_own_nonce: bool,
+        (key, account): (Key, Account),
+    ) -> Result<(), LedgerError> {
+        let SignedAction { sender, nonce, ref action, .. } = *signed;
+        let needs_substitute = !has_own_nonce && action.get_withdrawal().is_some();
         let nonce = if needs_substitute { self.get_substitute_nonce() } else { nonce };
-        let result = match action {
+        match action {
             Action::Transfer { recipient, amount } => {
-                let account = Account { nonce: next_nonce, ..account };
                 self.transfer_funds(&sender, key, account, recipient, *amount, Amount::ZERO)
             }
             Action::Withdraw(withdrawal) => {
@@ -185,16 +209,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, endpoint),
             Action::Announce { endpoint } => self.announce_endpoint(sender, endpoint),
             Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route),
-        };
-        if result.is_ok() || (!is_candidate && self.is_overtaken(route)) {
-            // A transfer that succeeds has written the nonce with the balance.
-            if result.is_err() || !matches!(action, Action::Transfer { .. }) {
-                let account = Account { nonce: next_nonce, ..Account::read(self.store, &key) };
-                self.store.set(key, &account.to_bytes());
-            }
-            self.record_forced_exit(route, signed, nonce_use);
         }
-        result
     }
 
     fn authorize_action(

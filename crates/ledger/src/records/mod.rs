@@ -15,5 +15,7 @@ pub(crate) use totals::Pool;
 pub use totals::Totals;
 pub(crate) use vault::{Assignment, Game, SignerSet, VaultList, VaultOutput};
 pub use vault::{ClaimRecord, VaultRecord, VaultStatus};
-pub(crate) use withdrawal::{ConnectorSpend, ConnectorUse, DeferredExit, ForcedExit, PayoutRecord};
+pub(crate) use withdrawal::{
+    ConnectorSpend, ConnectorUse, DeferredAction, DeferredStep, ForcedExit, PayoutRecord,
+};
 pub use withdrawal::{PendingWithdrawal, RefundReason, WithdrawalId, WithdrawalState};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::{OutputKey, TransactionPosition, Txid};
 use tovana_protocol::{
-    Address, Amount, BaseHeight, Digest, Operation, Withdrawal, trailing_option,
+    Address, Amount, BaseHeight, Digest, SignedAction, Withdrawal, trailing_option,
 };
 
 /// The action that requested a withdrawal.
@@ -85,13 +85,21 @@ pub(crate) struct ConnectorUse {
     pub copy_digest: Option<Digest>,
 }
 
-/// A posted withdrawal of a forced import that waits for the overtaken log.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum DeferredStep {
+    /// The exit that was posted at this position has failed.
+    ExecuteExit(TransactionPosition),
+    /// The exit has executed before its account reached its nonce.
+    UseExitNonce,
+    /// The logged payment has failed. It has used its own nonce, or shared that of an exit.
+    ExecutePayment { has_own_nonce: bool },
+}
+
+/// An action that a forced import has reordered, and that waits for the overtaken log.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct DeferredExit {
-    pub position: TransactionPosition,
-    pub operation: Operation,
-    /// If so, only its nonce is unused.
-    pub has_executed: bool,
+pub(crate) struct DeferredAction {
+    pub signed: SignedAction,
+    pub step: DeferredStep,
     /// The import of its last retry. Its own import retries it too, which keeps the queue in order.
     pub retry_height: Option<BaseHeight>,
 }

@@ -6,7 +6,7 @@ mod assignment_expiry;
 mod challenge;
 mod claim;
 mod data_posts;
-mod deferred_exits;
+mod deferred_actions;
 mod deposit;
 mod due_tasks;
 mod equivocation;

@@ -11,9 +11,9 @@ use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, Amount, BaseHeight, Committee, Digest, MusigKey, VaultIndex};
 
 use crate::{
-    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, DeferredExit, ForcedExit, Game,
-    MemberRecord, PaymentRecord, PayoutRecord, Roster, Seats, SignerSet, StandingWatcher, Totals,
-    VaultList, VaultOutput, VaultRecord, WithdrawalId, WithdrawalState,
+    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, DeferredAction, ForcedExit,
+    Game, MemberRecord, PaymentRecord, PayoutRecord, Roster, Seats, SignerSet, StandingWatcher,
+    Totals, VaultList, VaultOutput, VaultRecord, WithdrawalId, WithdrawalState,
 };
 
 /// The byte that separates the key spaces of the tables. New variants go last.
@@ -75,8 +75,8 @@ pub(crate) enum Prefix {
     OutageHeight,
     ForcedImportCount,
     ForcedExit,
-    DeferredExit,
-    DeferredExitRange,
+    DeferredAction,
+    DeferredActionRange,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -137,8 +137,8 @@ pub(crate) const FORCED_IMPORT_COUNT: Cell<u32> = Cell::new(Prefix::ForcedImport
 /// By sender and signed nonce.
 pub(crate) const FORCED_EXITS: Table<(Address, u64), ForcedExit> = Table::new(Prefix::ForcedExit);
 /// A queue, with its start and end indexes.
-pub(crate) const DEFERRED_EXITS: Table<u64, DeferredExit> = Table::new(Prefix::DeferredExit);
-pub(crate) const DEFERRED_EXIT_RANGE: Cell<(u64, u64)> = Cell::new(Prefix::DeferredExitRange);
+pub(crate) const DEFERRED_ACTIONS: Table<u64, DeferredAction> = Table::new(Prefix::DeferredAction);
+pub(crate) const DEFERRED_ACTION_RANGE: Cell<(u64, u64)> = Cell::new(Prefix::DeferredActionRange);
 /// By sender and connector.
 pub(crate) const CONNECTOR_USES: Table<(Address, OutPoint), ConnectorUse> =
     Table::new(Prefix::ConnectorUse);

@@ -8,7 +8,7 @@
 mod bonds;
 mod claims;
 mod data_posts;
-mod deferred_exits;
+mod deferred_actions;
 mod equivocations;
 mod members;
 mod payments;
@@ -78,7 +78,7 @@ pub(super) struct Model<'a> {
     logged_height: BaseHeight,
     /// Since `logged_height`, by sender and signed nonce: whether a forced exit used that nonce.
     forced_exits: HashMap<(Address, u64), bool>,
-    deferred_exits: VecDeque<deferred_exits::DeferredExit>,
+    deferred_actions: VecDeque<(SignedAction, deferred_actions::DeferredStep)>,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
@@ -93,6 +93,8 @@ pub(super) struct Model<'a> {
     /// Of the operation that is executing.
     origin: Origin,
     route: Route,
+    /// Of the last logged operation: its segment index and operation index.
+    log_position: (u64, u64),
     /// All timeouts up to this height have run.
     due_height: BaseHeight,
     initial_balances: &'a HashMap<Address, Amount>,
@@ -129,7 +131,7 @@ impl<'a> Model<'a> {
             height: BaseHeight(0),
             logged_height: BaseHeight(0),
             forced_exits: HashMap::new(),
-            deferred_exits: VecDeque::new(),
+            deferred_actions: VecDeque::new(),
             segment_count: 0,
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
@@ -138,6 +140,7 @@ impl<'a> Model<'a> {
             repayment_blocks: Vec::new(),
             origin: Origin::Segment(0),
             route: Route::Logged,
+            log_position: (0, 0),
             due_height: BaseHeight(0),
             initial_balances,
             changed_accounts: HashMap::new(),
@@ -207,6 +210,7 @@ impl<'a> Model<'a> {
             }
         }
         for (index, bytes) in (0..).zip(segment.get_operations()) {
+            self.log_position = (segment_index, index);
             if let Err(code) = self.execute_operation(bytes, Route::Logged, is_verified) {
                 self.failures.insert((segment_index, index), code);
             }
@@ -274,7 +278,7 @@ impl<'a> Model<'a> {
             }
             let height = self.due_height.next();
             if height > self.height {
-                return self.retry_deferred_exits(task_count);
+                return self.retry_deferred_actions(task_count);
             }
             let has_refunded = self.era == Era::One && self.expire_withdrawal(height);
             if !has_refunded && !self.expire_assignment(height) {
@@ -327,6 +331,9 @@ impl<'a> Model<'a> {
                 match route {
                     Route::Posted if signed.action.get_withdrawal().is_some() => {
                         self.execute_exit(signed)
+                    }
+                    Route::Logged if self.logged_height < self.height => {
+                        self.execute_overtaken(signed, self.log_position)
                     }
                     _ => self.execute_action(signed),
                 }

@@ -536,7 +536,15 @@ fn model_agrees_with_the_ledger_on_overtaken_actions() {
     let (Generator { network, rng, .. }, mut states) = (&mut generator, Vec::new());
     for _ in 0..2_000 {
         let nonce = network.state.get_account(&user.get_address()).nonce + rng.random_range(0..5);
-        let amount = Amount(rng.random_range(0..4) * 1_000);
+        let mut amount = Amount(rng.random_range(0..4) * 1_000);
+        if rng.random_bool(0.1) {
+            // Only a later credit funds it.
+            amount = amount.saturating_add(network.get_balance(user));
+        } else if rng.random_bool(0.3) {
+            let credit = Action::Transfer { recipient: user.get_address(), amount: Amount(9_000) };
+            let credit = encode(&network.sign_action(Actor::User(1), credit));
+            network.log_segment(Segment::Operations(vec![credit]));
+        }
         let action = match rng.random() {
             true => TestNetwork::build_exit(&network.build_withdrawal(user, amount).0),
             false => Action::Transfer { recipient: Actor::User(1).get_address(), amount },

@@ -235,6 +235,25 @@ fn exits_that_overtook_a_transfer_use_their_nonces_after_it() {
 }
 
 #[test]
+fn transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_it() {
+    let balances = [true, false].map(|is_credit_overtaken| {
+        let mut network = start_network(Era::Two, 4);
+        let half = Amount(STARTING_BALANCE.0 / 2);
+        force_exit(&mut network, 1, half);
+        assert_eq!(log_transfers(&mut network, &[(0, half.0)]), ["insufficient_balance"]);
+        network.mine_blocks((!is_credit_overtaken).into());
+        let credit =
+            Action::Transfer { recipient: OWNER.get_address(), amount: Amount(half.0 + 9_000) };
+        network.execute_action(User(1), credit).unwrap();
+        force_import(&mut network, Vec::new());
+        network.mine_blocks(2);
+        assert_eq!(network.state.get_account(&OWNER.get_address()).nonce, 2);
+        network.get_balance(RECIPIENT).0
+    });
+    assert_eq!(balances, [STARTING_BALANCE.0 / 2, 0]);
+}
+
+#[test]
 fn unpaid_deferred_exit_ends_at_its_deadline_or_once_the_log_imports_again() {
     let interruptions: [fn(&mut TestNetwork); 3] =
         [|_| {}, simulate_outage, |it| it.mine_blocks(1)];
