@@ -16,8 +16,8 @@ use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
 use tovana_client::api::{
     Account, AccountProof, ApiError, CommitteeChange, CommitteeQuery, ConnectorUse, DepositRequest,
-    DepositResponse, ErrorCode, MemberStatus, RelayResponse, Totals, VaultState, VaultStatus,
-    WithdrawalState, WithdrawalStatus, route,
+    DepositResponse, ErrorCode, MemberStatus, RelayResponse, SettlementStatus, Totals, VaultState,
+    VaultStatus, WithdrawalState, WithdrawalStatus, route,
 };
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_keys::Keys;
@@ -188,6 +188,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::LIST_WATCHER_ACTIONS.path, get(list_watcher_actions))
         .route(route::LIST_MEMBERS.path, get(list_members))
         .route(route::GET_VAULT.path, get(get_vault))
+        .route(route::GET_SETTLEMENT.path, get(get_settlement))
         .route(route::GET_TOTALS.path, get(get_totals))
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
         .route(route::GET_CONNECTOR_USE.path, get(async || Json(None::<ConnectorUse>)))
@@ -474,6 +475,19 @@ async fn get_vault(State(node): State<Node>) -> ApiResult<VaultStatus> {
         _ => VaultState::Registered,
     };
     Ok(Json(VaultStatus { vault: node.chain.lock().last_vault.clone().unwrap(), state }))
+}
+
+async fn get_settlement() -> Json<SettlementStatus> {
+    let (height, digest, segment_count, imported_height, is_forced, pending_checkpoints) =
+        Default::default();
+    Json(SettlementStatus {
+        height,
+        digest,
+        segment_count,
+        imported_height,
+        is_forced,
+        pending_checkpoints,
+    })
 }
 
 async fn get_totals(State(node): State<Node>) -> Json<Totals> {

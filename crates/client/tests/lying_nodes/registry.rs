@@ -3,7 +3,7 @@
 use rand::seq::IndexedRandom as _;
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
-use tovana_client::api::{CommitteeChange, route};
+use tovana_client::api::{CommitteeChange, MemberStatus, route};
 use tovana_client::{
     Client, ClientError, Network, PendingDeposit, UnsafeVault, VerificationError, Wallet,
 };
@@ -14,7 +14,7 @@ use tovana_protocol::*;
 use crate::fixture::{Fixture, WATCHER};
 use crate::forged_proofs::sign_takeover;
 use crate::mock::Behaviour::Honest;
-use crate::mock::{derive_keys, start_network};
+use crate::mock::{build_member, derive_keys, start_network, start_node};
 
 const OPERATORS: std::ops::Range<u8> = 0..40;
 const NEW_OPERATORS: std::ops::Range<u8> = 100..140;
@@ -235,6 +235,23 @@ async fn takeover_needs_every_live_watcher_online_and_in_a_receipt_file() {
         fixture.client.get_verifier().trust_committee(next_committee);
         fixture.client.verify_offline_receipt(&offline).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn watcher_that_the_network_file_lacks_confirms_a_takeover() {
+    let fixture = start_fixture(Era::Two).await;
+    fixture.admit_successor().await;
+    let members = serde_json::json!([MemberStatus {
+        member: build_member(SUCCESSOR, Role::CosigningWatcher),
+        stake: Amount::ZERO,
+        is_active: true,
+        is_slashed: false,
+        lease_end: None,
+        api_url: Some(start_node(&fixture.chain, Honest).await),
+    }]);
+    fixture.chain.lock().set_response(0..1, route::LIST_MEMBERS.path, members);
+    fixture.chain.lock().take_over(14);
+    fixture.submit_transfer(0).await.unwrap();
 }
 
 #[tokio::test]
