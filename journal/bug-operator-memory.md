@@ -16,4 +16,6 @@ One release cluster of 7 operators, 2,000,000 accounts and 3,000 transfers a sec
 | No huge pages either (a delay of 10 ms in the second run) | 285 + 386 | 51 | 279 + 839 | 27 |
 
 So it costs the replica about a quarter more CPU at that rate. Higher rates were not measured. A replica that is starved of CPU
-still grows, for a reason that was not found.
+still grows, for a reason that was not found. In one run of 4 operators with the same accounts and rate, a replica at the lowest priority
+shared one core with a busy loop. In 56 s it fell 43 s behind, and grew from 236 to 504 MiB of anonymous memory and from 48 to 240 threads, while the others
+reached at most 339 MiB. With all four starved, none passed 347 MiB.

@@ -1,5 +1,6 @@
 //! What a client sees of a healthy cluster.
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use tovana_client::api::{ApiError, ErrorCode, HistoryQuery, PaymentQuery, route};
 use tovana_ledger::Queries;
@@ -147,8 +148,9 @@ async fn one_source_cannot_hold_every_payment_stream() {
     }
     let mut stream = user.get(&url).send().await.unwrap().error_for_status().unwrap();
     // The server has closed the stranger's first connection.
-    wait_for(async { while streams[0].chunk().await.is_ok() {} }).await;
-    drop(streams);
+    let mut bodies: FuturesUnordered<_> = streams.into_iter().map(|it| it.bytes()).collect();
+    wait_for(bodies.next()).await.unwrap().unwrap_err();
+    drop(bodies);
     cluster.execute_transfers(0, 2).await;
     wait_for(async { while !stream.chunk().await.unwrap().unwrap().starts_with(b"id") {} }).await;
     server.abort();
