@@ -62,7 +62,7 @@ fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn kill_node(devnet: &Devnet, node: NodeId) -> Result<()> {
+pub async fn kill_node(devnet: &Devnet, node: NodeId) -> Result<()> {
     let replica_pid = devnet.find_pids(node).and_then(|(_, pid)| pid);
     devnet.kill_nodes(&[node]);
     let has_exited = async || Ok(!replica_pid.is_some_and(is_process_running));

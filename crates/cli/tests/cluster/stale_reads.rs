@@ -12,6 +12,7 @@ use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Address, Amount, Operation, SignedAction, encode};
 
+use crate::damaged_files::kill_node;
 use crate::late_checkpoint::broadcast_tag;
 use crate::support::{EXECUTABLE, Fixture};
 
@@ -110,7 +111,19 @@ async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -
     let addresses = [IDLE_USER, PAYER].map(|index| get_address(&devnet, index)).to_vec();
     devnet.connect_node(WATCHER)?.call(&route::LIST_ACCOUNTS, &[], &addresses).await.unwrap_err();
 
-    mine_until(&devnet, WATCHER, |status| !status.pending_checkpoints.is_empty()).await?;
+    mine_until(&devnet, WATCHER, |status| {
+        status.pending_checkpoints.last().is_some_and(|it| it.is_stored)
+    })
+    .await?;
+    assert_eq!(read_account(&devnet, PAYER).await?, None);
+
+    // Only the guard then has the transfer, as the data of the pending checkpoint.
+    kill_node(&devnet, WATCHER).await?;
+    std::fs::remove_dir_all(devnet.config.get_data_directory(WATCHER).join("replica"))?;
+    devnet.start_node(WATCHER)?;
+    let watcher = devnet.connect_node(WATCHER)?;
+    let read_totals = async || Ok(Some(watcher.call(&route::GET_TOTALS, &[], &()).await?));
+    wait_for("the settled ledger answers", TIMEOUT, read_totals).await?;
     assert_eq!(read_account(&devnet, PAYER).await?, None);
     mine_until(&devnet, WATCHER, |status| status.pending_checkpoints.is_empty()).await?;
     wait_for_payer_nonce(&devnet, Some(1)).await

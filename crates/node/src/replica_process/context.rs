@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context as _;
@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     pub handovers: Inbox,
     pub guard: LinkClient,
     pub guard_status: watch::Sender<GuardStatus>,
+    /// The first `stored_segment_count` that the guard reported to this process.
+    pub first_stored_count: OnceLock<u64>,
 }
 
 impl ReplicaContext {
@@ -77,6 +79,7 @@ impl ReplicaContext {
             metrics,
             handovers: Inbox::default(),
             guard,
+            first_stored_count: status.stored_segment_count.map(OnceLock::from).unwrap_or_default(),
             guard_status: watch::Sender::new(status),
         })))
     }
@@ -88,6 +91,9 @@ impl ReplicaContext {
             insert_peers(&self.peers, &status);
             self.replica.set_settled_position(status.settled_position.clone());
             self.replica.set_takeovers(status.takeovers.clone());
+            if let Some(count) = status.stored_segment_count {
+                self.first_stored_count.set(count).ok();
+            }
             self.guard_status.send_replace(status.clone());
             known = Some(status);
         }

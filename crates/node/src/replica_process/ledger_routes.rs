@@ -47,7 +47,7 @@ async fn forward_without_quorum(
         return Ok(context.guard.forward_request(request).await.into_response());
     }
     // A watcher answers from an old head too, because exits need that while no quorum is up.
-    if is_payment_query && (context.kind == NodeKind::Operator || may_lack_blocks(&context)) {
+    if is_payment_query && (context.kind == NodeKind::Operator || is_guard_behind(&context)) {
         context.replica.wait_for_recent_view().await?;
     }
     Ok(next.run(request).await)
@@ -76,26 +76,36 @@ fn has_no_quorum(context: &ReplicaContext) -> bool {
 /// with settlement's. Fails if the settled ledger cannot answer either.
 fn is_head_provisional(context: &ReplicaContext) -> Result<bool, ApiError> {
     let is_provisional = get_progress(&context.replica.get_view().state).mode != Mode::Normal;
-    if is_provisional && context.guard_status.borrow().stored_segment_count.is_none() {
+    if is_provisional && is_guard_behind(context) {
         return Err(ApiError::new(ErrorCode::Unavailable, "settlement is catching up"));
     }
     Ok(is_provisional)
 }
 
-/// Whether the base ledger shows a longer log than the head's, or could show one that this node has
-/// not read. A checkpoint whose data is withheld does not count, or it could block every exit.
-fn may_lack_blocks(context: &ReplicaContext) -> bool {
-    let head_count = context.replica.get_view().header.segment_count;
-    context.guard_status.borrow().stored_segment_count.is_none_or(|count| count > head_count)
+fn is_guard_behind(context: &ReplicaContext) -> bool {
+    context.guard_status.borrow().stored_segment_count.is_none()
 }
 
-/// Fails if an account in the path or the body has a logged action that is going to settle. An exit
-/// of its settled balance would take the funds of that action's receipt.
+/// Whether the head lacks a checkpoint that was pending when this process started, and still is.
+/// Later ones do not count, or a quorum that withholds its blocks could block every exit.
+fn lacks_pending_checkpoint(context: &ReplicaContext) -> bool {
+    let head_count = context.replica.get_view().header.segment_count;
+    let status = context.guard_status.borrow();
+    let stored_count = status.stored_segment_count.min(context.first_stored_count.get().copied());
+    stored_count > Some(head_count.max(status.settled_position.log.get_leaf_count()))
+}
+
+/// Fails if an account in the path or the body may have a logged action that is going to settle. An
+/// exit of its settled balance would take the funds of that action's receipt.
 async fn check_accounts_settled(
     context: &ReplicaContext,
     parameters: &RawPathParams,
     request: Request,
 ) -> Result<Request, ApiError> {
+    if lacks_pending_checkpoint(context) {
+        let message = "this node has not executed a checkpoint that is yet to settle";
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
     let (parts, body) = request.into_parts();
     let body = (to_bytes(body, MAX_REQUEST_BYTES).await)
         .map_err(|error| ApiError::new(ErrorCode::RequestTooLarge, error))?;
