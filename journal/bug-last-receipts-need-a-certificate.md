@@ -4,7 +4,8 @@
 - **Symptom.** If all operators vanished, a watcher held their last blocks only as shards, and those receipts never settled.
 - **Causes.** Only `wallet exit` offered a certificate. The watcher answered before it synced its log.
 - **Fix.** The node and the client each post it to every cosigning watcher before they return a receipt, with one open request for each.
-  The SDKs tell the node to leave it to them. The watcher syncs first, and concurrent requests share one sync.
+  The SDKs name the watchers that they reach, and the node skips those. A flag for all of them missed a watcher that had joined since.
+  The watcher syncs first, and concurrent requests share one sync.
 - **Cost.** One more round trip and one sync on the watcher for each receipt; two round trips for an SDK's lookups and payment streams.
   A silent watcher delays one receipt by 1 s, and each one in `tovana_client`.
 - **Remains.** Nobody waits for a watcher whose last request failed, or it could stop all payments. A faulty node can withhold the

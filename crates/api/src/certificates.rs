@@ -56,6 +56,11 @@ impl CertificateSender {
         states.wait_for(|state| state.sent_height >= height || state.has_failed).await.ok();
     }
 
+    /// Whether the last request that has ended was a failure.
+    pub fn has_failed(&self) -> bool {
+        self.state.borrow().has_failed
+    }
+
     /// Keeps one request open at a time, however many receipts arrive.
     async fn send_pending(self: Arc<Self>, first: Arc<CertifiedHeader>) {
         let mut next = Some(first);

@@ -110,8 +110,16 @@ impl NodeClient {
         &self,
         body: Vec<u8>,
     ) -> impl Stream<Item = Result<BatchEvent, NodeError>> + use<> {
+        self.submit_batch_with_query(body, &BatchQuery::default())
+    }
+
+    pub(crate) fn submit_batch_with_query(
+        &self,
+        body: Vec<u8>,
+        query: &BatchQuery,
+    ) -> impl Stream<Item = Result<BatchEvent, NodeError>> + use<> {
         let request = self.select_pool().post(self.build_url(route::SUBMIT_BATCH_PATH));
-        let request = request.query(&BatchQuery { posts_certificates: true });
+        let request = request.query(query);
         let read_frames = |response| stream::try_unfold((response, BytesMut::new()), read_frame);
         stream::once(send_request(request.body(body))).map_ok(read_frames).try_flatten()
     }

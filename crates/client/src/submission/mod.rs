@@ -228,8 +228,9 @@ impl Submission {
         let entries = indexes.iter().map(|&index| &self.entries[index]);
         let body = encode(&entries.map(|entry| &entry.encoded).collect::<Vec<_>>());
         let node = directory.get_nodes()[selection.index].clone();
+        let query = self.client.certificates.build_batch_query();
         // An operation whose receipt the client could not verify is not sent.
-        let (client, events) = (self.client.clone(), node.submit_batch(body));
+        let (client, events) = (self.client.clone(), node.submit_batch_with_query(body, &query));
         let events = stream::once(async move { client.refresh_registry().await.map(|()| events) })
             .try_flatten();
         let requested = indexes.iter().map(|&index| (index, self.entries[index].id)).collect();

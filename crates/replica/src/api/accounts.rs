@@ -192,7 +192,7 @@ async fn read_payments(
     };
     let (events, next_start, certified) = replica.chain.read_index(read_page).await?;
     if let Some(certified) = certified {
-        replica.post_certificate(&certified).await;
+        replica.post_certificate(&certified, &[]).await;
     }
     Ok((events, next_start))
 }

@@ -29,6 +29,7 @@ impl CertificateSenders {
         &self,
         peers: &Peers,
         watchers: &[Address],
+        excluded: &[Address],
         rollback_count: u64,
     ) -> Vec<Arc<CertificateSender>> {
         let mut senders = self.0.lock();
@@ -43,28 +44,33 @@ impl CertificateSenders {
                 })
             });
         }
-        senders.values().cloned().collect()
+        let selected = senders.iter().filter(|((watcher, _), _)| !excluded.contains(watcher));
+        selected.map(|(_, sender)| Arc::clone(sender)).collect()
     }
 }
 
 impl Replica {
     /// Returns once each cosigning watcher with a live lease has synced the block of `certified`, or
-    /// is known to fail.
-    pub(super) async fn post_certificate(&self, certified: &CertifiedHeader) {
+    /// is known to fail. It skips the `excluded` ones.
+    pub(super) async fn post_certificate(&self, certified: &CertifiedHeader, excluded: &[Address]) {
         let view = self.get_view();
         let roster = view.state.get_roster(view.state.get_imported_height());
         drop(view);
         let watchers = roster.map(|roster| roster.live_watchers).unwrap_or_default();
         let rollback_count = self.chain.metrics.rollbacks.get();
-        let senders =
-            self.certificate_senders.select_senders(&self.peers, &watchers, rollback_count);
+        let senders = self.certificate_senders.select_senders(
+            &self.peers,
+            &watchers,
+            excluded,
+            rollback_count,
+        );
         let certified = Arc::new(certified.clone());
         let posts = join_all(senders.iter().map(|sender| sender.send_certificate(&certified)));
         tokio::join!(posts, self.sync_watcher_log(certified.header.segment_count));
     }
 
     pub(super) async fn release_receipt(&self, receipt: Receipt) -> ApiResult<Receipt> {
-        self.post_certificate(&receipt.certified_header).await;
+        self.post_certificate(&receipt.certified_header, &[]).await;
         Ok(Json(receipt))
     }
 

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tovana_api::batch::{BatchEvent, BatchQuery, MAX_BATCH_OPERATIONS};
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{ApiError, ErrorCode, StateProof};
-use tovana_protocol::{CertifiedHeader, Operation, OperationId, Receipt, decode};
+use tovana_protocol::{Address, CertifiedHeader, Operation, OperationId, Receipt, decode};
 
 use crate::chain::Chain;
 use crate::mempool::Submission;
@@ -26,7 +26,7 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The response of the batch route, while some operations have no outcome.
 struct BatchStream {
     replica: Replica,
-    query: BatchQuery,
+    posted_watchers: Vec<Address>,
     submission: Submission,
     unanswered: BTreeSet<u32>,
     deadline: Instant,
@@ -58,7 +58,7 @@ pub async fn submit_batch(
         unanswered: (0..count as u32).collect(),
         submission: Submission::submit(&replica.chain, operations).await,
         replica,
-        query,
+        posted_watchers: query.list_watchers(),
     };
     Ok(Body::from_stream(futures::stream::unfold(stream, async |mut stream| {
         Some((Ok::<_, Infallible>(stream.encode_next_frames().await?), stream))
@@ -84,8 +84,8 @@ impl BatchStream {
         let is_small = included.len() <= MAX_INLINE_RECEIPTS;
         let (frames, certified) =
             run_unless_small(is_small, move || encode_frames(&chain, included, refused)).await;
-        if let Some(certified) = certified.filter(|_| !self.query.posts_certificates) {
-            self.replica.post_certificate(&certified).await;
+        if let Some(certified) = certified {
+            self.replica.post_certificate(&certified, &self.posted_watchers).await;
         }
         Some(frames)
     }
@@ -138,7 +138,7 @@ pub async fn get_state_proof(
     let message = format!("no certified state root covers operation {id} yet");
     let record = record.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))?;
     let segment_count = record.parent_state.segment_count;
-    replica.post_certificate(&record.certified).await;
+    replica.post_certificate(&record.certified, &[]).await;
     let proof =
         run_blocking(move || replica.chain.prove_operation(position, segment_count)).await?;
     Ok(Json(StateProof { certified_header: record.certified, state: record.parent_state, proof }))

@@ -227,7 +227,7 @@ async fn a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds() {
     let fetch_receipt = async |route_index, nonce| {
         let transfer = cluster.sign_transfer(nonce, 1);
         let id = transfer.compute_id();
-        if route_index > 1 {
+        if (2..5).contains(&route_index) {
             cluster.execute_transfers(0, 1).await;
         }
         match route_index {
@@ -239,12 +239,14 @@ async fn a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds() {
             }
             2 => drop(node.call(&route::GET_RECEIPT, &[&id], &()).await.unwrap()),
             3 => drop(node.call(&route::GET_STATE_PROOF, &[&id], &()).await.unwrap()),
+            // This SDK client does not know the watcher.
+            5 => drop(cluster.build_client([0]).submit(&transfer).await.unwrap()),
             _ => drop(
                 node.call(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], &()).await.unwrap(),
             ),
         }
     };
-    'routes: for route_index in 0..5 {
+    'routes: for route_index in 0..6 {
         // The node waits only briefly, so a busy machine may need several receipts.
         for nonce in nonces.by_ref().take(50) {
             fetch_receipt(route_index, nonce).await;
