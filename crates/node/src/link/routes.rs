@@ -1,6 +1,7 @@
 //! The guard's answers to the replica process.
 
 use std::io::{self, BufWriter, Write};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
@@ -13,7 +14,9 @@ use tokio::sync::{Semaphore, mpsc};
 use tovana_guard::repayment::{accept_redeem_offer, has_repay};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, get_settled_position, list_takeovers};
-use tovana_protocol::{Action, Address, Amount, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode};
+use tovana_protocol::{
+    Action, Address, Amount, BaseHeight, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode,
+};
 use tovana_transport::link::route;
 use tovana_transport::run_blocking;
 
@@ -33,6 +36,10 @@ static REPLAY_PERMIT: Semaphore = Semaphore::const_new(1);
 
 /// Public requests cause these checks, and each verifies a certificate.
 static BACKLOG_CHECK_PERMIT: Semaphore = Semaphore::const_new(1);
+
+/// The finalized height when the base chain was first synced. A settlement that is still replaying
+/// up to it may lack a checkpoint that this node knew before its restart.
+static START_HEIGHT: OnceLock<BaseHeight> = OnceLock::new();
 
 pub(super) fn build_routes(context: &Context) -> Router {
     let accept_withdrawals = async |context: Context, OfferWithdrawals { offers, tip }| {
@@ -72,7 +79,9 @@ async fn wait_for_status(context: Context, request: GetGuardStatus) -> anyhow::R
 
 fn read_status(context: &Context) -> GuardStatus {
     let settled = context.settlement.get_view();
-    let is_current = context.base.is_synced() && !context.is_settlement_behind(&settled);
+    let is_current = context.base.is_synced()
+        && settled.height >= *START_HEIGHT.get_or_init(|| context.base.get_finalized_height())
+        && !context.is_settlement_behind(&settled);
     let has_settled_all =
         settled.progress.segment_count > 0 && settled.list_pending_checkpoints().next().is_none();
     let stored_counts = (settled.list_pending_checkpoints())
