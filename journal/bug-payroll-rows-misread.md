@@ -10,7 +10,8 @@
   are padding only after a column that cannot be empty. The amount is checked before any column.
 - **Review:** A second model found that an unclosed quote in the header still hid rows. The check now covers the header.
   A third found that `1,500 EUR`, `1, 500`, `15,5` and `1 500,50` still paid their first part. A currency and a space are now ignored, and any
-  number of up to three digits is suspect in a column that otherwise holds text or nothing.
+  number of up to three digits is suspect in a column that otherwise holds text or nothing. That change first took the note `2027 bonus` for an
+  identifier, and so accepted `15,50` in another row; only a bare number counts now. A file whose only row is `15,5` is valid as it stands.
 - **Cost:** A title line that holds an address is refused. So is an unquoted amount before a reference that could be its
   thousands or cents.
 - **Test:** Three tests of `tovana-spreadsheet`: `payee_that_is_not_read_as_a_row_is_an_error`,

@@ -50,12 +50,16 @@ impl<'a> SplitNumbers<'a> {
                 column.precedes_text = true;
                 continue;
             }
+            // A note such as `3 days` is no identifier.
+            let is_bare = next == get_cell(1);
+            column.precedes_text |= !is_bare;
             let continuation = match (next.find('.').unwrap_or(next.len()), next.len()) {
                 (3, _) if cell.len() <= 3 => Continuation::Thousands,
                 (_, 2) => Continuation::Cents,
-                (1, 1) | (3, 3) => Continuation::ShortNumber,
+                _ if next == "000" => Continuation::Thousands,
+                (1, 1) | (3, 3) if is_bare => Continuation::ShortNumber,
                 _ => {
-                    column.precedes_long_numbers = true;
+                    column.precedes_long_numbers |= is_bare;
                     continue;
                 }
             };
