@@ -114,6 +114,25 @@ async fn rows_that_another_device_paid_in_another_order_are_not_signed_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn row_that_a_name_has_adopted_is_not_paid_again() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let server = User::restore_funded(&devnet, "server").await;
+    let laptop = User::restore_funded(&devnet, "laptop").await;
+    let file = write_payroll(&server, "may.csv", &[(1, 5)]);
+    server.run_wallet(&["send", "--file", &file]).await;
+    let repeat = ["send", "--file", &file, "--name=may", "--from-nonce=0"];
+    assert_eq!(server.run_wallet(&repeat).await["paid_count"], 0);
+
+    laptop.wait_for_balance("nonce", 2).await;
+    let recipient = derive_recipient(1).to_string();
+    laptop.expect_error(&["send", &recipient, "5", "--idempotency-key=may"], "key").await;
+    laptop
+        .wait_for_balance("balance", STARTING_BALANCE - 5 - sum_transfer_fees(&devnet, 2, 3))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn processes_that_share_a_directory_report_each_transfer_once() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;

@@ -80,6 +80,23 @@ impl KeyedPayer {
         Ok(account)
     }
 
+    /// Fails if an entry is unpaid, and the key has the transfer of [`Wallet::mark_key`]. That entry
+    /// may have been paid without the key, which only a search of the history can show.
+    pub async fn check_marker(
+        &self,
+        wallet: &Wallet,
+        entries: &[PayrollEntry],
+    ) -> Result<(), ClientError> {
+        if entries.iter().any(|entry| entry.id.is_none())
+            && self.progress.0 != hash_paid_entries(self.key, entries)
+            && let Some(record) =
+                wallet.client.read_payment_record(wallet.get_address(), self.key).await?
+        {
+            return Err(ClientError::KeyReused { nonce: record.nonce });
+        }
+        Ok(())
+    }
+
     /// Fails unless the unpaid entries are valid, and `account` covers them.
     pub async fn check_entries(
         &self,
@@ -173,13 +190,7 @@ impl Wallet {
         let mut payer = KeyedPayer::new(key);
         loop {
             let account = payer.read_progress(self, entries).await?;
-            // The key has only the transfer of `mark_key`.
-            if payer.progress.0 != Digest::ZERO
-                && entries.iter().all(|entry| entry.id.is_none())
-                && let Some(record) = self.client.read_payment_record(account.address, key).await?
-            {
-                return Err(ClientError::KeyReused { nonce: record.nonce });
-            }
+            payer.check_marker(self, entries).await?;
             payer.check_entries(self, &account, entries).await?;
             if payer.pay_entries(self, entries, &mut on_progress).await? {
                 return Ok(payer.receipt);

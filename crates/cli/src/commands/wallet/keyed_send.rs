@@ -45,6 +45,9 @@ pub async fn pay_keyed_payroll(
             if payroll.count_unpaid() == 0 {
                 return anyhow::Ok(());
             }
+            if payroll.is_keyed_transfer {
+                payer.check_marker(&wallet, &payroll.entries).await?;
+            }
             payer.check_entries(&wallet, &account, &payroll.entries).await?;
             if first_nonce.is_none() {
                 save_payroll(store, &payroll)?;

@@ -187,10 +187,12 @@ pub async fn match_network_record(
         let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
         let has_expired = unfinished.is_some_and(|stored| count_paid(stored) > count_paid(payroll));
         // A name tells this payroll from the directory's other payments, but not from unknown ones.
-        let mut excluded = match payroll.has_generated_name() || has_expired {
-            true => NonceSet::default(),
-            false => NonceSet::load(store)?,
-        };
+        // `from_nonce` counts every payment, as it does on another device.
+        let mut excluded =
+            match payroll.has_generated_name() || has_expired || payroll.from_nonce.is_some() {
+                true => NonceSet::default(),
+                false => NonceSet::load(store)?,
+            };
         excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
         let (from_nonce, is_keyed) = (payroll.from_nonce, payroll.is_keyed);
         let key = is_keyed.then(|| payroll.get_key()).transpose()?;
