@@ -165,6 +165,17 @@ async fn finalize_tag(
          `tovana key show` prints"
     );
     let mut handle = guard.broadcaster.post(build_post(guard, tag, fee));
+    // The reserve is larger if the node has held more coins.
+    let timeout_blocks = guard.genesis.parameters.lease_renewal_interval;
+    let deadline = guard.base.get_client().get_tip_height().await?.add_blocks(timeout_blocks);
+    tokio::select! {
+        biased;
+        result = handle.wait_for_txid() => result.map(drop)?,
+        () = guard.base.wait_for_tip(deadline), if fee > Amount::ZERO => bail!(
+            "the node could not pay {fee} for its registry entry in {timeout_blocks} blocks, beside \
+             a fee reserve of up to {min_reserve}; send more to its base address"
+        ),
+    }
     let height = handle.wait_for_finality().await?.position.height;
     guard.settlement.wait_for_height(height).await;
     Ok(height)
