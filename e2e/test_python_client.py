@@ -153,6 +153,10 @@ def test_refusals_have_stable_codes(
         with pytest.raises(ApiError) as refusal:
             client.submit_transfer(transfer)
         assert refusal.value.code == code
+    # The sum of this amount and the fee overflows.
+    with pytest.raises(ApiError) as refusal:
+        client.submit_transfer(sign_transfer(network_id, key, 1, RECIPIENT, 2**64 - 1))
+    assert refusal.value.code == "invalid_amount"
     assert client.get_account(get_address(key))["balance"] == 999 - devnet.get_transfer_fee()
 
 

@@ -90,6 +90,9 @@ async fn race_the_connector_deadline(network: &Network) -> Result<()> {
     network.mine_blocks(4).await?;
     if network.devnet.config.era_2.is_none() {
         assert_eq!(network.devnet.base.get_spend(request.get_connector()).await?, None);
+    } else {
+        // This mines no block, so the Payout is sent within those 4.
+        network.wait_for_payout(&request, None).await?;
     }
     network.check_outcome(&request, WithdrawalState::Paid).await
 }

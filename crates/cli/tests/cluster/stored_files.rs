@@ -64,7 +64,8 @@ fn is_spare_channel(devnet: &Devnet, path: &Path) -> bool {
 
 /// Peers keep no copy of a watcher's permits.
 fn is_permit_record(path: &Path) -> bool {
-    path.to_string_lossy().contains("/records/permit-")
+    let table = path.parent().and_then(Path::file_name);
+    table.is_some_and(|name| name.to_string_lossy().starts_with("permit-"))
 }
 
 async fn wait_for_repair(
@@ -77,6 +78,36 @@ async fn wait_for_repair(
     }
     let is_healthy = |status: &NodeStatus| status.is_signing && status.is_ready;
     wait_for_watcher_status(devnet, "the watcher is healthy", is_healthy).await.map(drop)
+}
+
+/// Corrupts both copies of each permit record, and then deletes them as docs/storage.md says.
+async fn recover_from_corrupt_permits(devnet: &Devnet) -> anyhow::Result<()> {
+    devnet.kill_nodes(&[WATCHER]);
+    let data = devnet.config.get_data_directory(WATCHER);
+    let mut paths = Vec::new();
+    for directory in [data.join("records"), data.with_added_extension("mirror")] {
+        let mut records = list_files(&directory);
+        records.retain(|path| is_permit_record(path));
+        assert!(!records.is_empty(), "{} has no permit record", directory.display());
+        paths.extend(records);
+    }
+    corrupt_files(&paths, flip_bit)?;
+
+    devnet.start_node(WATCHER)?;
+    let names_permit = |status: &NodeStatus| {
+        status.failing_duties.get(&Duty::Store).is_some_and(|message| message.contains("/permit-"))
+    };
+    let status = wait_for_watcher_status(devnet, "a permit is reported", names_permit).await?;
+    assert!(!status.is_signing && !status.is_ready, "{status:?}");
+
+    paths.iter().try_for_each(fs::remove_file)?;
+    devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
+    let has_recovered = |status: &NodeStatus| {
+        status.is_signing && status.is_ready && !status.failing_duties.contains_key(&Duty::Store)
+    };
+    wait_for_watcher_status(devnet, "the store duty recovers", has_recovered).await?;
+    deposit_vault(devnet).await?;
+    Ok(devnet.base_admin.set_block_interval(None).await?)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -133,6 +164,7 @@ async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -
     devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
     wait_for_repair(&devnet, corrupt_contents).await?;
     devnet.base_admin.set_block_interval(None).await?;
+    recover_from_corrupt_permits(&devnet).await?;
     devnet.kill_nodes(&[WATCHER]);
     defeat_false_claim_alone(&devnet, vault).await
 }

@@ -111,7 +111,14 @@ async fn finish_interrupted_payroll(fixture: Fixture) {
         format_saved,
         ROW_COUNT,
     );
+    let is_era_2 = devnet.config.era_2.is_some();
+    if is_era_2 {
+        user.wait_for_balance("nonce", (ROW_COUNT - 1).into()).await;
+    }
     let quote = user.run_wallet(&["send", "--name=may", "--file", &file, "--dry-run"]).await;
+    if is_era_2 {
+        assert_eq!(quote["unpaid_count"], 1);
+    }
     // In era 2 the payroll's key identifies the rows, so the wallet stores no nonce for them.
     assert_eq!(quote["in_flight_count"], devnet.config.era_2.map_or(ROW_COUNT - 1, |_| 0));
     user.run_wallet(&["send", "--name=may", "--file", &file]).await;

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
 use tovana_client::Network;
 use tovana_harness::devnet::NodeId;
-use tovana_protocol::Address;
+use tovana_protocol::{Address, Role};
 
 use crate::support::{Fixture, sum_transfer_fees};
 use crate::wallet_user::{STARTING_BALANCE, User, derive_recipient, start_devnet};
@@ -82,6 +82,14 @@ async fn pay_on_two_devices(fixture: Fixture, refused_options: &[&[&str]]) {
     // The records are three accounts and the idempotency keys of both payrolls.
     let fees = sum_transfer_fees(&devnet, 7, 5);
     user.wait_for_balance("balance", STARTING_BALANCE - 1_007 - fees).await;
+
+    if devnet.config.era_2.is_some() {
+        // A new `--name` is a new idempotency key, so every row is paid again.
+        let result = restored.run_wallet(&["send", "--file", &january, "--name", "january"]).await;
+        assert_eq!(result["paid_count"], 3);
+        let fees = fees + sum_transfer_fees(&devnet, 3, 1);
+        user.wait_for_balance("balance", STARTING_BALANCE - 1_507 - fees).await;
+    }
 
     let workbook = user.write_file("payroll.xlsx", "PK\u{3}\u{4}");
     user.expect_error(&["send", "--file", &workbook], "save the sheet as CSV").await;
@@ -172,32 +180,37 @@ async fn wallet_uses_one_remembered_node_and_replaces_it_when_it_fails() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "phone").await;
-    let (path, connection_count) = (user.directory.join("network.toml"), Arc::default());
+    let path = user.directory.join("network.toml");
+    let (operator_count, watcher_count) = (Arc::default(), Arc::default());
     let mut network = Network::load(&path).unwrap();
     for node in &mut network.nodes {
-        node.api_url = start_counting_relay(&node.api_url, &connection_count).await;
+        let connection_count =
+            if node.role == Role::Operator { &operator_count } else { &watcher_count };
+        node.api_url = start_counting_relay(&node.api_url, connection_count).await;
     }
     network.save(&path).unwrap();
     let recipient = derive_recipient(1).to_string();
     // A slow answer makes the wallet ask a second node, so this takes the fewest of several runs.
     let count_connections = async |arguments: &[&str]| {
-        let mut fewest = usize::MAX;
+        let take_count = |count: &AtomicUsize| count.swap(0, Ordering::Relaxed);
+        let mut counts = Vec::new();
         for _ in 0..6 {
             user.run_wallet(arguments).await;
-            fewest = fewest.min(connection_count.swap(0, Ordering::Relaxed));
+            counts.push((take_count(&operator_count), take_count(&watcher_count)));
         }
-        fewest
+        counts.into_iter().min_by_key(|(operators, watchers)| operators + watchers).unwrap()
     };
     // The second connection gives the certificate to the watcher.
-    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 2);
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 1));
     // The list of unpaid withdrawals has no proof, so `f + 1` nodes must agree on it.
-    assert_eq!(count_connections(&["balance"]).await, 2);
+    let (operator_connections, watcher_connections) = count_connections(&["balance"]).await;
+    assert_eq!(operator_connections + watcher_connections, 2);
 
     let hints = std::fs::read_to_string(user.find_store_directory().join("account/hints.json"));
     let (hints, mut remembered) = (hints.unwrap(), devnet.list_operators());
     remembered.retain(|&node| hints.contains(&devnet.get_address(node).to_string()));
     devnet.kill_nodes(&remembered);
-    assert_eq!(count_connections(&["send", &recipient, "1"]).await, 2);
+    assert_eq!(count_connections(&["send", &recipient, "1"]).await, (1, 1));
     let fees = sum_transfer_fees(&devnet, 12, 1);
     user.wait_for_balance("balance", STARTING_BALANCE - 12 - fees).await;
 }
