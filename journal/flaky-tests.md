@@ -26,3 +26,10 @@ The first two faults cost only blocks, so no scenario with a running clock notic
 `a_flood_from_strangers…` timed out in four runs on 32 cores with a load average above 200. By reading, each of its requests looks up
 2,048 absent records, and each read of the mirror starts a thread and waits for it. Its 100 answers thus need 204,800 thread starts in a row,
 so a scheduling delay of 1 ms exceeds its 180 s.
+
+## Failures on an overloaded machine
+
+| Test | Cause |
+|---|---|
+| `a_watcher_restored_from_before_a_setup…` | Test. It stopped all peers until the restored watcher had opened a second channel, which now needs their log. They now withhold only the backups. |
+| `exits_beyond_the_capital…`, twice; `data_withholding_passes`, once | Not established. Each missed a deadline in blocks at a load average of about 1,000. In the one log that was kept, the watcher missed up to 9 blocks at a time. |

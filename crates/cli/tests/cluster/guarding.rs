@@ -230,7 +230,7 @@ async fn a_watcher_restored_from_before_a_setup_keeps_that_channel() -> Result<(
         let status = copy.arg("-a").arg(&data_directory).arg(&backup_directory).status()?;
         ensure!(status.success(), "cp ended with {status}");
     }
-    let devnet = Devnet::start(config).await?;
+    let mut devnet = Devnet::start(config).await?;
     let vault = deposit_vault(&devnet).await?;
     let challenge_txid = wait_for_channel(&devnet, WATCHER, CHEATER).await?;
     wait_until("a peer has the watcher's backup of that channel", TIMEOUT, async || {
@@ -242,14 +242,17 @@ async fn a_watcher_restored_from_before_a_setup_keeps_that_channel() -> Result<(
     .await?;
 
     devnet.kill_nodes(&[WATCHER, CHEATER]);
-    // Only peers have the channel now, and they answer after the claimant does.
+    // Only peers have the channel now, and they return it after the claimant has answered. They
+    // serve the log meanwhile, because the watcher opens no channel before it has settled that.
     let peers = [1, 2, 3].map(NodeId::Operator);
-    devnet.kill_nodes(&peers);
+    devnet.config.misbehaviours.extend(peers.map(|peer| (peer, "without:channel-backup".into())));
+    devnet.restart_nodes(&peers)?;
     devnet.erase_data(WATCHER)?;
     std::fs::rename(backup_directory, data_directory)?;
     devnet.start_node(WATCHER)?;
     accept_with_other_labels(&devnet).await?;
-    peers.into_iter().try_for_each(|peer| devnet.start_node(peer))?;
+    devnet.config.misbehaviours.retain(|node, _| !peers.contains(node));
+    devnet.restart_nodes(&peers)?;
 
     devnet.base_admin.set_block_interval(None).await?;
     let [connector] = file_claims(&devnet, [vault.index]).await?;
