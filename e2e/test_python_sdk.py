@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -314,6 +315,31 @@ def test_stored_row_that_another_host_has_corrected_is_dropped(era_2_user: User)
     [(row, error)] = raised.value.failures
     assert row.amount == 7_000 and isinstance(error, tovana.IdempotencyKeyReusedError)
     assert wallet.get_base_balance() == AMOUNT
+
+
+def test_row_with_another_slot_on_another_host_is_paid_once(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    rows = [Row(wallet.base_address, amount) for amount in (10_000, AMOUNT)]
+    era_2_user.open_wallet("first").withdraw_batch(rows[:1], idempotency_key="a")
+    extended = f"[tovana.Row(wallet.base_address, it) for it in (10000, {AMOUNT}, 7000)]"
+    era_2_user.run_until_killed(f"wallet.withdraw_batch({extended}, idempotency_key='a')", "stored")
+    era_2_user.open_wallet("second").withdraw_batch(rows, idempotency_key="a")
+    with suppress(tovana.WithdrawalError):
+        wallet.resume_operation("a")
+    assert wallet.get_base_balance() // AMOUNT == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused row is not planned again")
+def test_batch_that_lost_its_lock_pays_its_other_rows_when_repeated(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    rows = [Row(wallet.base_address, amount) for amount in (7_000, AMOUNT)]
+    stored = f"[tovana.Row(wallet.base_address, it) for it in (7000, {AMOUNT})]"
+    era_2_user.run_until_killed(f"wallet.withdraw_batch({stored}, idempotency_key='a')", "stored")
+    era_2_user.open_wallet("other").withdraw_batch(rows[:1], idempotency_key="a")
+    for _ in range(2):
+        with suppress(tovana.WithdrawalError):
+            wallet.withdraw_batch(rows, idempotency_key="a")
+    assert wallet.get_base_balance() == AMOUNT + 7_000
 
 
 def test_deposit_cannot_use_the_key_of_a_transfer(era_2_user: User) -> None:

@@ -174,12 +174,14 @@ pub async fn complete_parts(
     is_resumed: bool,
     progress: ProgressSender,
 ) -> Result<()> {
-    let terms: HashSet<_> = parts.iter().map(|it| (it.destination.clone(), it.amount)).collect();
-    // Under one key, a withdrawal with a part's terms is that part or a further row.
+    let paid_parts = parts.iter().filter(|it| matches!(it.state, PartState::Paid(_)));
+    let terms: HashSet<_> = paid_parts.map(|it| (it.destination.clone(), it.amount)).collect();
+    // The run omits paid parts, so their withdrawals would count as another command's.
     let is_distinct =
         |it: &Withdrawal| terms.contains(&(format_base_address(it.destination), it.amount));
     let (identity, is_distinct) = (RunIdentity::Key(key), &is_distinct);
-    let mut run = WithdrawalRun { withdrawals: &[], identity, is_resumed, is_distinct };
+    let mut run =
+        WithdrawalRun { withdrawals: &[], identity, is_resumed, dropped_rows: &[], is_distinct };
     follow_parts(wallet, &run, parts.iter_mut().collect(), &progress).await?;
     run.is_resumed = false;
     let is_pending = |part: &Part| matches!(part.state, PartState::Pending(_));
@@ -213,7 +215,17 @@ async fn follow_parts(
             RowOutcome::Dropped(error) => {
                 Err(ClientError::Refused(ApiError::new(ErrorCode::IdempotencyKeyReused, error)))
             }
-            RowOutcome::Repeated { .. } => return part.state = PartState::Paid(None),
+            RowOutcome::Repeated { nonce } => {
+                let row = PendingWithdrawal::get_row(&pending);
+                // Another version of the batch may have given the row another slot.
+                let has_terms = |it: &WithdrawalRow| {
+                    (it.destination, it.amount) == (row.destination, row.amount)
+                };
+                match read_state_by_nonce(wallet, nonce, has_terms).await {
+                    Ok(state) => return part.state = state,
+                    Err(error) => Err(error),
+                }
+            }
         };
         part.state = match result {
             Ok(txid) => PartState::Paid(Some(txid)),
@@ -257,19 +269,28 @@ async fn read_recorded_state(
 ) -> std::result::Result<Option<PartState>, ClientError> {
     let (client, sender) = (wallet.get_client(), wallet.get_address());
     let Some(nonce) = client.find_keyed_withdrawal(sender, row).await? else { return Ok(None) };
+    read_state_by_nonce(wallet, nonce, |it| it == row).await.map(Some)
+}
+
+async fn read_state_by_nonce(
+    wallet: &Wallet,
+    nonce: u64,
+    is_expected_row: impl Fn(&WithdrawalRow) -> bool,
+) -> std::result::Result<PartState, ClientError> {
+    let (client, sender) = (wallet.get_client(), wallet.get_address());
     if let Some(receipt) = client.get_receipt_by_nonce(sender, nonce).await?
         && let Operation::Signed(signed) = receipt.operation
         && let Some(withdrawal) = signed.action.get_withdrawal().cloned()
         && let unpaid = vec![UnpaidWithdrawal { nonce, withdrawal }]
         && let Some(pending) = wallet.recover_withdrawals(unpaid).await?.pop()
-        && pending.get_row() == *row
+        && is_expected_row(&pending.get_row())
     {
-        return Ok(Some(PartState::Pending(pending.into())));
+        return Ok(PartState::Pending(pending.into()));
     }
     // A forced exit has no receipt.
-    Ok(Some(match client.get_withdrawal_state(sender, nonce).await? {
+    Ok(match client.get_withdrawal_state(sender, nonce).await? {
         WithdrawalState::Paid => PartState::Paid(None),
         WithdrawalState::Refunded => PartState::Failed(ClientError::Refunded { nonce }.into()),
         WithdrawalState::Pending => return Err(ClientError::UnknownAction { nonce }),
-    }))
+    })
 }

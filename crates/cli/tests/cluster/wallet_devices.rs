@@ -148,6 +148,21 @@ async fn check_dropped_row(case: Case<'_>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn exit_skips_a_dropped_row_that_no_quorum_can_revoke() {
+    let fixture = Fixture::acquire().await;
+    let devnet = start_devnet(&fixture).await;
+    let case = Case::create(&devnet, 0).await;
+    case.first.store_command(&["withdraw", &case.write_rows("destination", &[(0, 5_000)])]).await;
+    case.second.run_wallet(&["withdraw", "5000", "--to", &case.derive_destination(0)]).await;
+    case.wait_for_nodes().await;
+    devnet.kill_nodes(&devnet.list_operators());
+    let exit = ["exit", "--to", &case.derive_destination(1)];
+    case.first.expect_error(&[&exit[..], &["--timeout=10s"]].concat(), "not revoked yet").await;
+    case.first.kill_at_event(&exit, "signed").await;
+    assert_eq!(case.list_base_payments(0).await, [5_000]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "both the withdrawal and its repeat are paid")]
 async fn restored_wallet_does_not_repeat_a_withdrawal_that_only_a_relay_holds() {
     let payments = {

@@ -33,6 +33,8 @@ pub struct WithdrawalRun<'a> {
     pub identity: RunIdentity,
     /// Whether an earlier command signed it.
     pub is_resumed: bool,
+    /// The index and the error's `nonce` of each row that has ended in [`ClientError::Unrevoked`].
+    pub dropped_rows: &'a [(usize, u64)],
     /// Whether the caller knows that a withdrawal outside the run replaces none of its rows.
     pub is_distinct: &'a (dyn Fn(&Withdrawal) -> bool + Sync),
 }
@@ -63,16 +65,22 @@ impl Wallet {
         run: &WithdrawalRun<'_>,
         mut on_progress: impl FnMut(u64, WithdrawalProgress) + Send,
     ) -> Result<Vec<RowOutcome>, ClientError> {
-        let (mut outcomes, mut needs_check) = (HashMap::new(), run.is_resumed);
+        let (mut outcomes, mut needs_check) =
+            (HashMap::new(), run.is_resumed || !run.dropped_rows.is_empty());
         let mut results = loop {
             if needs_check {
-                match self.find_repeats(run).await {
+                let mut repeats = match self.find_repeats(run).await {
                     // An exit must not depend on a node's answer.
                     Err(error) if run.withdrawals.iter().any(|pending| pending.is_forced) => {
                         tracing::warn!(%error, "cannot read what other devices have withdrawn");
+                        HashMap::new()
                     }
-                    result => self.end_repeats(run, result?, &mut outcomes).await?,
+                    result => result?,
+                };
+                for &(index, nonce) in run.dropped_rows {
+                    repeats.entry(index).or_insert(Repeat { nonce, is_certain: false });
                 }
+                self.end_repeats(run, repeats, &mut outcomes).await?;
             }
             let rows = run.withdrawals.iter().enumerate();
             let due_rows = rows.filter(|(index, _)| !outcomes.contains_key(index));

@@ -15,7 +15,9 @@ use tovana_protocol::{Operation, Parameters, Withdrawal};
 use super::history::{TransactionKind, mark_repeated_report, report_transaction};
 use super::session::Session;
 use super::store::Store;
-use super::withdrawal_store::{Run, list_withdrawals, merge_untracked, select_untracked};
+use super::withdrawal_store::{
+    Revocations, Run, list_withdrawals, merge_untracked, select_untracked,
+};
 use crate::base_address::format_base_address;
 
 pub async fn load_runs(session: &Session, store: &Store) -> anyhow::Result<Vec<Run>> {
@@ -94,11 +96,23 @@ async fn finish_run(
         stored.iter().any(|pending| pending.withdrawal.connector == withdrawal.connector)
     };
     let (withdrawals, identity, is_resumed) = (&run.withdrawals, run.identity, run.is_interrupted);
-    let signed = WithdrawalRun { withdrawals, identity, is_resumed, is_distinct: &is_distinct };
+    let signed = WithdrawalRun {
+        withdrawals,
+        identity,
+        is_resumed,
+        dropped_rows: &run.revocations.rows,
+        is_distinct: &is_distinct,
+    };
     let outcomes = wallet
         .follow_run(&signed, print_progress)
         .await
         .context("the withdrawal is unfinished: cannot read what other devices have withdrawn")?;
+    let mut revocations = Revocations::default();
+    for (index, outcome) in outcomes.iter().enumerate() {
+        if let RowOutcome::Followed(Err(ClientError::Unrevoked { nonce, .. })) = outcome {
+            revocations.rows.push((index, *nonce));
+        }
+    }
     let mut errors = Vec::new();
     for (pending, outcome) in withdrawals.iter().zip(outcomes) {
         let result = match outcome {
@@ -132,6 +146,11 @@ async fn finish_run(
     let is_final = |error: &ClientError| {
         matches!(error, ClientError::Refused(_) | ClientError::Refunded { .. })
     };
+    if !revocations.rows.is_empty() {
+        revocations.are_other_rows_finished =
+            errors.iter().filter(|error| !is_final(error)).count() == revocations.rows.len();
+        run.save_revocations(store, revocations)?;
+    }
     errors.sort_by_key(|error| !is_final(error));
     let last_error = errors.pop();
     errors.iter().for_each(|error| session.console.print_warning(error));

@@ -125,6 +125,8 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
         None => {
             ensure!(label.key.is_none(), "--idempotency-key needs an AMOUNT");
             let mut runs = load_runs(session, &store).await?;
+            // A revocation needs a quorum, and an exit must not.
+            runs.retain(|run| !run.revocations.are_other_rows_finished);
             let untracked = recover_exits(&wallet, &store).await;
             let untracked =
                 match untracked.context("cannot ask the watchers for unpaid withdrawals") {

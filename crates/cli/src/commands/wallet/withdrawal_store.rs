@@ -17,6 +17,7 @@ pub struct Run {
     name: Option<String>,
     pub withdrawals: Vec<PendingWithdrawal>,
     pub identity: RunIdentity,
+    pub revocations: Revocations,
     /// `None` if another process follows the run.
     lock: Option<File>,
     /// Held by the command that signed the run.
@@ -27,12 +28,22 @@ pub struct Run {
     pub is_repeat: bool,
 }
 
+/// The dropped rows of a run whose signatures are not revoked yet.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Revocations {
+    /// Each row's index, and the nonce of the withdrawal that has replaced it.
+    pub rows: Vec<(usize, u64)>,
+    pub are_other_rows_finished: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
 enum Record {
     Identified {
         withdrawals: Vec<PendingWithdrawal>,
         identity: RunIdentity,
+        #[serde(default)]
+        revocations: Revocations,
     },
     /// The forms of older wallets.
     Run(Vec<PendingWithdrawal>),
@@ -53,8 +64,16 @@ impl Run {
         let lock = Some(lock.with_context(|| format!("another process is using nonce {nonce}"))?);
         let origin_lock = Some(store.lock_origin(WITHDRAWALS, &name)?);
         let (name, is_interrupted, is_repeat) = (Some(name), false, false);
-        let run =
-            Self { name, withdrawals, identity, lock, origin_lock, is_interrupted, is_repeat };
+        let run = Self {
+            name,
+            withdrawals,
+            identity,
+            revocations: Revocations::default(),
+            lock,
+            origin_lock,
+            is_interrupted,
+            is_repeat,
+        };
         run.save(store).map(|()| run)
     }
 
@@ -62,19 +81,28 @@ impl Run {
     pub fn from_network(withdrawals: Vec<PendingWithdrawal>) -> Option<Self> {
         let (name, lock, origin_lock, is_interrupted, is_repeat) = Default::default();
         let identity = RunIdentity::Command;
-        let run =
-            Self { name, withdrawals, identity, lock, origin_lock, is_interrupted, is_repeat };
+        let run = Self {
+            name,
+            withdrawals,
+            identity,
+            revocations: Revocations::default(),
+            lock,
+            origin_lock,
+            is_interrupted,
+            is_repeat,
+        };
         (!run.withdrawals.is_empty()).then_some(run)
     }
 
     /// Loads every run, and locks those that no process follows. The caller holds the store's lock.
     pub fn load_all(store: &Store) -> anyhow::Result<Vec<Self>> {
         let build_run = |LoadedRecord::<Record> { name, value, lock, is_interrupted }| {
-            let (withdrawals, identity) = value.into_parts();
+            let (withdrawals, identity, revocations) = value.into_parts();
             Self {
                 name: Some(name),
                 withdrawals,
                 identity,
+                revocations,
                 lock,
                 origin_lock: None,
                 is_interrupted,
@@ -112,6 +140,15 @@ impl Run {
         self.save(store)
     }
 
+    pub fn save_revocations(
+        &mut self,
+        store: &Store,
+        revocations: Revocations,
+    ) -> anyhow::Result<()> {
+        self.revocations = revocations;
+        self.save(store)
+    }
+
     pub fn remove(self, store: &Store) -> anyhow::Result<()> {
         let result = self.name.map_or(Ok(()), |name| store.remove(WITHDRAWALS, &name));
         drop(self.origin_lock);
@@ -121,16 +158,19 @@ impl Run {
     fn save(&self, store: &Store) -> anyhow::Result<()> {
         let Some(name) = self.name.as_ref().filter(|_| self.is_locked()) else { return Ok(()) };
         let (withdrawals, identity) = (self.withdrawals.clone(), self.identity);
-        store.save(WITHDRAWALS, name, &Record::Identified { withdrawals, identity })
+        let revocations = self.revocations.clone();
+        store.save(WITHDRAWALS, name, &Record::Identified { withdrawals, identity, revocations })
     }
 }
 
 impl Record {
-    fn into_parts(self) -> (Vec<PendingWithdrawal>, RunIdentity) {
+    fn into_parts(self) -> (Vec<PendingWithdrawal>, RunIdentity, Revocations) {
         match self {
-            Self::Identified { withdrawals, identity } => (withdrawals, identity),
-            Self::Run(withdrawals) => (withdrawals, RunIdentity::Unknown),
-            Self::Single(pending) => (vec![*pending], RunIdentity::Unknown),
+            Self::Identified { withdrawals, identity, revocations } => {
+                (withdrawals, identity, revocations)
+            }
+            Self::Run(withdrawals) => (withdrawals, RunIdentity::Unknown, Revocations::default()),
+            Self::Single(pending) => (vec![*pending], RunIdentity::Unknown, Revocations::default()),
         }
     }
 }
