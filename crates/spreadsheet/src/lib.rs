@@ -285,7 +285,8 @@ mod tests {
         for rows in ["a,\"1\",500", "a,1500,500", "a,1,500 Main Street", "a,1500,9\nb,1500,10"] {
             parse_body(rows).unwrap();
         }
-        for rows in ["a,900,2027 bonus\nb,15,50", "a,900,5%\nb,1500,50", "a,1500,000"] {
+        for rows in ["a,900,2027 bonus\nb,15,50", "a,900,5%\nb,1500,50", "a,1500,000", "a,15,5 EUR"]
+        {
             assert!(parse_body(rows).is_err(), "{rows}");
         }
         parse_payments("paid_to;amount;note\na;1;500").unwrap();

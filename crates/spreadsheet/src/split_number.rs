@@ -57,13 +57,13 @@ impl<'a> SplitNumbers<'a> {
                 (3, _) if cell.len() <= 3 => Continuation::Thousands,
                 (_, 2) => Continuation::Cents,
                 _ if next == "000" => Continuation::Thousands,
-                (1, 1) | (3, 3) if is_bare => Continuation::ShortNumber,
+                (1, 1) | (3, 3) => Continuation::ShortNumber,
                 _ => {
                     column.precedes_long_numbers |= is_bare;
                     continue;
                 }
             };
-            column.precedes_numbers |= continuation == Continuation::ShortNumber;
+            column.precedes_numbers |= is_bare && continuation == Continuation::ShortNumber;
             let joined = format!("{cell},{next}");
             if text.contains(&joined) || text.contains(&format!("{cell}, {next}")) {
                 column.suspects.push((row.line_number, joined, continuation));
