@@ -254,6 +254,26 @@ fn transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_i
 }
 
 #[test]
+#[should_panic(expected = "the exit is never debited")]
+fn deferred_exit_executes_after_the_deferred_transfer_that_funds_it() {
+    let mut network = start_network(Era::Two, 4);
+    let half = Amount(STARTING_BALANCE.0 / 2);
+    force_exit(&mut network, 1, half);
+    let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
+    let exit = network.sign_action(RECIPIENT, TestNetwork::build_exit(&withdrawal));
+    let posted = network.build_posted(&[exit]);
+    force_import(&mut network, vec![posted]);
+    assert_eq!(log_transfers(&mut network, &[(0, half.0)]), ["insufficient_balance"]);
+    let credit =
+        Action::Transfer { recipient: OWNER.get_address(), amount: Amount(half.0 + 9_000) };
+    network.execute_action(User(1), credit).unwrap();
+    network.mine_blocks(2);
+    let balance = network.get_balance(RECIPIENT);
+    assert!(balance > Amount::ZERO, "the transfer is void");
+    assert!(balance < half, "the exit is never debited");
+}
+
+#[test]
 fn unpaid_deferred_exit_ends_at_its_deadline_or_once_the_log_imports_again() {
     let interruptions: [fn(&mut TestNetwork); 3] =
         [|_| {}, simulate_outage, |it| it.mine_blocks(1)];
