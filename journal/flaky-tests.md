@@ -18,6 +18,7 @@ rotation on some 30 idle machines gave 600 to 1,100 runs in a quarter of an hour
 | `a_watcher_that_cannot_recover…` | About 1 in 5 | Test. It deleted a channel that an operator had just accepted. That such a loss is permanent is an [open fault](../README.md#known-issues). |
 | `resumed_devnet_upgrades…` | 2 in 7 | Test. It restarted the base ledger before a faucet coin had confirmed. |
 | `records_without_a_good_copy…` | 2 in 391 | Test, by reading. It mined past the Challenge of a second channel. |
+| `a_signer_with_only_its_seed…` | Once | Test. It mined 6 blocks, sometimes before the erased watcher had posted its new permits, and none afterwards. |
 
 The first two faults cost only blocks, so no scenario with a running clock noticed them. A test that stops the clock does.
 

@@ -8,7 +8,7 @@ use tovana_base::Reorg;
 use tovana_chain::{Coin, Keys, ToProtocol, fund_transaction};
 use tovana_client::api::{DepositRequest, DepositTerms, ErrorCode, route};
 use tovana_client::{Client, NodeError, PendingDeposit, Wallet};
-use tovana_guard::cosign::GetGraph;
+use tovana_guard::cosign::{AssignPermits, GetGraph};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::{Address, Amount, DepositPurpose};
@@ -165,6 +165,16 @@ async fn a_signer_with_only_its_seed_recovers_its_graphs_and_repeats_no_index() 
             Some(wait_for("the node recovers the graph", TIMEOUT, get_graph).await?),
             stored
         );
+        // A watcher with an empty disk issues new permits, which need confirmations.
+        let watcher = cluster.devnet.get_address(NodeId::Watcher(0));
+        wait_until("the watcher has a final permit", TIMEOUT, async || {
+            let result = peers.call(&watcher, &AssignPermits { count: 1 }, TIMEOUT).await;
+            if result.as_ref().is_err_and(|error| error.to_string().contains("no free permit")) {
+                cluster.mine_and_import(1).await?;
+            }
+            Ok(result.map(|_| true)?)
+        })
+        .await?;
     }
     Ok(())
 }
