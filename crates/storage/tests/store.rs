@@ -281,3 +281,23 @@ fn a_failed_sync_and_a_power_loss_do_not_make_a_new_mirror_look_unmounted() {
         fixture.store.check_mirror().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
 }
+
+#[test]
+fn listing_by_prefix_decodes_no_other_key_of_either_copy() {
+    /// Panics if it is decoded with a first byte other than 1.
+    #[derive(Debug, PartialEq)]
+    struct CheckedKey(u8);
+    impl borsh::BorshDeserialize for CheckedKey {
+        fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+            let [prefix, index] = <[u8; 2]>::deserialize_reader(reader)?;
+            assert_eq!(prefix, 1);
+            Ok(Self(index))
+        }
+    }
+    let Fixture { store, .. } = Fixture::new(0);
+    for key in [[0_u8, 1], [1, 2], [1, 3], [16, 1]] {
+        store.insert(RecordTable::new("pairs"), &key, &()).unwrap();
+    }
+    let keys = store.list_keys_with_prefix(RecordTable::<CheckedKey, ()>::new("pairs"), &1_u8);
+    assert_eq!(keys.unwrap(), [CheckedKey(2), CheckedKey(3)]);
+}

@@ -88,12 +88,20 @@ impl Copies {
         payload.map(Some).ok_or(error)
     }
 
-    pub fn list_records(&self, table: &Path) -> Result<BTreeSet<PathBuf>, StoreError> {
+    pub fn list_records(
+        &self,
+        table: &Path,
+        name_prefix: &str,
+    ) -> Result<BTreeSet<PathBuf>, StoreError> {
         let mirrored = self.get_readable_mirror().and_then(|mirror| {
-            mirror.start_operation(table, Volume::list_records).wait(WRITE_TIMEOUT).ok()
+            let name_prefix = name_prefix.to_owned();
+            let listing = mirror.start_operation(table, move |volume, table| {
+                volume.list_records_with_prefix(table, &name_prefix)
+            });
+            listing.wait(WRITE_TIMEOUT).ok()
         });
         let mirrored = mirrored.unwrap_or_default().records;
-        match self.primary.list_records(table) {
+        match self.primary.list_records_with_prefix(table, name_prefix) {
             Ok(listing) => Ok(listing.records.into_iter().chain(mirrored).collect()),
             Err(_) if !mirrored.is_empty() => {
                 self.has_partial_listing.store(true, Ordering::Relaxed);

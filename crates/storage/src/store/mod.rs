@@ -115,7 +115,16 @@ impl Store {
         &self,
         table: RecordTable<K, V>,
     ) -> Result<Vec<K>, StoreError> {
-        let paths = self.0.list_records(table.get_directory())?;
+        self.list_keys_with_prefix(table, &())
+    }
+
+    /// Lists the keys whose encoding starts with that of `prefix`, and decodes no other.
+    pub fn list_keys_with_prefix<K: BorshDeserialize, V>(
+        &self,
+        table: RecordTable<K, V>,
+        prefix: &impl BorshSerialize,
+    ) -> Result<Vec<K>, StoreError> {
+        let paths = self.0.list_records(table.get_directory(), &table::build_file_name(prefix))?;
         Ok(paths.iter().filter_map(|path| table.parse_key(path)).collect())
     }
 

@@ -29,7 +29,7 @@ impl<K, V> RecordTable<K, V> {
     where
         K: BorshSerialize,
     {
-        self.get_directory().join(format!("{FILE_PREFIX}{}", hex::encode(encode(key))))
+        self.get_directory().join(build_file_name(key))
     }
 
     pub(super) fn parse_key(self, path: &Path) -> Option<K>
@@ -55,6 +55,10 @@ pub(super) const fn is_table_name(name: &str) -> bool {
         bytes = rest;
     }
     bytes.is_empty()
+}
+
+pub(super) fn build_file_name(key: &impl BorshSerialize) -> String {
+    format!("{FILE_PREFIX}{}", hex::encode(encode(key)))
 }
 
 pub(super) fn parse_encoded_key(file_name: &str) -> Option<Vec<u8>> {

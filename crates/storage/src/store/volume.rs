@@ -56,8 +56,17 @@ impl Volume {
     }
 
     pub fn list_records(&self, table: &Path) -> Result<Listing, FileError> {
+        self.list_records_with_prefix(table, "")
+    }
+
+    pub fn list_records_with_prefix(
+        &self,
+        table: &Path,
+        name_prefix: &str,
+    ) -> Result<Listing, FileError> {
         let (mut listing, partial_suffix) = (Listing::default(), format!(".{PARTIAL_EXTENSION}"));
-        for name in disk::list_directory(&*self.disk, table)? {
+        let names = disk::list_directory(&*self.disk, table)?;
+        for name in names.into_iter().filter(|name| name.starts_with(name_prefix)) {
             let stem = name.strip_suffix(&partial_suffix);
             if parse_encoded_key(stem.unwrap_or(&name)).is_some() {
                 match stem {

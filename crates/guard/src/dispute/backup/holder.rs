@@ -3,6 +3,7 @@
 use std::fs::{self, DirEntry};
 use std::path::Path;
 use std::str::FromStr;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use axum::Router;
@@ -27,10 +28,18 @@ const MAX_BYTES_PER_CLAIMANT: u64 = 32 << 20;
 /// For all former owners together. A node that is catching up takes new members for such owners.
 const MAX_ORPHANED_BYTES: u64 = 1 << 30;
 const MAX_BACKUPS_PER_OWNER: usize = 8_192;
+/// A scan lists every backup, so one for each new backup would take quadratic time.
+const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn build_routes(guard: &Guard) -> Router {
     let store = build_blocking_route(guard, |guard, owner, backup: Backup| {
         store_backup(&guard.peer_store, owner, &backup, get_quota_bytes(guard, &owner))?;
+        let mut scan_time = guard.channels.backups.orphan_scan_time.lock();
+        if scan_time.is_some_and(|time| time.elapsed() < ORPHAN_SCAN_INTERVAL) {
+            return Ok(());
+        }
+        *scan_time = Some(Instant::now());
+        drop(scan_time);
         remove_orphans(&guard.peer_store, |it| get_quota_bytes(guard, it) == 0, MAX_ORPHANED_BYTES)
     });
     let list = |guard: &Guard, owner, ListBackups| list_backups(&guard.peer_store, owner);
@@ -140,7 +149,7 @@ pub fn has_backups(store: &Store) -> anyhow::Result<bool> {
 }
 
 fn list_keys(store: &Store, owner: Address) -> Result<Vec<BackupKey>, StoreError> {
-    Ok(store.list_keys(BACKUPS)?.into_iter().filter(|key| key.0 == owner).collect())
+    store.list_keys_with_prefix(BACKUPS, &owner)
 }
 
 #[cfg(test)]

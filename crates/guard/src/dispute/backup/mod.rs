@@ -15,9 +15,10 @@ mod replication;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tovana_dispute::setup::ChannelId;
 use tovana_protocol::{Address, Digest, Domain, NetworkId, SecretKey, Signature};
 
@@ -57,6 +58,8 @@ pub struct BackupStatus {
     /// The accepted channels that get no receipt and no Reject signature yet.
     unreplicated_ids: RwLock<HashSet<ChannelId>>,
     is_restoring: AtomicBool,
+    /// When this node last looked for the backups of former owners.
+    orphan_scan_time: Mutex<Option<Instant>>,
 }
 
 impl BackupStatus {

@@ -180,7 +180,7 @@ impl Channels {
     }
 
     fn remove_pages(&self, reject_root: OutPoint) -> anyhow::Result<()> {
-        for key in self.store.list_keys(PAGES)?.iter().filter(|key| key.0 == reject_root) {
+        for key in &self.store.list_keys_with_prefix(PAGES, &reject_root)? {
             self.store.remove(PAGES, key)?;
         }
         self.page_counts.write().remove(&reject_root);
