@@ -13,8 +13,8 @@ use crate::signer_set::find_member_index;
 use crate::{Reject, SignerSet};
 
 /// The most channels for which one claimant presigns Reject in a batch: 4 for each of 16
-/// cosigning watchers, and 2 for each of 16 standing watchers.
-pub const MAX_CLAIMANT_CHANNELS: usize = 96;
+/// cosigning watchers, and 3 for each of 16 standing watchers.
+pub const MAX_CLAIMANT_CHANNELS: usize = 112;
 
 /// A claimant's Reject signatures for one channel, by vault.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

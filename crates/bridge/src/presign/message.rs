@@ -7,8 +7,8 @@ use tovana_protocol::{Address, Digest, Signature};
 
 use super::{ChannelRejects, NonceBytes, PartialBytes, Proposal, Reservation};
 
-/// The largest message is a Sign: 80 signers * 96 channels * 64 vaults * 64 bytes, and the nonces.
-pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// The largest message is a Sign: 80 signers * 112 channels * 64 vaults * 64 bytes, and the nonces.
+pub const MAX_MESSAGE_BYTES: usize = 38 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {

@@ -184,10 +184,13 @@ fn store_channel(
             siblings.push(accepted);
         }
     }
-    let limit = find_role(guard, &challenger).map_or(0, |role| role.get_channel_limit(kind));
+    siblings.sort_by_key(|accepted| accepted.channel.get_start_height());
+    let age_blocks = siblings.last().map_or(0, |it| {
+        offer.terms.statement.start_height.count_blocks_since(it.channel.get_start_height())
+    });
+    let limit = find_role(guard, &challenger).map_or(0, |it| it.get_limit_at_age(kind, age_blocks));
     if siblings.len() >= limit {
         // Signers need the newest primary channel. The oldest spare shows a lender what it has lost.
-        siblings.sort_by_key(|accepted| accepted.channel.get_start_height());
         let sibling = if kind == ChannelKind::Primary { siblings.last() } else { siblings.first() };
         return sibling.cloned().with_context(|| {
             format!("challenger {challenger} may hold no {kind:?} channel against this node")
@@ -198,7 +201,7 @@ fn store_channel(
         check_channel_capacity(
             &guard.settlement.get_view().get_summary(),
             &challenger,
-            roots.collect(),
+            chain.select_confirmed(roots)?,
         )?;
     }
     let graph = Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes())?;

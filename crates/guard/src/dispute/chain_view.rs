@@ -66,6 +66,18 @@ impl<B: BaseChain> ChainView<B> {
             && self.find_spender(channel.get_root())?.is_none())
     }
 
+    /// Omits the outpoints whose transaction is in no block, such as one that a reorg removed.
+    pub fn select_confirmed(
+        &self,
+        outpoints: impl IntoIterator<Item = OutPoint>,
+    ) -> Result<Vec<OutPoint>, StoreError> {
+        let mut confirmed = Vec::new();
+        for outpoint in outpoints {
+            confirmed.extend(self.follower.get_transaction(outpoint.txid)?.map(|_| outpoint));
+        }
+        Ok(confirmed)
+    }
+
     /// Returns `None` unless the channel's own Challenge is final.
     pub fn find_challenge(&self, channel: &Channel) -> Result<Option<Inclusion>, ChainError> {
         Ok(self
@@ -118,5 +130,34 @@ impl<B: BaseChain> FinalizedChain for ChainView<B> {
         transaction
             .map_err(ChainError::new)?
             .ok_or_else(|| ChainError::new(format!("no transaction {txid}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A chain with one transaction.
+    impl BaseChain for Txid {
+        fn get_block(&self, _: BaseHeight) -> Result<Option<Arc<BaseBlock>>, StoreError> {
+            Ok(None)
+        }
+
+        fn get_spend(&self, _: OutPoint) -> Result<Option<Confirmation>, StoreError> {
+            Ok(None)
+        }
+
+        fn get_transaction(&self, txid: Txid) -> Result<Option<bitcoin::Transaction>, StoreError> {
+            let transaction = tovana_protocol::base::Transaction::new(Vec::new(), Vec::new());
+            Ok((txid == *self).then(|| transaction.to_bitcoin()))
+        }
+    }
+
+    #[test]
+    fn root_that_a_reorg_removed_is_not_selected() {
+        let roots = [1, 2].map(|byte| OutPoint { txid: Txid([byte; 32]), vout: 0 });
+        let chain =
+            ChainView { follower: roots[1].txid, height: BaseHeight(0), program_roots: Vec::new() };
+        assert_eq!(chain.select_confirmed(roots).unwrap(), roots[1..]);
     }
 }

@@ -10,18 +10,20 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_dispute::FinalizedChain as _;
 use tovana_dispute::graph::Graph;
 use tovana_dispute::setup::{Acceptance, Offer};
 use tovana_protocol::graph::FanOutTree;
-use tovana_protocol::{Address, BaseHeight, Member, encode};
+use tovana_protocol::{Address, BaseHeight, Member, Parameters, encode};
 
 use super::acceptor::verify_offer;
 use super::calls;
+use super::chain_view::ChainView;
 use super::coverage::{is_unspent, list_standing_channels};
 use super::fair_queue::KeyedLock;
 use super::messages::{ConfirmChannel, MAX_CHANNEL_BYTES, OpenChannel, SETUP_TIMEOUT, SignRejects};
 use super::prefetcher::get_last_page;
-use super::records::ChannelKind;
+use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{get_member, is_standing_watcher};
 use crate::peer::{self, PeerRequest};
 use crate::{Guard, Service};
@@ -170,6 +172,18 @@ async fn forward_call(
             }
             let receipt = calls::confirm_channel(guard, claimant.address, request.clone()).await;
             let receipt = receipt.map_err(Fault::Claimant)?;
+            let (chain, terms) = (ChainView::new(guard), receipt.terms);
+            let spend = chain.find_spender(terms.channel_root);
+            let spend_height = spend.map_err(|it| Fault::Watcher(it.into()))?.map(|it| it.height);
+            let age_blocks =
+                request.offer.terms.statement.start_height.count_blocks_since(terms.start_height);
+            check_receipt_channel(
+                &guard.genesis.parameters,
+                chain.height,
+                age_blocks,
+                spend_height,
+            )
+            .map_err(Fault::Claimant)?;
             run_blocking(guard, move |guard| guard.channels.insert_announced(&[receipt]))
                 .await
                 .map_err(Fault::Watcher)?;
@@ -183,6 +197,26 @@ async fn forward_call(
             Ok(encode(&answer.await.map_err(Fault::Claimant)?))
         }
     }
+}
+
+/// A claimant at its limit answers with its newest open channel. If it is correct, that is never
+/// one that is due for replacement, or whose game has ended. `age_blocks` is as of the offer's start.
+fn check_receipt_channel(
+    parameters: &Parameters,
+    final_height: BaseHeight,
+    age_blocks: u32,
+    root_spend_height: Option<BaseHeight>,
+) -> anyhow::Result<()> {
+    ensure!(
+        age_blocks < REPLACEMENT_AGE_BLOCKS,
+        "the receipt is for a channel that is {age_blocks} blocks older than the offer"
+    );
+    let spent_blocks = root_spend_height.map_or(0, |it| final_height.count_blocks_since(it));
+    ensure!(
+        spent_blocks <= parameters.game_timeout,
+        "the receipt is for a channel whose root was spent {spent_blocks} blocks ago"
+    );
+    Ok(())
 }
 
 fn check_parties(guard: &Guard, watcher: Address, claimant: Address) -> anyhow::Result<Member> {
@@ -225,4 +259,26 @@ fn check_page(
     trees
         .find(|tree| tree.root == request.reject_root)
         .with_context(|| format!("no announced channel has reject root {}", request.reject_root))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dispute::roles::ChallengerRole;
+
+    #[test]
+    fn receipt_of_an_old_or_closed_channel_is_a_refusal_that_a_correct_claimant_avoids() {
+        let parameters = Parameters::default();
+        let final_height = BaseHeight(parameters.game_timeout + 2);
+        let is_accepted = |age_blocks, spend_height| {
+            check_receipt_channel(&parameters, final_height, age_blocks, spend_height).is_ok()
+        };
+        assert_eq!([2, 1].map(|height| is_accepted(0, Some(BaseHeight(height)))), [true, false]);
+        let ages = [REPLACEMENT_AGE_BLOCKS - 1, REPLACEMENT_AGE_BLOCKS];
+        assert_eq!(ages.map(|age_blocks| is_accepted(age_blocks, None)), [true, false]);
+        let get_limit = |age_blocks| {
+            ChallengerRole::StandingWatcher.get_limit_at_age(ChannelKind::Primary, age_blocks)
+        };
+        assert_eq!(ages.map(get_limit), [2, 3]);
+    }
 }

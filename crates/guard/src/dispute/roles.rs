@@ -19,7 +19,7 @@ use tovana_protocol::base::OutPoint;
 use tovana_protocol::graph::ClaimTree;
 use tovana_protocol::{Address, Member, Role, Vault, VaultIndex};
 
-use super::records::ChannelKind;
+use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::root_bonds::needs_bond;
 use crate::side_chain::LedgerSummary;
 use crate::{Guard, NodeKind};
@@ -48,6 +48,14 @@ impl ChallengerRole {
     /// The excess is for replacements, loans and lost disks.
     pub fn get_channel_limit(self, kind: ChannelKind) -> usize {
         self.get_channel_count(kind) * if self == Self::CosigningWatcher { 4 } else { 2 }
+    }
+
+    /// A standing watcher may exceed its limit by one if its newest channel needs a replacement.
+    /// Otherwise signers could not tell a claimant at the limit from one that refuses it.
+    pub fn get_limit_at_age(self, kind: ChannelKind, newest_age_blocks: u32) -> usize {
+        let needs_replacement = (self, kind) == (Self::StandingWatcher, ChannelKind::Primary)
+            && newest_age_blocks >= REPLACEMENT_AGE_BLOCKS;
+        self.get_channel_limit(kind) + usize::from(needs_replacement)
     }
 }
 
@@ -236,7 +244,8 @@ mod tests {
     /// Otherwise bonded watchers could make every claimant's presigning response too large.
     #[test]
     fn presigning_has_room_for_every_primary_channel_of_every_watcher() {
-        let get_limit = |role: ChallengerRole| role.get_channel_limit(ChannelKind::Primary);
+        let get_limit =
+            |role: ChallengerRole| role.get_limit_at_age(ChannelKind::Primary, u32::MAX);
         let channel_count = MAX_COSIGNING_WATCHERS * get_limit(ChallengerRole::CosigningWatcher)
             + MAX_STANDING_WATCHERS * get_limit(ChallengerRole::StandingWatcher);
         assert!(channel_count <= MAX_CLAIMANT_CHANNELS);
