@@ -7,6 +7,4 @@ Found by a model that did not write the code.
 - **Cause:** the forced import executed the exit first, so the transfer failed one operation before the credit.
 - **Fix (era 2):** an overtaken payment that fails for its funds or its idempotency key joins the queue of [deferred exits](bug-paid-exit-undone.md).
 - **Cost:** one record for each such payment. The statement entry of a retry names no operation.
-- **Open:** a second model showed on real processes that the log's first import makes only one pass over the queue. An exit or payment that a later
-  entry funds is dropped. Repeating the pass while a retry succeeds is left to try. `deferred_exit_executes_after_the_deferred_transfer_that_funds_it` is expected to fail.
 - **Test:** `transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_it`.

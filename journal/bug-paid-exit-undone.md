@@ -9,5 +9,5 @@ Found by a model that did not write the code.
   follows the rules of a new post, so it executes nothing that a wallet may have reported as expired.
 - **Rejected:** a retry at the log's own import of that block, whose cost no checkpoint declares.
 - **Cost:** one record for each such exit. Retries share an import's quota of due tasks.
-- **Remains:** the payer loses its coins if the Payout confirms only after `connector_deadline`, or if the user spends the funds before the retry.
+- **Later:** [retries repeat, and no longer expire](bug-deferred-actions-single-pass.md).
 - **Test:** `paid_exit_that_overtook_its_funds_is_debited_once_and_voids_no_later_receipt`.

@@ -56,7 +56,8 @@ pub struct MemberStatus {
 pub struct Totals {
     /// The last imported base block.
     pub base_height: BaseHeight,
-    /// Era 2: how many of the last imports were forced. They do not expire the unsettled log.
+    /// Era 2: how many of the last imports were forced, or have yet to finish retrying the actions that
+    /// those reordered. They expire no logged or deferred withdrawal.
     #[serde(default)]
     pub forced_import_count: u32,
     /// Whether deposits have funded the genesis stakes and balances. Transfers wait for that.

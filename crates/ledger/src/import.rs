@@ -108,8 +108,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     fn count_forced_import(&mut self, origin: Origin) {
-        match (origin, FORCED_IMPORT_COUNT.get(self.store)) {
-            (Origin::ForcedImport(_), count) => FORCED_IMPORT_COUNT.set(self.store, &(count + 1)),
+        let count = FORCED_IMPORT_COUNT.get(self.store);
+        if count > 0 {
+            self.request_retry_pass(origin);
+        }
+        match (origin, count) {
+            (Origin::ForcedImport(_), _) => FORCED_IMPORT_COUNT.set(self.store, &(count + 1)),
             (Origin::Segment(_), 0) => {}
             (Origin::Segment(_), _) => FORCED_IMPORT_COUNT.set(self.store, &0),
         }
@@ -155,7 +159,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             };
             if task_count < MAX_DUE_TASKS
                 && let Some(added_count) = (self.run_due_task(height).then_some(1))
-                    .or_else(|| self.retry_deferred_action(cursor.origin))
+                    .or_else(|| self.retry_deferred_actions(cursor.origin, task_count))
             {
                 let task_count = task_count + added_count;
                 return Some(ImportCursor { phase: Phase::Due { task_count }, ..cursor });
@@ -290,7 +294,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     ) -> u64 {
         let Ok(operation) = self.config.rules.decode_operation(bytes) else { return 0 };
         let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
-        self.defer_exit(position, &operation, &result, None);
+        self.defer_exit(position, &operation, &result);
         let error_code = result.err().map(|error| error.get_code().into());
         let operation = Box::new(operation);
         self.host.emit_event(Event::PostedOperation { position, operation, error_code });

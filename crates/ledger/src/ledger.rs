@@ -55,12 +55,22 @@ pub struct Ledger<'a, S, H> {
     pub(crate) current_transaction: Option<TaggedTransaction>,
     /// The cost of the base transaction that the last operation read, or of its search.
     pub(crate) proof_cost: u64,
+    /// During a retry of deferred actions: the height against which they expire.
+    pub(crate) retry_height: Option<BaseHeight>,
     is_known_open: bool,
 }
 
 impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
     pub fn new(config: &'a Config, store: &'a mut S, host: &'a mut H) -> Self {
-        Self { config, store, host, current_transaction: None, proof_cost: 0, is_known_open: false }
+        Self {
+            config,
+            store,
+            host,
+            current_transaction: None,
+            proof_cost: 0,
+            retry_height: None,
+            is_known_open: false,
+        }
     }
 
     /// Executes every step of a segment, and returns the failures with their operation indexes.
@@ -175,7 +185,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
                 self.store.set(key, &account.to_bytes());
             }
             self.record_forced_exit(route, signed, nonce_use);
-            self.defer_payment(signed, has_own_nonce, &result, None);
+            self.defer_payment(signed, has_own_nonce, &result);
         }
         result
     }
@@ -242,10 +252,10 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
 
     /// Returns the height against which an operation that took `route` expires.
     pub(crate) fn get_execution_height(&self, route: Route) -> BaseHeight {
-        match route {
+        self.retry_height.unwrap_or_else(|| match route {
             Route::Segment => self.store.get_logged_height(),
             Route::BaseTransaction => self.store.get_imported_height(),
-        }
+        })
     }
 
     pub(crate) fn check_open(&mut self) -> Result<(), LedgerError> {

@@ -10,8 +10,8 @@ use crate::storage::{
     ASSIGNMENT_DEADLINES, CLAIM_FLOORS, CLAIM_ROOTS, CLAIMED_LEAVES, CONFIG, CONNECTOR_USES,
     ELECTED_COMMITTEES, EXPIRED_ASSIGNEES, EXPIRED_ASSIGNMENT_TOTAL, EXPIRED_ASSIGNMENTS,
     FALSE_CLAIMANTS, FORCED_IMPORT_COUNT, IMPORTED_HEIGHT, MEMBER_LIST, MEMBERS, NEXT_VAULT_INDEX,
-    OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, ROSTERS,
-    ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS,
+    OPEN_CLAIM_LIST, OPEN_CLAIMS, PAYMENT_KEYS, PENDING_WITHDRAWALS, REDEEM_COUNTERS, RETRY_QUEUE,
+    ROSTERS, ROSTERS_BY_HEIGHT, SEATS, SIGNER_SETS, STANDING_WATCHERS, TOTALS, VAULT_LISTS, VAULTS,
     WITHDRAWALS, WITHDRAWALS_BY_CONNECTOR,
 };
 use crate::{
@@ -36,6 +36,12 @@ pub trait Queries: ReadStore + Sized {
     /// in the log, because forced imports overtake operations that already have receipts.
     fn get_logged_height(&self) -> BaseHeight {
         BaseHeight(self.get_imported_height().0 - FORCED_IMPORT_COUNT.get(self))
+    }
+
+    /// No unpaid withdrawal whose `connector_deadline` is at most this can still execute, whether it
+    /// is logged or deferred.
+    fn get_expiry_height(&self) -> BaseHeight {
+        RETRY_QUEUE.get(self, &()).map_or_else(|| self.get_logged_height(), |it| it.logged_height)
     }
 
     fn get_totals(&self) -> Totals {

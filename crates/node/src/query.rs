@@ -155,7 +155,7 @@ async fn get_totals(State(source): State<LedgerSource>) -> ApiResult<api::Totals
         base_height: ledger.get_imported_height(),
         forced_import_count: ledger
             .get_imported_height()
-            .count_blocks_since(ledger.get_logged_height()),
+            .count_blocks_since(ledger.get_expiry_height()),
         is_open: ledger.is_open(),
         balances: totals.balances,
         stakes: totals.stakes,

@@ -16,6 +16,7 @@ pub use totals::Totals;
 pub(crate) use vault::{Assignment, Game, SignerSet, VaultList, VaultOutput};
 pub use vault::{ClaimRecord, VaultRecord, VaultStatus};
 pub(crate) use withdrawal::{
-    ConnectorSpend, ConnectorUse, DeferredAction, DeferredStep, ForcedExit, PayoutRecord,
+    ConnectorSpend, ConnectorUse, DeferredAction, DeferredList, DeferredStep, ForcedExit,
+    PayoutRecord, RetryQueue,
 };
 pub use withdrawal::{PendingWithdrawal, RefundReason, WithdrawalId, WithdrawalState};

@@ -85,7 +85,7 @@ pub(crate) struct ConnectorUse {
     pub copy_digest: Option<Digest>,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum DeferredStep {
     /// The exit that was posted at this position has failed.
     ExecuteExit(TransactionPosition),
@@ -100,8 +100,27 @@ pub(crate) enum DeferredStep {
 pub(crate) struct DeferredAction {
     pub signed: SignedAction,
     pub step: DeferredStep,
-    /// The import of its last retry. Its own import retries it too, which keeps the queue in order.
-    pub retry_height: Option<BaseHeight>,
+}
+
+/// A pass retries the payments first. They have receipts, whereas anyone can post exits.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum DeferredList {
+    Payments,
+    Exits,
+}
+
+/// The progress of the passes over the deferred actions.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RetryQueue {
+    /// The last import in the log before the first action. All of them expire against it.
+    pub logged_height: BaseHeight,
+    pub action_count: u64,
+    /// The next action of the current pass.
+    pub cursor: Option<(DeferredList, u64)>,
+    /// Whether an action may have become executable since the last pass began.
+    pub needs_pass: bool,
+    /// The last import of the log that retries, however many actions strangers have queued.
+    pub last_height: BaseHeight,
 }
 
 /// A withdrawal that executed or was deferred in a forced import.

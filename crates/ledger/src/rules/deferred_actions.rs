@@ -1,23 +1,32 @@
 //! Exits and logged payments that a forced import has reordered.
 //!
 //! The replicas executed them in order, so each had its funds and used its nonce. It may have a receipt,
-//! or an operator may have paid it. Each import tries to complete it, until the log has imported a block.
-//! All overtaken operations have executed by then.
+//! or an operator may have paid it. One can fund any other, so each import retries them in passes,
+//! until a pass completes none. All overtaken operations have executed once the log imports a block,
+//! so the first such pass after that is the last.
 
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 
 use tovana_protocol::base::TransactionPosition;
-use tovana_protocol::{Action, BaseHeight, Operation, SignedAction, encode};
+use tovana_protocol::{Action, Operation, SignedAction, encode};
 use tovana_state::Store;
 
 use super::nonces::NonceUse;
-use crate::cost::{ITEM_COST, compute_posted_cost};
+use crate::cost::{ITEM_COST, MAX_DUE_TASKS, compute_posted_cost};
 use crate::ledger::Route;
-use crate::storage::{DEFERRED_ACTION_RANGE, DEFERRED_ACTIONS, FORCED_IMPORT_COUNT};
+use crate::storage::{DEFERRED_ACTION_LISTS, DEFERRED_ACTIONS, FORCED_IMPORT_COUNT, RETRY_QUEUE};
 use crate::{
-    Account, DeferredAction, DeferredStep, Event, Host, Ledger, LedgerError, Origin, Queries,
-    get_account_key,
+    Account, DeferredAction, DeferredList, DeferredStep, Event, Host, Ledger, LedgerError, Origin,
+    Queries, RetryQueue, WithdrawalId, get_account_key,
 };
+
+/// The most payments that one step retries, and nets against each other.
+const MAX_BATCH_PAYMENTS: usize = 64;
+/// A payment's retry verifies no signature.
+const TASKS_PER_PAYMENT: u32 = 3;
+/// Bounds the cost of a batch with its netting.
+const MAX_BATCH_TASKS: u32 = 768;
 
 /// Each of these errors follows the check of the signature.
 fn depends_on_order(result: &Result<(), LedgerError>) -> bool {
@@ -38,17 +47,21 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         position: TransactionPosition,
         operation: &Operation,
         result: &Result<(), LedgerError>,
-        retry_height: Option<BaseHeight>,
     ) {
         let Operation::Signed(signed) = operation else { return };
-        if signed.action.get_withdrawal().is_none() || !self.config.rules.tolerates_outages() {
+        let Some(withdrawal) = signed.action.get_withdrawal() else { return };
+        if !self.config.rules.tolerates_outages() || FORCED_IMPORT_COUNT.get(self.store) == 0 {
             return;
         }
-        if depends_on_order(result) {
+        let id = WithdrawalId { sender: signed.sender, nonce: signed.nonce };
+        // Retries do not expire, so this is the last check of its deadline.
+        if depends_on_order(result)
+            && self.check_withdrawal(&id, withdrawal, Route::BaseTransaction).is_ok()
+        {
             self.record_forced_exit(Route::BaseTransaction, signed, NonceUse::Ignored);
-            self.queue_action(signed, DeferredStep::ExecuteExit(position), retry_height);
+            self.queue_action(DeferredList::Exits, signed, DeferredStep::ExecuteExit(position));
         } else if result.is_ok() && signed.nonce > self.store.get_account(&signed.sender).nonce {
-            self.queue_action(signed, DeferredStep::UseExitNonce, retry_height);
+            self.queue_action(DeferredList::Exits, signed, DeferredStep::UseExitNonce);
         }
     }
 
@@ -58,7 +71,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         signed: &SignedAction,
         has_own_nonce: bool,
         result: &Result<(), LedgerError>,
-        retry_height: Option<BaseHeight>,
     ) {
         if depends_on_order(result)
             && matches!(
@@ -66,67 +78,137 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 Action::Transfer { .. } | Action::Withdraw(_) | Action::Pay(_)
             )
         {
-            self.queue_action(signed, DeferredStep::ExecutePayment { has_own_nonce }, retry_height);
+            let step = DeferredStep::ExecutePayment { has_own_nonce };
+            self.queue_action(DeferredList::Payments, signed, step);
         }
     }
 
-    /// Retries the oldest action that this import has not retried. Returns its cost in due tasks.
-    pub(crate) fn retry_deferred_action(&mut self, origin: Origin) -> Option<u32> {
-        let retry_height = Some(self.store.get_imported_height());
-        let (start, end) = DEFERRED_ACTION_RANGE.get(self.store);
-        let DeferredAction { signed, step, .. } = (DEFERRED_ACTIONS.get(self.store, &start))
-            .filter(|action| action.retry_height != retry_height)?;
-        DEFERRED_ACTIONS.remove(self.store, &start);
-        DEFERRED_ACTION_RANGE.set(self.store, &(start + 1, end));
-        let operation = Box::new(Operation::from(signed.clone()));
-        let task_count = 1 + compute_posted_cost(&encode(&operation)).div_ceil(ITEM_COST);
-        let key = get_account_key(&signed.sender);
-        let account = Account::read(self.store, &key);
-        match step {
-            // It follows the rules of a new post, so nothing executes that has expired.
-            DeferredStep::ExecuteExit(position) => {
-                let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
-                self.defer_exit(position, &operation, &result, retry_height);
-                if result.is_ok() {
-                    let event = Event::PostedOperation { position, operation, error_code: None };
-                    self.host.emit_event(event);
-                }
-            }
-            DeferredStep::UseExitNonce if account.nonce < signed.nonce => {
-                self.queue_action(&signed, step, retry_height);
-            }
-            DeferredStep::UseExitNonce if account.nonce == signed.nonce => {
-                let account = Account { nonce: account.nonce.saturating_add(1), ..account };
-                self.store.set(key, &account.to_bytes());
-                self.record_forced_exit(Route::BaseTransaction, &signed, NonceUse::Advances);
-            }
-            DeferredStep::UseExitNonce => {}
-            DeferredStep::ExecutePayment { has_own_nonce } => {
-                let result = self.apply_action(
-                    origin,
-                    Route::Segment,
-                    &signed,
-                    has_own_nonce,
-                    (key, account),
-                );
-                self.defer_payment(&signed, has_own_nonce, &result, retry_height);
-            }
-        }
-        Some(task_count as u32)
+    fn queue_action(&mut self, list: DeferredList, signed: &SignedAction, step: DeferredStep) {
+        let mut queue = RETRY_QUEUE.get(self.store, &()).unwrap_or_else(|| RetryQueue {
+            logged_height: self.store.get_logged_height(),
+            ..RetryQueue::default()
+        });
+        let index = queue.action_count;
+        DEFERRED_ACTIONS.set(self.store, &index, &DeferredAction { signed: signed.clone(), step });
+        DEFERRED_ACTION_LISTS.push_back(self.store, (queue.logged_height, list), index);
+        queue.action_count += 1;
+        RETRY_QUEUE.set(self.store, &(), &queue);
     }
 
-    /// Does nothing once the log has imported a block.
-    fn queue_action(
+    /// Begins an import that follows a forced one, and so may follow overtaken operations.
+    pub(crate) fn request_retry_pass(&mut self, origin: Origin) {
+        let timeout = self.config.parameters.inclusion_timeout;
+        let last_height = self.store.get_imported_height().add_blocks(timeout);
+        RETRY_QUEUE.update(self.store, &(), |queue| {
+            queue.needs_pass = true;
+            if let Origin::Segment(_) = origin {
+                // New operations follow this import. Strangers' exits must not delay the payments.
+                (queue.cursor, queue.last_height) = (None, last_height);
+            }
+        });
+    }
+
+    /// Runs the next step of a pass, after `task_count` due tasks. Returns its cost in due tasks.
+    pub(crate) fn retry_deferred_actions(
         &mut self,
-        signed: &SignedAction,
-        step: DeferredStep,
-        retry_height: Option<BaseHeight>,
-    ) {
-        if FORCED_IMPORT_COUNT.get(self.store) > 0 {
-            let (start, end) = DEFERRED_ACTION_RANGE.get(self.store);
-            let action = DeferredAction { signed: signed.clone(), step, retry_height };
-            DEFERRED_ACTIONS.set(self.store, &end, &action);
-            DEFERRED_ACTION_RANGE.set(self.store, &(start, end + 1));
+        origin: Origin,
+        task_count: u32,
+    ) -> Option<u32> {
+        let mut queue = RETRY_QUEUE.get(self.store, &())?;
+        let period = queue.logged_height;
+        let find_first =
+            |store: &S, list| Some((list, DEFERRED_ACTION_LISTS.get_first(store, (period, list))?));
+        if queue.cursor.is_none() && core::mem::take(&mut queue.needs_pass) {
+            queue.cursor = find_first(self.store, DeferredList::Payments)
+                .or_else(|| find_first(self.store, DeferredList::Exits));
         }
+        if FORCED_IMPORT_COUNT.get(self.store) == 0
+            && (queue.cursor.is_none() || self.store.get_imported_height() > queue.last_height)
+        {
+            RETRY_QUEUE.remove(self.store, &());
+            return None;
+        }
+        let (list, first_index) = queue.cursor?;
+        let batch_length = match list {
+            DeferredList::Payments if task_count + MAX_BATCH_TASKS > MAX_DUE_TASKS => return None,
+            DeferredList::Payments => MAX_BATCH_PAYMENTS,
+            DeferredList::Exits => 1,
+        };
+        let mut remaining =
+            DEFERRED_ACTION_LISTS.iterate_from(self.store, (period, list), Some(first_index));
+        let indexes: Vec<_> = remaining.by_ref().take(batch_length).collect();
+        queue.cursor = match remaining.next() {
+            None if list == DeferredList::Payments => find_first(self.store, DeferredList::Exits),
+            next_index => next_index.map(|index| (list, index)),
+        };
+        drop(remaining);
+
+        self.retry_height = Some(period);
+        let added_count = match list {
+            DeferredList::Payments => self.retry_payments(origin, &mut queue, &indexes),
+            DeferredList::Exits => self.retry_exit(origin, &mut queue, first_index),
+        };
+        self.retry_height = None;
+        RETRY_QUEUE.set(self.store, &(), &queue);
+        Some(added_count)
+    }
+
+    fn retry_payments(&mut self, origin: Origin, queue: &mut RetryQueue, indexes: &[u64]) -> u32 {
+        let mut unfunded = Vec::new();
+        for &index in indexes {
+            let DeferredAction { signed, step } = self.get_deferred_action(index);
+            let has_own_nonce = step == DeferredStep::ExecutePayment { has_own_nonce: true };
+            let key = get_account_key(&signed.sender);
+            let account = (key, Account::read(self.store, &key));
+            let result = self.apply_action(origin, Route::Segment, &signed, has_own_nonce, account);
+            if depends_on_order(&result) {
+                unfunded.push((index, signed));
+            } else {
+                self.remove_deferred_action(queue, DeferredList::Payments, index);
+            }
+        }
+        let (netted_indexes, netting_task_count) = self.net_transfers(&unfunded);
+        for index in netted_indexes {
+            self.remove_deferred_action(queue, DeferredList::Payments, index);
+        }
+        indexes.len() as u32 * TASKS_PER_PAYMENT + netting_task_count
+    }
+
+    fn retry_exit(&mut self, origin: Origin, queue: &mut RetryQueue, index: u64) -> u32 {
+        let DeferredAction { signed, step } = self.get_deferred_action(index);
+        let operation = Box::new(Operation::from(signed.clone()));
+        let task_count = 1 + compute_posted_cost(&encode(&operation)).div_ceil(ITEM_COST) as u32;
+        if let DeferredStep::ExecuteExit(position) = step {
+            let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
+            if result.is_err() {
+                if !depends_on_order(&result) {
+                    self.remove_deferred_action(queue, DeferredList::Exits, index);
+                }
+                return task_count;
+            }
+            self.host.emit_event(Event::PostedOperation { position, operation, error_code: None });
+            DEFERRED_ACTIONS.update(self.store, &index, |it| it.step = DeferredStep::UseExitNonce);
+            queue.needs_pass = true;
+        }
+        let account = self.store.get_account(&signed.sender);
+        if account.nonce == signed.nonce {
+            let account = Account { nonce: account.nonce.saturating_add(1), ..account };
+            self.store.set(get_account_key(&signed.sender), &account.to_bytes());
+            self.record_forced_exit(Route::BaseTransaction, &signed, NonceUse::Advances);
+        }
+        if account.nonce >= signed.nonce {
+            self.remove_deferred_action(queue, DeferredList::Exits, index);
+        }
+        task_count
+    }
+
+    fn get_deferred_action(&self, index: u64) -> DeferredAction {
+        DEFERRED_ACTIONS.get(self.store, &index).expect("each listed index has an action")
+    }
+
+    fn remove_deferred_action(&mut self, queue: &mut RetryQueue, list: DeferredList, index: u64) {
+        DEFERRED_ACTIONS.remove(self.store, &index);
+        DEFERRED_ACTION_LISTS.remove(self.store, (queue.logged_height, list), index);
+        queue.needs_pass = true;
     }
 }

@@ -11,6 +11,7 @@ mod deposit;
 mod due_tasks;
 mod equivocation;
 mod membership;
+mod netting;
 pub(crate) mod nonces;
 mod payment;
 mod payout;

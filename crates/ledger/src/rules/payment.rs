@@ -26,7 +26,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         &mut self,
         address: &Address,
         sender_key: Key,
-        mut sender: Account,
+        sender: Account,
         recipient: &Address,
         amount: Amount,
         extra_fee: Amount,
@@ -39,15 +39,25 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if fees.record_fee != Amount::ZERO && !self.store.contains(&get_account_key(recipient)) {
             fee = fee.saturating_add(fees.record_fee);
         }
+        self.debit_transfer(address, (sender_key, sender), amount, fee)?;
+        self.add_balance(recipient, amount, EntryKind::Transfer);
+        self.add_balance(&FEE_ACCOUNT, fee, EntryKind::Fees);
+        Ok(())
+    }
+
+    /// Debits `sender`, the account of `address`, and writes it under `key`. Writes nothing on failure.
+    pub(super) fn debit_transfer(
+        &mut self,
+        address: &Address,
+        (key, mut sender): (Key, Account),
+        amount: Amount,
+        fee: Amount,
+    ) -> Result<(), LedgerError> {
         let total = amount.checked_add(fee).ok_or(LedgerError::AmountOverflow)?;
         sender.balance = subtract_balance(sender.balance, total)?;
-        self.store.set(sender_key, &sender.to_bytes());
-        let (balance, kind) = (sender.balance, EntryKind::Transfer);
-        let debit =
-            BalanceChange { debit: amount, fee, ..BalanceChange::new(*address, kind, balance) };
-        self.host.record_change(debit);
-        self.add_balance(recipient, amount, kind);
-        self.add_balance(&FEE_ACCOUNT, fee, EntryKind::Fees);
+        self.store.set(key, &sender.to_bytes());
+        let change = BalanceChange::new(*address, EntryKind::Transfer, sender.balance);
+        self.host.record_change(BalanceChange { debit: amount, fee, ..change });
         Ok(())
     }
 
@@ -134,7 +144,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     /// Keeps the list of keys in order of their last use.
-    fn record_key(&mut self, key: (Address, Digest), nonce: u64, chain_digest: Digest) {
+    pub(super) fn record_key(&mut self, key: (Address, Digest), nonce: u64, chain_digest: Digest) {
         let height = self.store.get_imported_height();
         let previous_height = PAYMENT_KEYS.get(self.store, &key).map(|record| record.height);
         PAYMENT_KEYS.set(self.store, &key, &PaymentRecord { nonce, chain_digest, height });

@@ -95,7 +95,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     }
 
     /// Returns the Payout that has already paid the withdrawal, if any.
-    fn check_withdrawal(
+    pub(super) fn check_withdrawal(
         &self,
         id: &WithdrawalId,
         withdrawal: &Withdrawal,
@@ -123,7 +123,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let is_cancelled = |payout: &PayoutRecord| {
             route == Route::BaseTransaction
                 && self.config.rules.identifies_withdrawals_by_connector()
-                && payout.height.unwrap_or(imported) > deadline
+                && payout.height.unwrap_or(imported).min(self.get_execution_height(route))
+                    > deadline
         };
         match PAYOUTS.get(self.store, &connector) {
             Some(payout) if TxOut::to_key(payout.destination, payout.amount) != payment => {

@@ -38,6 +38,16 @@ where
 
     pub fn iterate(self, store: &impl ReadStore, name: N) -> impl Iterator<Item = I> {
         let first = self.get_first(store, name);
+        self.iterate_from(store, name, first)
+    }
+
+    /// `first` must be in the list.
+    pub fn iterate_from(
+        self,
+        store: &impl ReadStore,
+        name: N,
+        first: Option<I>,
+    ) -> impl Iterator<Item = I> {
         core::iter::successors(first, move |&item| self.get_links(store, name, Some(item)).next)
     }
 

@@ -11,9 +11,10 @@ use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, Amount, BaseHeight, Committee, Digest, MusigKey, VaultIndex};
 
 use crate::{
-    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, DeferredAction, ForcedExit,
-    Game, MemberRecord, PaymentRecord, PayoutRecord, Roster, Seats, SignerSet, StandingWatcher,
-    Totals, VaultList, VaultOutput, VaultRecord, WithdrawalId, WithdrawalState,
+    Assignment, ClaimRecord, Config, ConnectorSpend, ConnectorUse, DeferredAction, DeferredList,
+    ForcedExit, Game, MemberRecord, PaymentRecord, PayoutRecord, RetryQueue, Roster, Seats,
+    SignerSet, StandingWatcher, Totals, VaultList, VaultOutput, VaultRecord, WithdrawalId,
+    WithdrawalState,
 };
 
 /// The byte that separates the key spaces of the tables. New variants go last.
@@ -76,7 +77,8 @@ pub(crate) enum Prefix {
     ForcedImportCount,
     ForcedExit,
     DeferredAction,
-    DeferredActionRange,
+    DeferredActionList,
+    RetryQueue,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -136,9 +138,12 @@ pub(crate) const DUE_HEIGHT: Cell<BaseHeight> = Cell::new(Prefix::DueHeight);
 pub(crate) const FORCED_IMPORT_COUNT: Cell<u32> = Cell::new(Prefix::ForcedImportCount);
 /// By sender and signed nonce.
 pub(crate) const FORCED_EXITS: Table<(Address, u64), ForcedExit> = Table::new(Prefix::ForcedExit);
-/// A queue, with its start and end indexes.
+/// Exists from the first deferred action until the last pass.
+pub(crate) const RETRY_QUEUE: Table<(), RetryQueue> = Table::new(Prefix::RetryQueue);
 pub(crate) const DEFERRED_ACTIONS: Table<u64, DeferredAction> = Table::new(Prefix::DeferredAction);
-pub(crate) const DEFERRED_ACTION_RANGE: Cell<(u64, u64)> = Cell::new(Prefix::DeferredActionRange);
+/// By [`RetryQueue::logged_height`], so that the end of a queue drops its lists in one step.
+pub(crate) const DEFERRED_ACTION_LISTS: Lists<(BaseHeight, DeferredList), u64> =
+    Lists::new(Prefix::DeferredActionList);
 /// By sender and connector.
 pub(crate) const CONNECTOR_USES: Table<(Address, OutPoint), ConnectorUse> =
     Table::new(Prefix::ConnectorUse);

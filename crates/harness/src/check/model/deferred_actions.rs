@@ -1,23 +1,54 @@
 //! Exits and logged payments that a forced import has reordered.
 
-use tovana_protocol::{Action, Operation, SignedAction, encode};
+use std::collections::BTreeMap;
+
+use tovana_protocol::{Action, BaseHeight, Operation, SignedAction, encode};
 
 use super::{ITEM_COST, MAX_DUE_TASKS, Model, Route, RuleResult};
 
 const RETRIED_CODES: [&str; 4] =
     ["insufficient_balance", "nonce_gap", "unknown_idempotency_key", "idempotency_key_reused"];
+const MAX_BATCH_PAYMENTS: usize = 64;
+const TASKS_PER_PAYMENT: u64 = 3;
+const MAX_BATCH_TASKS: u64 = 768;
 
-pub(super) enum DeferredStep {
+#[derive(Clone, Copy)]
+enum DeferredStep {
     ExecuteExit,
     UseExitNonce,
     ExecutePayment { position: (u64, u64), has_own_nonce: bool },
 }
 
+/// The order of a pass: whether the action is an exit, and the number of earlier ones.
+type RetryOrder = (bool, u64);
+
+#[derive(Default)]
+pub(super) struct RetryQueue {
+    /// The actions expire against it.
+    pub logged_height: BaseHeight,
+    actions: BTreeMap<RetryOrder, (SignedAction, DeferredStep)>,
+    action_count: u64,
+    cursor: Option<RetryOrder>,
+    needs_pass: bool,
+    last_height: BaseHeight,
+}
+
+impl RetryQueue {
+    fn remove_action(&mut self, order: RetryOrder) {
+        self.actions.remove(&order);
+        self.needs_pass = true;
+    }
+}
+
 impl Model<'_> {
     pub(super) fn execute_exit(&mut self, signed: SignedAction) -> RuleResult {
         let result = self.execute_action(signed.clone());
+        let is_valid = |withdrawal| self.check_withdrawal(signed.sender, withdrawal).is_ok();
+        if self.logged_height == self.height {
+            return result;
+        }
         if result.is_err_and(|code| RETRIED_CODES.contains(&code))
-            && self.logged_height < self.height
+            && signed.action.get_withdrawal().is_some_and(is_valid)
         {
             self.forced_exits.entry((signed.sender, signed.nonce)).or_default();
             self.queue_action(signed, DeferredStep::ExecuteExit);
@@ -45,54 +76,116 @@ impl Model<'_> {
         result
     }
 
-    pub(super) fn retry_deferred_actions(&mut self, mut task_count: u64) {
-        for _ in 0..self.deferred_actions.len() {
-            let next = self.deferred_actions.pop_front_if(|_| task_count < MAX_DUE_TASKS);
-            let Some((signed, step)) = next else { return };
-            let byte_count = encode(&Operation::from(signed.clone())).len() as u64;
-            task_count += 2 + byte_count.div_ceil(ITEM_COST);
-            self.retry_action(signed, step);
+    /// Precedes each import. `is_logged` says that it is not forced.
+    pub(super) fn request_retry_pass(&mut self, is_logged: bool) {
+        if let Some(queue) = self.retry_queue.as_mut().filter(|_| self.logged_height < self.height)
+        {
+            queue.needs_pass = true;
+            if is_logged {
+                queue.cursor = None;
+                queue.last_height =
+                    self.height.next().add_blocks(self.parameters.inclusion_timeout);
+            }
         }
     }
 
-    fn retry_action(&mut self, signed: SignedAction, step: DeferredStep) {
+    pub(super) fn retry_deferred_actions(&mut self, mut task_count: u64) {
+        let Some(mut queue) = self.retry_queue.take() else { return };
+        while task_count < MAX_DUE_TASKS {
+            let first = queue.actions.keys().next().copied().filter(|_| queue.needs_pass);
+            let next = queue.cursor.or(first);
+            if self.logged_height == self.height
+                && (next.is_none() || self.height > queue.last_height)
+            {
+                return;
+            }
+            let has_quota = task_count + MAX_BATCH_TASKS <= MAX_DUE_TASKS;
+            let Some(order @ (is_exit, _)) = next.filter(|(is_exit, _)| *is_exit || has_quota)
+            else {
+                break;
+            };
+            queue.needs_pass &= queue.cursor.is_some();
+            let mut remaining = queue.actions.range(order..).map(|(order, _)| *order);
+            let batch: Vec<_> = (remaining.clone().take_while(|order| order.0 == is_exit))
+                .take(if is_exit { 1 } else { MAX_BATCH_PAYMENTS })
+                .collect();
+            queue.cursor = remaining.nth(batch.len());
+            self.retry_height = Some(queue.logged_height);
+            task_count += match is_exit {
+                true => self.retry_exit(&mut queue, order),
+                false => self.retry_payments(&mut queue, &batch),
+            };
+            self.retry_height = None;
+        }
+        self.retry_queue = Some(queue);
+    }
+
+    fn retry_exit(&mut self, queue: &mut RetryQueue, order: RetryOrder) -> u64 {
+        let (signed, step) = queue.actions[&order].clone();
+        let byte_count = encode(&Operation::from(signed.clone())).len() as u64;
         let SignedAction { sender, nonce, .. } = signed;
-        let next_nonce = self.get_account(&sender).nonce;
-        match step {
+        self.route = Route::Posted;
+        let result = match step {
             DeferredStep::ExecuteExit => {
-                self.route = Route::Posted;
-                self.execute_exit(signed).ok();
+                self.execute_action(signed.clone()).inspect(|()| queue.needs_pass = true)
             }
-            DeferredStep::UseExitNonce if next_nonce < nonce => self.queue_action(signed, step),
-            DeferredStep::UseExitNonce if next_nonce == nonce => {
-                self.get_account_mut(sender).nonce = nonce.saturating_add(1);
-                *self.nonce_offsets.entry(sender).or_default() += 1;
-                if self.logged_height < self.height {
-                    self.forced_exits.insert((sender, nonce), true);
-                }
+            _ => Ok(()),
+        };
+        let next_nonce = self.get_account(&sender).nonce;
+        match result {
+            Err(code) if RETRIED_CODES.contains(&code) => {}
+            Ok(()) if next_nonce < nonce => {
+                queue.actions.insert(order, (signed, DeferredStep::UseExitNonce));
             }
-            DeferredStep::UseExitNonce => {}
-            DeferredStep::ExecutePayment { position, has_own_nonce } => {
-                self.route = Route::Logged;
-                let nonce =
-                    if has_own_nonce { nonce } else { self.withdrawals.get_substitute_nonce() };
-                let withdrawal = signed.action.get_withdrawal();
-                let is_copy = withdrawal.is_some_and(|it| self.has_used_connector(sender, it));
-                match self.apply_action(sender, nonce, signed.action.clone()) {
-                    Ok(()) => {
-                        self.failures.remove(&position);
-                        *self.nonce_offsets.entry(sender).or_default() -= i128::from(!is_copy);
-                    }
-                    Err(code) if RETRIED_CODES.contains(&code) => self.queue_action(signed, step),
-                    Err(_) => {}
-                }
+            _ => queue.remove_action(order),
+        }
+        if result.is_ok() && next_nonce == nonce {
+            self.get_account_mut(sender).nonce = nonce.saturating_add(1);
+            *self.nonce_offsets.entry(sender).or_default() += 1;
+            if self.logged_height < self.height {
+                self.forced_exits.insert((sender, nonce), true);
             }
         }
+        2 + byte_count.div_ceil(ITEM_COST)
+    }
+
+    fn retry_payments(&mut self, queue: &mut RetryQueue, batch: &[RetryOrder]) -> u64 {
+        self.route = Route::Logged;
+        let mut unfunded = Vec::new();
+        for &order in batch {
+            let (signed, step) = queue.actions[&order].clone();
+            let nonce = match step {
+                DeferredStep::ExecutePayment { has_own_nonce: true, .. } => signed.nonce,
+                _ => self.withdrawals.get_substitute_nonce(),
+            };
+            let withdrawal = signed.action.get_withdrawal();
+            let is_copy = withdrawal.is_some_and(|it| self.has_used_connector(signed.sender, it));
+            match self.apply_action(signed.sender, nonce, signed.action.clone()) {
+                Ok(()) => self.complete_payment(queue, order, is_copy),
+                Err(code) if RETRIED_CODES.contains(&code) => unfunded.push((order, signed)),
+                Err(_) => queue.remove_action(order),
+            }
+        }
+        let netting_task_count = self.net_transfers(&mut unfunded);
+        for (order, _) in unfunded {
+            self.complete_payment(queue, order, false);
+        }
+        batch.len() as u64 * TASKS_PER_PAYMENT + netting_task_count
+    }
+
+    fn complete_payment(&mut self, queue: &mut RetryQueue, order: RetryOrder, is_copy: bool) {
+        if let (signed, DeferredStep::ExecutePayment { position, .. }) = &queue.actions[&order] {
+            self.failures.remove(position);
+            *self.nonce_offsets.entry(signed.sender).or_default() -= i128::from(!is_copy);
+        }
+        queue.remove_action(order);
     }
 
     fn queue_action(&mut self, signed: SignedAction, step: DeferredStep) {
-        if self.logged_height < self.height {
-            self.deferred_actions.push_back((signed, step));
-        }
+        let empty = RetryQueue { logged_height: self.logged_height, ..RetryQueue::default() };
+        let queue = self.retry_queue.get_or_insert(empty);
+        let is_exit = !matches!(step, DeferredStep::ExecutePayment { .. });
+        queue.actions.insert((is_exit, queue.action_count), (signed, step));
+        queue.action_count += 1;
     }
 }

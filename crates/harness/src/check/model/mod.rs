@@ -22,7 +22,7 @@ mod upgrades;
 mod vaults;
 mod withdrawals;
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
 use tovana_chain::ToProtocol;
@@ -78,7 +78,9 @@ pub(super) struct Model<'a> {
     logged_height: BaseHeight,
     /// Since `logged_height`, by sender and signed nonce: whether a forced exit used that nonce.
     forced_exits: HashMap<(Address, u64), bool>,
-    deferred_actions: VecDeque<(SignedAction, deferred_actions::DeferredStep)>,
+    retry_queue: Option<deferred_actions::RetryQueue>,
+    /// During a retry: the height against which the action expires.
+    retry_height: Option<BaseHeight>,
     pub segment_count: u64,
     /// The error code of each failure, by segment index and operation index.
     pub failures: BTreeMap<(u64, u64), &'static str>,
@@ -131,7 +133,8 @@ impl<'a> Model<'a> {
             height: BaseHeight(0),
             logged_height: BaseHeight(0),
             forced_exits: HashMap::new(),
-            deferred_actions: VecDeque::new(),
+            retry_queue: None,
+            retry_height: None,
             segment_count: 0,
             failures: BTreeMap::new(),
             paid_fees: HashMap::new(),
@@ -176,9 +179,11 @@ impl<'a> Model<'a> {
             .map(|(_, balance)| balance.0)
             .sum();
         let changed: u64 = self.changed_accounts.values().map(|account| account.balance).sum();
+        let expiry_height =
+            self.retry_queue.as_ref().map_or(self.logged_height, |it| it.logged_height);
         Totals {
             base_height: self.height,
-            forced_import_count: self.height.count_blocks_since(self.logged_height),
+            forced_import_count: self.height.count_blocks_since(expiry_height),
             is_open: self.is_open,
             balances: Amount(unchanged + changed),
             stakes: Amount(self.members.sum_stakes()),
@@ -202,6 +207,7 @@ impl<'a> Model<'a> {
         self.origin = Origin::Segment(segment_index);
         if let Segment::Import(height) = *segment {
             if height == self.height.next() && height < end_height {
+                self.request_retry_pass(true);
                 self.logged_height = height;
                 self.forced_exits.clear();
                 self.import_next_block();
@@ -238,6 +244,7 @@ impl<'a> Model<'a> {
     pub fn force_imports(&mut self, last_height: BaseHeight) {
         while self.height < last_height {
             self.origin = Origin::ForcedImport(self.height.next());
+            self.request_retry_pass(false);
             self.import_next_block();
         }
     }
@@ -409,7 +416,8 @@ impl<'a> Model<'a> {
 
     /// Returns the height against which the executing operation expires.
     fn get_execution_height(&self) -> BaseHeight {
-        if self.route == Route::Logged { self.logged_height } else { self.height }
+        let height = if self.route == Route::Logged { self.logged_height } else { self.height };
+        self.retry_height.unwrap_or(height)
     }
 
     fn get_account_mut(&mut self, address: Address) -> &mut Account {

@@ -1,9 +1,10 @@
 //! Transfers, idempotency keys and fees.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tovana_protocol::{
-    Address, Amount, BaseHeight, Digest, MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind,
+    Action, Address, Amount, BaseHeight, Digest, MAX_REFERENCE_BYTES, Payment, PaymentIdentity,
+    PaymentKind, SignedAction,
 };
 
 use super::{Model, RuleResult, require};
@@ -60,8 +61,7 @@ impl Model<'_> {
         key_fee: u64,
     ) -> RuleResult {
         require(amount.0 > 0, "zero_amount")?;
-        let is_new = !self.changed_accounts.contains_key(&recipient)
-            && !self.initial_balances.contains_key(&recipient);
+        let is_new = !self.has_account(&recipient);
         let fee = self.fees.transfer_fee.0 + key_fee + u64::from(is_new) * self.fees.record_fee.0;
         self.debit_account(sender, amount.0.checked_add(fee).ok_or("amount_overflow")?)?;
         self.credit_account(recipient, amount.0);
@@ -82,15 +82,16 @@ impl Model<'_> {
             return self.create_withdrawal((sender, nonce), (**withdrawal).clone(), Some(&payment));
         }
         let mut key_fee = 0;
+        if let Some((key, previous)) = payment.identity.get_chain_link() {
+            let end = self.payments.chains.get(&(sender, key)).map(|(end, _)| *end);
+            require(end != Some(payment.compute_chain_digest()), "duplicate_payment")?;
+            require(end.unwrap_or(Digest::ZERO) == previous, "idempotency_key_reused")?;
+            key_fee = u64::from(end.is_none()) * self.fees.record_fee.0;
+        }
         if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
             require(matches!(payment.kind, PaymentKind::Withdraw(_)), "locked_transfer")?;
             let record = self.payments.chains.get(&(sender, lock));
             require(record.is_none_or(|(end, _)| *end == owner), "idempotency_key_reused")?;
-        }
-        if let Some((key, previous)) = payment.identity.get_chain_link() {
-            let end = self.payments.chains.get(&(sender, key)).map(|(end, _)| *end);
-            require(end.unwrap_or(Digest::ZERO) == previous, "idempotency_key_reused")?;
-            key_fee = u64::from(end.is_none()) * self.fees.record_fee.0;
         }
         match payment.kind.clone() {
             PaymentKind::Transfer { recipient, amount } => {
@@ -100,7 +101,7 @@ impl Model<'_> {
                 let total =
                     Amount::checked_sum([withdrawal.amount, withdrawal.fee, Amount(key_fee)]);
                 let balance = self.get_account(&sender).balance;
-                require(total.is_some_and(|total| total.0 <= balance), "insufficient_balance")?;
+                require(total.ok_or("amount_overflow")?.0 <= balance, "insufficient_balance")?;
                 self.create_withdrawal((sender, nonce), *withdrawal, Some(&payment))?;
                 self.debit_account(sender, key_fee)?;
                 self.collect_fee(sender, key_fee);
@@ -114,6 +115,89 @@ impl Model<'_> {
             self.payments.extend_chain((sender, key), digest, self.height, self.logged_height);
         }
         Ok(())
+    }
+
+    fn has_account(&self, address: &Address) -> bool {
+        self.changed_accounts.contains_key(address) || self.initial_balances.contains_key(address)
+    }
+
+    /// Executes and keeps the transfers among `payments` that together overdraw no account. Returns
+    /// the cost in due tasks.
+    pub(super) fn net_transfers<T>(&mut self, payments: &mut Vec<(T, SignedAction)>) -> u64 {
+        payments.retain(|(_, signed)| {
+            let is_locked = matches!(&signed.action, Action::Pay(it) if matches!(it.identity, PaymentIdentity::Locked { .. }));
+            !is_locked && signed.action.get_transfer().is_some_and(|(_, amount)| amount.0 > 0)
+        });
+        if payments.is_empty() {
+            return 0;
+        }
+        let (total, mut checked_count) = (self.compute_totals().balances, 0);
+        let (balances, fees) = loop {
+            checked_count += payments.len() as u64;
+            let (mut balances, fees) = self.simulate_transfers(payments, total);
+            if balances.values().all(|balance| *balance >= 0) {
+                break (balances, fees);
+            }
+            for (position, fee) in fees.into_iter().enumerate().rev() {
+                let balance = balances.entry(payments[position].1.sender).or_default();
+                if *balance < 0
+                    && let Some((_, amount)) = payments.remove(position).1.action.get_transfer()
+                {
+                    *balance += i128::from(amount.0) + i128::from(fee);
+                }
+            }
+        };
+        for (address, balance) in balances {
+            self.get_account_mut(address).balance = balance as u64;
+        }
+        for ((_, signed), fee) in payments.iter().zip(fees) {
+            self.collect_fee(signed.sender, fee);
+            if let Action::Pay(payment) = &signed.action
+                && let Some((key, _)) = payment.identity.get_chain_link()
+            {
+                let (key, digest) = ((signed.sender, key), payment.compute_chain_digest());
+                self.payments.extend_chain(key, digest, self.height, self.logged_height);
+            }
+        }
+        checked_count.div_ceil(4)
+    }
+
+    /// Returns the balances after `transfers` with overdrafts allowed, and each one's fee. Removes
+    /// those that fail for their key, or whose amounts overflow `total`.
+    fn simulate_transfers<T>(
+        &self,
+        transfers: &mut Vec<(T, SignedAction)>,
+        mut total: Amount,
+    ) -> (HashMap<Address, i128>, Vec<u64>) {
+        let (mut balances, mut fees) = (HashMap::new(), Vec::new());
+        let (mut chain_ends, mut recipients) = (HashMap::new(), HashSet::new());
+        transfers.retain(|(_, SignedAction { sender, action, .. })| {
+            let Some((recipient, amount)) = action.get_transfer() else { return false };
+            let Some(next_total) = total.checked_add(amount) else { return false };
+            let mut record_count = 0;
+            if let Action::Pay(payment) = action
+                && let Some((key, previous)) = payment.identity.get_chain_link()
+            {
+                let stored = self.payments.chains.get(&(*sender, key)).map(|(end, _)| *end);
+                let end = chain_ends.entry((*sender, key)).or_insert(stored);
+                if end.unwrap_or(Digest::ZERO) != previous {
+                    return false;
+                }
+                record_count += u64::from(end.replace(payment.compute_chain_digest()).is_none());
+            }
+            record_count +=
+                u64::from(recipients.insert(recipient) && !self.has_account(&recipient));
+            let fee = self.fees.transfer_fee.0 + record_count * self.fees.record_fee.0;
+            let amount = i128::from(amount.0);
+            for (party, change) in [(*sender, -amount - i128::from(fee)), (recipient, amount)] {
+                *balances.entry(party).or_insert(i128::from(self.get_account(&party).balance)) +=
+                    change;
+            }
+            total = next_total;
+            fees.push(fee);
+            true
+        });
+        (balances, fees)
     }
 
     /// Pools a `fee` that has been debited from `payer`.

@@ -545,6 +545,15 @@ fn model_agrees_with_the_ledger_on_overtaken_actions() {
             let credit = encode(&network.sign_action(Actor::User(1), credit));
             network.log_segment(Segment::Operations(vec![credit]));
         }
+        if rng.random_bool(0.05) {
+            // Transfers above every balance, of which only cycles execute. Some fill several batches.
+            for _ in 0..rng.random_range(1..100) {
+                let [sender, recipient] = [(); 2].map(|()| Actor::User(2 * rng.random_range(0..3)));
+                let (recipient, amount) = (recipient.get_address(), Amount(1 << 40));
+                let transfer = network.sign_action(sender, Action::Transfer { recipient, amount });
+                network.log_segment(Segment::Operations(vec![encode(&transfer)]));
+            }
+        }
         let action = match rng.random() {
             true => TestNetwork::build_exit(&network.build_withdrawal(user, amount).0),
             false => Action::Transfer { recipient: Actor::User(1).get_address(), amount },

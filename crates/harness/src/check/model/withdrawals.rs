@@ -127,24 +127,10 @@ impl Model<'_> {
             Some(_) => return Err("duplicate_withdrawal"),
             None => {}
         }
-        require(amount.0 > 0, "zero_amount")?;
-        let is_payable = self.era == Era::One || amount <= self.parameters.max_vault_amount;
-        require(is_payable, "withdrawal_too_large")?;
-        require(fee >= self.parameters.min_withdrawal_fee, "fee_too_low")?;
-        let payment = withdrawal.build_payment().ok_or("amount_overflow")?;
+        self.check_withdrawal(id.0, &withdrawal)?;
         let total = amount.0.checked_add(fee.0).ok_or("amount_overflow")?;
         let terms = encode_terms(id.0, &withdrawal);
-        require(!self.withdrawals.used_terms.contains(&terms), "duplicate_withdrawal")?;
         let payout = self.withdrawals.payouts.get(&connector.outpoint).cloned();
-        match &payout {
-            Some((_, output, height)) => {
-                require(*output == payment, "connector_spent")?;
-                let needs_nonce = self.era == Era::One || self.route == Route::Logged;
-                let is_in_time = height.unwrap_or(self.height) <= connector_deadline;
-                require(needs_nonce || is_in_time, "deadline_passed")?
-            }
-            None => require(connector_deadline > self.get_execution_height(), "deadline_passed")?,
-        }
         self.debit_account(id.0, total)?;
 
         let withdrawals = &mut self.withdrawals;
@@ -178,6 +164,29 @@ impl Model<'_> {
                 .entry(connector_deadline)
                 .or_default()
                 .insert(creation_index, id);
+        }
+        Ok(())
+    }
+
+    /// The checks that need no balance.
+    pub(super) fn check_withdrawal(&self, sender: Address, withdrawal: &Withdrawal) -> RuleResult {
+        let Withdrawal { amount, fee, connector, connector_deadline, .. } = *withdrawal;
+        require(amount.0 > 0, "zero_amount")?;
+        let is_payable = self.era == Era::One || amount <= self.parameters.max_vault_amount;
+        require(is_payable, "withdrawal_too_large")?;
+        require(fee >= self.parameters.min_withdrawal_fee, "fee_too_low")?;
+        let payment = withdrawal.build_payment().ok_or("amount_overflow")?;
+        let terms = encode_terms(sender, withdrawal);
+        require(!self.withdrawals.used_terms.contains(&terms), "duplicate_withdrawal")?;
+        match self.withdrawals.payouts.get(&connector.outpoint) {
+            Some((_, output, height)) => {
+                require(*output == payment, "connector_spent")?;
+                let needs_nonce = self.era == Era::One || self.route == Route::Logged;
+                let is_in_time = height.unwrap_or(self.height).min(self.get_execution_height())
+                    <= connector_deadline;
+                require(needs_nonce || is_in_time, "deadline_passed")?
+            }
+            None => require(connector_deadline > self.get_execution_height(), "deadline_passed")?,
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //! first and its absence second.
 
 mod data_posts;
+mod deferred_actions;
 mod equivocations;
 mod expired_assignments;
 mod old_rosters;

@@ -16,14 +16,14 @@ const DEPOSITOR: Actor = User(9);
 const OWNER: Actor = User(0);
 const RECIPIENT: Actor = User(10);
 
-fn force_import(network: &mut TestNetwork, transactions: Vec<Transaction>) {
+pub(super) fn force_import(network: &mut TestNetwork, transactions: Vec<Transaction>) {
     let height = network.chain.append_block(transactions);
     let mut ledger = Ledger::new(&network.config, &mut network.state, &mut network.chain);
     ledger.import_block(Origin::ForcedImport(height), height).unwrap();
 }
 
 /// It outlasts every certificate and `connector_deadline`.
-fn simulate_outage(network: &mut TestNetwork) {
+pub(super) fn simulate_outage(network: &mut TestNetwork) {
     for _ in 0..=network.config.parameters.certificate_lifetime {
         force_import(network, Vec::new());
     }
@@ -254,7 +254,6 @@ fn transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_i
 }
 
 #[test]
-#[should_panic(expected = "the exit is never debited")]
 fn deferred_exit_executes_after_the_deferred_transfer_that_funds_it() {
     let mut network = start_network(Era::Two, 4);
     let half = Amount(STARTING_BALANCE.0 / 2);
@@ -274,7 +273,7 @@ fn deferred_exit_executes_after_the_deferred_transfer_that_funds_it() {
 }
 
 #[test]
-fn unpaid_deferred_exit_ends_at_its_deadline_or_once_the_log_imports_again() {
+fn deferred_exit_outlasts_its_deadline_and_ends_once_the_log_imports_again() {
     let interruptions: [fn(&mut TestNetwork); 3] =
         [|_| {}, simulate_outage, |it| it.mine_blocks(1)];
     let pending_counts = interruptions.map(|interrupt| {
@@ -288,7 +287,7 @@ fn unpaid_deferred_exit_ends_at_its_deadline_or_once_the_log_imports_again() {
         force_import(&mut network, Vec::new());
         network.state.list_pending_withdrawals().count()
     });
-    assert_eq!(pending_counts, [1, 0, 0]);
+    assert_eq!(pending_counts, [1, 1, 0]);
 }
 
 #[test]

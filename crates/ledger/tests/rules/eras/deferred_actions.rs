@@ -1,0 +1,203 @@
+//! The retries of exits and payments that an outage has reordered.
+
+use rand::{RngExt as _, SeedableRng as _};
+use rand_chacha::ChaCha8Rng;
+use tovana_ledger::testkit::Actor::{self, Operator, User};
+use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
+use tovana_ledger::{FEE_ACCOUNT, Queries};
+use tovana_protocol::{
+    Action, Amount, Digest, Era, Operation, Payment, PaymentIdentity, PaymentKind, Segment,
+    SignedAction, Withdrawal, encode,
+};
+
+use super::outages::{force_import, simulate_outage};
+use super::start_network;
+
+const ACTORS: [Actor; 5] = [User(0), User(1), User(2), User(3), Operator(0)];
+const FEE: u64 = 1_000;
+
+fn build_transfer(recipient: Actor, amount: u64) -> Action {
+    Action::Transfer { recipient: recipient.get_address(), amount: Amount(amount) }
+}
+
+fn build_keyed_transfer(recipient: Actor, amount: u64, previous: Digest) -> Payment {
+    let kind = PaymentKind::Transfer { recipient: recipient.get_address(), amount: Amount(amount) };
+    let identity = PaymentIdentity::Key { key: Digest([1; 32]), previous };
+    Payment { identity, reference: String::new(), kind }
+}
+
+fn log_action(network: &mut TestNetwork, sender: Actor, action: Action) {
+    network.log_segment(Segment::Operations(vec![encode(&network.sign_action(sender, action))]));
+}
+
+/// Forces `count` copies of an exit whose nonce its account never reaches.
+fn force_exits(network: &mut TestNetwork, sender: Actor, withdrawal: &Withdrawal, count: usize) {
+    let (key, action) = (sender.derive_key(), TestNetwork::build_exit(withdrawal));
+    let exit = Operation::from(SignedAction::sign(&network.config.network_id, &key, 999, action));
+    let posts = vec![exit; count].chunks(64).map(|exits| network.build_posted(exits)).collect();
+    force_import(network, posts);
+}
+
+/// Returns a network in forced progress, in which users 0 and 1 have exited all but `balance`.
+fn start_outage(balance: u64) -> TestNetwork {
+    let mut network = start_network(Era::Two, 4);
+    for user in [User(0), User(1)] {
+        let amount = Amount(STARTING_BALANCE.0 - FEE - balance);
+        let (withdrawal, _) = network.build_withdrawal(user, amount);
+        force_exits(&mut network, user, &withdrawal, 1);
+    }
+    network
+}
+
+/// Executes transfers, withdrawals and exits in order, each for most of its sender's balance.
+fn run_random_history(network: &mut TestNetwork, seed: u64) {
+    let (mut random, mut chain_ends) = (ChaCha8Rng::seed_from_u64(seed), [Digest::ZERO; 4]);
+    for _ in 0..40 {
+        let (index, recipient) = (random.random_range(0..4), ACTORS[random.random_range(0..4)]);
+        let sender = ACTORS[index];
+        let Some(limit @ 2..) = network.get_balance(sender).0.checked_sub(FEE) else { continue };
+        let amount = random.random_range(limit / 2..=limit);
+        match random.random_range(0..10) {
+            0..4 => network.execute_action(sender, build_transfer(recipient, amount)).unwrap(),
+            4..8 => {
+                let payment = build_keyed_transfer(recipient, amount, chain_ends[index]);
+                chain_ends[index] = payment.compute_chain_digest();
+                network.execute_action(sender, Action::Pay(payment.into())).unwrap();
+            }
+            choice => {
+                let amount = Amount(amount).min(network.config.parameters.max_vault_amount);
+                let (withdrawal, _) = network.build_withdrawal(sender, amount);
+                let operation = network.sign_action(sender, TestNetwork::build_exit(&withdrawal));
+                let mut block = vec![network.build_payout(Operator(0), &[withdrawal])];
+                match choice {
+                    8 => network.execute_operation(&operation).unwrap(),
+                    _ => block.insert(0, network.build_posted(&[operation])),
+                }
+                network.mine_block(block);
+            }
+        }
+    }
+}
+
+#[test]
+fn outage_changes_no_account_of_a_history_with_no_overdraft() {
+    let initial = start_network(Era::Two, 4);
+    for seed in 0..200 {
+        let (mut replica, mut settled) = (initial.clone(), initial.clone());
+        run_random_history(&mut replica, seed);
+        for block in &replica.chain.blocks[initial.chain.blocks.len()..] {
+            force_import(&mut settled, block[1..].to_vec());
+        }
+        for segment in &replica.quorum.segments[initial.quorum.segments.len()..] {
+            settled.log_segment(segment.clone());
+        }
+        settled.mine_blocks(1);
+        let [expected, actual] = [replica, settled].map(|network| {
+            let accounts = ACTORS.map(|actor| network.state.get_account(&actor.get_address()));
+            (accounts, network.state.get_account(&FEE_ACCOUNT), network.state.get_totals())
+        });
+        assert_eq!(actual, expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn netting_executes_a_cycle_and_no_transfer_that_overdraws() {
+    let mut network = start_outage(10);
+    log_action(&mut network, User(0), build_transfer(User(1), 5_000));
+    log_action(&mut network, User(1), build_transfer(User(0), 5_000));
+    log_action(&mut network, User(0), build_transfer(User(2), 1));
+    network.mine_blocks(1);
+    let balances = [0, 1, 2].map(|index| network.get_balance(User(index)).0);
+    assert_eq!(balances, [0, 0, STARTING_BALANCE.0]);
+}
+
+/// Only a colluding quorum logs these.
+#[test]
+fn netting_overflows_no_balance_and_uses_no_idempotency_key_twice() {
+    let build_actions: [fn(Actor, u64) -> Action; 2] = [
+        |recipient, _| build_transfer(recipient, u64::MAX / 2),
+        |recipient, amount| {
+            Action::Pay(build_keyed_transfer(recipient, amount, Digest::ZERO).into())
+        },
+    ];
+    let balances = build_actions.map(|build_action| {
+        let mut network = start_outage(500);
+        for amount in 5_000..5_003 {
+            log_action(&mut network, User(0), build_action(User(1), amount));
+            log_action(&mut network, User(1), build_action(User(0), amount));
+        }
+        network.mine_blocks(1);
+        [User(0), User(1)].map(|user| network.get_balance(user).0)
+    });
+    assert_eq!(balances, [[500; 2], [390; 2]]);
+}
+
+#[test]
+fn deferred_withdrawal_with_a_receipt_does_not_expire_in_the_outage() {
+    let mut network = start_outage(0);
+    let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+    simulate_outage(&mut network);
+    log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
+    log_action(&mut network, User(2), build_transfer(User(0), 5_000 + FEE));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(0)), Amount::ZERO);
+}
+
+#[test]
+fn exit_that_is_posted_after_its_deadline_is_not_deferred() {
+    let mut network = start_outage(0);
+    let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+    simulate_outage(&mut network);
+    force_exits(&mut network, User(0), &withdrawal, 1);
+    log_action(&mut network, User(2), build_transfer(User(0), 9_000));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(0)), Amount(9_000));
+}
+
+#[test]
+fn unfunded_exits_delay_no_payment_and_nothing_expires_until_their_last_retry() {
+    let mut network = start_outage(0);
+    let logged_height = network.state.get_logged_height();
+    let (withdrawal, _) = network.build_withdrawal(User(1), Amount(5_000));
+    force_exits(&mut network, User(1), &withdrawal, 1_000);
+    log_action(&mut network, User(0), build_transfer(User(3), 5_000));
+    log_action(&mut network, User(2), build_transfer(User(0), 5_010));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(0)), Amount::ZERO);
+    assert_eq!(network.state.get_expiry_height(), logged_height);
+    network.mine_blocks(12);
+    assert_eq!(network.state.get_expiry_height(), network.get_height());
+}
+
+#[test]
+fn retries_end_inclusion_timeout_after_the_log_has_resumed() {
+    let mut network = start_outage(0);
+    let (withdrawal, _) = network.build_withdrawal(User(1), Amount(5_000));
+    force_exits(&mut network, User(1), &withdrawal, 1_000);
+    // The state's parameters replace this after the next import.
+    network.config.parameters.inclusion_timeout = 1;
+    let has_ended = [(); 3].map(|()| {
+        network.mine_blocks(1);
+        network.state.get_expiry_height() == network.get_height()
+    });
+    assert_eq!(has_ended, [false, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the receipt is void")]
+fn receipt_survives_an_exit_of_the_same_funds() {
+    let mut network = start_outage(0);
+    log_action(&mut network, User(0), build_transfer(User(2), 5_000));
+    network.mine_blocks(1);
+    assert!(network.get_balance(User(2)) > STARTING_BALANCE, "the receipt is void");
+}
+
+#[test]
+#[should_panic(expected = "the cycle is void")]
+fn netting_executes_a_cycle_that_spans_two_batches() {
+    let mut network = start_outage(640);
+    (0..64).for_each(|_| log_action(&mut network, User(0), build_transfer(User(1), 5_000)));
+    log_action(&mut network, User(1), build_transfer(User(0), 64 * 5_000));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(0)), Amount::ZERO, "the cycle is void");
+}

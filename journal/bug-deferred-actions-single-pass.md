@@ -1,0 +1,35 @@
+# Deferred exits and payments got one retry
+
+Found by a model that did not write the code, on real processes.
+
+- **Showed:** after an outage of all nodes for `inclusion_timeout`, a user kept both a paid exit and its balance. In a second case a receipt was void.
+  No account had overdrawn.
+- **Cause:** the log's first import made one pass over the queue, so it dropped each action that a later entry funded. The same kind, by reading:
+  no order executes a payment and its refund once an exit has taken the first funds; a retry expired a withdrawal that had a receipt;
+  and strangers' unfunded or expired exits delayed every payment's retry without limit.
+- **Fix (era 2):** passes repeat until one completes nothing, for at most `inclusion_timeout`. Payments go first, and transfers are netted.
+  An expired exit is not queued, and a queued action does not expire. `forced_import_count` covers the retries, so no wallet reports an expiry before they end.
+- **Rejected:** overdrafts, which let a quorum log a second spend of every exit. Partial payments, which take one round for each unit that a cycle has left.
+- **Cost:** the records of void actions stay in the state. While strangers' exits fill the queue, wallets leave an expired withdrawal unfinished,
+  for up to `inclusion_timeout`.
+- **Tests:** the ledger's `eras/deferred_actions.rs`. `outage_changes_no_account_of_a_history_with_no_overdraft` compares 200 random histories with their reordered copies.
+
+## An exit of funds that the log had spent
+
+No rule can fix this. A user with 100 sends it, and has a receipt. Every node that holds that block crashes before a checkpoint. The user exits 100.
+The base ledger now equals that of a history with no transfer, in which the exit must be paid within two days. So it is paid in both. When the log returns,
+the vaults hold 100 for claims of 200, and the ledger cannot tell that block from one that a quorum has signed since.
+Honouring it would let a quorum and any user drain the vaults.
+
+Only another promise avoids the choice: no receipt before its checkpoint is final, which takes minutes, or no exit without a quorum.
+A watcher that holds the block refuses to report such an account, so an honest wallet does not sign that exit.
+`receipt_survives_an_exit_of_the_same_funds` is expected to fail.
+
+## What a rule could still fix
+
+By reading, an account that never overdrew still loses an action in these cases.
+
+- Its cycle spans two batches of 64 deferred payments, or passes through the credit of a withdrawal's payer.
+- The retries take more than one import, and a new operation spends the funds first. So does an exit in the block of the first retry.
+- Reordering moves a new account's `record_fee` to a sender that has nothing left.
+- It is the posted `Withdraw` of a wallet of era 1, and its sender's next operation skipped its nonce.
