@@ -12,8 +12,6 @@
 - **Cost.** One more route. After a takeover, each start of an operator asks a quorum before it proposes operations.
 - **Remains.** Carried actions execute after the forced imports, at a new position. A sender that posts a conflicting operation on the base
   ledger during the outage wins, unless somebody posted the receipt's certificate to a watcher. Only signed actions are carried.
-  A carried action that fails uses no nonce, so its sender's later ones fail too (`a_carried_action_that_fails_voids_no_later_receipt`,
-  expected to fail). No replica can fix that alone: the ledger would have to use the nonce of a failed action after a takeover, and
-  operators to vote for it. Its inclusion would then pass for a receipt, and any leader could burn a user's nonce that way.
+  [One that fails is skipped](bug-failed-carried-action.md).
 - **Tests.** `an_operator_commits_the_final_blocks_of_its_journal_without_a_quorum`,
   `a_takeover_executes_a_block_with_finalize_votes_before_any_new_operation`.

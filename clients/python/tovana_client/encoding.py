@@ -185,15 +185,16 @@ ACTION = _define_enum(
 _POSITION = _define_struct(height=U32, index=U32)
 _PROPOSAL = _define_struct(parent_view=U64, header_digest=BYTES_32)
 _VOTE = _define_pair(_define_enum(notarize=_PROPOSAL, nullify=None, finalize=_PROPOSAL), SIGNATURE)
+_SIGNED_ACTION = _define_struct(
+    version=VERSION,
+    network_prefix=_define_hex(4),
+    sender=decode_address,
+    nonce=U64,
+    action=ACTION,
+    signature=SIGNATURE,
+)
 OPERATION = _define_enum(
-    signed=_define_struct(
-        version=VERSION,
-        network_prefix=_define_hex(4),
-        sender=decode_address,
-        nonce=U64,
-        action=ACTION,
-        signature=SIGNATURE,
-    ),
+    signed=_SIGNED_ACTION,
     register_vault=_VAULT_CERTIFICATE,
     prove_connector=_define_struct(sender=decode_address, nonce=U64, position=_POSITION),
     heartbeat=_define_struct(watcher=decode_address, height=U32, signature=SIGNATURE),
@@ -212,6 +213,7 @@ OPERATION = _define_enum(
         ),
         signature=SIGNATURE,
     ),
+    skip_action=_SIGNED_ACTION,
 )
 HEADER = _define_struct(
     version=VERSION,

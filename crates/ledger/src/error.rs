@@ -146,4 +146,5 @@ declare_errors! {
     "vault_of_earlier_era": VaultOfEarlierEra(VaultIndex) =>
         ("vault {0} was certified before the last upgrade; request the deposit again"),
     "no_equivocation": NoEquivocation => ("the votes prove no operator with a stake guilty"),
+    "invalid_skip": InvalidSkip(&'static str) => ("invalid skip_action: {0}"),
 }

@@ -154,6 +154,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
                 self.prove_connector(WithdrawalId { sender, nonce }, position, route)
             }
             Operation::RedeemAmount(signed) => self.redeem_amount(signed, origin, route),
+            Operation::SkipAction(signed) => self.skip_action(signed, origin, route),
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(heartbeat),
             Operation::ReportEquivocation(evidence) => self.slash_equivocators(evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(conflict, route),

@@ -45,6 +45,8 @@ pub enum Operation {
     CancelRegistration(Box<DepositConflict>),
     /// Era 2: a Redeem that executes only if it is posted on the base ledger.
     RedeemAmount(Box<SignedRedeem>),
+    /// Era 2: after a takeover, uses the nonce of an action that fails, and does not execute it.
+    SkipAction(Box<SignedAction>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -206,9 +208,10 @@ impl Operation {
             Self::Signed(signed) => signed.action.get_first_era(),
             Self::RegisterVault(it) if it.vault.purpose == DepositPurpose::Sweep => Era::Two,
             Self::RegisterVault(_) | Self::ProveConnector { .. } | Self::Heartbeat(_) => Era::One,
-            Self::ReportEquivocation(_) | Self::CancelRegistration(_) | Self::RedeemAmount(_) => {
-                Era::Two
-            }
+            Self::ReportEquivocation(_)
+            | Self::CancelRegistration(_)
+            | Self::RedeemAmount(_)
+            | Self::SkipAction(_) => Era::Two,
         }
     }
 

@@ -18,6 +18,7 @@ mod payout;
 mod proofs;
 mod repayment;
 mod seats;
+mod skipped_actions;
 mod stake;
 mod stake_locks;
 mod standing_watcher;

@@ -25,7 +25,7 @@ mod packing;
 mod quorum;
 mod records;
 mod registry;
-mod takeover;
+pub(crate) mod takeover;
 #[cfg(test)]
 mod tests;
 mod upgrade;

@@ -81,11 +81,15 @@ pub(super) fn accept_takeover(
     schedule.admitted.next_committee = certified.header.next_committee;
     schedule.admitted.side_height = certified.header.height;
     schedule.save(store);
-    let index = count_takeovers(store);
-    let record = TakeoverRecord { height: block.height, takeover: takeover.clone() };
-    store.put(RecordKey::Takeover(index).to_key(), &record);
-    store.put(RecordKey::TakeoverCount.to_key(), &(index + 1));
+    record_takeover(store, &TakeoverRecord { height: block.height, takeover: takeover.clone() });
     Ok(())
+}
+
+/// Checks nothing.
+pub(crate) fn record_takeover(store: &mut impl Store, record: &TakeoverRecord) {
+    let index = count_takeovers(store);
+    store.put(RecordKey::Takeover(index).to_key(), record);
+    store.put(RecordKey::TakeoverCount.to_key(), &(index + 1));
 }
 
 impl Schedule {

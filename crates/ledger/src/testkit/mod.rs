@@ -207,6 +207,11 @@ impl TestNetwork {
         }
     }
 
+    /// Adds `record` to the schedule, as if a block had admitted it.
+    pub fn record_takeover(&mut self, record: &schedule::TakeoverRecord) {
+        schedule::takeover::record_takeover(&mut self.state, record);
+    }
+
     /// Mines a checkpoint of the whole log.
     pub fn post_checkpoint(&mut self) {
         let start = schedule::get_admitted_position(&self.state).log.get_leaf_count();

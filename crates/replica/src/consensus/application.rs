@@ -143,7 +143,15 @@ impl Application {
                 select_operations(&chain, &mut state, candidates, max_bytes, admits)
             };
             // A new operation could take the nonce or the funds of one that has a receipt.
-            let selected = if carried.is_empty() { Vec::new() } else { select_from(&mut carried)? };
+            let mut selected = Vec::new();
+            if !carried.is_empty() {
+                selected = select_from(&mut carried)?;
+                if selected.is_empty()
+                    && let Some(mut skips) = chain.carryover.list_with_skips()
+                {
+                    selected = select_from(&mut skips)?;
+                }
+            }
             if !selected.is_empty() {
                 segments.extend(selected);
                 return Ok(((state, segments), carried));

@@ -201,6 +201,9 @@ pub fn check_operation(
     view: &View,
     operation: &Operation,
 ) -> Result<Readiness, SubmitError> {
+    if let Operation::SkipAction(_) = operation {
+        return Err(SubmitError::Rejected(LedgerError::InvalidSkip("only a leader proposes it")));
+    }
     if let Operation::Signed(action) = operation {
         let account = view.state.get_account(&action.sender);
         let (nonce, account_nonce) = (action.nonce, account.nonce);

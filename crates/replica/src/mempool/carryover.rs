@@ -94,6 +94,19 @@ impl Carryover {
             .then(|| Candidates { operations: state.operations.clone(), settled_count: 0 })
     }
 
+    /// Puts a `SkipAction` before each candidate, so that one that fails blocks no later one.
+    /// A leader uses this once no candidate executes, because one may fund another.
+    pub fn list_with_skips(&self) -> Option<Candidates> {
+        let build_skip = |pending: &Pending| {
+            let Operation::Signed(signed) = &pending.operation else { return None };
+            let encoded = encode(&Operation::SkipAction(signed.clone().into()));
+            Pending::decode(OperationId::from_encoded(&encoded), encoded, pending.arrival).ok()
+        };
+        let operations = (self.list_candidates()?.operations.into_iter())
+            .flat_map(|pending| build_skip(&pending).map(Arc::new).into_iter().chain([pending]));
+        Some(Candidates { operations: operations.collect(), settled_count: 0 })
+    }
+
     pub fn has_operations(&self) -> bool {
         !self.0.lock().operations.is_empty()
     }
@@ -117,7 +130,7 @@ impl Carryover {
     /// operator with no seat proposes none, so it waits for none. Blocks the thread.
     pub fn finish_if_executed(&self, chain: &Chain, own_address: Address) {
         let (view, parameters) = (chain.get_view(), &chain.genesis.parameters);
-        let Some(Candidates { operations, .. }) = self.list_candidates() else { return };
+        let Some(Candidates { operations, .. }) = self.list_with_skips() else { return };
         if schedule::check_receipts_allowed(&view.state, parameters, &view.header).is_ok()
             && (!view.committee.get_operators().contains(&own_address)
                 || !operations

@@ -9,9 +9,11 @@ use tovana_ledger::Queries;
 use tovana_ledger::schedule::{TakeoverRecord, build_takeover_state};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Takeover;
-use tovana_protocol::{Action, Amount, Era, Header, Segment, SideHeight, encode, merkle};
+use tovana_protocol::{
+    Action, Amount, Era, Header, Operation, Segment, SideHeight, encode, merkle,
+};
 
-use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
+use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::damage::assert_unavailable;
 use crate::outage::stall_transfer;
 
@@ -35,6 +37,7 @@ pub async fn apply_takeover(cluster: &Cluster, index: usize, log: &[Segment]) {
     };
     let takeover = Takeover::new(header, settled.state.get_committee());
     let record = TakeoverRecord { height: settled.get_height().next(), takeover };
+    settled.record_takeover(&record);
     let (replica, log) = (cluster.get_replica(index), log.to_vec());
     replica.set_settled_ledger(Arc::new(move |_| Box::pin(ready(settled.state.clone()))));
     replica.set_settled_segments(Arc::new(move |_, range| {
@@ -129,7 +132,6 @@ async fn a_head_that_is_a_takeover_certifies_no_receipt_and_gives_no_past_balanc
 
 /// The settled log takes the funds of user 1's first transfer, but not of its second.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a failed action voided the next receipt of its sender")]
 async fn a_carried_action_that_fails_voids_no_later_receipt() {
     let mut cluster = Cluster::configure_era(Era::Two, Default::default(), 1).await;
     cluster.start_node(0).await;
@@ -137,7 +139,7 @@ async fn a_carried_action_that_fails_voids_no_later_receipt() {
     let [first, second] = [(0, STARTING_BALANCE.0 + 1_000), (1, 1)].map(|(nonce, amount)| {
         cluster.sign(Actor::User(1), nonce, Action::Transfer { recipient, amount: Amount(amount) })
     });
-    let id = second.compute_id();
+    let (failed_id, id) = (first.compute_id(), second.compute_id());
     wait_for(replica.wait_until_synced()).await;
     for operation in [cluster.sign_transfer(0, STARTING_BALANCE.0 / 2), first, second] {
         wait_for(replica.execute(operation)).await.unwrap();
@@ -145,7 +147,14 @@ async fn a_carried_action_that_fails_voids_no_later_receipt() {
     let conflicting = Segment::Operations(vec![encode(&cluster.sign_transfer(0, 1))]);
     apply_takeover(&cluster, 0, &[conflicting]).await;
     cluster.execute_transfers(0, 1).await;
-    if replica.get_receipt(id).await.unwrap().is_none() {
-        fail_as_expected("a failed action voided the next receipt of its sender");
-    }
+    let receipt = replica.get_receipt(id).await.unwrap();
+    assert!(receipt.is_some(), "a failed action voided the next receipt of its sender");
+    assert!(replica.get_receipt(failed_id).await.unwrap().is_none());
+
+    let transfer = Action::Transfer { recipient, amount: Amount::ZERO };
+    let Operation::Signed(failing) = cluster.sign(Actor::User(1), 2, transfer) else {
+        unreachable!()
+    };
+    let error = wait_for(replica.execute(Operation::SkipAction(failing.into()))).await.unwrap_err();
+    assert!(error.to_string().contains("only a leader proposes it"), "{error}");
 }

@@ -13,7 +13,7 @@ use super::{ChainTransaction, Model, Origin};
 /// A claim root and a vault index.
 type Leaf = (OutPoint, VaultIndex);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Claims {
     /// The claim key and the origin of each Redeem that no Claim has used.
     pub entitlements: HashMap<Leaf, (OutputKey, Origin)>,

@@ -22,7 +22,7 @@ enum DeferredStep {
 /// The order of a pass: whether the action is an exit, and the number of earlier ones.
 type RetryOrder = (bool, u64);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RetryQueue {
     /// The actions expire against it.
     pub logged_height: BaseHeight,

@@ -35,6 +35,7 @@ pub(super) enum StakeLevel {
     Retained,
 }
 
+#[derive(Clone)]
 pub(in crate::check) struct Claimant {
     pub member: Member,
     pub stake: u64,
@@ -47,11 +48,13 @@ pub(in crate::check) struct Claimant {
     pub(super) join_index: usize,
 }
 
+#[derive(Clone)]
 pub(super) struct StandingWatcher {
     pub bond: u64,
     pub notice_height: Option<BaseHeight>,
 }
 
+#[derive(Clone)]
 pub(super) struct Members {
     pub claimants: BTreeMap<Address, Claimant>,
     pub standing_watchers: BTreeMap<Address, StandingWatcher>,

@@ -64,6 +64,7 @@ enum Route {
     Posted,
 }
 
+#[derive(Clone)]
 pub(super) struct Model<'a> {
     network_id: NetworkId,
     era: Era,
@@ -350,6 +351,7 @@ impl<'a> Model<'a> {
                 self.prove_connector((sender, nonce), position)
             }
             Operation::RedeemAmount(signed) => self.redeem_amount(&signed),
+            Operation::SkipAction(signed) => self.skip_action(*signed),
             Operation::Heartbeat(heartbeat) => self.record_heartbeat(&heartbeat),
             Operation::ReportEquivocation(evidence) => self.slash_equivocators(&evidence),
             Operation::CancelRegistration(conflict) => self.cancel_registration(&conflict),
@@ -390,6 +392,25 @@ impl<'a> Model<'a> {
             *self.forced_exits.entry((sender, nonce)).or_default() |= advances;
         }
         result
+    }
+
+    fn skip_action(&mut self, signed: SignedAction) -> RuleResult {
+        let is_recent = |height: &BaseHeight| {
+            // Settlement's schedule is ahead of the imports.
+            *height <= self.height
+                && self.logged_height <= height.add_blocks(self.parameters.inclusion_timeout)
+        };
+        let is_allowed = self.route == Route::Logged
+            && self.schedule.takeover_heights.iter().any(is_recent)
+            && self.has_account(&signed.sender)
+            && self.get_account(&signed.sender).nonce == signed.nonce;
+        require(is_allowed, "invalid_skip")?;
+        require(signed.verify_signature(&self.network_id), "invalid_signature")?;
+        let SignedAction { sender, nonce, action, .. } = signed;
+        require(self.clone().apply_action(sender, nonce, action).is_err(), "invalid_skip")?;
+        self.get_account_mut(sender).nonce = nonce.saturating_add(1);
+        *self.nonce_offsets.entry(sender).or_default() += 1;
+        Ok(())
     }
 
     fn apply_action(&mut self, sender: Address, nonce: u64, action: Action) -> RuleResult {

@@ -18,7 +18,7 @@ type Key = (Address, Digest);
 /// The height of a key's last use, and its order among the keys of that height.
 type LastUse = (BaseHeight, u64);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Payments {
     /// The end of each key's hash chain.
     chains: HashMap<Key, (Digest, LastUse)>,
@@ -117,7 +117,7 @@ impl Model<'_> {
         Ok(())
     }
 
-    fn has_account(&self, address: &Address) -> bool {
+    pub(super) fn has_account(&self, address: &Address) -> bool {
         self.changed_accounts.contains_key(address) || self.initial_balances.contains_key(address)
     }
 

@@ -12,7 +12,7 @@ const MAX_ERA_1_PROOFS_PER_HEIGHT: usize = 1_024;
 const SMALL_TRANSACTION_BYTES: usize = 16 * 1_024;
 
 /// What has been used since the last import began, by failed operations too.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Proofs {
     connector_proof_count: usize,
     logged_cost: u64,

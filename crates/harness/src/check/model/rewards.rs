@@ -8,7 +8,7 @@ use tovana_protocol::{Address, Amount, BaseHeight, Era, Role};
 use super::members::{StakeLevel, Status};
 use super::{ChainTransaction, Model};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Rewards {
     /// What is left to pay from each claimant's forfeited stake.
     budgets: HashMap<Address, u64>,
@@ -20,6 +20,7 @@ pub(super) struct Rewards {
     pub losers: HashSet<Address>,
 }
 
+#[derive(Clone)]
 struct Game {
     claimant: Address,
     challenger: Address,
@@ -27,7 +28,7 @@ struct Game {
 }
 
 /// A challenger takes the rewards only from one of a lower rank.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     Unbonded,
     Bonded,

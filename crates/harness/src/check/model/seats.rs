@@ -8,6 +8,7 @@ use super::{Model, RuleResult, require};
 
 const MIN_COMMITTEE_SIZE: usize = 4;
 
+#[derive(Clone)]
 pub(super) struct Seats {
     pub seat_count: usize,
     /// By base height.
@@ -17,6 +18,7 @@ pub(super) struct Seats {
     outage_height: BaseHeight,
 }
 
+#[derive(Clone)]
 pub(super) struct Roster {
     quorum: usize,
     pub operators: Vec<Address>,

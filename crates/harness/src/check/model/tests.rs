@@ -591,6 +591,37 @@ fn model_agrees_with_the_ledger_on_overtaken_actions() {
     }
 }
 
+#[test]
+fn model_skips_only_a_failing_action_after_a_takeover() {
+    let (mut generator, user) = (Generator::new(Era::Two, 0), Actor::User(0));
+    generator.network.mine_blocks(1);
+    let (chain, network) = (generator.build_chain(), &generator.network);
+    let balances = HashMap::from_iter(network.balances.clone());
+    let mut model = Model::new(&network.genesis, &balances, &chain);
+    for segment in &network.quorum.segments {
+        model.execute_segment(segment, false, BaseHeight(u32::MAX));
+    }
+    let initial = model.get_account(&user.get_address());
+    let accounts = [(false, 1 << 60), (true, 1), (true, 1 << 60)].map(|(has_takeover, amount)| {
+        let recipient = Actor::User(1).get_address();
+        let transfer = Action::Transfer { recipient, amount: Amount(amount) };
+        let signed = SignedAction::sign(
+            &network.config.network_id,
+            &user.derive_key(),
+            initial.nonce,
+            transfer,
+        );
+        let segment = Segment::Operations(vec![encode(&Operation::SkipAction(signed.into()))]);
+        model.schedule.takeover_heights.extend(has_takeover.then_some(model.height));
+        model.execute_segment(&segment, false, BaseHeight(u32::MAX));
+        model.get_account(&user.get_address())
+    });
+    assert_eq!(
+        accounts,
+        [initial, initial, super::Account { nonce: initial.nonce + 1, ..initial }]
+    );
+}
+
 fn compare_histories(era: Era, has_upgrades: bool) {
     let seed_count = if era == Era::One { EXPIRY_SEEDS.start } else { EXPIRY_SEEDS.end };
     let events: BTreeSet<_> = (0..seed_count)

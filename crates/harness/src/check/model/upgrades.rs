@@ -10,7 +10,7 @@ use tovana_protocol::{
 use super::{ChainTransaction, Model, Registry, verify_signatures};
 use crate::check::schedule::ValidCommit;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Upgrades {
     /// The last one that the ledger has imported.
     commit: Option<ValidCommit>,

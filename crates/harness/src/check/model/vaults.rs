@@ -15,7 +15,7 @@ use super::members::{StakeLevel, Status};
 use super::proofs::find_input;
 use super::{ChainTransaction, Model, Route, RuleResult, require, verify_signatures};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Vaults {
     /// Credited and unspent.
     pub live: HashMap<VaultIndex, VaultRecord>,
@@ -36,6 +36,7 @@ pub(super) struct Vaults {
     pub redeem_counters: HashMap<Address, u64>,
 }
 
+#[derive(Clone)]
 pub(super) struct VaultRecord {
     pub vault: Vault,
     pub signers: Arc<[Address]>,

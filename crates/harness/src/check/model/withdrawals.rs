@@ -17,7 +17,7 @@ type WithdrawalId = (Address, u64);
 /// By the order of creation.
 type Queue = BTreeMap<usize, WithdrawalId>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Withdrawals {
     created_count: usize,
     states: HashMap<WithdrawalId, WithdrawalState>,
@@ -40,11 +40,13 @@ pub(super) struct Withdrawals {
 }
 
 /// What the transaction that spends a connector does for it.
+#[derive(Clone)]
 struct Spend {
     payment: Option<TxOut>,
     payer: Option<Address>,
 }
 
+#[derive(Clone)]
 struct Pending {
     creation_index: usize,
     withdrawal: Withdrawal,

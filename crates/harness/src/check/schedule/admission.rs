@@ -18,6 +18,7 @@ pub(super) struct LogEnd {
     pub next_committee: Digest,
 }
 
+#[derive(Clone)]
 pub(super) struct Checkpoint {
     pub start: LogEnd,
     pub end: LogEnd,

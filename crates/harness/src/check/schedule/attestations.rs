@@ -7,6 +7,7 @@ use tovana_protocol::{Address, BaseHeight, Genesis};
 
 use super::{Mode, Schedule};
 
+#[derive(Clone)]
 pub(super) struct Attestations {
     pub early_window: u32,
     /// The last checkpoint index to which each watcher attested.

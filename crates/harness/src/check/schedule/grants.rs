@@ -14,12 +14,14 @@ const MAX_HEIGHT_COST: u64 = 64_000_000;
 const MAX_CHECKPOINTS_PER_HEIGHT: u64 = 16;
 
 /// The permission to execute one checkpoint, or a part of it.
+#[derive(Clone)]
 pub(in crate::check) struct Grant {
     pub log_root: Digest,
     pub segment_count: u64,
     pub limits: Limits,
 }
 
+#[derive(Clone)]
 pub(in crate::check) enum Limits {
     /// The segments before this index execute.
     Unmetered { end_index: u64 },
@@ -32,7 +34,7 @@ pub(in crate::check) enum Limits {
     },
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Meter {
     import_costs: BTreeMap<BaseHeight, u64>,
     /// The last block whose import an admitted checkpoint pays for.

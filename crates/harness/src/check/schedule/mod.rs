@@ -26,6 +26,7 @@ const MAX_FORCED_IMPORTS_PER_HEIGHT: u32 = 64;
 /// A base block with no posted operation is forced after this many inclusion timeouts.
 const IDLE_TIMEOUT_FACTOR: u32 = 4;
 
+#[derive(Clone)]
 pub(super) struct Schedule {
     network_id: NetworkId,
     pub era: Era,
@@ -52,6 +53,7 @@ pub(super) struct Schedule {
     /// The ledger's committee from each epoch boundary of era 2 on.
     pub elected_committees: BTreeMap<BaseHeight, Committee>,
     takeover_epoch: Option<u64>,
+    pub takeover_heights: Vec<BaseHeight>,
     /// What each post earns from a paid demand.
     pub post_repayments: HashMap<bitcoin::Txid, u64>,
 }
@@ -97,6 +99,7 @@ impl Schedule {
             attestations: attestations::Attestations::new(genesis),
             elected_committees: BTreeMap::new(),
             takeover_epoch: None,
+            takeover_heights: Vec::new(),
             post_repayments: HashMap::new(),
         }
     }

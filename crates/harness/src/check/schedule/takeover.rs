@@ -36,6 +36,7 @@ impl Schedule {
             && (header.epoch, certified.certificate.view) == (boundary.0.into(), 0);
         is_admissible.then_some(())?;
         verify_certificates([certified], &self.network_id, elected).ok()?;
+        self.takeover_heights.push(self.height);
         (self.settled.next_committee, self.takeover_epoch) =
             (header.next_committee, Some(header.epoch));
         Some(())

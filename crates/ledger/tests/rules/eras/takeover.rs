@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
+use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Mode, Quorum};
-use tovana_ledger::testkit::Actor::Operator;
+use tovana_ledger::testkit::Actor::{Operator, User};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Tag, Takeover};
-use tovana_protocol::{Action, Amount, Committee, Era, SecretKey, VaultIndex};
+use tovana_protocol::{
+    Action, Amount, Committee, Era, Operation, SecretKey, SignedAction, VaultIndex,
+};
 
 use super::seats::post_heartbeats;
 use super::start_network;
@@ -142,4 +145,36 @@ fn head_judges_a_claim_true_that_only_a_forced_import_backs() {
         mine_claim(&mut network, Operator(0), vault.index)
     };
     assert_eq!(Era::ALL.map(run_history), [false, true]);
+}
+
+#[test]
+fn only_a_failing_action_is_skipped_and_only_after_a_recent_takeover() {
+    let network = &mut lose_quorum(Era::Two, 6);
+    let (network_id, recipient) = (network.config.network_id, User(1).get_address());
+    let sign_transfer = |user, nonce, amount| {
+        let transfer = Action::Transfer { recipient, amount: Amount(amount) };
+        SignedAction::sign(&network_id, &User(user).derive_key(), nonce, transfer)
+    };
+    let assert_refused = |network: &mut TestNetwork, signed: SignedAction, expected| {
+        let error = network.execute_operation(&Operation::SkipAction(signed.into())).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    };
+    let unfunded = sign_transfer(0, 0, 1 << 60);
+    assert_refused(network, unfunded.clone(), "no takeover");
+    assert!(post_takeover(network, draft_takeover(network).unwrap(), 0..5));
+    assert_refused(network, sign_transfer(0, 0, 1), "would succeed");
+    assert_refused(network, sign_transfer(0, 1, 1 << 60), "nonce");
+    assert_refused(network, sign_transfer(99, 0, 1), "no account");
+    assert_refused(network, SignedAction { sender: recipient, ..unfunded.clone() }, "signature");
+    let skip = Operation::SkipAction(unfunded.clone().into());
+    let posted = network.build_posted(std::slice::from_ref(&skip));
+    network.mine_block(vec![posted]);
+
+    let balance = network.get_balance(User(0));
+    network.execute_operation(&skip).unwrap();
+    let account = network.state.get_account(&unfunded.sender);
+    assert_eq!((account.nonce, account.balance), (1, balance));
+    assert_refused(network, unfunded, "nonce");
+    network.mine_blocks(network.config.parameters.inclusion_timeout);
+    assert_refused(network, sign_transfer(0, 1, 1 << 60), "no takeover");
 }
