@@ -35,10 +35,11 @@ so a scheduling delay of 1 ms exceeds its 180 s.
 | `a_watcher_restored_from_before_a_setup…` | Test. It stopped all peers until the restored watcher had opened a second channel, which now needs their log. They now withhold only the backups. |
 | `exits_beyond_the_capital…`, twice; `data_withholding_passes`, once | Not established. Each missed a deadline in blocks at a load average of about 1,000. In the one log that was kept, the watcher missed up to 9 blocks at a time. |
 
-## Tests that are weaker than they were
+## Tests that had become weaker
 
-A model that did not write the code found both by reading. Neither is corrected.
+A model that did not write the code found both by reading.
 
-- In `a_watcher_restored_from_before_a_setup…`, the second channel now stays pending until peers store it, and so races the first one's recovery.
-  The test should assert that their identifiers differ.
-- `records_without_a_good_copy…` restarts the watcher for its permit records before the game, which hides an incomplete repair. That step needs its own test.
+- In `a_watcher_restored_from_before_a_setup…`, the second channel stays pending until peers store it, and so races the first one's recovery.
+  The test now asserts that their identifiers differ, and no longer counts a page's backup as a channel's.
+- `records_without_a_good_copy…` restarted the watcher for its permit records before the game, which hid an incomplete repair.
+  That step is now `corrupt_permit_records_are_reported_until_they_are_deleted`.

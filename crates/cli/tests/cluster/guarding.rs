@@ -1,6 +1,6 @@
 //! A false claim is defeated whatever its claimant did before, and whoever is left to challenge.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -10,7 +10,7 @@ use tovana_chain::{Keys, ToBitcoin as _};
 use tovana_circuit::StageId;
 use tovana_client::api::route;
 use tovana_dispute::graph::{assert, challenge, forfeit};
-use tovana_dispute::setup::Acceptance;
+use tovana_dispute::setup::{Acceptance, ChannelId};
 use tovana_guard::peer_requests::{ConfirmChannel, ListBackups, OpenChannel};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
@@ -20,6 +20,7 @@ use tovana_transport::peer;
 
 use crate::dispute_adversary::{certify_hidden_vault, file_claims};
 use crate::dispute_steps::{CHEATER, TIMEOUT, build_config, deposit_vault, finalize_spend};
+use crate::stored_files::list_files;
 use crate::support::Fixture;
 
 /// Returns the Challenge of the primary channel that `challenger` holds against `claimant`.
@@ -188,14 +189,14 @@ async fn an_operator_has_a_channel_after_as_many_disk_losses_as_its_channel_limi
 }
 
 /// Answers in the cheater's place, with other labels than its node would use, until the watcher has
-/// confirmed a channel of each kind.
-async fn accept_with_other_labels(devnet: &Devnet) -> Result<()> {
+/// confirmed a channel of each kind. Returns the identifiers of all that it has confirmed.
+async fn accept_with_other_labels(devnet: &Devnet) -> Result<Vec<ChannelId>> {
     let keys = devnet.config.derive_keys(CHEATER);
     let network_id = devnet.network.genesis.compute_network_id();
     let mut label_keys = Keys::from_seed([9; 32]);
     label_keys.claim = keys.claim;
     let sign = move |offer: &_| block_in_place(|| Acceptance::sign(offer, &label_keys));
-    let (sign_again, kinds) = (sign.clone(), tokio::sync::watch::Sender::new(HashSet::new()));
+    let (sign_again, kinds) = (sign.clone(), tokio::sync::watch::Sender::new(HashMap::new()));
     let mut confirmed_kinds = kinds.subscribe();
     let peers = std::sync::Arc::new(devnet.connect_peers(keys.identity.clone())?);
     let open = move |_, _, OpenChannel { offer }| {
@@ -204,14 +205,15 @@ async fn accept_with_other_labels(devnet: &Devnet) -> Result<()> {
     let confirm = move |_, _, request: ConfirmChannel| {
         let graph = sign_again(&request.offer).unwrap().1;
         let accepted = request.verify(&network_id, keys.get_address(), &graph).unwrap();
-        kinds.send_modify(|kinds| kinds.extend([accepted.channel.kind]));
+        kinds.send_modify(|kinds| kinds.extend([(accepted.channel.id, accepted.channel.kind)]));
         std::future::ready(Ok(accepted.sign_receipt(&network_id, &keys)))
     };
     let routes = peer::route(&peers, open).merge(peer::route(&peers, confirm));
     let listener = tokio::net::TcpListener::bind(devnet.get_listen_addresses(CHEATER).api).await?;
     tokio::spawn(axum::serve(listener, routes).into_future());
-    tokio::time::timeout(TIMEOUT, confirmed_kinds.wait_for(|kinds| kinds.len() == 2)).await??;
-    Ok(())
+    let confirmation =
+        confirmed_kinds.wait_for(|kinds| kinds.values().collect::<HashSet<_>>().len() == 2);
+    Ok(tokio::time::timeout(TIMEOUT, confirmation).await??.keys().copied().collect())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -233,11 +235,14 @@ async fn a_watcher_restored_from_before_a_setup_keeps_that_channel() -> Result<(
     let mut devnet = Devnet::start(config).await?;
     let vault = deposit_vault(&devnet).await?;
     let challenge_txid = wait_for_channel(&devnet, WATCHER, CHEATER).await?;
+    let held_directory = data_directory.join("records/held-channel-records");
+    let build_held_path = |id: &ChannelId| held_directory.join(format!("record-{id}"));
     wait_until("a peer has the watcher's backup of that channel", TIMEOUT, async || {
         let peers = devnet.connect_peers(devnet.config.derive_keys(WATCHER).identity)?;
         let holder = devnet.get_address(NodeId::Operator(1));
-        // It stores the watcher's channels against all other operators.
-        Ok(peers.call(&holder, &ListBackups, TIMEOUT).await?.len() >= 3)
+        // It stores the watcher's channels against all other operators, and their pages.
+        let ids = peers.call(&holder, &ListBackups, TIMEOUT).await?;
+        Ok(ids.iter().filter(|id| build_held_path(id).exists()).count() >= 3)
     })
     .await?;
 
@@ -247,10 +252,14 @@ async fn a_watcher_restored_from_before_a_setup_keeps_that_channel() -> Result<(
     let peers = [1, 2, 3].map(NodeId::Operator);
     devnet.config.misbehaviours.extend(peers.map(|peer| (peer, "without:channel-backup".into())));
     devnet.restart_nodes(&peers)?;
+    let lost_paths = list_files(&held_directory);
     devnet.erase_data(WATCHER)?;
     std::fs::rename(backup_directory, data_directory)?;
     devnet.start_node(WATCHER)?;
-    accept_with_other_labels(&devnet).await?;
+    // With one identifier, the first record to be stored would displace the other.
+    for id in accept_with_other_labels(&devnet).await? {
+        assert!(!lost_paths.contains(&build_held_path(&id)), "channel {id} was offered twice");
+    }
     devnet.config.misbehaviours.retain(|node, _| !peers.contains(node));
     devnet.restart_nodes(&peers)?;
 

@@ -81,7 +81,13 @@ async fn wait_for_repair(
 }
 
 /// Corrupts both copies of each permit record, and then deletes them as docs/storage.md says.
-async fn recover_from_corrupt_permits(devnet: &Devnet) -> anyhow::Result<()> {
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_permit_records_are_reported_until_they_are_deleted() -> anyhow::Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = &start_devnet(&fixture).await?;
+    let vault = deposit_vault(devnet).await?;
+    settle_checkpoint(devnet).await?;
+    devnet.base_admin.set_block_interval(None).await?;
     devnet.kill_nodes(&[WATCHER]);
     let data = devnet.config.get_data_directory(WATCHER);
     let mut paths = Vec::new();
@@ -107,7 +113,9 @@ async fn recover_from_corrupt_permits(devnet: &Devnet) -> anyhow::Result<()> {
     };
     wait_for_watcher_status(devnet, "the store duty recovers", has_recovered).await?;
     deposit_vault(devnet).await?;
-    Ok(devnet.base_admin.set_block_interval(None).await?)
+    devnet.base_admin.set_block_interval(None).await?;
+    devnet.kill_nodes(&[WATCHER]);
+    defeat_false_claim_alone(devnet, vault).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -164,7 +172,6 @@ async fn records_without_a_good_copy_are_reported_until_a_peer_restores_them() -
     devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
     wait_for_repair(&devnet, corrupt_contents).await?;
     devnet.base_admin.set_block_interval(None).await?;
-    recover_from_corrupt_permits(&devnet).await?;
     devnet.kill_nodes(&[WATCHER]);
     defeat_false_claim_alone(&devnet, vault).await
 }
