@@ -12,6 +12,7 @@ Found by a model that did not write the code, by reading.
   that was funded in time could be registered at any later height, under any index. A delay of 216 blocks, because a watcher that is away for
   `challenge_window` would then lose the deposits that it signed.
 - **Cost:** deposits pause for 1,002 blocks after each new seat.
-- **Not changed:** a lapsed lease pauses nothing. The promises need a watcher that stays connected, and during the lapse the coalition can
-  already register vaults of its own.
+- **Open:** a roster in which a watcher's lease had lapsed does the same for `certificate_lifetime`, if every other cosigning watcher colludes.
+  The same pause after each lapse would stop that, and save no money: during the lapse the coalition can register vaults of its own, spend them, and keep
+  the credit. A lapse takes 540 blocks, and the promises allow an absence of 480. `roster_with_a_lapsed_lease_cannot_redirect_a_later_deposit` is expected to fail.
 - **Tests:** the ledger's `eras/old_rosters.rs`, and `new_watcher_signs_permits_exactly_when_the_old_roster_registers_no_vault`.

@@ -407,3 +407,29 @@ fn last_rows_of_a_file_share_a_payout_that_covers_the_base_fee() {
         assert_eq!(Vec::from_iter(payouts.iter().map(|it| it.withdrawals.len())), expected);
     }
 }
+
+/// The quorum certifies the withdrawal on a fork, and settles a log in which its sender has no funds.
+#[test]
+#[should_panic(expected = "the operator has lost what it fronted")]
+fn operator_is_credited_for_a_withdrawal_that_only_a_fork_holds() {
+    let mut settled = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    settled.fund_genesis();
+    let (user, operator, amount) = (Actor::User(0), Actor::Operator(0), Amount(4_000_000_000));
+    let action = TestNetwork::build_exit(&settled.build_withdrawal(user, amount).0);
+    let (operation, mut fork) = (settled.sign_action(user, action), settled.clone());
+    fork.execute_operation(&operation).unwrap();
+    let recipient = Actor::Operator(1).get_address();
+    settled.execute_action(user, Action::Transfer { recipient, amount }).unwrap();
+
+    let (mut payer, tip) =
+        (Payer::new(Era::Two, Parameters::default(), Vec::new()), fork.get_height());
+    let offer = fork.state.list_pending_withdrawals().next().unwrap();
+    payer.add_withdrawal(offer, Source::Offered, 0, tip);
+    let payouts = run_round(&mut payer, build_liquidity(VAULT, 0, 0), tip).1;
+    let mut block: Vec<_> =
+        payouts.iter().map(|it| settled.build_payout(operator, &it.withdrawals)).collect();
+    block.push(settled.build_posted(&[operation]));
+    settled.mine_block(block);
+    let fronted = Amount(list_amounts(&payouts).iter().sum());
+    assert!(settled.get_balance(operator) >= fronted, "the operator has lost what it fronted");
+}

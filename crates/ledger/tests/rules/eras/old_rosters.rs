@@ -77,3 +77,24 @@ fn old_roster_commits_an_upgrade_only_during_the_admission_delay() {
     });
     assert_eq!(has_committed, [true, false]);
 }
+
+/// Watcher 0 colludes with the operators. Watcher 1 is honest, and returns from an absence.
+#[test]
+#[should_panic(expected = "the old roster has taken the deposit")]
+fn roster_with_a_lapsed_lease_cannot_redirect_a_later_deposit() {
+    let mut network = TestNetwork::from_era(Era::Two, Default::default(), 4, 2);
+    network.fund_genesis();
+    network.mine_blocks(network.config.parameters.cosigner_lease);
+    network.mine_renewal(Watcher(0));
+    let (mut old_signers, old_height) = (network.list_seated_actors(), network.get_height());
+    old_signers.retain(|signer| *signer != Watcher(1));
+    network.mine_renewal(Watcher(1));
+    let (vault, deposit) = build_deposit(&mut network, RECIPIENT);
+    let honest = network.certify_vault(&vault, &network.list_seated_actors(), network.get_height());
+    network.clone().execute_operation(&honest).unwrap();
+    let redirected = Vault { recipient: Operator(0).get_address(), ..vault };
+    let forged = network.certify_vault(&redirected, &old_signers, old_height);
+    let block = vec![deposit, network.build_posted(&[forged, honest])];
+    network.mine_block(block);
+    assert_eq!(network.get_balance(RECIPIENT), AMOUNT, "the old roster has taken the deposit");
+}
