@@ -33,6 +33,9 @@ pub fn get_config(store: &impl ReadStore, ledger: &impl ReadStore) -> Config {
 ///
 /// The roster is a settled one that has not expired. So the settled ledger and the importing ledger
 /// both have it, and no quorum can make a signed commit invalid while its sweeps stay valid.
+///
+/// Sweeps never expire. So a roster of era 2 expires only once a member that it lacks has had a
+/// seat for `certificate_lifetime`. Era 1 deletes each roster at that age.
 pub fn authenticate_commit(
     (store, ledger): (&impl ReadStore, &impl ReadStore),
     config: &Config,
@@ -54,8 +57,16 @@ pub fn authenticate_commit(
                 && get_registry(store).list_cosigning().any(|it| added.contains(&it.address))
         }
     };
+    let lifetime = config.parameters.certificate_lifetime;
+    let has_later_members = || {
+        let end = BaseHeight(progress.height.0 - lifetime).min(progress.forced_height);
+        ledger.get_roster(end).is_some_and(|later| {
+            (later.operators.iter().chain(&later.cosigning_watchers))
+                .all(|member| signatures.binary_search_by(|(it, _)| it.cmp(member)).is_ok())
+        })
+    };
     let is_usable = terms.roster_height <= progress.forced_height
-        && age_blocks <= config.parameters.certificate_lifetime
+        && (age_blocks <= lifetime || (config.rules.tolerates_outages() && has_later_members()))
         && previous.as_ref().is_none_or(|previous| previous.height < terms.roster_height)
         && !is_superseded();
     let roster = ledger.get_roster(terms.roster_height).filter(|_| is_usable)?;

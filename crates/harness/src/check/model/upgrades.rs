@@ -49,15 +49,19 @@ impl Model<'_> {
         let added = self.list_later_watchers(terms.roster_height, end);
         let is_superseded = self.schedule.era > Era::One
             && registry.list_addresses(WatcherKind::Cosigning).iter().any(|it| added.contains(it));
+        let has_signed = |member| signatures.iter().any(|(signer, _)| signer == member);
+        let oldest = entry.height.0.saturating_sub(self.schedule.parameters.certificate_lifetime);
+        let later_roster = self.seats.rosters.get(oldest.min(settled_height.0) as usize);
+        let has_later_members = self.schedule.era > Era::One
+            && later_roster
+                .is_some_and(|it| it.operators.iter().chain(&it.watchers).all(has_signed));
         let is_usable = terms.roster_height <= settled_height
             && !is_superseded
-            && entry.height
-                <= terms.roster_height.add_blocks(self.schedule.parameters.certificate_lifetime)
+            && (oldest <= terms.roster_height.0 || has_later_members)
             && self.schedule.commits.keys().all(|height| *height < terms.roster_height);
         let roster =
             self.seats.rosters.get(terms.roster_height.0 as usize).filter(|_| is_usable)?;
         roster.count_signing_watchers(signatures).ok().filter(|count| *count > 0)?;
-        let has_signed = |member| signatures.iter().any(|(signer, _)| signer == member);
         roster.operators.iter().chain(&roster.watchers).all(has_signed).then_some(())?;
         let mut watchers = roster.watchers.clone();
         watchers.sort_unstable();

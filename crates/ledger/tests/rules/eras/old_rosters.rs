@@ -5,7 +5,7 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::Transaction;
 use tovana_protocol::registry::Change;
-use tovana_protocol::{Amount, DepositPurpose, Era, Vault};
+use tovana_protocol::{Action, Amount, DepositPurpose, Era, Vault};
 
 use super::{get_code, join_network, start_network};
 
@@ -72,6 +72,26 @@ fn old_roster_commits_an_upgrade_only_during_the_admission_delay() {
         let commit =
             network.build_commit(network.build_upgrade_terms(), &network.list_seated_actors());
         seat_entrant(&mut network, remaining_blocks);
+        network.mine_block(vec![commit]);
+        schedule::get_era_start(&network.state).is_some()
+    });
+    assert_eq!(has_committed, [true, false]);
+}
+
+#[test]
+fn commit_outlasts_an_outage_but_not_a_certificate_lifetime_of_a_new_operator() {
+    let has_committed = [false, true].map(|has_newcomer| {
+        let mut network = start_network(Era::Two, 4);
+        let commit =
+            network.build_commit(network.build_upgrade_terms(), &network.list_seated_actors());
+        if has_newcomer {
+            join_network(&mut network, Operator(4)).unwrap();
+            network.execute_action(Operator(0), Action::Leave).unwrap();
+            network.mine_blocks(network.config.parameters.epoch_length);
+            assert!(network.get_member(Operator(4)).has_seat());
+            network.settle_log();
+        }
+        network.mine_blocks(network.config.parameters.certificate_lifetime + 1);
         network.mine_block(vec![commit]);
         schedule::get_era_start(&network.state).is_some()
     });
