@@ -9,6 +9,7 @@ Found by a model that did not write the code, on real processes.
   and strangers' unfunded or expired exits delayed every payment's retry without limit.
 - **Fix (era 2):** passes repeat until one completes nothing, for at most `inclusion_timeout`. Payments go first, and transfers are netted.
   An expired exit is not queued, and a queued action does not expire. `forced_import_count` covers the retries, so no wallet reports an expiry before they end.
+  A paid withdrawal executes even if an exit has taken its idempotency key or lock. Its destination has both payments by then.
 - **Rejected:** overdrafts, which let a quorum log a second spend of every exit. Partial payments, which take one round for each unit that a cycle has left.
 - **Cost:** the records of void actions stay in the state. While strangers' exits fill the queue, wallets leave an expired withdrawal unfinished,
   for up to `inclusion_timeout`.

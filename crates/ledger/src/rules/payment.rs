@@ -78,9 +78,16 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         {
             return self.create_withdrawal(id, withdrawal, Some(payment), route);
         }
-        let (account, key_fee) =
-            (self.store.get_account(&sender), self.check_key(sender, payment)?);
-        self.check_lock(sender, payment)?;
+        let (key_result, lock_result) =
+            (self.check_key(sender, payment), self.check_lock(sender, payment));
+        let (has_key, has_lock) = (key_result.is_ok(), lock_result.is_ok());
+        let key_fee = key_result.as_ref().copied().unwrap_or_default();
+        if let Err(error) = key_result.and(lock_result)
+            && !self.is_overtaken_and_paid(&id, payment, route)
+        {
+            return Err(error);
+        }
+        let account = self.store.get_account(&sender);
         match &payment.kind {
             PaymentKind::Transfer { recipient, amount } => {
                 let key = get_account_key(&sender);
@@ -93,13 +100,25 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 self.collect_fee(&sender, key_fee)?;
             }
         }
-        if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
+        if has_lock && let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
             self.record_key((sender, lock), nonce, owner);
         }
-        if let Some((key, _)) = payment.identity.get_chain_link() {
+        if has_key && let Some((key, _)) = payment.identity.get_chain_link() {
             self.record_key((sender, key), nonce, payment.compute_chain_digest());
         }
         Ok(())
+    }
+
+    /// Whether `payment` is a paid withdrawal whose key or lock a forced exit may have taken. Its payer
+    /// must be credited even so. A later link of a hash chain waits for the earlier ones instead.
+    fn is_overtaken_and_paid(&self, id: &WithdrawalId, payment: &Payment, route: Route) -> bool {
+        let PaymentKind::Withdraw(withdrawal) = &payment.kind else { return false };
+        (self.is_overtaken(route) || (route == Route::Segment && self.retry_height.is_some()))
+            && payment
+                .identity
+                .get_chain_link()
+                .is_none_or(|(_, previous)| previous == Digest::ZERO)
+            && matches!(self.check_withdrawal(id, withdrawal, route), Ok(Some(_)))
     }
 
     /// Moves `fee` from a balance to [`FEE_ACCOUNT`]. Writes nothing on failure.

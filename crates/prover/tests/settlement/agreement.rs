@@ -1,5 +1,6 @@
 //! The guest computes what native settlement computes, at every step.
 
+use tovana_ledger::Queries;
 use tovana_ledger::schedule::get_era_start;
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::wrap_state;
@@ -53,6 +54,16 @@ fn operations_of_era_2_are_malformed_in_era_1() {
         assert_eq!(run_era_2_story(&mut network), expected);
         Fixture::new(&network).check_steps(BaseHeight(0), 1);
     }
+}
+
+#[test]
+fn guest_agrees_on_the_netting_of_deferred_transfers() {
+    let mut network = start_funded_era(Era::Two);
+    let sender = run_netting_story(&mut network).get_address();
+    let fixture = Fixture::new(&network);
+    fixture.check_steps(BaseHeight(0), 1);
+    let settled = fixture.settle_to(fixture.tip).settlement;
+    assert_eq!(settled.ledger.get_account(&sender), network.state.get_account(&sender));
 }
 
 #[test]

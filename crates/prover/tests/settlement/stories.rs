@@ -166,6 +166,26 @@ pub fn run_forced_story(network: &mut TestNetwork) {
     network.settle_log();
 }
 
+/// An exit that overtakes a transfer and its refund, which settlement then nets. Returns their sender.
+pub fn run_netting_story(network: &mut TestNetwork) -> Actor {
+    let [first, second] = [4, 5].map(Actor::User);
+    let amount = Amount(network.get_balance(first).0 / 2);
+    for (sender, recipient) in [(first, second), (second, first)] {
+        let recipient = recipient.get_address();
+        network.execute_action(sender, Action::Transfer { recipient, amount }).unwrap();
+    }
+    let exits = [first, second].map(|user| {
+        let (withdrawal, _) = network.build_withdrawal(user, amount);
+        network.sign_action(user, TestNetwork::build_exit(&withdrawal))
+    });
+    let posted = network.build_posted(&exits);
+    network.mine_block(vec![posted]);
+    network.mine_blocks(network.config.parameters.inclusion_timeout + 2);
+    network.settle_log();
+    network.settle_log();
+    first
+}
+
 /// Seeded mutations of every operation and tag that the network has seen, certified by the quorum.
 pub fn run_malformed_story(network: &mut TestNetwork) {
     let mut random = ChaCha8Rng::seed_from_u64(1);

@@ -7,7 +7,7 @@ use tovana_protocol::{
     PaymentKind, SignedAction,
 };
 
-use super::{Model, RuleResult, require};
+use super::{Model, Route, RuleResult, require};
 
 pub(super) const FEE_ACCOUNT: Address = Address([2; 32]);
 const KEY_LIFETIME_BLOCKS: u32 = 91 * 1_440;
@@ -81,17 +81,27 @@ impl Model<'_> {
         {
             return self.create_withdrawal((sender, nonce), (**withdrawal).clone(), Some(&payment));
         }
-        let mut key_fee = 0;
-        if let Some((key, previous)) = payment.identity.get_chain_link() {
+        let (mut key_fee, mut key_result, mut lock_result) = (0, Ok(()), Ok(()));
+        let link = payment.identity.get_chain_link();
+        if let Some((key, previous)) = link {
             let end = self.payments.chains.get(&(sender, key)).map(|(end, _)| *end);
-            require(end != Some(payment.compute_chain_digest()), "duplicate_payment")?;
-            require(end.unwrap_or(Digest::ZERO) == previous, "idempotency_key_reused")?;
+            key_result = require(end != Some(payment.compute_chain_digest()), "duplicate_payment")
+                .and(require(end.unwrap_or(Digest::ZERO) == previous, "idempotency_key_reused"));
             key_fee = u64::from(end.is_none()) * self.fees.record_fee.0;
         }
         if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
-            require(matches!(payment.kind, PaymentKind::Withdraw(_)), "locked_transfer")?;
             let record = self.payments.chains.get(&(sender, lock));
-            require(record.is_none_or(|(end, _)| *end == owner), "idempotency_key_reused")?;
+            lock_result =
+                require(matches!(payment.kind, PaymentKind::Withdraw(_)), "locked_transfer").and(
+                    require(record.is_none_or(|(end, _)| *end == owner), "idempotency_key_reused"),
+                );
+        }
+        let is_overtaken_and_paid = self.route == Route::Logged
+            && (self.logged_height < self.height || self.retry_height.is_some())
+            && link.is_none_or(|(_, previous)| previous == Digest::ZERO)
+            && matches!(&payment.kind, PaymentKind::Withdraw(it) if self.has_payout(it) && self.check_withdrawal(sender, it).is_ok());
+        if !is_overtaken_and_paid {
+            key_result.and(lock_result)?;
         }
         match payment.kind.clone() {
             PaymentKind::Transfer { recipient, amount } => {
@@ -107,10 +117,14 @@ impl Model<'_> {
                 self.collect_fee(sender, key_fee);
             }
         }
-        if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
+        if lock_result.is_ok()
+            && let PaymentIdentity::Locked { lock, owner, .. } = payment.identity
+        {
             self.payments.extend_chain((sender, lock), owner, self.height, self.logged_height);
         }
-        if let Some((key, _)) = payment.identity.get_chain_link() {
+        if key_result.is_ok()
+            && let Some((key, _)) = payment.identity.get_chain_link()
+        {
             let digest = payment.compute_chain_digest();
             self.payments.extend_chain((sender, key), digest, self.height, self.logged_height);
         }

@@ -111,6 +111,10 @@ impl Model<'_> {
         self.withdrawals.used_connectors.contains_key(&(sender, withdrawal.connector.outpoint))
     }
 
+    pub(super) fn has_payout(&self, withdrawal: &Withdrawal) -> bool {
+        self.withdrawals.payouts.contains_key(&withdrawal.connector.outpoint)
+    }
+
     pub(super) fn create_withdrawal(
         &mut self,
         id: WithdrawalId,

@@ -201,3 +201,41 @@ fn netting_executes_a_cycle_that_spans_two_batches() {
     network.mine_blocks(1);
     assert_eq!(network.get_balance(User(0)), Amount::ZERO, "the cycle is void");
 }
+
+#[test]
+fn overtaken_withdrawal_that_lost_its_key_or_lock_to_an_exit_executes_only_if_it_was_paid() {
+    let build_identities: [fn(u8) -> PaymentIdentity; 2] = [
+        |_| PaymentIdentity::from_key(Digest([1; 32])),
+        |owner| PaymentIdentity::Locked {
+            key: Digest::ZERO,
+            lock: Digest([1; 32]),
+            owner: Digest([owner; 32]),
+        },
+    ];
+    for (build_identity, key_fee) in build_identities.into_iter().zip([100, 0]) {
+        let debits = [(true, true), (true, false), (false, true)].map(|(is_forced, is_paid)| {
+            let mut network = start_network(Era::Two, 4);
+            let [(logged, withdrawal), (exit, _)] = [1, 2].map(|owner| {
+                let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+                let kind = PaymentKind::Withdraw(withdrawal.clone().into());
+                let payment =
+                    Payment { identity: build_identity(owner), reference: String::new(), kind };
+                (Action::Pay(payment.into()), withdrawal)
+            });
+            let mut block = vec![network.build_posted(&[network.sign_action(User(0), exit)])];
+            block.extend(is_paid.then(|| network.build_payout(Operator(0), &[withdrawal])));
+            if is_forced {
+                force_import(&mut network, block);
+            } else {
+                network.mine_block(block);
+            }
+            log_action(&mut network, User(0), logged);
+            network.mine_blocks(1);
+            (
+                STARTING_BALANCE.0 - network.get_balance(User(0)).0 - key_fee,
+                network.get_balance(Operator(0)).0,
+            )
+        });
+        assert_eq!(debits, [(12_000, 6_000), (6_000, 0), (6_000, 0)]);
+    }
+}
