@@ -40,7 +40,8 @@ pub enum PaymentIdentity {
     Key { key: Digest, previous: Digest },
     /// The first payment under `key`, which must be a withdrawal. It also takes the idempotency key
     /// `lock`, whose record must be absent or have the digest `owner`. So the withdrawals of one
-    /// owner execute in any order, and exclude those of every other.
+    /// owner execute in any order, and exclude those of every other. If `key` is zero, it has
+    /// only the lock, and no fee for a record.
     Locked { key: Digest, lock: Digest, owner: Digest },
 }
 
@@ -50,7 +51,7 @@ impl PaymentIdentity {
         match self {
             Self::Salt(_) => None,
             Self::Key { key, previous } => Some((key, previous)),
-            Self::Locked { key, .. } => Some((key, Digest::ZERO)),
+            Self::Locked { key, .. } => (key != Digest::ZERO).then_some((key, Digest::ZERO)),
         }
     }
 
