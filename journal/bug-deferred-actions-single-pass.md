@@ -11,7 +11,7 @@ Found by a model that did not write the code, on real processes.
   An expired exit is not queued, and a queued action does not expire. `forced_import_count` covers the retries, so no wallet reports an expiry before they end.
   A paid withdrawal executes even if an exit has taken its idempotency key or lock. Its destination has both payments by then.
 - **Rejected:** overdrafts, which let a quorum log a second spend of every exit. Partial payments, which take one round for each unit that a cycle has left.
-- **Cost:** the records of void actions stay in the state. While strangers' exits fill the queue, wallets leave an expired withdrawal unfinished,
+- **Cost:** the records of void actions stay in the state. While the retries go on, wallets leave an expired withdrawal unfinished,
   for up to `inclusion_timeout`.
 - **Tests:** the ledger's `eras/deferred_actions.rs`. `outage_changes_no_account_of_a_history_with_no_overdraft` compares 200 random histories with their reordered copies.
 
@@ -31,6 +31,6 @@ A watcher that holds the block refuses to report such an account, so an honest w
 By reading, an account that never overdrew still loses an action in these cases.
 
 - Its cycle spans two batches of 64 deferred payments, or passes through the credit of a withdrawal's payer.
-- The retries take more than one import, and a new operation spends the funds first. So does an exit in the block of the first retry.
+- Its retry takes more than one import, and a new operation spends the funds first. So does an exit in the block of the first retry.
 - Reordering moves a new account's `record_fee` to a sender that has nothing left.
 - It is the posted `Withdraw` of a wallet of era 1, and its sender's next operation skipped its nonce.

@@ -109,9 +109,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
 
     fn count_forced_import(&mut self, origin: Origin) {
         let count = FORCED_IMPORT_COUNT.get(self.store);
-        if count > 0 {
-            self.request_retry_pass(origin);
-        }
+        self.request_retry_pass(origin, count > 0);
         match (origin, count) {
             (Origin::ForcedImport(_), _) => FORCED_IMPORT_COUNT.set(self.store, &(count + 1)),
             (Origin::Segment(_), 0) => {}

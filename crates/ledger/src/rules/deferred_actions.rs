@@ -2,8 +2,9 @@
 //!
 //! The replicas executed them in order, so each had its funds and used its nonce. It may have a receipt,
 //! or an operator may have paid it. One can fund any other, so each import retries them in passes,
-//! until a pass completes none. All overtaken operations have executed once the log imports a block,
-//! so the first such pass after that is the last.
+//! until a pass completes none. The credit that a payment lacks may be a refund or a share of the fees,
+//! which arrives only after the log has resumed. So the retries go on while a payment remains, for
+//! up to `inclusion_timeout`.
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -95,17 +96,19 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         RETRY_QUEUE.set(self.store, &(), &queue);
     }
 
-    /// Begins an import that follows a forced one, and so may follow overtaken operations.
-    pub(crate) fn request_retry_pass(&mut self, origin: Origin) {
-        let timeout = self.config.parameters.inclusion_timeout;
-        let last_height = self.store.get_imported_height().add_blocks(timeout);
-        RETRY_QUEUE.update(self.store, &(), |queue| {
-            queue.needs_pass = true;
-            if let Origin::Segment(_) = origin {
-                // New operations follow this import. Strangers' exits must not delay the payments.
-                (queue.cursor, queue.last_height) = (None, last_height);
-            }
-        });
+    /// Begins an import. `follows_forced` says that overtaken operations may have preceded it.
+    pub(crate) fn request_retry_pass(&mut self, origin: Origin, follows_forced: bool) {
+        let Some(mut queue) = RETRY_QUEUE.get(self.store, &()) else { return };
+        let payments = (queue.logged_height, DeferredList::Payments);
+        queue.needs_pass |=
+            follows_forced || DEFERRED_ACTION_LISTS.get_first(self.store, payments).is_some();
+        if follows_forced && matches!(origin, Origin::Segment(_)) {
+            // New operations follow this import. Strangers' exits must not delay the payments.
+            queue.cursor = None;
+            let timeout = self.config.parameters.inclusion_timeout;
+            queue.last_height = self.store.get_imported_height().add_blocks(timeout);
+        }
+        RETRY_QUEUE.set(self.store, &(), &queue);
     }
 
     /// Runs the next step of a pass, after `task_count` due tasks. Returns its cost in due tasks.
@@ -122,8 +125,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             queue.cursor = find_first(self.store, DeferredList::Payments)
                 .or_else(|| find_first(self.store, DeferredList::Exits));
         }
+        let is_finished =
+            queue.cursor.is_none() && find_first(self.store, DeferredList::Payments).is_none();
         if FORCED_IMPORT_COUNT.get(self.store) == 0
-            && (queue.cursor.is_none() || self.store.get_imported_height() > queue.last_height)
+            && (is_finished || self.store.get_imported_height() > queue.last_height)
         {
             RETRY_QUEUE.remove(self.store, &());
             return None;

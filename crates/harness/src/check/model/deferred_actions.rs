@@ -78,10 +78,10 @@ impl Model<'_> {
 
     /// Precedes each import. `is_logged` says that it is not forced.
     pub(super) fn request_retry_pass(&mut self, is_logged: bool) {
-        if let Some(queue) = self.retry_queue.as_mut().filter(|_| self.logged_height < self.height)
-        {
-            queue.needs_pass = true;
-            if is_logged {
+        if let Some(queue) = &mut self.retry_queue {
+            queue.needs_pass |= self.logged_height < self.height
+                || queue.actions.keys().any(|(is_exit, _)| !is_exit);
+            if is_logged && self.logged_height < self.height {
                 queue.cursor = None;
                 queue.last_height =
                     self.height.next().add_blocks(self.parameters.inclusion_timeout);
@@ -94,8 +94,8 @@ impl Model<'_> {
         while task_count < MAX_DUE_TASKS {
             let first = queue.actions.keys().next().copied().filter(|_| queue.needs_pass);
             let next = queue.cursor.or(first);
-            if self.logged_height == self.height
-                && (next.is_none() || self.height > queue.last_height)
+            let is_finished = next.is_none() && queue.actions.keys().all(|(is_exit, _)| *is_exit);
+            if self.logged_height == self.height && (is_finished || self.height > queue.last_height)
             {
                 return;
             }

@@ -241,7 +241,9 @@ fn transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_i
         let half = Amount(STARTING_BALANCE.0 / 2);
         force_exit(&mut network, 1, half);
         assert_eq!(log_transfers(&mut network, &[(0, half.0)]), ["insufficient_balance"]);
-        network.mine_blocks((!is_credit_overtaken).into());
+        if !is_credit_overtaken {
+            network.mine_blocks(network.config.parameters.inclusion_timeout + 2);
+        }
         let credit =
             Action::Transfer { recipient: OWNER.get_address(), amount: Amount(half.0 + 9_000) };
         network.execute_action(User(1), credit).unwrap();
