@@ -41,6 +41,15 @@ async fn require_failure(mut process: Child, log_path: &Path, expected: &str) ->
 #[tokio::test(flavor = "multi_thread")]
 async fn a_challenge_ends_at_its_deadline_without_its_lender_and_later_recovers_the_bond()
 -> Result<()> {
+    recover_bond(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lender_that_lost_its_disk_and_its_mirror_returns_the_bond() -> Result<()> {
+    recover_bond(true).await
+}
+
+async fn recover_bond(is_lender_erased: bool) -> Result<()> {
     let fixture = Fixture::acquire().await;
     let mut config = build_config(&fixture);
     config.misbehaviours.insert(WATCHER, "without:challenger".into());
@@ -69,6 +78,9 @@ async fn a_challenge_ends_at_its_deadline_without_its_lender_and_later_recovers_
     devnet.base_admin.mine_blocks(parameters.claim_timeout - parameters.game_timeout).await?;
     require_failure(process, &log_path, "had to be challenged before").await?;
 
+    if is_lender_erased {
+        devnet.erase_data(WATCHER)?;
+    }
     devnet.restart_nodes(&[WATCHER])?;
     devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
     let bond = bitcoin::OutPoint::new(bond_txid, 0);
