@@ -87,6 +87,13 @@ async fn watchers_join_and_leave_through_the_registry() -> anyhow::Result<()> {
     let bond = format!("bond --url {}", devnet.get_api_url(standing));
     wait_for_output(&devnet, standing, &bond, "in base coins, and its registry entry costs").await;
     let script_pubkey = devnet.config.derive_keys(standing).payout.build_script();
+    // The lease fee and the reserve then leave nothing for the base fee.
+    let value = bitcoin::Amount::from_sat(480_000);
+    devnet
+        .base_admin
+        .request_coins(vec![bitcoin::TxOut { value, script_pubkey: script_pubkey.clone() }])
+        .await?;
+    wait_for_output(&devnet, standing, &bond, "could not pay 540000 for its registry entry").await;
     devnet
         .base_admin
         .request_coins(vec![bitcoin::TxOut { value: STAKE.to_bitcoin(), script_pubkey }; 8])
