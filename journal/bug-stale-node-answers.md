@@ -8,7 +8,6 @@
 - **Fix.** The settled ledger answers only if the replica has no longer log and got no block for 3 s, and it reports its own height. A head
   over 5 s old proves no absence. A past period needs a block at or after its end. Readiness needs settlement within `select_timeout`.
 - **Cost.** While no quorum is up, histories and open periods are unavailable, and operators read no accounts.
-- **Remains.** A watcher reads accounts from an old head only while it is current with the base ledger. It cannot tell a partition from
-  operators that withhold their blocks. Refusing once it held a longer checkpoint was tried and undone: such a quorum could then block every wallet's exit.
+- **Remains.** [A watcher that is cut off only from the operators](bug-cut-off-watcher.md).
 - **Tests.** `a_node_with_an_old_head_denies_nothing_that_a_later_block_may_hold`, `a_followed_statement_has_no_entry_before_its_future_start`,
   `a_watcher_that_is_cut_off_stops_reporting_accounts`.

@@ -15,7 +15,7 @@ use tovana_tls::client::Identity;
 
 use crate::api::batch::{BatchEvent, BatchQuery};
 use crate::api::route::{self, Method, Route};
-use crate::api::{ApiError, MAX_RESPONSE_BYTES};
+use crate::api::{ACCEPT_STALE_HEADER, ApiError, MAX_RESPONSE_BYTES};
 use crate::{NodeEntry, NodeError};
 
 /// One task drives each connection, and a lost packet stalls all of its requests.
@@ -132,10 +132,13 @@ impl NodeClient {
         request: &Request,
     ) -> RequestBuilder {
         let url = self.build_url(&fill_path(route.path, parameters));
-        match route.method {
+        let builder = match route.method {
             Method::Get | Method::Subscribe => pool.get(url).query(request),
             Method::Post => pool.post(url).json(request),
-        }
+        };
+        // A quorum that withholds its blocks could otherwise block every exit. The client takes
+        // only a proved account for a current one.
+        builder.header(ACCEPT_STALE_HEADER, "true")
     }
 
     fn build_url(&self, path: &str) -> String {

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tovana_client::api::{Account, ErrorCode, SettlementStatus, route};
+use tovana_client::api::{Account, ErrorCode, PendingCheckpoint, SettlementStatus, route};
 use tovana_client::{Client, NodeError};
 use tovana_harness::devnet::{Devnet, DevnetConfig, Links, NodeId};
 use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Action, Address, Amount, Operation, SignedAction, encode};
+use tovana_protocol::{Action, Address, Amount, Operation, Receipt, SignedAction, encode};
 
 use crate::damaged_files::kill_node;
 use crate::late_checkpoint::broadcast_tag;
@@ -87,11 +87,11 @@ fn sign_transfer(devnet: &Devnet, recipient_index: u64) -> Operation {
     SignedAction::sign(&devnet.network.genesis.compute_network_id(), &key, 0, action).into()
 }
 
-async fn execute_transfer(devnet: &Devnet) -> Result<()> {
+async fn execute_transfer(devnet: &Devnet) -> Result<Receipt> {
     let (client, transfer) =
         (Client::new(devnet.network.clone())?, sign_transfer(devnet, SIDE_PAYEE));
     let submit = async || Ok(Some(client.submit(&transfer).await?));
-    wait_for("the operators issue a receipt", TIMEOUT, submit).await.map(drop)
+    wait_for("the operators issue a receipt", TIMEOUT, submit).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -129,16 +129,101 @@ async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -
     wait_for_payer_nonce(&devnet, Some(1)).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_watcher_that_is_cut_off_stops_reporting_accounts() -> Result<()> {
-    let fixture = Fixture::acquire().await;
-    let (devnet, mut links) = (start_devnet(&fixture).await?, Links::default());
+/// Returns a devnet whose synced watcher reaches every other process through the links.
+async fn start_with_links(fixture: &Fixture) -> Result<(Devnet, Links)> {
+    let (devnet, mut links) = (start_devnet(fixture).await?, Links::default());
     links.route_node(&devnet, WATCHER, |peer| devnet.get_listen_addresses(peer)).await?;
     devnet.restart_nodes(&[WATCHER])?;
     let watcher = devnet.connect_node(WATCHER)?;
     let is_synced = async || Ok(watcher.call(&route::GET_STATUS, &[], &()).await?.is_synced);
     wait_until("the watcher is synced", TIMEOUT, is_synced).await?;
+    Ok((devnet, links))
+}
 
+/// Cuts the watcher off from the operators, and returns once its head is old.
+async fn cut_operator_links(devnet: &Devnet, links: &Links) -> Result<()> {
+    links.set_cuts(devnet.config.list_members().into_iter().map(|node| (node, WATCHER)).collect());
+    let (watcher, payer) = (devnet.connect_node(WATCHER)?, get_address(devnet, PAYER));
+    wait_until("the watcher has no recent block", TIMEOUT, async || {
+        Ok(watcher.call(&route::LIST_HISTORY, &[&payer], &Default::default()).await.is_err())
+    })
+    .await
+}
+
+/// Like [`read_account`] for the nonce of `PAYER`, but does not accept a stale answer.
+async fn read_nonce_over_http(devnet: &Devnet) -> Result<Option<u64>> {
+    let (watcher, payer) = (devnet.connect_node(WATCHER)?, get_address(devnet, PAYER));
+    let url = format!("{}/v1/accounts/{payer}", watcher.get_entry().api_url);
+    let url = url.replace("https://", "http://");
+    let response = reqwest::Client::builder().no_proxy().build()?.get(url).send().await?;
+    if response.status() == reqwest::StatusCode::SERVICE_UNAVAILABLE {
+        return Ok(None);
+    }
+    Ok(Some(response.json::<Account>().await?.nonce))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_watcher_reports_no_account_from_before_a_posted_certificate() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, links) = start_with_links(&fixture).await?;
+    cut_operator_links(&devnet, &links).await?;
+    assert_eq!(read_nonce_over_http(&devnet).await?, Some(0));
+
+    let certified = execute_transfer(&devnet).await?.certified_header;
+    let watcher = devnet.connect_node(WATCHER)?;
+    watcher.call(&route::SUBMIT_CERTIFICATE, &[], &certified).await.unwrap_err();
+    assert_eq!(read_nonce_over_http(&devnet).await?, None);
+    let client = Client::new(devnet.network.clone())?;
+    let exit_account = client.read_watcher_account(get_address(&devnet, PAYER)).await?.account;
+    assert_eq!(exit_account.nonce, 0);
+
+    links.set_cuts(Default::default());
+    let is_current = async || Ok(read_nonce_over_http(&devnet).await? == Some(1));
+    wait_until("the watcher has the transfer", TIMEOUT, is_current).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_watcher_reports_no_account_from_before_a_checkpoint() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, links) = start_with_links(&fixture).await?;
+    cut_operator_links(&devnet, &links).await?;
+    // The new blocks hold only imports, so nobody posts their certificates.
+    let height = devnet.base.get_tip_height().await?;
+    let confirmations = devnet.network.genesis.parameters.confirmations;
+    mine_until(&devnet, WATCHER, |status| {
+        let is_later = |it: &&PendingCheckpoint| it.height > height.add_blocks(confirmations);
+        status.pending_checkpoints.iter().filter(is_later).count() >= 2
+    })
+    .await?;
+    let is_refused = async || Ok(read_nonce_over_http(&devnet).await?.is_none());
+    wait_until("the watcher answers unavailable", TIMEOUT, is_refused).await?;
+    wait_for_payer_nonce(&devnet, Some(0)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the watcher reports an old nonce")]
+async fn a_cut_off_watcher_that_gets_no_certificate_reports_no_old_account() {
+    let fixture = Fixture::acquire().await;
+    let (devnet, links) = start_with_links(&fixture).await.unwrap();
+    cut_operator_links(&devnet, &links).await.unwrap();
+    // A posted transfer has no receipt, so the watcher gets no certificate.
+    let transfer = encode(&sign_transfer(&devnet, BASE_PAYEE));
+    broadcast_tag(&devnet, &Tag::Operations(vec![transfer])).await.unwrap();
+    // No checkpoint of the blocks that these make final can be final itself.
+    let confirmations = devnet.network.genesis.parameters.confirmations;
+    devnet.base_admin.mine_blocks(confirmations).await.unwrap();
+    let client = Client::new(devnet.network.clone()).unwrap();
+    let is_executed =
+        async || Ok(client.get_account(get_address(&devnet, PAYER)).await?.nonce == 1);
+    wait_until("the operators execute the transfer", TIMEOUT, is_executed).await.unwrap();
+    let nonce = read_nonce_over_http(&devnet).await.unwrap();
+    assert_ne!(nonce, Some(0), "the watcher reports an old nonce");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_that_is_cut_off_stops_reporting_accounts() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, links) = start_with_links(&fixture).await?;
     links.set_cuts(devnet.list_running_nodes().into_iter().map(|node| (node, WATCHER)).collect());
     execute_transfer(&devnet).await?;
     wait_for_payer_nonce(&devnet, None).await?;

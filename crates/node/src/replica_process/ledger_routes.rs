@@ -8,7 +8,7 @@ use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use tovana_api::{ApiError, ErrorCode, MAX_REQUEST_BYTES};
+use tovana_api::{ACCEPT_STALE_HEADER, ApiError, ErrorCode, MAX_REQUEST_BYTES};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, get_progress};
 use tovana_protocol::Address;
@@ -37,6 +37,12 @@ async fn forward_without_quorum(
     next: Next,
 ) -> Result<Response, ApiError> {
     let is_payment_query = query::PAYMENT_PATHS.contains(&path.as_str());
+    if is_payment_query
+        && !request.headers().contains_key(ACCEPT_STALE_HEADER)
+        && lacks_certified_segments(&context)
+    {
+        context.replica.wait_for_recent_view().await?;
+    }
     if query::LEDGER_PATHS.contains(&path.as_str())
         && (has_no_quorum(&context) || is_head_provisional(&context)?)
         && !(is_payment_query && context.replica.has_dropped_operations())
@@ -51,6 +57,16 @@ async fn forward_without_quorum(
         context.replica.wait_for_recent_view().await?;
     }
     Ok(next.run(request).await)
+}
+
+/// Whether a certificate or a checkpoint proves a longer log than the head and the settled ledger
+/// have. Forced progress ignores that log.
+fn lacks_certified_segments(context: &ReplicaContext) -> bool {
+    let (replica, status) = (&context.replica, context.guard_status.borrow());
+    let head_count = replica.get_view().header.segment_count;
+    let own_count = head_count.max(status.settled_position.log.get_leaf_count());
+    !matches!(status.precedence, SettledPrecedence::UntilImported(_))
+        && own_count < replica.count_certified_segments().max(status.pending_segment_count)
 }
 
 fn has_no_quorum(context: &ReplicaContext) -> bool {
