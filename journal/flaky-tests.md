@@ -24,9 +24,10 @@ The first two faults cost only blocks, so no scenario with a running clock notic
 
 ## A test that needs idle cores
 
-`a_flood_from_strangers…` timed out in four runs on 32 cores with a load average above 200. By reading, each of its requests looks up
-2,048 absent records, and each read of the mirror starts a thread and waits for it. Its 100 answers thus need 204,800 thread starts in a row,
-so a scheduling delay of 1 ms exceeds its 180 s.
+`a_flood_from_strangers…` timed out in four runs on 32 cores with a load average above 200. By reading, each of its requests looked up
+2,048 absent records, and each read of the mirror starts a thread and waits for it. Its 100 answers thus needed 204,800 thread starts in a row,
+so a scheduling delay of 1 ms exceeded its 180 s. A peer's request now reads the mirror only for a record that the primary copy has, or while
+either copy is known to be incomplete. A page that the primary copy lost unnoticed is thus served again only after the scrubber's pass.
 
 ## Failures on an overloaded machine
 

@@ -301,3 +301,13 @@ fn listing_by_prefix_decodes_no_other_key_of_either_copy() {
     let keys = store.list_keys_with_prefix(RecordTable::<CheckedKey, ()>::new("pairs"), &1_u8);
     assert_eq!(keys.unwrap(), [CheckedKey(2), CheckedKey(3)]);
 }
+
+#[test]
+fn an_empty_primary_copy_rules_out_no_record_until_the_copies_are_compared() {
+    let Fixture { store, mirror, .. } = Fixture::new(20);
+    store.insert(NUMBERS, &1, &10).unwrap();
+    let mut fixture = Fixture::open(MemoryDisk::new(21), mirror, OWNER);
+    assert_eq!([1, 2].map(|key| fixture.store.may_contain(NUMBERS, &key)), [true, true]);
+    fixture.scrub();
+    assert_eq!([1, 2].map(|key| fixture.store.may_contain(NUMBERS, &key)), [true, false]);
+}

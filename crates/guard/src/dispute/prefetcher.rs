@@ -62,6 +62,12 @@ pub fn get_prefetched_signature(
     }
 }
 
+/// Rules out most absent signatures, at a small part of the cost of [`get_prefetched_signature`].
+pub fn may_be_prefetched(store: &Store, reject_tree: &FanOutTree, index: VaultIndex) -> bool {
+    store.may_contain(PAGES, &(reject_tree.root, RejectPage::from_index(index)))
+        || store.may_contain(SINGLES, &(reject_tree.root, index))
+}
+
 /// Whether the channel's prefetched signatures cover every registered vault.
 pub fn is_prefetched(guard: &Guard, held: &HeldChannel) -> bool {
     guard.channels.find_missing_page(held.channel.reject_root).get_indexes().start

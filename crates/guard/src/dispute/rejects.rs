@@ -14,7 +14,7 @@ use tovana_protocol::{Signature, VaultIndex};
 use super::fair_queue::build_blocking_route;
 use super::messages::CALL_TIMEOUT;
 use super::monitor::NodeState;
-use super::prefetcher::get_prefetched_signature;
+use super::prefetcher::{get_prefetched_signature, may_be_prefetched};
 use crate::Guard;
 use crate::peer::PeerRequest;
 
@@ -41,30 +41,43 @@ pub fn build_routes(guard: &Guard) -> Router {
             count <= MAX_FETCHED_SIGNATURES,
             "{count} indexes exceed the limit of {MAX_FETCHED_SIGNATURES}"
         );
-        Ok(indexes.iter().map(|index| find_signature(guard, trees, *index)).collect())
+        // Anyone can name absent records, and each would cost a read of the mirror.
+        let read_signature = |index| match may_be_prefetched(&guard.store, &trees.1, index) {
+            true => find_signature(guard, trees, index),
+            false => find_graph_signature(guard, trees, index),
+        };
+        Ok(indexes.into_iter().map(read_signature).collect())
     })
 }
 
 /// Returns a valid signature from any source that is readable.
 pub fn find_signature(
     node: &impl NodeState,
+    trees: (ClaimTree, FanOutTree),
+    index: VaultIndex,
+) -> Option<Signature> {
+    get_prefetched_signature(node.get_store(), &trees.1, index)
+        .unwrap_or_else(|error| log_read_error(index, error))
+        .filter(|signature| verify_reject_signature(trees, index, signature))
+        .or_else(|| find_graph_signature(node, trees, index))
+}
+
+fn find_graph_signature(
+    node: &impl NodeState,
     trees @ (claim_tree, reject_tree): (ClaimTree, FanOutTree),
     index: VaultIndex,
 ) -> Option<Signature> {
-    let log_error = |error: anyhow::Error| {
-        tracing::warn!(%index, "cannot read a Reject signature: {error:#}");
-    };
-    let is_valid = |signature: &Signature| verify_reject_signature(trees, index, signature);
-    let prefetched =
-        get_prefetched_signature(node.get_store(), &reject_tree, index).map_err(log_error);
-    prefetched.unwrap_or_default().filter(is_valid).or_else(|| {
-        let graph =
-            node.get_graphs().get_graph(index).map_err(|error| log_error(error.into())).ok()??;
-        // Signing matched the channel by claim tree, whatever address the signer had.
-        (graph.proposal.signers.iter().filter(|signer| signer.get_claim_tree() == claim_tree))
-            .filter_map(|signer| graph.get_reject_signature(&signer.address, &reject_tree, index))
-            .find(is_valid)
-    })
+    let graph = node.get_graphs().get_graph(index);
+    let graph = graph.unwrap_or_else(|error| log_read_error(index, error.into()))?;
+    // Signing matched the channel by claim tree, whatever address the signer had.
+    (graph.proposal.signers.iter().filter(|signer| signer.get_claim_tree() == claim_tree))
+        .filter_map(|signer| graph.get_reject_signature(&signer.address, &reject_tree, index))
+        .find(|signature| verify_reject_signature(trees, index, signature))
+}
+
+fn log_read_error<T>(index: VaultIndex, error: anyhow::Error) -> Option<T> {
+    tracing::warn!(%index, "cannot read a Reject signature: {error:#}");
+    None
 }
 
 /// Passes on the valid signatures of each answer as it arrives, so a silent peer delays none.

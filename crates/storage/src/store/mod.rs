@@ -110,6 +110,13 @@ impl Store {
         Ok(Some(value))
     }
 
+    /// Whether [`Self::get`] can find the record, unless the primary copy has lost it unnoticed.
+    /// It does not access the mirror, where each read takes a thread.
+    pub fn may_contain<K: BorshSerialize, V>(&self, table: RecordTable<K, V>, key: &K) -> bool {
+        self.check_redundancy().is_err()
+            || !matches!(self.0.primary.read_record(&table.build_path(key)), Ok(None))
+    }
+
     /// Lists the keys in either copy, in the order of their encodings.
     pub fn list_keys<K: BorshDeserialize, V>(
         &self,
