@@ -53,7 +53,7 @@ pub(super) fn select_victims<Id>(mut holders: Vec<Holder<Id>>, target: usize) ->
 }
 
 /// One IPv6 subscriber has a whole /64.
-fn mask_address(address: IpAddr) -> IpAddr {
+pub(super) fn mask_address(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

@@ -4,11 +4,12 @@
 //! first lock out the rest, so the server closes connections of the source that holds the most.
 
 mod eviction;
+mod fair_semaphore;
 mod meter;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::net::IpAddr;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ use tokio_rustls::rustls::ServerConfig;
 use tower_http::cors::CorsLayer;
 
 use self::eviction::{Holder, select_victims};
+pub use self::fair_semaphore::FairSemaphore;
 use self::meter::ByteBudget;
 pub use self::meter::{BodyOverhead, ConnectionMeter};
 
@@ -115,10 +117,10 @@ async fn accept_connections(
             (stream, address) = Listener::accept(&mut listener),
                 if tasks.len() <= limits.connection_count =>
             {
-                let meter = Arc::new(ConnectionMeter::new(budget.clone()));
+                let meter = Arc::new(ConnectionMeter::new(budget.clone(), address.ip()));
                 let (router, timeout) = (router.clone(), limits.header_timeout);
                 let task = tasks.spawn(serve_connection(stream, tls.clone(), router, meter.clone(), timeout));
-                connections.0.insert(task.id(), Connection { source: address.ip(), meter, task });
+                connections.0.insert(task.id(), Connection { meter, task });
                 if connections.0.len() > limits.connection_count {
                     connections.shed_load(limits.connection_count, |_| 1);
                 }
@@ -131,7 +133,7 @@ async fn accept_connections(
 /// buffer more than a public port can forward.
 pub async fn serve_link(stream: UnixStream, router: Router) {
     let budget = Arc::new(ByteBudget::new(2 * MAX_BUFFERED_BYTES));
-    let meter = Arc::new(ConnectionMeter::new(budget.clone()));
+    let meter = Arc::new(ConnectionMeter::new(budget.clone(), Ipv4Addr::LOCALHOST.into()));
     let service = service_fn(|request: Request<Incoming>| {
         meter.clone().serve_request(router.clone(), request.map(Body::new))
     });
@@ -200,7 +202,6 @@ async fn serve_http(
 }
 
 struct Connection {
-    source: IpAddr,
     meter: Arc<ConnectionMeter>,
     task: AbortHandle,
 }
@@ -211,9 +212,9 @@ struct Connections(HashMap<task::Id, Connection>);
 impl Connections {
     /// Frees a sixteenth of `limit` beyond the excess, so that one scan serves many arrivals.
     fn shed_load(&mut self, limit: usize, measure_usage: impl Fn(&ConnectionMeter) -> usize) {
-        let holders = self.0.iter().map(|(id, Connection { source, meter, .. })| Holder {
+        let holders = self.0.iter().map(|(id, Connection { meter, .. })| Holder {
             id: *id,
-            source: *source,
+            source: meter.source,
             peer: meter.get_peer(),
             usage: measure_usage(meter),
             is_busy: meter.count_bytes() > 0,
@@ -221,7 +222,7 @@ impl Connections {
         });
         for id in select_victims(holders.collect(), limit - limit / 16) {
             if let Some(connection) = self.0.remove(&id) {
-                tracing::debug!(source = %connection.source, "closing a connection at a limit");
+                tracing::debug!(source = %connection.meter.source, "closing a connection at a limit");
                 connection.task.abort();
             }
         }

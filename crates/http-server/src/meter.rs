@@ -1,6 +1,7 @@
 //! Counts the bytes that each connection makes the server hold.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -47,6 +48,7 @@ pub struct BodyOverhead(pub usize);
 
 /// Each request has that of its connection as an extension.
 pub struct ConnectionMeter {
+    pub source: IpAddr,
     budget: Arc<ByteBudget>,
     byte_count: AtomicUsize,
     last_use: AtomicU64,
@@ -54,9 +56,9 @@ pub struct ConnectionMeter {
 }
 
 impl ConnectionMeter {
-    pub(super) fn new(budget: Arc<ByteBudget>) -> Self {
+    pub(super) fn new(budget: Arc<ByteBudget>, source: IpAddr) -> Self {
         let last_use = budget.use_count.fetch_add(1, Relaxed).into();
-        Self { budget, byte_count: 0.into(), last_use, peer: OnceLock::new() }
+        Self { source, budget, byte_count: 0.into(), last_use, peer: OnceLock::new() }
     }
 
     /// Moves the connection to the capacity that is reserved for `peer`, who signed a request on it.

@@ -172,7 +172,18 @@ impl Chain {
 
     /// Returns the unspent outputs under a script, newest first.
     pub fn list_coins(&self, script_hash: ScriptHash) -> impl Iterator<Item = (OutPoint, Coin)> {
-        let rows = self.scan_script(Table::ScriptCoins, script_hash, KEY_SUFFIX_BOUND);
+        self.list_coins_before(script_hash, None)
+    }
+
+    /// Like [`Self::list_coins`], for those whose height and outpoint sort before `end`.
+    pub fn list_coins_before(
+        &self,
+        script_hash: ScriptHash,
+        end: Option<(u32, OutPoint)>,
+    ) -> impl Iterator<Item = (OutPoint, Coin)> {
+        let (height, outpoint) = end.unwrap_or((u32::MAX, OutPoint::null()));
+        let rows =
+            self.scan_script(Table::ScriptCoins, script_hash, (height.to_be_bytes(), outpoint));
         rows.map(|(outpoint, output, height)| (outpoint, Coin { output, height: Some(height) }))
     }
 
@@ -193,7 +204,7 @@ impl Chain {
         &self,
         table: Table,
         script_hash: ScriptHash,
-        end: [u8; 8],
+        end: impl Encodable,
     ) -> impl Iterator<Item = T> {
         let keys = table.build_key(script_hash)..table.build_key((script_hash, end));
         self.rows.scan_backward(keys).map(decode_row)

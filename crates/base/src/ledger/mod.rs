@@ -184,17 +184,26 @@ impl Ledger {
 
     /// Returns the outputs under a script that would be unspent if the whole mempool confirmed.
     pub(crate) fn list_coins(&self, script_hash: &ScriptHash) -> Vec<(OutPoint, Coin)> {
-        let mut coins: Vec<_> = self.chain.list_coins(*script_hash).collect();
+        let coins =
+            self.chain.list_coins(*script_hash).chain(self.list_unconfirmed_outputs(*script_hash));
+        coins.filter(|(outpoint, _)| self.mempool.get_spender(outpoint).is_none()).collect()
+    }
+
+    /// Returns the mempool's outputs under a script, spent or not.
+    pub(crate) fn list_unconfirmed_outputs(
+        &self,
+        script_hash: ScriptHash,
+    ) -> Vec<(OutPoint, Coin)> {
+        let mut coins = Vec::new();
         for candidate in self.mempool.list_active() {
             for (output, vout) in candidate.transaction.output.iter().zip(0..) {
                 let script = &output.script_pubkey;
-                if is_spendable(script) && hash_script(script) == *script_hash {
+                if is_spendable(script) && hash_script(script) == script_hash {
                     let coin = Coin { output: output.clone(), height: None };
                     coins.push((OutPoint { txid: candidate.txid, vout }, coin));
                 }
             }
         }
-        coins.retain(|(outpoint, _)| self.mempool.get_spender(outpoint).is_none());
         coins
     }
 }

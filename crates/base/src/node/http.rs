@@ -1,15 +1,18 @@
 //! What the HTTP routes share: their state, their errors and package submission.
 
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bitcoin::Transaction;
 use parking_lot::RwLock;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
+use tovana_http_server::{ConnectionMeter, FairSemaphore};
 
 use super::feed::Feed;
 use crate::ledger::attach_txids;
@@ -18,10 +21,12 @@ use crate::{FinalityKey, Ledger, Rejection};
 
 /// A package of 20 full transactions, as hex.
 pub(super) const MAX_BODY_BYTES: usize = 16 << 20;
-/// Submissions beyond this many in progress are refused with status 503.
-const MAX_CONCURRENT_SUBMISSIONS: usize = 1_024;
+/// Further submissions wait, and their sources take turns.
+const MAX_CONCURRENT_SUBMISSIONS: usize = 64;
 /// Further reads wait. One may hold a whole block in memory.
 const MAX_CONCURRENT_QUERIES: usize = 16;
+
+pub(super) type Connection = Extension<Arc<ConnectionMeter>>;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum HttpError {
@@ -29,7 +34,7 @@ pub(super) enum HttpError {
     BadRequest(String),
     #[error("{0} not found")]
     NotFound(String),
-    #[error("the base ledger is overloaded or stopping")]
+    #[error("the base ledger is stopping")]
     Unavailable,
 }
 
@@ -55,8 +60,8 @@ pub(super) struct PublicState {
     pub ledger: Arc<RwLock<Ledger>>,
     pub feed: watch::Receiver<Feed>,
     pub finality_key: FinalityKey,
-    submissions: Arc<Semaphore>,
-    queries: Arc<Semaphore>,
+    submissions: Arc<FairSemaphore>,
+    queries: Arc<FairSemaphore>,
     /// Declared last, so that it drops after the ledger has released its files.
     _user: watch::Receiver<()>,
 }
@@ -72,8 +77,8 @@ impl PublicState {
             ledger,
             feed,
             finality_key,
-            queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
-            submissions: Arc::new(Semaphore::new(MAX_CONCURRENT_SUBMISSIONS)),
+            queries: Arc::new(FairSemaphore::new(MAX_CONCURRENT_QUERIES)),
+            submissions: Arc::new(FairSemaphore::new(MAX_CONCURRENT_SUBMISSIONS)),
             _user: user,
         }
     }
@@ -81,10 +86,10 @@ impl PublicState {
     /// Like [`Ledger::submit_package`], but scripts are verified while the ledger is unlocked.
     pub async fn submit_package(
         &self,
+        source: IpAddr,
         transactions: Vec<Transaction>,
     ) -> Result<Result<(), Rejection>, HttpError> {
-        let permit = Arc::clone(&self.submissions).try_acquire_owned();
-        let permit = permit.map_err(|_| HttpError::Unavailable)?;
+        let permit = self.submissions.acquire_permit(source).await;
         let ledger = Arc::clone(&self.ledger);
         let submit = move || {
             let _permit = permit;
@@ -95,44 +100,61 @@ impl PublicState {
         };
         tokio::task::spawn_blocking(submit).await.map_err(|_| HttpError::Unavailable)
     }
+
+    /// Runs `query` on a blocking thread, because it waits for the ledger's lock and the disk.
+    pub async fn run_query<T: Send + 'static>(
+        &self,
+        source: IpAddr,
+        query: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, HttpError> {
+        let permit = self.queries.acquire_permit(source).await;
+        let run = move || (query(), permit).0;
+        tokio::task::spawn_blocking(run).await.map_err(|_| HttpError::Unavailable)
+    }
 }
 
-/// Runs `GET` handlers on a blocking thread, because they wait for the ledger's lock and the disk.
+/// Runs each `GET` handler as a query.
 pub(super) async fn offload_queries(
     State(state): State<PublicState>,
+    connection: Connection,
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
     if request.method() == Method::POST {
         return Ok(next.run(request).await);
     }
-    let permit = state.queries.acquire_owned().await;
-    let respond = move || {
-        let _permit = permit;
-        futures::executor::block_on(next.run(request))
-    };
-    tokio::task::spawn_blocking(respond).await.map_err(|_| HttpError::Unavailable)
+    state.run_query(connection.source, || futures::executor::block_on(next.run(request))).await
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt as _;
 
     use super::*;
     use crate::BaseConfig;
 
     #[tokio::test]
-    #[should_panic(expected = "a flood made the base ledger refuse a submission")]
     async fn a_flood_of_submissions_keeps_no_other_out() {
         let BaseConfig { genesis, finality_key, .. } = BaseConfig::for_test(Vec::new());
         let ledger = Arc::new(RwLock::new(Ledger::new(genesis)));
         let (feed, user) = (watch::channel(Feed::default()).1, watch::channel(()).1);
         let state = PublicState::new(Arc::clone(&ledger), feed, finality_key, user);
-        // The lock stands in for slow verification.
-        let _guard = ledger.write();
-        for _ in 0..=MAX_CONCURRENT_SUBMISSIONS {
-            let result = state.submit_package(Vec::new()).now_or_never();
+        let start_submission = |host| {
+            let submission = state.submit_package([192, 0, 2, host].into(), Vec::new());
+            let mut submission = Box::pin(tokio::task::unconstrained(submission));
+            let result = submission.as_mut().now_or_never();
             assert!(result.is_none(), "a flood made the base ledger refuse a submission");
-        }
+            submission
+        };
+        let (_flood, other) = {
+            // The lock stands in for slow verification.
+            let _guard = ledger.write();
+            (Vec::from_iter((0..2_000).map(|_| start_submission(1))), start_submission(2))
+        };
+        // The flood is not polled again, so a permit that it gets from here on is never released.
+        let result = tokio::time::timeout(Duration::from_secs(60), other).await;
+        result.expect("the submission waits for the whole flood").unwrap().unwrap();
     }
 }

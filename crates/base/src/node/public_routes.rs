@@ -10,7 +10,7 @@ use bitcoin::consensus::deserialize;
 use bitcoin::{BlockHash, Txid};
 use hex::FromHex as _;
 
-use super::http::{HttpError, MAX_BODY_BYTES, PublicState, offload_queries};
+use super::http::{Connection, HttpError, MAX_BODY_BYTES, PublicState, offload_queries};
 use super::{esplora, feed};
 use crate::{FeeMarket, FinalityRecord};
 
@@ -56,12 +56,13 @@ async fn get_block_fees(
 /// Takes a Bitcoin-serialized list of transactions. A rejection is JSON, with status 422.
 async fn submit_package(
     State(state): State<PublicState>,
+    connection: Connection,
     body: Bytes,
 ) -> Result<Response, HttpError> {
     let transactions = deserialize(&body).map_err(|error| {
         HttpError::BadRequest(format!("body is not a transaction list: {error}"))
     })?;
-    Ok(match state.submit_package(transactions).await? {
+    Ok(match state.submit_package(connection.source, transactions).await? {
         Ok(()) => StatusCode::NO_CONTENT.into_response(),
         Err(rejection) => (StatusCode::UNPROCESSABLE_ENTITY, Json(rejection)).into_response(),
     })

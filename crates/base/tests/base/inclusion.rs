@@ -130,6 +130,13 @@ fn package_with_a_withdrawn_conflict_often_confirms_if_the_spill_file_fails() {
 }
 
 #[test]
+#[should_panic(expected = "an evicted package missed its block")]
+fn every_evicted_package_confirms_if_the_spill_file_fails() {
+    let confirmed_count = count_confirmations_after_overflow(disable_spill);
+    assert_eq!(confirmed_count, 24, "an evicted package missed its block");
+}
+
+#[test]
 fn evicted_parent_that_is_submitted_again_confirms_with_both_children() {
     let (mut ledger, coins) = start_anchor_ledger(601);
     ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);

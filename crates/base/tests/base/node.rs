@@ -1,5 +1,6 @@
 //! Storage and the admin port.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use bitcoin::consensus::deserialize;
@@ -109,4 +110,19 @@ async fn a_coin_list_stays_small_however_many_outputs_strangers_create() {
     let body =
         fetch(&node, &format!("/scripthash/{script_hash}/utxo")).await.bytes().await.unwrap();
     assert!(body.len() <= 1 << 20, "the coin list has no limit");
+}
+
+#[tokio::test]
+async fn a_long_coin_list_is_streamed_and_has_each_coin_once_although_a_block_is_mined() {
+    const CONFIRMED_COUNT: usize = 100_000;
+    let script_hash = sha256::Hash::hash(build_output(1).script_pubkey.as_bytes());
+    let config = BaseConfig::for_test(vec![build_output(1); CONFIRMED_COUNT]);
+    let node = BaseNode::start(config).await.unwrap();
+    node.get_admin().request_coins(vec![build_output(5); 3]).await.unwrap();
+    let response = fetch(&node, &format!("/scripthash/{script_hash}/utxo")).await;
+    node.get_admin().mine_blocks(1).await.unwrap();
+    let coins: Vec<serde_json::Value> = response.json().await.unwrap();
+    let outpoints: HashSet<_> = coins.iter().map(|coin| (&coin["txid"], &coin["vout"])).collect();
+    assert_eq!([coins.len(), outpoints.len()], [CONFIRMED_COUNT + 3; 2]);
+    assert_eq!(coins[CONFIRMED_COUNT]["status"]["confirmed"], true, "the list was built at once");
 }

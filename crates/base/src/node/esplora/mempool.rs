@@ -6,7 +6,7 @@ use bitcoin::{Transaction, Txid};
 use serde_json::{Map, Value, json};
 
 use super::transactions::sum_values;
-use super::{HttpError, Reply, State};
+use super::{Connection, HttpError, Reply, State};
 use crate::{BLOCK_SLOT_COUNT, FeeMarket};
 
 /// Esplora prices virtual bytes, not slots. Rates are converted at the size of the smallest keyed
@@ -24,21 +24,36 @@ fn decode_transaction(text: &str) -> Reply<Transaction> {
     decoded.map_err(|error| HttpError::BadRequest(format!("not a hex transaction: {error}")))
 }
 
-pub async fn submit_transaction(state: State, body: String) -> Reply<String> {
+pub async fn submit_transaction(
+    state: State,
+    connection: Connection,
+    body: String,
+) -> Reply<String> {
     let transaction = decode_transaction(&body)?;
     let txid = transaction.compute_txid();
-    state.submit_package(vec![transaction]).await?.map_err(HttpError::from_display)?;
+    state
+        .submit_package(connection.source, vec![transaction])
+        .await?
+        .map_err(HttpError::from_display)?;
     Ok(txid.to_string())
 }
 
 /// The body is a JSON list of hex strings, which clients send without a content type.
-pub async fn submit_package(state: State, body: String) -> Reply<Json<Value>> {
+pub async fn submit_package(
+    state: State,
+    connection: Connection,
+    body: String,
+) -> Reply<Json<Value>> {
     let texts: Vec<&str> = serde_json::from_str(&body).map_err(HttpError::from_display)?;
     let transactions: Vec<_> = texts.into_iter().map(decode_transaction).collect::<Reply<_>>()?;
     let identify =
         |transaction: &Transaction| (transaction.compute_wtxid(), transaction.compute_txid());
     let identifiers: Vec<_> = transactions.iter().map(identify).collect();
-    let error = state.submit_package(transactions).await?.err().map(|error| error.to_string());
+    let error = state
+        .submit_package(connection.source, transactions)
+        .await?
+        .err()
+        .map(|error| error.to_string());
     let results = (identifiers.into_iter())
         .map(|(wtxid, txid)| (wtxid.to_string(), json!({ "txid": txid, "error": error })));
     let results: Map<_, _> = results.collect();

@@ -1,6 +1,7 @@
 //! The Esplora HTTP API, so that existing Bitcoin wallets and tools work unmodified.
 
 mod blocks;
+mod coins;
 mod mempool;
 mod scripts;
 mod transactions;
@@ -8,7 +9,7 @@ mod transactions;
 use axum::Router;
 use axum::routing::{get, post};
 
-use super::http::{HttpError, PublicState};
+use super::http::{Connection, HttpError, PublicState};
 
 type State = axum::extract::State<PublicState>;
 type Reply<T> = Result<T, HttpError>;
@@ -19,7 +20,7 @@ const PAGE_LENGTH: usize = 25;
 pub(super) fn build_router() -> Router<PublicState> {
     let script_routes = Router::new()
         .route("/", get(scripts::get_statistics))
-        .route("/utxo", get(scripts::list_coins))
+        .route("/utxo", get(coins::stream_coins))
         .route("/txs", get(scripts::list_history))
         .route("/txs/mempool", get(scripts::list_mempool_history))
         .route("/txs/chain", get(scripts::list_chain_history))

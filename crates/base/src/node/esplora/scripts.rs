@@ -7,7 +7,7 @@ use bitcoin::{Address, TxOut, Txid};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::transactions::{describe_status, describe_transactions, list_spent_outputs, sum_values};
+use super::transactions::{describe_transactions, list_spent_outputs, sum_values};
 use super::{HttpError, PAGE_LENGTH, Reply, State};
 use crate::Ledger;
 use crate::ledger::chain::{Position, ScriptHash, hash_script};
@@ -24,7 +24,7 @@ pub struct ScriptPath {
 }
 
 impl ScriptPath {
-    fn get_script_hash(&self) -> ScriptHash {
+    pub fn get_script_hash(&self) -> ScriptHash {
         let hash_address =
             |address: &Address<_>| hash_script(&address.assume_checked_ref().script_pubkey());
         let script_hash = self.script_hash.or(self.address.as_ref().map(hash_address));
@@ -79,19 +79,6 @@ pub async fn get_statistics(state: State, Path(path): Path<ScriptPath>) -> Reply
         "chain_stats": summarize_transactions(&ledger, script_hash, &confirmed),
         "mempool_stats": summarize_transactions(&ledger, script_hash, &list_mempool_txids(&ledger, script_hash)),
     })))
-}
-
-pub async fn list_coins(state: State, Path(path): Path<ScriptPath>) -> Json<Value> {
-    let ledger = state.ledger.read();
-    let coins = ledger.list_coins(&path.get_script_hash()).into_iter().map(|(outpoint, coin)| {
-        json!({
-            "txid": outpoint.txid,
-            "vout": outpoint.vout,
-            "value": coin.output.value.to_sat(),
-            "status": describe_status(&ledger, &outpoint.txid),
-        })
-    });
-    Json(coins.collect())
 }
 
 pub async fn list_history(state: State, Path(path): Path<ScriptPath>) -> Json<Vec<Value>> {
