@@ -9,13 +9,18 @@ A model that did not write the code found these by reading. None was shown on se
 | The broadcast cache counted messages, so 13 operators could fill it with over 1 GB. | Each peer has a byte limit: 32 MiB with 40 operators. | `each_of_40_operators_can_cache_four_full_blocks` |
 | A candidate's report of a missing batch counted as an operator's. | The broadcaster ignores peers outside the committee. | None |
 | A certified snapshot without a configuration panicked an operator. | It is refused. A faulty quorum can still certify other malformed records. | `a_snapshot_needs_the_configuration_of_this_network` |
+| Over 32 full blocks that became final at once formed a commit that no follower could download. | A voter notarizes no operations over 128 MiB above its head, so each block has honest voters with a certificate that near. | `no_operator_votes_for_a_block_whose_commit_no_follower_could_download` |
+| A flood took all 1,024 submissions of the base ledger, which refused the next. | Submissions and queries wait, and their sources take turns. Clients with the flood's address wait behind it. | `a_flood_of_submissions_keeps_no_other_out` |
+| The base ledger built a script's whole coin list under its lock. | It streams 4,096 outputs at a time. A longer list is no snapshot. | `a_long_coin_list_is_streamed_and_has_each_coin_once_although_a_block_is_mined` |
+| Strangers could hold all 64 snapshot downloads. | A download is charged to the port's byte budget. | `one_source_cannot_hold_every_snapshot_download` |
+| A faulty leader's manifests and shards expanded to blocks that the byte limit did not count. | The cache keeps 128 MiB of blocks, those of the current view first, and rebuilds four at a time. | `blocks_of_other_views_are_bounded_and_evict_none_of_the_current_view` |
 
-These remain. A named test is marked as expected to fail.
+These remain. Each test is marked as expected to fail.
 
 | Fault | Why it is open | Test |
 |---|---|---|
-| A commit above 256 MiB cannot be downloaded. | It needs paging within a commit, with proofs against its header. | `a_watcher_downloads_a_commit_of_over_256_mib` |
-| A flood makes the base ledger refuse a submission. | With one queue in place of the refusal, a client would time out before its turn. It needs a queue for each source. | `a_flood_of_submissions_keeps_no_other_out` |
-| A script's coin list has no limit. | A truncated list would let strangers hide a connector or a claim root. It needs paging. | `a_coin_list_stays_small_however_many_outputs_strangers_create` |
-| A faulty leader's manifests expand to blocks that the byte limit does not count. A valid block has no limit on its execution time. One sender can make operators object to honest leaders. | Not attempted | None |
-| Strangers can hold all 64 snapshot downloads. | An operator that gets no snapshot executes the log, which only takes longer. | None |
+| A faulty quorum's commit above 256 MiB cannot be downloaded. | A commit is executed and stored whole. With paging alone, that quorum could make a watcher buffer 48 GB. | `a_watcher_downloads_a_commit_of_over_256_mib` |
+| If the base ledger's spill file fails, an evicted package can miss its block. | No eviction order is safe, because bids can be withdrawn. | `every_evicted_package_confirms_if_the_spill_file_fails` |
+| A wallet downloads a script's whole coin list. | A truncated list would let strangers hide a connector or a claim root, and pages would take as long. | `a_coin_list_stays_small_however_many_outputs_strangers_create` |
+| Only a leader limits a block's execution time. | A verdict must be the same everywhere, so the limit needs a cost for each operation, as a rule of the ledger. | `a_faulty_leader_causes_no_more_execution_than_an_honest_one` |
+| A leader drops a forwarded operation whose nonce a failing one holds, so its owners object to that leader. | The mempool has one slot for each nonce, and the failing operation leaves it within about a second. | `a_failing_operation_keeps_no_forwarded_one_from_the_leader` |

@@ -20,6 +20,7 @@ use crate::execution::ChainState;
 use crate::mempool::{Candidates, select_operations};
 use crate::runtime::{self, Instant};
 use crate::segment::{CheckedSegment, HashedSegment};
+use crate::sync::MAX_RESPONSE_BYTES;
 use crate::{StoreError, get_unix_time_ms};
 
 const MAX_BLOCK_IMPORTS: u32 = 64;
@@ -29,6 +30,8 @@ const MAX_IMPORT_WEIGHT: usize = 2_048;
 const MIN_LAG_LIMIT: u32 = 32;
 /// Leaves room for the header and the imports.
 const MAX_OPERATION_BYTES_PER_BLOCK: usize = MAX_BLOCK_BYTES - 4_096;
+/// Blocks that become final together are one commit, which must fit in one response to a follower.
+const MAX_UNFINALIZED_BYTES: u64 = MAX_RESPONSE_BYTES as u64 / 2;
 /// A block from further in the future waits for its vote.
 const MAX_CLOCK_SKEW_MS: u64 = 1_000;
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -128,6 +131,7 @@ impl Application {
         let mut state = self.chain.executor.execute(parent.state.clone(), &segments).await?.state;
         let parameters = &self.chain.genesis.parameters;
         let is_open = parent.check_receipts_allowed(&state, parameters).is_ok()
+            && self.count_unfinalized_bytes(&parent.header) <= MAX_UNFINALIZED_BYTES / 2
             && self.estimate_total_lag(state.tree.get_imported_height()) <= self.get_max_lag() / 2;
         let has_operations =
             self.chain.mempool.count_operations() > 0 || self.chain.carryover.has_operations();
@@ -198,6 +202,10 @@ impl Application {
         Ok(imports)
     }
 
+    fn count_unfinalized_bytes(&self, header: &Header) -> u64 {
+        header.byte_count.saturating_sub(self.chain.get_view().log.byte_count)
+    }
+
     fn count_lag(&self, imported: BaseHeight) -> u32 {
         self.chain.executor.base.get_finalized_height().count_blocks_since(imported)
     }
@@ -219,7 +227,8 @@ impl Application {
     /// chain would halt for good if the others refused it after a long outage.
     pub fn is_fresh(&self, block: &Block) -> bool {
         !has_operations(block)
-            || self.estimate_total_lag(block.header.base_height) <= self.get_max_lag()
+            || (self.estimate_total_lag(block.header.base_height) <= self.get_max_lag()
+                && self.count_unfinalized_bytes(&block.header) <= MAX_UNFINALIZED_BYTES)
     }
 
     /// Returns `None` to abstain, because a verdict is permanent and must be the same everywhere.

@@ -25,6 +25,10 @@ use super::leaders::Leaders;
 use crate::runtime::{self, Instant};
 use crate::tasks::FailureSignal;
 
+/// A block further above the head executes only when its verdict or its commit needs that. Each early
+/// execution keeps every state since the head at its start, so a lagging operator would keep all.
+const MAX_EARLY_BLOCKS: u64 = 32;
+
 #[derive(Clone)]
 pub struct Automaton {
     pub application: Arc<Application>,
@@ -86,7 +90,8 @@ impl Automaton {
         }
         let is_valid = block.get_context() == context;
         tracing::debug!(view = id.view, is_valid, "received a block");
-        if is_valid {
+        let head_height = self.application.chain.get_view().header.height;
+        if is_valid && block.header.height.0.saturating_sub(head_height.0) <= MAX_EARLY_BLOCKS {
             let start = Instant::now();
             runtime::spawn(async move {
                 let executed = self.application.speculation.execute_ancestry(id).await;

@@ -22,16 +22,16 @@ use commonware_p2p::utils::mux::{SubReceiver, SubSender};
 use commonware_p2p::{Recipients, Sender as _};
 use commonware_utils::ordered::Quorum;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tovana_protocol::{Digest, decode, encode};
 
-use super::Block;
 use super::convert::to_address;
 use super::inbox::Inbox;
 use super::leaders::Leaders;
 use super::manifest::Manifest;
 use super::network::Sender;
 use super::shards::{Coding, Commitment, ShardSets};
+use super::{Block, MAX_BLOCK_BYTES};
 use crate::chain::Chain;
 use crate::run_blocking;
 use crate::runtime::{self, Instant};
@@ -43,6 +43,9 @@ const MAX_VIEWS_BEHIND: u64 = 10;
 const MAX_MESSAGES_PER_VIEW: usize = 4;
 /// The tolerated faulty operators share this. Each peer may fill an equal part with cached views.
 const MAX_FAULTY_BYTES: usize = 416 << 20;
+/// Manifests and shards expand, so the decoded blocks have a limit of their own. Four views fit.
+const MAX_DECODED_BYTES: usize = 4 * MAX_MESSAGES_PER_VIEW * MAX_BLOCK_BYTES;
+const MAX_CONCURRENT_REBUILDS: usize = 4;
 /// A batch took a shorter path than the manifest that names it, so it is rarely later.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(40);
 /// A batch that is this late was withheld, and not delayed by load.
@@ -88,12 +91,21 @@ pub struct Broadcaster {
     coding: Option<Coding>,
     views: Arc<Mutex<BTreeMap<u64, ViewEntry>>>,
     arrivals: Arc<Notify>,
+    rebuild_permits: Arc<Semaphore>,
 }
 
 impl Broadcaster {
     pub fn new(chain: Arc<Chain>, leaders: Arc<Leaders>, sender: SubSender<Sender>) -> Self {
         let coding = Coding::new(leaders.scheme.participants().len() as u16);
-        Self { chain, leaders, sender, coding, views: Arc::default(), arrivals: Arc::default() }
+        Self {
+            chain,
+            leaders,
+            sender,
+            coding,
+            views: Arc::default(),
+            arrivals: Arc::default(),
+            rebuild_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REBUILDS)),
+        }
     }
 
     pub fn send_block(&self, view: u64, block: Arc<Block>) {
@@ -180,7 +192,9 @@ impl Broadcaster {
     }
 
     fn insert_block(&self, view: u64, block: Option<Block>) {
-        self.views.lock().entry(view).or_default().blocks.extend(block.map(Arc::new));
+        let Some(block) = block else { return };
+        let current = self.leaders.current_view.borrow().get();
+        cache_block(&mut self.views.lock(), view, Arc::new(block), current);
         self.arrivals.notify_waiters();
     }
 
@@ -191,6 +205,7 @@ impl Broadcaster {
             self.send_content(Recipients::One(leader.clone()), view, Content::Request);
             return self.report_missing(leader, view, &manifest.batch_digests).await;
         };
+        let _permit = Arc::clone(&self.rebuild_permits).acquire_owned().await;
         run_blocking(move || self.insert_block(view, manifest.rebuild_block(&batches))).await;
     }
 
@@ -282,6 +297,20 @@ impl Broadcaster {
     }
 }
 
+/// Past [`MAX_DECODED_BYTES`], drops the blocks of views before `current`, and then the latest.
+fn cache_block(views: &mut BTreeMap<u64, ViewEntry>, view: u64, block: Arc<Block>, current: u64) {
+    views.entry(view).or_default().blocks.push(block);
+    let mut byte_count = 0;
+    let mut trim_entry = |(_, entry): (&u64, &mut ViewEntry)| {
+        entry.blocks.retain(|block| {
+            byte_count += block.encode_size();
+            byte_count <= MAX_DECODED_BYTES
+        });
+    };
+    views.range_mut(current..).for_each(&mut trim_entry);
+    views.range_mut(..current).rev().for_each(trim_entry);
+}
+
 /// Returns `false` if `peer` has sent enough messages for `view`, or would exceed `max_bytes` in all.
 fn record_message(
     views: &mut BTreeMap<u64, ViewEntry>,
@@ -301,9 +330,24 @@ fn record_message(
 mod tests {
     use commonware_cryptography::Signer as _;
     use commonware_cryptography::ed25519::PrivateKey;
+    use tovana_ledger::testkit::TestNetwork;
+    use tovana_protocol::{Header, Segment};
 
-    use super::super::MAX_BLOCK_BYTES;
     use super::*;
+    use crate::segment::HashedSegment;
+
+    #[test]
+    fn blocks_of_other_views_are_bounded_and_evict_none_of_the_current_view() {
+        let header = Header::from_genesis(&TestNetwork::start().genesis);
+        let segment = Segment::Operations(vec![vec![0; MAX_BLOCK_BYTES - 4_096]]);
+        let block = Arc::new(Block::new(header, 0, vec![HashedSegment::new(segment)]).unwrap());
+        let (mut views, current) = (BTreeMap::new(), MAX_VIEWS_BEHIND);
+        for view in (0..MAX_MESSAGES_PER_VIEW).flat_map(|_| 0..current + MAX_VIEWS_AHEAD) {
+            cache_block(&mut views, view, Arc::clone(&block), current);
+        }
+        let block_count: usize = views.values().map(|entry| entry.blocks.len()).sum();
+        assert_eq!((block_count, views[&current].blocks.len()), (16, MAX_MESSAGES_PER_VIEW));
+    }
 
     #[test]
     fn each_of_40_operators_can_cache_four_full_blocks() {

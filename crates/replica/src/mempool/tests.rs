@@ -158,3 +158,15 @@ fn an_operation_that_failed_in_a_block_is_no_candidate_until_its_gap_closes() {
     mempool.remove_executed(0, [build_segment(&[Arc::new(build_pending(2, 0, now))])].iter());
     assert_eq!(list_slots(&mempool, &[]), [(2, 1), (1, 0), (1, 1), (1, 2)]);
 }
+
+/// The owners of the forwarded operation object to a leader that leaves it out.
+#[test]
+#[should_panic(expected = "the leader dropped an executable operation")]
+fn a_failing_operation_keeps_no_forwarded_one_from_the_leader() {
+    let (mempool, now) = (Mempool::new(1_000), Instant::now());
+    submit(&mempool, 1, 0..1, now);
+    let failing = build_pending(1, 0, now).operation;
+    let mut forwarded = vec![(Address([9; 32]), build_variant(1, 0, 1, now))];
+    mempool.screen_forwarded(&mut forwarded, |operation| *operation == failing);
+    assert!(!forwarded.is_empty(), "the leader dropped an executable operation");
+}

@@ -26,6 +26,7 @@ pub use self::download::{SyncError, verify_first_page};
 pub use self::follower::{commit_proposals, commit_segments, follow_peers};
 pub use self::forwarder::forward_operations;
 pub use self::headers::fill_header_gaps;
+pub use self::messages::MAX_RESPONSE_BYTES;
 pub use self::peers::Peers;
 pub use self::posted_certificates::follow_checkpoints;
 pub use self::server::{build_segment_router, build_sync_router};

@@ -5,17 +5,18 @@ use std::io::{BufReader, Seek};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use futures::StreamExt;
 use tokio::sync::Semaphore;
 use tokio_util::io::ReaderStream;
 use tovana_api::server::Query;
 use tovana_api::{ApiError, ErrorCode};
+use tovana_http_server::BodyOverhead;
 use tovana_protocol::{Segment, encode, merkle};
 
 use super::messages::*;
@@ -33,8 +34,9 @@ static READ_PERMITS: Semaphore = Semaphore::const_new(8);
 /// The same for replicas near the head, which must not queue behind downloads of old pages.
 static TIP_PERMITS: Semaphore = Semaphore::const_new(8);
 const MAX_TIP_SEGMENTS: u64 = 64;
-/// Each download holds an open file. A replica that gets no snapshot executes the log.
-static SNAPSHOT_PERMITS: Semaphore = Semaphore::const_new(64);
+/// Each download holds an open file. The server's byte budget thus limits them to 128, and closes
+/// those of the source that has the most. A limit on their number would let one client take all.
+const SNAPSHOT_OVERHEAD: BodyOverhead = BodyOverhead(4 << 20);
 
 pub fn build_sync_router() -> Router<Replica> {
     Router::new()
@@ -150,19 +152,21 @@ async fn list_epochs(State(replica): State<Replica>, Query(query): Query<EpochQu
     })
 }
 
-async fn send_snapshot(State(replica): State<Replica>, Query(query): Query<SnapshotQuery>) -> Body {
+async fn send_snapshot(
+    State(replica): State<Replica>,
+    Query(query): Query<SnapshotQuery>,
+) -> Response {
+    let permit = TIP_PERMITS.acquire().await;
     let open = move || {
+        let _permit = permit;
         let mut file = File::open(&replica.chain.snapshots.path).ok()?;
         let header = Preamble::read(BufReader::new(&file)).ok()?.proof.certified.header;
         file.rewind().ok()?;
         (header.byte_count >= query.min_byte_count).then_some(file)
     };
-    let Ok(permit) = SNAPSHOT_PERMITS.try_acquire() else { return Body::empty() };
-    let Some(file) = run_blocking(open).await else { return Body::empty() };
+    let Some(file) = run_blocking(open).await else { return ().into_response() };
     let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 * 1024);
-    Body::from_stream(chunks.inspect(move |_| {
-        let _permit = &permit;
-    }))
+    (Extension(SNAPSHOT_OVERHEAD), Body::from_stream(chunks)).into_response()
 }
 
 async fn report_votes(State(replica): State<Replica>, Query(query): Query<VoteQuery>) -> Vec<u8> {

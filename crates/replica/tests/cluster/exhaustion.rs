@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -15,11 +16,11 @@ use tovana_api::route;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::LeaseRenewal;
 use tovana_protocol::{
-    Action, Amount, MAX_SEGMENT_OPERATIONS, Operation, Parameters, Segment, encode, merkle,
+    Action, Amount, Header, MAX_SEGMENT_OPERATIONS, Operation, Parameters, Segment, encode, merkle,
 };
 use tovana_replica::{Block, Interceptor};
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
 use crate::mock_operator::spawn_mock_operator;
 
 const FAULTY_INDEX: usize = 3;
@@ -117,4 +118,122 @@ async fn failing_transfers_of_one_peer_take_only_its_reserved_room() {
     .await;
     // Concurrent verification jobs may each find the reserved room free.
     assert!((1..u64::from(TRANSFER_COUNT) / 2).contains(&max_count), "{max_count} were admitted");
+}
+
+/// Proposes `operation` under the header of a block that follows 256 MiB of unfinalized ones.
+struct OversizedCommitLeader {
+    operation: Operation,
+    term_count: AtomicUsize,
+}
+
+impl Interceptor for OversizedCommitLeader {
+    fn edit_proposal(
+        &self,
+        block: Block,
+        log: &merkle::Accumulator,
+    ) -> BoxFuture<'static, Option<Block>> {
+        let segments = vec![Segment::Operations(vec![encode(&self.operation)])];
+        let block = block.replace_segments(log, segments);
+        let header = Header { byte_count: 256 << 20, ..block.get_header().clone() };
+        self.term_count.fetch_add((header.view % 8 == 1).into(), Ordering::Relaxed);
+        Box::pin(std::future::ready(block.replace_header(header)))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_operator_votes_for_a_block_whose_commit_no_follower_could_download() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    let (operation, term_count) = (cluster.sign_transfer(0, 1), 0.into());
+    let leader = Arc::new(OversizedCommitLeader { operation, term_count });
+    cluster.nodes[FAULTY_INDEX].interceptor = Some(leader.clone());
+    cluster.start_all().await;
+    wait_until(|| leader.term_count.load(Ordering::Relaxed) > 3).await;
+    // An operator executes each block that it votes to notarize, and would find the count false.
+    assert_eq!(cluster.read_counter(0, "refused_blocks"), 0);
+    cluster.execute_transfers(0, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_source_cannot_hold_every_snapshot_download() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.tuning.snapshot_interval_operations = 1;
+    cluster.start_node(0).await;
+    cluster.execute_transfers(0, 300).await;
+    let (path, replica) = (cluster.get_directory(0).join("snapshot"), cluster.get_replica(0));
+    wait_until(|| path.exists()).await;
+    replica.stop().await;
+    // No socket buffer holds this much.
+    std::fs::File::options().write(true).open(path).unwrap().set_len(64 << 20).unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url =
+        format!("http://{}/v1/sync/snapshot?min_byte_count=0", listener.local_addr().unwrap());
+    let router = tovana_replica::build_router(replica.clone());
+    let server =
+        tokio::spawn(tovana_http_server::serve_router(listener, router, Default::default()));
+    let [stranger, peer] = [2, 3].map(|host| {
+        let address = std::net::IpAddr::from([127, 0, 0, host]);
+        reqwest::Client::builder().no_proxy().local_address(address).build().unwrap()
+    });
+    let mut downloads = Vec::new();
+    for _ in 0..150 {
+        downloads.extend(stranger.get(&url).send().await);
+    }
+    assert_eq!(peer.get(&url).send().await.unwrap().bytes().await.unwrap().len(), 64 << 20);
+    server.abort();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_whose_execution_lags_keeps_no_state_for_each_new_block() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    (cluster.tuning.block_interval_ms, cluster.tuning.idle_interval_ms) = (5, 10);
+    cluster.tuning.proposal_timeout_ms = 200;
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    // This base ledger does not grow, so the next import stops the execution of operator 3.
+    let stalled = Cluster::configure(Parameters::default(), 4).await;
+    cluster.base_url = stalled.base.get_url();
+    cluster.start_node(3).await;
+    let (current, lagging) = (cluster.get_replica(0), cluster.get_replica(3));
+    wait_until(|| lagging.is_voting()).await;
+    cluster.base.get_admin().mine_blocks(10).await.unwrap();
+    for lag in [50, 100, 150, 200] {
+        wait_until(|| {
+            current.get_view().header.height.0 > lagging.get_view().header.height.0 + lag
+        })
+        .await;
+    }
+    let holder_count = Arc::strong_count(&lagging.get_view());
+    assert!(holder_count < 100, "{holder_count} tasks keep the head");
+}
+
+/// Replaces each proposal's operations with these, until the log has any.
+struct OversizedBlockLeader(Segment);
+
+impl Interceptor for OversizedBlockLeader {
+    fn edit_proposal(
+        &self,
+        block: Block,
+        log: &merkle::Accumulator,
+    ) -> BoxFuture<'static, Option<Block>> {
+        let segments = Vec::from_iter((log.get_leaf_count() == 0).then(|| self.0.clone()));
+        Box::pin(std::future::ready(Some(block.replace_segments(log, segments))))
+    }
+}
+
+/// The operation count stands in for the execution time, which only leaders limit.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the voters executed a block above max_block_operations")]
+async fn a_faulty_leader_causes_no_more_execution_than_an_honest_one() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    cluster.tuning.max_block_operations = 16;
+    let transfers = (0..64).map(|nonce| encode(&cluster.sign_transfer(nonce, 1)));
+    let leader = OversizedBlockLeader(Segment::Operations(transfers.collect()));
+    cluster.nodes[FAULTY_INDEX].interceptor = Some(Arc::new(leader));
+    cluster.start_all().await;
+    let is_executed = || cluster.get_replica(0).get_view().header.segment_count > 0;
+    wait_until(|| is_executed() || cluster.read_counter(0, "refused_blocks") > 0).await;
+    if is_executed() {
+        fail_as_expected("the voters executed a block above max_block_operations");
+    }
 }

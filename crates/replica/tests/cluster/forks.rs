@@ -175,7 +175,7 @@ async fn an_operator_leaves_its_own_fork_once_a_peer_follows_the_settled_log() {
     assert_eq!(cluster.read_counter(0, "rollbacks"), 1);
 }
 
-/// Over 32 full blocks that become final through the last one form such a commit.
+/// Only a faulty quorum certifies such a commit.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the watcher cannot download the commit")]
 async fn a_watcher_downloads_a_commit_of_over_256_mib() {
