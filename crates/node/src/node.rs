@@ -24,7 +24,7 @@ pub struct Node {
 
 enum Ending {
     Shutdown,
-    NewEra,
+    NewEra { socket_name: Option<String> },
 }
 
 impl Node {
@@ -93,6 +93,7 @@ impl Node {
     /// of the replica process ends it, except the discovery of a second node with the same key.
     ///
     /// When a new era begins, the process replaces itself with a fresh one, which keeps its pid.
+    /// The replica process keeps running, so receipts do not pause.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
         let context = self.context;
         let mut tasks = JoinSet::new();
@@ -123,23 +124,28 @@ impl Node {
         if let Some(notice) = context.get_upgrade_notice() {
             tracing::warn!("{notice}");
         }
+        let prepare_restart = async {
+            context.wait_for_new_era().await?;
+            Ok(Ending::NewEra { socket_name: Supervisor::prepare_reconnection(&context).await })
+        };
         let result = tokio::select! {
-                    error = supervisor.supervise_replica() => Err(error),
-                    never = serve_admin => match never {},
-                    error = context.wait_for_failure() => Err(error),
-                    result = context.wait_for_new_era() => result.map(|()| Ending::NewEra),
-        () = shutdown => Ok(Ending::Shutdown),
-                };
+            error = supervisor.supervise_replica() => Err(error),
+            never = serve_admin => match never {},
+            error = context.wait_for_failure() => Err(error),
+            result = prepare_restart => result,
+            () = shutdown => Ok(Ending::Shutdown),
+        };
         tasks.shutdown().await;
+        if let Ok(Ending::NewEra { socket_name }) = result {
+            let mut command = build_own_command()?;
+            supervisor.transfer_process(&mut command, socket_name).await;
+            tracing::info!("restarting the guard in the new era");
+            let error = command.args(std::env::args_os().skip(1)).exec();
+            return Err(error).context("cannot restart in the new era");
+        }
         supervisor.reap_process().await;
         tracing::info!("node stopped");
-        match result? {
-            Ending::Shutdown => Ok(()),
-            Ending::NewEra => {
-                let error = build_own_command()?.args(std::env::args_os().skip(1)).exec();
-                Err(error).context("cannot restart in the new era")
-            }
-        }
+        result.map(drop)
     }
 }
 

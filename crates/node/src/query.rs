@@ -189,6 +189,7 @@ async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus
     })
 }
 
+/// Names a new era at once, although the guard may still wait for its turn to restart.
 async fn get_era(State(context): State<Context>) -> Json<Option<EraStart>> {
-    Json(context.genesis.get_era_start().cloned())
+    Json(context.find_new_era().or_else(|| context.genesis.get_era_start().cloned()))
 }

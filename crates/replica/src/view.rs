@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tovana_ledger::Queries;
+use tovana_ledger::schedule::{self, Suspension};
 use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, StateCommitment};
 use tovana_state::Tree;
 
@@ -33,6 +34,12 @@ pub struct View {
 }
 
 impl View {
+    /// Uses the parameters of the state's own era, because a replica runs through an upgrade.
+    pub fn check_receipts_allowed(&self) -> Result<(), Suspension> {
+        let parameters = self.state.get_config().parameters;
+        schedule::check_receipts_allowed(&self.state, &parameters, &self.header)
+    }
+
     pub(crate) fn new(
         genesis: &Genesis,
         head: Option<HeaderRecord>,

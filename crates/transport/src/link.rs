@@ -19,6 +19,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tovana_api::{ApiError, ErrorCode};
 use tovana_http_server::ConnectionMeter;
@@ -43,7 +44,7 @@ pub trait LinkRequest: BorshSerialize + BorshDeserialize + Send + Sync + 'static
 }
 
 #[derive(Clone)]
-pub struct LinkClient(SendRequest<Body>);
+pub struct LinkClient(Arc<Mutex<SendRequest<Body>>>);
 
 impl LinkClient {
     /// The returned future drives the calls, and completes when the other end closes.
@@ -52,7 +53,17 @@ impl LinkClient {
         // Public clients cancel forwarded requests at will.
         builder.max_local_error_reset_streams(None);
         let (sender, connection) = builder.handshake(TokioIo::new(stream)).await?;
-        Ok((Self(sender), async { drop(connection.await) }))
+        Ok((Self(Arc::new(sender.into())), async { drop(connection.await) }))
+    }
+
+    /// Like [`Self::connect`], but moves this client and all of its clones to `stream`.
+    pub async fn reconnect(
+        &self,
+        stream: UnixStream,
+    ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+        let (client, connection) = Self::connect(stream).await?;
+        *self.0.lock() = client.0.lock().clone();
+        Ok(connection)
     }
 
     pub async fn call<R: LinkRequest>(&self, request: &R) -> anyhow::Result<R::Response> {
@@ -115,7 +126,8 @@ impl LinkClient {
         request: Request,
         max_response_bytes: usize,
     ) -> anyhow::Result<Response<Bytes>> {
-        let (parts, body) = self.0.clone().send_request(request).await?.into_parts();
+        let mut sender = self.0.lock().clone();
+        let (parts, body) = sender.send_request(request).await?.into_parts();
         Ok(Response::from_parts(parts, to_bytes(Body::new(body), max_response_bytes).await?))
     }
 }

@@ -6,7 +6,7 @@
 //! | `upgrade-coordinator` | On the first live watcher, runs an attempt once everyone is ready |
 //! | `sweeper` | Broadcasts the sweeps after the commit, and recovers lost ones from peers |
 //!
-//! All other services see one era. The node restarts when [`Guard::wait_for_new_era`] completes.
+//! All other services see one era. The guard restarts when [`Guard::wait_for_new_era`] completes.
 
 pub(crate) mod calls;
 mod coin;
@@ -19,10 +19,12 @@ mod sweeper;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
+use tokio::time::timeout;
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, BaseHeight, Digest, EraParameters, EraStart, Genesis};
@@ -48,6 +50,10 @@ const ERA_START: Table<(), EraStart> = Table::new("era_start_v1");
 /// twice this long after it last gave a signature. So an era of this age renews itself.
 const RENEWAL_AGE_BLOCKS: u32 = REPLACEMENT_AGE_BLOCKS;
 const ALERT_AGE_BLOCKS: u32 = RENEWAL_AGE_BLOCKS + RENEWAL_AGE_BLOCKS / 32;
+/// Separates the restarts of the operators' guards, so that some always serve withdrawals.
+const RESTART_INTERVAL: Duration = Duration::from_secs(2);
+/// Ends that interval early on a fast base chain, because the protocol's deadlines count blocks.
+const RESTART_INTERVAL_BLOCKS: u32 = 2;
 
 /// The state that the services of this module share.
 pub(crate) struct Upgrader {
@@ -193,7 +199,7 @@ impl Guard {
             || self.upgrader.participant.lock().is_paused()
     }
 
-    /// Completes once a commit is final and stored. The node must then restart.
+    /// Completes once a commit is final and stored, and it is this guard's turn to restart.
     pub async fn wait_for_new_era(&self) -> anyhow::Result<()> {
         loop {
             // The eras before the current one may have programs that this binary lacks.
@@ -202,16 +208,35 @@ impl Guard {
             self.settlement.wait_for_height(height).await;
             if let Some(start) = self.find_new_era() {
                 tracing::info!(commit = %start.commit_txid, height = %start.height, "a new era has begun");
-                return run_blocking(self, move |guard| {
-                    Ok(guard.database.put(ERA_START, &(), &start)?)
-                })
-                .await;
+                let era_height = start.height;
+                run_blocking(self, move |guard| Ok(guard.database.put(ERA_START, &(), &start)?))
+                    .await?;
+                let turn = self.find_committee_index().map_or(0, |index| index + 1);
+                let last_height = get_restart_height(&self.genesis, era_height, turn);
+                timeout(RESTART_INTERVAL * turn, self.base.wait_for_tip(last_height)).await.ok();
+                return Ok(());
             }
             self.settlement.wait_for_height(height.next()).await;
         }
     }
 
-    pub(crate) fn find_new_era(&self) -> Option<EraStart> {
+    /// Whether an honest guard may still wait for its turn to restart in this guard's era.
+    pub(crate) fn are_peers_restarting(&self, tip: BaseHeight) -> bool {
+        self.genesis.get_era_start().is_some_and(|start| {
+            let committee = self.settlement.get_view().ledger.get_committee();
+            let last_turn = committee.get_operators().len() as u32;
+            tip < get_restart_height(&self.genesis, start.height, last_turn)
+        })
+    }
+
+    fn find_committee_index(&self) -> Option<u32> {
+        let committee = self.settlement.get_view().ledger.get_committee();
+        let index = committee.get_operators().iter().position(|it| *it == self.keys.get_address());
+        index.map(|index| index as u32)
+    }
+
+    /// Returns the settled era, if it is later than the one in which this guard started.
+    pub fn find_new_era(&self) -> Option<EraStart> {
         let start = schedule::get_era_start(&self.settlement.get_view().records);
         start.filter(|start| start.height > self.genesis.get_era_height())
     }
@@ -221,6 +246,11 @@ impl Guard {
         let view = self.settlement.get_view();
         view.ledger.get_roster(view.progress.forced_height)?.live_watchers.first().copied()
     }
+}
+
+/// Returns the tip at which the guard with `turn` restarts at the latest.
+fn get_restart_height(genesis: &Genesis, era_height: BaseHeight, turn: u32) -> BaseHeight {
+    era_height.add_blocks(genesis.parameters.get_finality_depth() + RESTART_INTERVAL_BLOCKS * turn)
 }
 
 fn check_era_parameters(genesis: &Genesis, era_parameters: EraParameters) -> anyhow::Result<()> {

@@ -7,7 +7,6 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Broadcast, Class};
 use tovana_keys::ToBitcoin;
-use tovana_ledger::Queries;
 use tovana_protocol::BaseHeight;
 use tovana_upgrade::SignedSweep;
 
@@ -111,12 +110,11 @@ fn take_due_sweeps(
     read_view(guard, |view| {
         pending.retain(|it| (view.find_spender)(it.sweep.first_old_vault).is_none())
     });
-    let (parameters, committee) =
-        (&guard.genesis.parameters, guard.settlement.get_view().ledger.get_committee());
+    let parameters = &guard.genesis.parameters;
     // A watcher never waits. Operators follow one by one, so that they do not outbid each other.
-    let index = committee.get_operators().iter().position(|it| *it == guard.keys.get_address());
+    let index = guard.find_committee_index();
     let delay_blocks =
-        index.map_or(0, |it| parameters.select_timeout + it as u32 * parameters.confirmations);
+        index.map_or(0, |it| parameters.select_timeout + it * parameters.confirmations);
     let mut broadcasts = Vec::new();
     for PendingSweep { sweep, funded_height, is_submitted } in pending {
         if !*is_submitted

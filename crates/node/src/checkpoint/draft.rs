@@ -1,7 +1,6 @@
 //! Builds checkpoints in the replica process, for the guard to post.
 
 use anyhow::Context as _;
-use tovana_ledger::Rules;
 use tovana_ledger::schedule::LogPosition;
 use tovana_protocol::base::Checkpoint;
 use tovana_protocol::{Address, CertifiedHeader, merkle};
@@ -67,7 +66,7 @@ pub(crate) fn prove_checkpoint(
     let committee = context.replica.get_committee(epoch);
     Ok(Checkpoint {
         committee: committee.with_context(|| format!("epoch {epoch} has no committee"))?,
-        extension: Rules::from_genesis(&context.genesis).prove_extension(&log),
+        extension: request.rules.prove_extension(&log),
         poster_key: request.poster_key,
         certified_header: end,
     })

@@ -10,7 +10,7 @@ use tovana_guard::health::Duty;
 use tovana_guard::side_chain::SideChain;
 use tovana_ledger::schedule::{self, BlockContext, LogPosition, ScheduleError};
 use tovana_ledger::{Config, Queries};
-use tovana_protocol::base::{Tag, Transaction};
+use tovana_protocol::base::{Checkpoint, Tag, Transaction};
 use tovana_protocol::{Address, BaseHeight};
 use tovana_state::Store;
 use tovana_transport::run_blocking;
@@ -49,9 +49,7 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
         let min_fee = duty.process_tip(tip, backlog, &operators.unwrap_or_default());
         context.health.report(Duty::Checkpoint, duty.check_delay(tip));
         if let (Some(min_fee), None) = (min_fee, &unconfirmed) {
-            let poster_key = context.keys.payout.get_output_key();
-            let checkpoint =
-                context.replica.call(&ProveCheckpoint { start: start.clone(), poster_key }).await?;
+            let checkpoint = fetch_checkpoint(&context, start.clone()).await?;
             let post = Post::from_tag(Class::Routine, &Tag::Checkpoint(Box::new(checkpoint)))
                 .with_deadline(tip.add_blocks(parameters.availability_window / 8))
                 .with_min_fee(min_fee.to_bitcoin());
@@ -59,6 +57,13 @@ async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
         }
         context.base.wait_for_tip(tip.next()).await;
     }
+}
+
+async fn fetch_checkpoint(context: &Context, start: LogPosition) -> anyhow::Result<Checkpoint> {
+    let settled = context.settlement.get_view();
+    let rules = schedule::get_config(&settled.records, &settled.ledger).rules;
+    let poster_key = context.keys.payout.get_output_key();
+    context.replica.call(&ProveCheckpoint { start, poster_key, rules }).await
 }
 
 /// Runs the schedule over the unfinalized blocks. A checkpoint that started at the final position

@@ -19,7 +19,7 @@ use tovana_state::Tree;
 use tovana_transport::peer::{self, PeerRequest};
 
 use super::admit_checkpoint;
-use crate::link::messages::{GetBacklog, ProveCheckpoint};
+use crate::link::messages::GetBacklog;
 use crate::{Context, Service};
 
 const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -107,8 +107,7 @@ pub(crate) async fn has_admissible_backlog(
     if context.replica.call(&GetBacklog { start: start.clone() }).await?.is_none() {
         return Ok(false);
     }
-    let poster_key = context.keys.payout.get_output_key();
-    let checkpoint = context.replica.call(&ProveCheckpoint { start, poster_key }).await?;
+    let checkpoint = super::fetch_checkpoint(context, start).await?;
     Ok(is_admissible(&view.records, &view.ledger, context.base.get_tip_height(), checkpoint))
 }
 

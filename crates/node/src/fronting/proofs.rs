@@ -32,8 +32,9 @@ fn collect_proofs(
     tracker: &mut WithdrawalTracker<ConnectorCheck>,
     tip: BaseHeight,
 ) -> Result<Vec<Operation>, StoreError> {
-    let (ledger, parameters) = (&context.replica.get_view().state, &context.genesis.parameters);
-    let era = ledger.get_config().rules.get_era();
+    let ledger = &context.replica.get_view().state;
+    let config = ledger.get_config();
+    let (parameters, era) = (&config.parameters, config.rules.get_era());
     let timeout_height = tip.add_blocks(parameters.fronting_timeout);
     // A user chooses the deadline, so an operator also visits earlier, to forget what was paid.
     let latest_height = match context.kind {

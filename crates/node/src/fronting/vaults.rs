@@ -27,7 +27,7 @@ pub(crate) async fn offer_vaults(context: ReplicaContext) -> anyhow::Result<()> 
             vaults.set_drain_plan(context.guard_status.borrow().drain_plan.clone());
             vaults.update(&view.state);
             let criteria = Criteria {
-                parameters: &context.genesis.parameters,
+                parameters: &view.state.get_config().parameters,
                 base_fee: context.guard_status.borrow().base_fee,
                 has_repay: Box::new(|index| !refused.contains_key(&index)),
             };

@@ -7,7 +7,6 @@ use tovana_chain::StoreError;
 use tovana_guard::payout::{
     ConnectorCheck, ConnectorState, FrontingOffer, MAX_OFFER_COUNT, WithdrawalTracker, compute_turn,
 };
-use tovana_ledger::schedule::check_receipts_allowed;
 use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::BaseHeight;
 use tovana_replica::View;
@@ -65,7 +64,7 @@ fn may_front(context: &ReplicaContext, view: &View, tip: BaseHeight) -> bool {
     view.committee.get_operators().contains(&context.address)
         && tip.count_blocks_since(view.state.get_imported_height())
             <= parameters.availability_window
-        && check_receipts_allowed(&view.state, parameters, &view.header).is_ok()
+        && view.check_receipts_allowed().is_ok()
         && view.state.get_member(&context.address).is_some_and(|it| it.has_seat())
 }
 

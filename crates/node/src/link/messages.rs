@@ -12,8 +12,8 @@ use tovana_guard::payout::FrontingOffer;
 use tovana_guard::repayment::DrainPlan;
 use tovana_guard::settlement::ProvedSegment;
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
-use tovana_ledger::WithdrawalId;
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
+use tovana_ledger::{Rules, WithdrawalId};
 use tovana_protocol::base::{Checkpoint, OutputKey};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Equivocation, Operation, Receipt, Segment, SideHeight, VaultIndex,
@@ -63,12 +63,15 @@ define_requests! {
     CheckHead { check: LedgerCheck } -> Result<(), ApiError>;
     /// Also returns the operators, or `None` if the replica's log does not extend `start`.
     GetBacklog { start: LogPosition } -> Option<(Backlog, Vec<Address>)>;
-    ProveCheckpoint { start: LogPosition, poster_key: OutputKey } -> Checkpoint;
+    /// `rules` are settlement's, which change before those of a head that has no quorum.
+    ProveCheckpoint { start: LogPosition, poster_key: OutputKey, rules: Rules } -> Checkpoint;
     /// Returns the evidence of each view, with the operators that it would slash.
     TakeEquivocationReports {} -> Vec<(Vec<Equivocation>, Vec<Address>)>;
     ListRollovers {
         turn: u32, spare_capital: Amount, base_fee: Amount, drain_plan: DrainPlan, is_full: bool
     } -> Rollovers;
+    /// Makes the replica outlive this link. Returns the name of the socket that accepts the next.
+    PrepareReconnection {} -> String;
 }
 
 // The replica calls the guard.

@@ -1,7 +1,9 @@
 //! The guard process's side of its link to the replica process.
 
+mod child;
 mod handle;
 pub(crate) mod messages;
+pub(crate) mod reconnection;
 mod routes;
 mod supervisor;
 

@@ -1,21 +1,24 @@
 //! Starts the replica process, and starts it again whenever it exits or hangs.
 
 use std::os::fd::OwnedFd;
+use std::process::Command;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context as _, anyhow};
 use axum::Router;
 use prometheus_client::metrics::counter::Counter;
+use rustix::process::Pid;
 use tokio::net::UnixStream;
-use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tovana_guard::health::Duty;
 use tovana_transport::link::{LinkClient, nest_public_routes, route};
 use tovana_transport::serve_link;
 
-use super::messages::{GetConfig, ReplicaConfig, ReportFailure};
+use super::child::ChildProcess;
+use super::messages::{GetConfig, PrepareReconnection, ReplicaConfig, ReportFailure};
+use super::reconnection::connect_to;
 use crate::Context;
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -25,13 +28,17 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
 const OUTAGE_TO_DELAY_RATIO: u32 = 10;
 /// The time that a replica process gets to sync its log, once its link has closed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Passes `PID:SOCKET_NAME` of a running replica process to the guard of the next era.
+const REPLICA_VARIABLE: &str = "TOVANA_RUNNING_REPLICA";
 
 pub(crate) struct Supervisor {
     context: Context,
     arguments: Vec<String>,
     routes: Router,
     restart_count: Counter,
-    process: Option<Child>,
+    process: Option<ChildProcess>,
+    /// Where `process` waits for this guard, if the previous guard started it.
+    socket_name: Option<String>,
 }
 
 impl Supervisor {
@@ -48,7 +55,25 @@ impl Supervisor {
             .merge(nest_public_routes(public_routes));
         let (restart_count, help) = (Counter::default(), "Restarts of the replica process");
         context.metrics.register("replica_restarts", help, restart_count.clone());
-        Self { context: context.clone(), arguments, routes, restart_count, process: None }
+        let (process, socket_name) = find_running_replica().unzip();
+        Self { context: context.clone(), arguments, routes, restart_count, process, socket_name }
+    }
+
+    /// Asks the replica process to outlive its link, and returns the name of its socket.
+    pub async fn prepare_reconnection(context: &Context) -> Option<String> {
+        let result = context.replica.call(&PrepareReconnection {}).await;
+        result.inspect_err(|error| tracing::warn!("the replica restarts too: {error:#}")).ok()
+    }
+
+    /// Passes the replica process to the guard that `command` executes. With no `socket_name`,
+    /// waits for its exit instead.
+    pub async fn transfer_process(&mut self, command: &mut Command, socket_name: Option<String>) {
+        if let Some((process, name)) = self.process.as_ref().zip(socket_name) {
+            command.env(REPLICA_VARIABLE, format!("{}:{name}", process.pid));
+        } else {
+            command.env_remove(REPLICA_VARIABLE);
+            self.reap_process().await;
+        }
     }
 
     /// Completes only if a second node uses this node's key, because two guards must not sign.
@@ -80,10 +105,10 @@ impl Supervisor {
     /// Waits for the exit of a process whose link is closed, and kills it if that takes too long.
     pub async fn reap_process(&mut self) -> Option<std::process::ExitStatus> {
         let process = self.process.as_mut()?;
-        if timeout(EXIT_TIMEOUT, process.wait()).await.is_err() {
-            process.kill().await.ok();
+        if timeout(EXIT_TIMEOUT, process.wait_for_exit()).await.is_err() {
+            process.kill();
         }
-        process.wait().await.ok()
+        process.wait_for_exit().await.ok()
     }
 
     /// Returns why the process ended, and fails if it cannot be started.
@@ -91,7 +116,10 @@ impl Supervisor {
         &mut self,
         report: &Arc<OnceLock<ReportFailure>>,
     ) -> anyhow::Result<anyhow::Error> {
-        let (inbound, outbound) = self.spawn_process().context("cannot start a process")?;
+        let (inbound, outbound) = match self.reconnect_process().await {
+            Some(streams) => streams,
+            None => self.spawn_process().context("cannot start a process")?,
+        };
         let record_failure = async |report: Arc<OnceLock<ReportFailure>>, failure| {
             report.get_or_init(|| failure);
             Ok(())
@@ -112,15 +140,35 @@ impl Supervisor {
         Ok(hang.unwrap_or_else(|| anyhow!("{status}")))
     }
 
+    async fn reconnect_process(&mut self) -> Option<(UnixStream, UnixStream)> {
+        let (name, pid) = (self.socket_name.take()?, self.process.as_ref()?.pid);
+        let connect = async {
+            std::io::Result::Ok((connect_to(&name, pid).await?, connect_to(&name, pid).await?))
+        };
+        let result = connect.await;
+        if let Err(error) = &result {
+            tracing::warn!(%pid, "cannot reconnect to the replica process: {error}");
+            self.reap_process().await;
+        }
+        result.ok()
+    }
+
     /// The child calls the guard on its standard input, and answers on its standard output.
     fn spawn_process(&mut self) -> std::io::Result<(UnixStream, UnixStream)> {
         let ((inbound, input), (outbound, output)) = (UnixStream::pair()?, UnixStream::pair()?);
-        let mut command = Command::from(crate::node::build_own_command()?);
+        let mut command = crate::node::build_own_command()?;
         command.args(&self.arguments);
         command.stdin(OwnedFd::from(input.into_std()?)).stdout(OwnedFd::from(output.into_std()?));
-        self.process = Some(command.kill_on_drop(true).spawn()?);
+        self.process = Some(ChildProcess::spawn(command)?);
         Ok((inbound, outbound))
     }
+}
+
+fn find_running_replica() -> Option<(ChildProcess, String)> {
+    let value = std::env::var(REPLICA_VARIABLE).ok()?;
+    let (pid, socket_name) = value.split_once(':')?;
+    let pid = Pid::from_raw(pid.parse().ok().filter(|pid| *pid > 0)?)?;
+    Some((ChildProcess::from_pid(pid)?, socket_name.to_owned()))
 }
 
 fn compute_restart_delay(outage_duration: Duration) -> Duration {

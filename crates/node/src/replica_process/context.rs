@@ -2,11 +2,14 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context as _;
 use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tovana_chain::{BaseClient, Follower};
@@ -14,16 +17,18 @@ use tovana_guard::side_chain::LogId;
 use tovana_protocol::{Address, BaseHeight, Genesis, SecretKey, Segment, encode};
 use tovana_replica::{ConsensusConfig, Interceptor, Peer, Replica};
 use tovana_state::Tree;
-use tovana_transport::Metrics;
 use tovana_transport::link::LinkClient;
 use tovana_transport::peer::Peers;
+use tovana_transport::{Metrics, serve_link};
 
 use crate::NodeKind;
 use crate::fronting::handover::Inbox;
 use crate::genesis::build_genesis_loader;
 use crate::link::messages::{
     GetGuardStatus, GuardStatus, ReadSettledSegments, ReplicaConfig, SETTLED_LEDGER_PATH,
+    SettledPrecedence,
 };
+use crate::link::reconnection::accept_from;
 
 /// Holds every file of the replica process, and none of the guard's.
 const DIRECTORY_NAME: &str = "replica";
@@ -35,6 +40,7 @@ pub(crate) struct ReplicaContext(Arc<Shared>);
 pub(crate) struct Shared {
     pub kind: NodeKind,
     pub address: Address,
+    /// An upgrade does not update it. Read the rules and their windows from a state.
     pub genesis: Genesis,
     /// This process's own copy of the base chain.
     pub base: Follower,
@@ -46,6 +52,10 @@ pub(crate) struct Shared {
     pub guard_status: watch::Sender<GuardStatus>,
     /// The first `stored_segment_count` that the guard reported to this process.
     pub first_stored_count: OnceLock<u64>,
+    /// Accepts the next link, if the guard has announced its restart.
+    pub(super) link_listener: Mutex<Option<UnixListener>>,
+    /// Set until a restarted guard has caught up. Its status is older than `guard_status` meanwhile.
+    is_guard_replaying: AtomicBool,
 }
 
 impl ReplicaContext {
@@ -81,6 +91,8 @@ impl ReplicaContext {
             guard,
             first_stored_count: status.stored_segment_count.map(OnceLock::from).unwrap_or_default(),
             guard_status: watch::Sender::new(status),
+            link_listener: Mutex::default(),
+            is_guard_replaying: AtomicBool::default(),
         })))
     }
 
@@ -88,14 +100,36 @@ impl ReplicaContext {
         let mut known = None;
         loop {
             let status = self.guard.call(&GetGuardStatus { known }).await?;
+            known = Some(status.clone());
+            let is_behind = status.stored_segment_count.is_none();
+            if self.is_guard_replaying.fetch_and(is_behind, Ordering::Relaxed) && is_behind {
+                continue;
+            }
             insert_peers(&self.peers, &status);
             self.replica.set_settled_position(status.settled_position.clone());
             self.replica.set_takeovers(status.takeovers.clone());
             if let Some(count) = status.stored_segment_count {
                 self.first_stored_count.set(count).ok();
             }
-            self.guard_status.send_replace(status.clone());
-            known = Some(status);
+            self.guard_status.send_replace(status);
+        }
+    }
+
+    /// Call it when the link has closed. Completes when one closes with no announced restart.
+    pub(super) async fn serve_restarted_guards(&self) -> anyhow::Result<()> {
+        loop {
+            let Some(listener) = self.link_listener.lock().take() else { return Ok(()) };
+            self.is_guard_replaying.store(true, Ordering::Relaxed);
+            self.guard_status.send_modify(|status| {
+                (status.stored_segment_count, status.precedence) = (None, SettledPrecedence::Never);
+            });
+            let pid = rustix::process::getppid().context("the replica process has no parent")?;
+            let outbound = accept_from(&listener, pid).await?;
+            let inbound = accept_from(&listener, pid).await?;
+            drop(listener);
+            tokio::spawn(serve_link(inbound, super::routes::build_routes(self)));
+            tracing::info!("the replica has reconnected to the restarted guard");
+            self.guard.reconnect(outbound).await?.await;
         }
     }
 }

@@ -42,11 +42,12 @@ impl ReplicaProcess {
     }
 
     async fn serve(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
-        let Self { config, interceptor, wrap_routes, guard, connection, inbound } = self;
-        let mut stop = Box::pin(futures::future::select(Box::pin(shutdown), connection));
+        let Self { config, interceptor, wrap_routes, guard, mut connection, inbound } = self;
+        let mut shutdown = std::pin::pin!(shutdown);
         let context = tokio::select! {
             context = ReplicaContext::open(&config, interceptor, guard.clone()) => context?,
-            _ = &mut stop => return Ok(()),
+            () = &mut shutdown => return Ok(()),
+            _ = &mut connection => return Ok(()),
         };
         let public = config.tls_file.as_ref().map(|path| PublicCertificate::load(path.as_ref()));
         let key = SecretKey::from_seed(config.identity_seed);
@@ -61,11 +62,16 @@ impl ReplicaProcess {
         // It outlives this function, because the guard would take its end for this process's.
         tokio::spawn(serve_link(inbound, routes::build_routes(&context)));
         tracing::info!(pid = std::process::id(), "replica started");
+        let serve_guards = async {
+            connection.await.ok();
+            context.serve_restarted_guards().await
+        };
         let result = tokio::select! {
             never = serve_public_router(listener, router, tls) => match never {},
             failure = context.replica.wait_for_failure() => Err(failure.into()),
             error = context.base.wait_for_failure() => Err(anyhow!("{error}")),
-            _ = stop => Ok(()),
+            result = serve_guards => result,
+            () = shutdown => Ok(()),
         };
         tasks.shutdown().await;
         context.replica.stop().await;

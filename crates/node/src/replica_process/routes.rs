@@ -17,9 +17,10 @@ use super::ReplicaContext;
 use crate::checkpoint::draft;
 use crate::link::messages::{
     CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
-    GetPositions, GetReceipt, GetStandingBond, ListRollovers, ReadSegments, ReplicaStatus,
-    SubmitOperation, TakeEquivocationReports,
+    GetPositions, GetReceipt, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments,
+    ReplicaStatus, SubmitOperation, TakeEquivocationReports,
 };
+use crate::link::reconnection::bind_socket;
 use crate::membership::{MembershipStatus, rollover};
 use crate::treasury::positions::Positions;
 
@@ -39,6 +40,11 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
         }),
         route(context, async |context: ReplicaContext, ReadSegments { log, start }| {
             Ok(context.replica.read_segments(log.root, log.segment_count, start).await?)
+        }),
+        route(context, async |context: ReplicaContext, PrepareReconnection {}| {
+            let (listener, name) = bind_socket()?;
+            *context.link_listener.lock() = Some(listener);
+            Ok(name)
         }),
         route_query(context, |_, view, GetHeadVaults {}| Ok(HeadVaults::from_head(&view.state))),
         route_query(context, |context, view, GetNonce {}| {

@@ -1,7 +1,7 @@
 //! Moves a leaver's stake or standing bond to its balance as soon as the ledger allows.
 
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, Parameters};
+use tovana_protocol::Address;
 use tovana_state::Tree;
 
 use super::ReplicaContext;
@@ -14,18 +14,18 @@ pub(super) async fn release_stake(context: ReplicaContext) -> anyhow::Result<()>
         let height = context.replica.get_view().state.get_imported_height();
         tokio::time::sleep(MIN_CHECK_INTERVAL).await;
         let import = context.replica.wait_for_view(|view| view.header.base_height > height);
-        if is_releasable(&import.await.state, &context.genesis.parameters, &context.address) {
+        if is_releasable(&import.await.state, &context.address) {
             context.guard.call(&ReleaseStake {}).await?;
             tracing::info!("released stake to the node's account");
         }
     }
 }
 
-fn is_releasable(ledger: &Tree, parameters: &Parameters, address: &Address) -> bool {
-    let height = ledger.get_imported_height();
+fn is_releasable(ledger: &Tree, address: &Address) -> bool {
+    let (config, height) = (ledger.get_config(), ledger.get_imported_height());
     match ledger.get_member(address) {
-        Some(record) => record.get_releasable_stake(&ledger.get_config(), height).is_ok(),
+        Some(record) => record.get_releasable_stake(&config, height).is_ok(),
         None => (ledger.get_standing_watcher(address))
-            .is_some_and(|watcher| watcher.get_releasable_bond(parameters, height).is_ok()),
+            .is_some_and(|watcher| watcher.get_releasable_bond(&config.parameters, height).is_ok()),
     }
 }

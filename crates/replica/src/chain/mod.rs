@@ -46,6 +46,7 @@ pub struct Jump {
 }
 
 pub struct Chain {
+    /// An upgrade does not update it. Read the rules and their windows from a state.
     pub genesis: Arc<Genesis>,
     pub network_id: NetworkId,
     pub tuning: Tuning,

@@ -129,8 +129,7 @@ impl Application {
         }
         let mut segments = self.list_imports(&parent.state)?;
         let mut state = self.chain.executor.execute(parent.state.clone(), &segments).await?.state;
-        let parameters = &self.chain.genesis.parameters;
-        let is_open = parent.check_receipts_allowed(&state, parameters).is_ok()
+        let is_open = parent.check_receipts_allowed(&state).is_ok()
             && self.count_unfinalized_bytes(&parent.header) <= MAX_UNFINALIZED_BYTES / 2
             && self.estimate_total_lag(state.tree.get_imported_height()) <= self.get_max_lag() / 2;
         let has_operations =

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::OnceCell;
+use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Suspension};
-use tovana_protocol::{Digest, Header, Parameters, Segment, SideHeight, StateCommitment};
+use tovana_protocol::{Digest, Header, Segment, SideHeight, StateCommitment};
 use tovana_state::Tree;
 
 use super::Block;
@@ -83,13 +84,10 @@ impl Executed {
 
     /// Whether a child that leads to `child_state` may hold operations. Its own imports may be
     /// what begins or ends a suspension, so both states must allow it.
-    pub fn check_receipts_allowed(
-        &self,
-        child_state: &ChainState,
-        parameters: &Parameters,
-    ) -> Result<(), Suspension> {
-        schedule::check_receipts_allowed(&self.state.tree, parameters, &self.header)?;
-        schedule::check_receipts_allowed(&child_state.tree, parameters, &self.header)
+    pub fn check_receipts_allowed(&self, child_state: &ChainState) -> Result<(), Suspension> {
+        [&self.state.tree, &child_state.tree].into_iter().try_for_each(|tree| {
+            schedule::check_receipts_allowed(tree, &tree.get_config().parameters, &self.header)
+        })
     }
 
     pub async fn get_commitment(&self) -> &StateCommitment {
@@ -349,9 +347,8 @@ impl Speculation {
         Violation::check_field("parent_state_root", header.parent_state_root, state_root)?;
         state.check_header(header)?;
         if has_operations(block) {
-            let parameters = &self.chain.genesis.parameters;
             parent
-                .check_receipts_allowed(state, parameters)
+                .check_receipts_allowed(state)
                 .map_err(|suspension| Violation::ReceiptsSuspended(suspension.to_string()))?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::mpsc;
-use tovana_ledger::{Account, LedgerError, Queries, schedule};
+use tovana_ledger::{Account, LedgerError, Queries};
 use tovana_protocol::{Address, Operation, OperationId, SignedAction};
 use tovana_signatures::verify_actions;
 use tovana_state::Overlay;
@@ -191,7 +191,7 @@ fn check_availability(chain: &Chain, view: &View) -> Result<(), SubmitError> {
     if chain.is_forked() {
         return Err(SubmitError::ReceiptsSuspended("another log has settled".to_owned()));
     }
-    schedule::check_receipts_allowed(&view.state, &chain.genesis.parameters, &view.header)
+    view.check_receipts_allowed()
         .map_err(|suspension| SubmitError::ReceiptsSuspended(suspension.to_string()))
 }
 

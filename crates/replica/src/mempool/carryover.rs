@@ -129,9 +129,9 @@ impl Carryover {
     /// Finishes if receipts have resumed, and no operation executes on the finalized state. An
     /// operator with no seat proposes none, so it waits for none. Blocks the thread.
     pub fn finish_if_executed(&self, chain: &Chain, own_address: Address) {
-        let (view, parameters) = (chain.get_view(), &chain.genesis.parameters);
+        let view = chain.get_view();
         let Some(Candidates { operations, .. }) = self.list_with_skips() else { return };
-        if schedule::check_receipts_allowed(&view.state, parameters, &view.header).is_ok()
+        if view.check_receipts_allowed().is_ok()
             && (!view.committee.get_operators().contains(&own_address)
                 || !operations
                     .iter()

@@ -48,6 +48,9 @@ pub(super) async fn probe_signers(guard: Guard) -> anyhow::Result<()> {
             continue;
         }
         let tip = guard.base.get_tip_height();
+        if guard.are_peers_restarting(tip) {
+            continue;
+        }
         let (summary, height) = (view.get_summary(), view.height.0.saturating_sub(max_lag_blocks));
         drop(view);
         let mut signers = Vec::new();
