@@ -18,7 +18,7 @@ use tovana_protocol::{
 use crate::UpgradeError::{self, InvalidRequest, WrongStep};
 use crate::error::require;
 use crate::{
-    Attempt, Coin, Decision, Inventory, Outcome, Plan, SignedSweep, SweepId, View, get_abort_height,
+    Attempt, Coin, Decision, Inventory, Plan, SignedSweep, SweepId, View, get_abort_height,
 };
 
 /// What whoever runs the node has agreed to, and the coin through which it can still refuse.
@@ -246,10 +246,17 @@ impl Participant {
         Some(decision.coins.get(&self.identity.get_address())?.outpoint)
     }
 
-    /// Resumes signing if an abort is final. Returns the decision, which the caller may then delete.
+    /// Resumes signing if a coin is spent and no era has begun: an abort is final, or settlement
+    /// has ignored a late commit. The next upgrade then makes that commit's sweeps invalid.
+    ///
+    /// `view.find_spender` must omit the blocks that `view.records` has not settled. Returns the
+    /// decision, which the caller may then delete.
     pub fn resume_after_abort(&mut self, view: View) -> Option<Arc<Decision>> {
         let decision = self.get_decision()?.clone();
-        (decision.find_outcome(view.find_spender) == Some(Outcome::Aborted)).then(|| {
+        let era_height = schedule::get_era_start(view.records).map(|start| start.height);
+        let has_failed = decision.find_outcome(view.find_spender).is_some()
+            && era_height < Some(decision.start_height);
+        has_failed.then(|| {
             self.phase = Phase::Idle;
             decision
         })

@@ -16,6 +16,16 @@ pub(super) fn read_view<T>(guard: &Guard, read: impl FnOnce(View) -> T) -> T {
     read(View { ledger: &settled.ledger, records: &settled.records, find_spender: &find_spender })
 }
 
+/// Like [`read_view`], but omits the spends that settlement has not executed.
+pub(super) fn read_settled_view<T>(guard: &Guard, read: impl FnOnce(View) -> T) -> T {
+    let (settled, chain) = (guard.settlement.get_view(), ChainView::new(guard));
+    let find_spender = |outpoint| {
+        let spend = chain.find_spender(outpoint).ok()??;
+        (spend.height <= settled.height).then_some(spend.txid)
+    };
+    read(View { ledger: &settled.ledger, records: &settled.records, find_spender: &find_spender })
+}
+
 pub(super) fn collect_inventory(guard: &Guard) -> anyhow::Result<Inventory> {
     read_view(guard, |view| {
         let is_credited = |index| {

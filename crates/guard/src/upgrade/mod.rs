@@ -306,7 +306,8 @@ async fn follow_attempts(guard: Guard) -> anyhow::Result<()> {
 /// Returns the coin to spend, if an abort is due.
 fn process_tip(guard: &Guard, tip: BaseHeight) -> anyhow::Result<Option<OutPoint>> {
     let mut participant = guard.upgrader.participant.lock();
-    if let Some(decision) = inventory::read_view(guard, |view| participant.resume_after_abort(view))
+    if let Some(decision) =
+        inventory::read_settled_view(guard, |view| participant.resume_after_abort(view))
     {
         tracing::warn!(commit = %decision.commit_txid, "the upgrade was aborted");
         *guard.upgrader.decided_era.lock() = None;

@@ -4,13 +4,13 @@
 //! `tests/rules/eras/upgrade.rs`.
 
 use tovana_bridge::presign::Reservation;
-use tovana_keys::Keys;
+use tovana_keys::{Keys, ToProtocol as _};
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{MemberStatus, Queries, VaultStatus, schedule};
 use tovana_protocol::registry::Change;
 use tovana_protocol::{Amount, Era, Member, Vault};
 use tovana_upgrade::{
-    Coin, Consent, Inventory, MAX_SWEEPS, OldVault, Participant, Plan, UpgradeError,
+    Coin, Consent, Inventory, MAX_SWEEPS, OldVault, Participant, Plan, SignedSweep, UpgradeError,
     get_abort_height,
 };
 
@@ -372,17 +372,52 @@ fn unfunded_vaults_do_not_block_the_upgrade() {
     world.check_invariants();
 }
 
-#[test]
-#[should_panic(expected = "an honest signer is slashed")]
-fn withheld_commit_slashes_nobody_if_every_abort_is_later_than_its_roster() {
-    let (mut world, _) = create_world();
-    world.honest_delay_blocks = world.get_parameters().certificate_lifetime;
-    let delay_blocks = world.honest_delay_blocks;
-    broadcast_commit(&mut world, delay_blocks);
-    world.mine_blocks(2 * delay_blocks + 5);
+/// Confirms a commit just before the aborts, once its roster is older than `certificate_lifetime`.
+/// Returns its sweeps, which a faulty participant has kept.
+fn confirm_withheld_commit(world: &mut World) -> Vec<SignedSweep> {
+    let delay_blocks = world.get_parameters().certificate_lifetime;
+    world.honest_delay_blocks = delay_blocks;
+    broadcast_commit(world, delay_blocks);
+    let decision = world.nodes[HONEST_INDEX].read_decision().unwrap();
+    world.mine_blocks(delay_blocks + 1);
+    assert!(world.is_confirmed(decision.commit_txid));
+    world.honest_delay_blocks = 0;
+    decision.sweeps.clone()
+}
+
+fn check_sweeps_slash_nobody(world: &mut World, sweeps: &[SignedSweep]) {
+    for sweep in sweeps {
+        world.broadcast_after(0, sweep.to_transaction().unwrap().to_protocol());
+    }
+    world.mine_blocks(world.get_parameters().certificate_lifetime + 5);
     let status = world.network.get_member(CLAIMANT).status;
     assert_ne!(status, MemberStatus::Slashed, "an honest signer is slashed");
     world.check_invariants();
+}
+
+#[test]
+fn withheld_commit_slashes_nobody_if_every_abort_is_later_than_its_roster() {
+    let mut world = World::new(Era::Two);
+    let sweeps = confirm_withheld_commit(&mut world);
+    check_sweeps_slash_nobody(&mut world, &sweeps);
+}
+
+#[test]
+#[should_panic(expected = "an honest signer is slashed")]
+fn sweeps_of_an_ignored_commit_slash_nobody_in_era_1() {
+    let (mut world, _) = create_world();
+    let sweeps = confirm_withheld_commit(&mut world);
+    check_sweeps_slash_nobody(&mut world, &sweeps);
+}
+
+#[test]
+fn members_resume_after_an_ignored_commit_and_the_next_upgrade_voids_its_sweeps() {
+    let (mut world, _) = create_world();
+    let sweeps = confirm_withheld_commit(&mut world);
+    assert_eq!((world.find_commit(), world.is_paused()), (None, false));
+    broadcast_commit(&mut world, 0);
+    world.mine_blocks(2);
+    check_sweeps_slash_nobody(&mut world, &sweeps);
 }
 
 /// `fd3505e` answered any valid reservation with Rejects, and stored nothing until the next round.
