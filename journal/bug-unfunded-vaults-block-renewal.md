@@ -1,10 +1,10 @@
-# A lasting flood of deposit requests can block a renewal of era 2 (open)
+# A lasting flood of deposit requests could block a renewal of era 2
 
-Found by a model, by reading. Not reproduced on processes.
+Found by a model, by reading.
 
-- **Shows as:** with 256 unfunded vaults at each of 40 coordinators, a renewal needs more than 8,192 sweeps, and does not start.
-  Revoked permits end that, so the flood must go on.
-- **Cause:** the cap on unfunded vaults is for each coordinator, and deposits pause only once an attempt has started.
-- **Fix:** none was tried. If the sweep count is the only obstacle, the coordinating watcher should assign no permit until the
-  open ones are revoked, and then start the attempt.
-- **Test:** `unfunded_vaults_of_all_coordinators_fit_in_one_renewal`, expected to fail.
+- **Showed as:** with 256 unfunded vaults at each of 40 coordinators, a renewal needed more than 8,192 sweeps, and did not start.
+  Funded deposits counted too, until their credit had settled.
+- **Cause:** the cap on unfunded vaults is for each coordinator, and deposits paused only once an attempt had started.
+- **Fix:** if pending deposits are the only obstacle, the coordinating watcher assigns no permit and certifies no vault until they
+  are credited or revoked. It decides from its own inventory, so no other participant's report can prolong that.
+- **Tests:** `unfunded_vaults_of_all_coordinators_fit_in_one_renewal`, `flood_of_deposits_is_paused_until_a_renewal_has_committed`.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::{DepositTerms, MAX_DEPOSIT_INPUTS, SignerSet};
-use tovana_ledger::{Config, Queries, schedule};
+use tovana_ledger::{Config, Queries, VaultStatus, schedule};
 use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
-    Address, Amount, BaseHeight, Digest, EraParameters, Member, Parameters, UpgradeTerms,
+    Address, Amount, BaseHeight, Digest, EraParameters, Member, Parameters, UpgradeTerms, Vault,
     VaultIndex,
 };
+use tovana_state::Tree;
 
 use crate::UpgradeError::{self, InvalidRequest};
 use crate::error::require;
@@ -53,10 +54,45 @@ pub fn get_abort_height(parameters: &Parameters, start_height: BaseHeight) -> Ba
 }
 
 impl Inventory {
-    pub fn check_sweep_count(&self) -> Result<(), UpgradeError> {
-        let count =
-            self.free_vaults.len().div_ceil(self.get_group_length()) + self.isolated_vaults.len();
+    /// Fails if there are too many sweeps even without those of the pending deposits.
+    pub fn check_sweep_count(&self, ledger: &Tree) -> Result<(), UpgradeError> {
+        let count = self.count_lasting_sweeps(ledger);
         require(count <= MAX_SWEEPS, UpgradeError::SweepCount(count))
+    }
+
+    /// Whether the coordinating watcher must certify no deposit, and wait with the attempt, until
+    /// the pending ones are credited or revoked.
+    ///
+    /// They may take half of the spare sweeps. The rest is for those that precede the pause.
+    pub fn needs_deposit_pause(&self, ledger: &Tree) -> bool {
+        // A member that did not certify a vault learns of its revocation only from the ledger.
+        let is_revoked = |vault: &Vault| {
+            vault.index >= ledger.get_first_vault_index()
+                && !self.isolated_vaults.contains_key(&vault.outpoint)
+        };
+        let revoked = ledger.list_registered_vaults().filter(|it| is_revoked(&it.vault));
+        let pending_count = self.count_pending_vaults(ledger) + revoked.count();
+        let spare_count = MAX_SWEEPS.checked_sub(self.count_lasting_sweeps(ledger));
+        ledger.get_config().rules.requires_permits()
+            && spare_count.is_some_and(|spare_count| pending_count > spare_count / 2)
+    }
+
+    /// Counts the uncredited vaults that a permit will fund or revoke. Era 1 has no permits.
+    fn count_pending_vaults(&self, ledger: &Tree) -> usize {
+        let is_credited = |vault: &Vault| {
+            (ledger.get_vault(vault.index))
+                .is_some_and(|it| it.vault == *vault && it.status != VaultStatus::Registered)
+        };
+        let has_permits = ledger.get_config().rules.requires_permits();
+        self.isolated_vaults.values().filter(|old| has_permits && !is_credited(&old.vault)).count()
+    }
+
+    fn count_lasting_sweeps(&self, ledger: &Tree) -> usize {
+        self.count_sweeps() - self.count_pending_vaults(ledger)
+    }
+
+    fn count_sweeps(&self) -> usize {
+        self.free_vaults.len().div_ceil(self.get_group_length()) + self.isolated_vaults.len()
     }
 
     fn get_group_length(&self) -> usize {
@@ -74,7 +110,8 @@ impl Plan {
     ) -> Result<Self, UpgradeError> {
         let roster_height = schedule::get_progress(view.records).forced_height;
         let (signers, watcher_set) = read_roster(view, roster_height, &coins)?;
-        inventory.check_sweep_count()?;
+        let sweep_count = inventory.count_sweeps();
+        require(sweep_count <= MAX_SWEEPS, UpgradeError::SweepCount(sweep_count))?;
         let group_length = inventory.get_group_length();
         let mut free_vaults: Vec<_> = inventory.free_vaults.into_values().collect();
         // Merging neighbours keeps a spread of sizes, from which any balance can redeem.

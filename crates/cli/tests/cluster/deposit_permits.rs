@@ -12,6 +12,7 @@ use tovana_client::{NodeClient, NodeError};
 use tovana_guard::cosign::{AssignPermits, MAX_UNFUNDED_VAULTS, PresignCall, SignPermits};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::wait_until;
+use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::{Amount, DepositPurpose, PERMIT_LIFETIME_BLOCKS, Parameters, Role};
 use tovana_transport::peer::{PeerRequest, Peers};
@@ -27,6 +28,7 @@ const COORDINATOR: NodeId = NodeId::Operator(3);
 
 struct Cluster {
     devnet: Devnet,
+    coordinator: NodeId,
     peers: Peers,
     watcher: NodeClient,
     user: Keys,
@@ -49,7 +51,7 @@ impl Cluster {
             Devnet::start(DevnetConfig { block_interval: None, parameters, ..config }).await?;
         let peers = devnet.connect_peers(devnet.config.derive_keys(COORDINATOR).identity)?;
         let (watcher, user) = (devnet.connect_node(WATCHER)?, Keys::from_seed([7; 32]));
-        Ok(Self { devnet, peers, watcher, user, _fixture: fixture })
+        Ok(Self { devnet, coordinator: COORDINATOR, peers, watcher, user, _fixture: fixture })
     }
 
     fn build_config(&self) -> Config {
@@ -91,7 +93,7 @@ impl Cluster {
             self.watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.imported_height;
         let roster = Roster { base_height, operators, quorum: 3, watchers };
         let mut coordinator =
-            Coordinator::new(self.build_config(), self.devnet.get_address(COORDINATOR));
+            Coordinator::new(self.build_config(), self.devnet.get_address(self.coordinator));
         let mut attempt = coordinator.start_attempt(&roster, vec![terms], Duration::ZERO)?;
         loop {
             let (request, mut responses) = (PresignCall(attempt.get_request().clone()), Vec::new());
@@ -246,4 +248,39 @@ async fn deposit_needs_no_new_block_after_strangers_and_a_coordinator_use_up_the
     let response = cluster.request_deposit(&terms).await?;
     cluster.devnet.base.broadcast(&cluster.sign_deposit(&terms, &response)?).await?;
     cluster.mine_until("the deposit is credited", async || cluster.is_credited().await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flood_of_deposits_is_paused_until_a_renewal_has_committed() -> Result<()> {
+    let mut cluster = Cluster::start().await?;
+    let members = cluster.devnet.config.list_members();
+    let vault_amount = cluster.devnet.network.genesis.parameters.max_vault_amount;
+    let unfunded =
+        cluster.build_terms(Amount(vault_amount.0 * u64::from(MAX_DEPOSIT_VAULTS))).await?;
+    let mut terms = unfunded.clone();
+    // Together they exceed half of `MAX_SWEEPS`.
+    for &member in &members {
+        let identity = cluster.devnet.config.derive_keys(member).identity;
+        (cluster.coordinator, cluster.peers) = (member, cluster.devnet.connect_peers(identity)?);
+        let permits = cluster.call_watcher(&AssignPermits { count: 1 }).await?.permits;
+        terms.inputs = [unfunded.inputs.clone(), permits].concat();
+        for _ in 0..13 {
+            cluster.certify_deposit(terms.clone()).await?;
+        }
+    }
+    for member in members {
+        let admin = cluster.devnet.connect_admin(member);
+        admin.set_upgrade_consent(Some(build_era_2_parameters())).await?;
+    }
+    let request_permit = async || cluster.call_watcher(&AssignPermits { count: 1 }).await;
+    let is_paused =
+        async || Ok(request_permit().await.is_err_and(|it| it.to_string().contains("are paused")));
+    cluster.mine_until("the watcher has paused deposits", is_paused).await?;
+    assert_fails(cluster.certify_deposit(terms).await, "are paused");
+
+    let has_resumed = async || {
+        let era_start = cluster.watcher.call(&route::GET_ERA, &[], &()).await?;
+        Ok(era_start.is_some() && request_permit().await.is_ok())
+    };
+    cluster.mine_until("deposits have resumed in the new era", has_resumed).await
 }

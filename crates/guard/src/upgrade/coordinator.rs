@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context as _, anyhow};
+use anyhow::{Context as _, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use tokio::task::block_in_place;
 use tovana_bridge::DepositTerms;
@@ -31,14 +32,25 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// About 11 days. An attempt pauses deposits, so the delay doubles after each failure.
 const MAX_RETRY_BLOCKS: u32 = 1 << 14;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "too many deposits are pending, so new ones are paused until those have settled or expired"
+)]
+struct PendingDeposits;
+
 pub(super) async fn coordinate_attempts(guard: Guard) -> anyhow::Result<()> {
     let mut retry_blocks = guard.genesis.parameters.confirmations;
     loop {
         let mut next_height = guard.settlement.get_view().height.next();
+        let mut is_draining = false;
         if let Some(era_parameters) = guard.get_upgrade_consent()
             && guard.find_upgrade_coordinator() == Some(guard.keys.get_address())
         {
-            if let Err(error) = run_attempt_if_ready(&guard, era_parameters).await {
+            let result = run_attempt_if_ready(&guard, era_parameters).await;
+            is_draining = result.as_ref().is_err_and(anyhow::Error::is::<PendingDeposits>);
+            if is_draining {
+                *guard.upgrader.last_failure.lock() = Some(PendingDeposits.to_string());
+            } else if let Err(error) = result {
                 tracing::warn!("an attempt to upgrade has failed: {error:#}");
                 *guard.upgrader.last_failure.lock() = Some(format!("{error:#}"));
                 retry_blocks = MAX_RETRY_BLOCKS.min(2 * retry_blocks);
@@ -46,6 +58,7 @@ pub(super) async fn coordinate_attempts(guard: Guard) -> anyhow::Result<()> {
             }
             tokio::time::sleep(MIN_POLL_INTERVAL).await;
         }
+        guard.upgrader.is_draining_deposits.store(is_draining, Ordering::Relaxed);
         guard.settlement.wait_for_height(next_height).await;
     }
 }
@@ -69,6 +82,9 @@ async fn run_attempt_if_ready(guard: &Guard, era_parameters: EraParameters) -> a
     }
     // Each participant's inventory is then at least as new as this one.
     let mut inventory = run_blocking(guard, collect_inventory).await?;
+    let is_over_limit =
+        block_in_place(|| inventory.needs_deposit_pause(&guard.settlement.get_view().ledger));
+    ensure!(!is_over_limit, PendingDeposits);
     let session =
         Session { guard, coins: status.coins, height: guard.settlement.get_view().height };
     let result = async {

@@ -71,6 +71,8 @@ pub(crate) struct Upgrader {
     /// Why the last attempt that this node coordinated has failed.
     last_failure: Mutex<Option<String>>,
     is_full_rollover_enabled: AtomicBool,
+    /// Set while only pending deposits keep this coordinator from starting an attempt.
+    is_draining_deposits: AtomicBool,
 }
 
 impl Upgrader {
@@ -104,6 +106,7 @@ impl Upgrader {
             coin: Mutex::default(),
             last_failure: Mutex::default(),
             is_full_rollover_enabled: AtomicBool::default(),
+            is_draining_deposits: AtomicBool::default(),
         })
     }
 
@@ -170,6 +173,15 @@ impl Guard {
 
     pub fn is_full_rollover_enabled(&self) -> bool {
         self.upgrader.is_full_rollover_enabled.load(Ordering::Relaxed)
+    }
+
+    /// Fails while new deposits would keep an upgrade from starting.
+    pub(crate) fn check_deposits_allowed(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.upgrader.is_draining_deposits.load(Ordering::Relaxed),
+            "deposits are paused until the pending ones fit in the sweeps of an upgrade"
+        );
+        Ok(())
     }
 
     pub(crate) fn get_upgrade_consent(&self) -> Option<EraParameters> {

@@ -105,7 +105,7 @@ pub async fn fetch_status(
     };
     let count_vaults = |guard: &Guard| {
         let inventory = collect_inventory(guard)?;
-        inventory.check_sweep_count()?;
+        inventory.check_sweep_count(&guard.settlement.get_view().ledger)?;
         Ok(inventory.count_vaults_by_signer())
     };
     let mut vault_counts = match run_blocking(guard, count_vaults).await {

@@ -47,7 +47,7 @@ fn build_era_parameters() -> EraParameters {
     EraParameters::new(Digest([1; 32]))
 }
 
-fn collect_inventory(world: &mut World) -> Result<Inventory, UpgradeError> {
+pub fn collect_inventory(world: &mut World) -> Result<Inventory, UpgradeError> {
     // Claimants have signed Rejects ahead of the vaults.
     let (proposals, unused_index) = (world.proposals.clone(), VaultIndex(world.next_index.0 + 16));
     world.call_node(0, |_, view| Inventory::collect(view, &proposals, unused_index))

@@ -7,6 +7,7 @@ use tovana_bridge::presign::Reservation;
 use tovana_keys::{Keys, ToProtocol as _};
 use tovana_ledger::testkit::Actor;
 use tovana_ledger::{MemberStatus, Queries, VaultStatus, schedule};
+use tovana_protocol::base::TxOut;
 use tovana_protocol::registry::Change;
 use tovana_protocol::{Amount, Era, Member, Vault};
 use tovana_upgrade::{
@@ -14,7 +15,7 @@ use tovana_upgrade::{
     get_abort_height,
 };
 
-use crate::attempt::{Coordinator, Step};
+use crate::attempt::{Coordinator, Step, collect_inventory};
 use crate::world::{AMOUNT, HONEST_INDEX, World};
 
 const CLAIMANT: Actor = Actor::Operator(1);
@@ -370,6 +371,35 @@ fn unfunded_vaults_do_not_block_the_upgrade() {
     broadcast_commit(&mut world, 0);
     world.broadcast_after(0, world.deposits[0].transaction.clone());
     world.check_invariants();
+}
+
+#[test]
+fn unfunded_vaults_of_all_coordinators_fit_in_one_renewal() {
+    // Returns whether the upgrade has an obstacle, and whether deposits must pause.
+    let assess_inventory = |world: &mut World| {
+        let (inventory, ledger) = (collect_inventory(world).unwrap(), &world.settlement.ledger);
+        (inventory.check_sweep_count(ledger).is_err(), inventory.needs_deposit_pause(ledger))
+    };
+    let [mut era_1, mut world] = [Era::One, Era::Two].map(|era| {
+        let mut world = World::new(era);
+        (0..40 * 256).for_each(|_| drop(world.certify_deposit()));
+        world
+    });
+    assert_eq!(assess_inventory(&mut era_1), (true, false), "a pause revokes nothing in era 1");
+    assert_eq!(assess_inventory(&mut world), (false, true));
+
+    let unfunded = world.deposits[1..].iter();
+    let permits: Vec<_> = unfunded.map(|it| it.transaction.inputs[0].previous_output).collect();
+    for permits in permits.chunks(256) {
+        let revocation = world.network.build_spend(permits, vec![TxOut::to_anchor()]);
+        world.broadcast_after(0, revocation);
+    }
+    world.broadcast_after(0, world.deposits[0].transaction.clone());
+    world.mine_blocks(1);
+    assert_eq!(assess_inventory(&mut world), (false, false));
+    broadcast_commit(&mut world, 0);
+    world.check_invariants();
+    assert!(world.find_commit().is_some());
 }
 
 /// Confirms a commit just before the aborts, once its roster is older than `certificate_lifetime`.

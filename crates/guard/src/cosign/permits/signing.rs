@@ -70,6 +70,7 @@ fn assign_permits(
 ) -> anyhow::Result<AssignedPermits> {
     ensure!(count <= MAX_BATCH_VAULTS, "count is {count}; the limit is {MAX_BATCH_VAULTS}");
     ensure!(guard.get_signer().is_some(), Refusal::NotReady);
+    guard.check_deposits_allowed()?;
     ensure!(
         list_settled_coordinators(guard).contains(&coordinator),
         "{coordinator} has no seat in the settled ledger"
@@ -91,6 +92,7 @@ pub(in crate::cosign) fn charge_proposal(
     if !issues_permits(guard) {
         return Ok(());
     }
+    guard.check_deposits_allowed().map_err(Refusal::from_reason)?;
     let (mut pool, tip) = (guard.cosigner.permits.pool.lock(), guard.base.get_tip_height());
     proposal.deposits.iter().try_for_each(|terms| {
         let vault_count = terms.get_vault_count(&guard.genesis.parameters);

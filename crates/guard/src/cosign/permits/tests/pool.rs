@@ -108,13 +108,3 @@ fn reload_in_any_order_frees_no_signed_permit() {
         assert_eq!(pool.assign_permits(OTHER, 1, START), Err(Exhausted));
     }
 }
-
-/// Each unfunded vault needs a sweep, and permits are assigned until an attempt has started.
-#[test]
-#[should_panic(expected = "unfunded vaults can block a renewal")]
-fn unfunded_vaults_of_all_coordinators_fit_in_one_renewal() {
-    let mut pool = build_pool(40 * MAX_UNFUNDED_VAULTS);
-    let assign_permits = |index| pool.assign_permits(Address([index; 32]), CAP / 4, START).ok();
-    let permit_count = (0..40).filter_map(assign_permits).flatten().count();
-    assert!(permit_count <= tovana_upgrade::MAX_SWEEPS, "unfunded vaults can block a renewal");
-}
