@@ -1,11 +1,10 @@
-# The upgrade scenario fails with 40 operators (open)
+# An upgrade of 40 operators paused receipts for 48 s
 
-Found by one run of `tovana scenario upgrade --seed 77341`: a release build of `9050148`, on 32 otherwise idle cores, in 13.5 minutes.
+Found by one run of `tovana scenario upgrade --seed 77341`: a release build of `9050148`, on 32 otherwise idle cores. It was the first at that size.
 
-- **Showed:** 170,981 of 410,302 transfers timed out, receipts paused for up to 47.8 s against a limit of 10, and 139 of 144 withdrawals were paid.
-  An operator reached 1,345 MiB. The commit took 49 blocks, all 5,000 deposits were credited, the false Claim was defeated, and the checker
-  found no broken promise.
-- **Cause:** unknown. All nodes restart at the commit, and one operator took 7 s to start its guard and over 5 more for its replica. The load
-  average was about 128 six minutes later. Whether the five unpaid withdrawals ever executed was not examined.
-- **Consequence:** `tovana upgrade` still needs `--accept-unaudited-era`.
-- **Test:** only that scenario, which is too large for CI.
+- **Showed:** 170,981 of 410,302 transfers timed out, all of them after the commit, and 139 of 144 withdrawals were paid.
+  The other five were never signed, because no node answered their wallets for 30 s. No money was lost.
+- **Cause:** every guard and replica restarted within 0.1 s of the others. With 2,000,000 accounts each, the guards took 7 s to load,
+  the replicas 22 s more, and consensus 3 s. The first receipt came 14 s after that.
+- **Fix:** a replica outlives the `exec` of its guard, and reads the rules from its state. The operators' guards restart one after another.
+- **Test:** `replicas_run_through_two_upgrades_and_stay_supervised`.
