@@ -17,15 +17,15 @@ use crate::cluster::{Cluster, wait_for};
 use crate::mock_operator::spawn_mock_operator;
 
 const FAULTY_INDEX: usize = 3;
-const VOTE_CHANNEL: usize = 0;
+pub const VOTE_CHANNEL: usize = 0;
 const CERTIFICATE_REQUEST_CHANNEL: usize = 2;
 /// Every message starts with its epoch.
-const EPOCH_PREFIX: &[u8] = &[0];
+pub const EPOCH_PREFIX: &[u8] = &[0];
 const EXTREME_VIEWS: [u64; 5] = [u64::MAX, u64::MAX - 1, u64::MAX - 8, 1 << 63, 0];
 /// The faulty operator leads in each of these three turns.
 const LAST_VIEW: u64 = 96;
 
-type Vote = types::Vote<Scheme, Digest>;
+pub type Vote = types::Vote<Scheme, Digest>;
 
 fn build_scheme(cluster: &Cluster) -> Scheme {
     let committee = cluster.ledger.genesis.get_committee();

@@ -38,6 +38,8 @@ impl MockPeer {
         let router = build_segment_router(proved_log)
             .route("/v1/sync/commits", get(list_commits))
             .route("/v1/sync/epochs", get(async || encode(&Vec::<u8>::new())))
+            // What a peer reports after a restart: an epoch, no certificate and no votes.
+            .route("/v1/sync/votes", get(async || encode(&(0_u64, None::<u8>, Vec::<u8>::new()))))
             .route("/v1/sync/snapshot", get(async move || snapshot.snapshot.lock().clone()));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
