@@ -14,6 +14,7 @@ use tovana_state::Tree;
 
 use crate::UpgradeError;
 use crate::error::require;
+use crate::unfundable::UnfundableDeposits;
 
 /// A member's own settlement and base chain. No quorum can forge either.
 #[derive(Clone, Copy)]
@@ -41,6 +42,8 @@ pub struct Inventory {
     pub deposits: BTreeMap<Txid, DepositTerms>,
     /// The member has signed no vault and no Reject from this index on.
     pub unused_index: VaultIndex,
+    #[borsh(skip)]
+    unfundable_deposits: UnfundableDeposits,
 }
 
 impl View<'_> {
@@ -60,9 +63,17 @@ impl View<'_> {
     }
 }
 
+impl OldVault {
+    pub fn is_credited(&self, ledger: &Tree) -> bool {
+        let record = ledger.get_vault(self.vault.index);
+        record.is_some_and(|it| it.vault == self.vault && it.status != VaultStatus::Registered)
+    }
+}
+
 impl Inventory {
     /// `proposals` must include each batch that the member certified, unless all of its vaults are
-    /// credited in the settled ledger.
+    /// credited in the settled ledger. Those of earlier eras come first, and matter only while a
+    /// sweep is unconfirmed.
     pub fn collect(
         view: View,
         proposals: &[Proposal],
@@ -127,6 +138,16 @@ impl Inventory {
         self.unused_index = self.unused_index.max(report.unused_index);
     }
 
+    /// Removes the reported vaults that nobody can fund, and returns the proofs for their reporters.
+    pub(crate) fn remove_unfundable_vaults(&mut self) -> Vec<Vec<u8>> {
+        let unfundable = &self.unfundable_deposits;
+        let removed = self.isolated_vaults.extract_if(.., |it, _| unfundable.contains(it.txid));
+        let txids: BTreeSet<_> = removed.map(|(outpoint, _)| outpoint.txid).collect();
+        let proofs = txids.into_iter().flat_map(|txid| unfundable.encode_proof(txid)).collect();
+        self.remove_unused_signer_sets();
+        proofs
+    }
+
     fn insert_ledger_vaults(&mut self, ledger: &Tree) -> Result<(), UpgradeError> {
         let first_index = ledger.get_first_vault_index();
         let registered = ledger.list_registered_vaults().filter(|it| it.vault.index >= first_index);
@@ -165,10 +186,10 @@ impl Inventory {
         for terms in &proposal.deposits {
             let (deposit, vaults) =
                 terms.build_deposit(&network_id, &parameters, &signers, next_index)?;
-            let list_spenders = || terms.inputs.iter().filter_map(|it| (view.find_spender)(*it));
-            let is_fundable = list_spenders().all(|txid| txid == deposit.compute_txid());
+            let is_fundable = !self.unfundable_deposits.insert_if_conflicted(view, deposit);
             // A funded vault holds a user's coins, so its sweep credits it at any age.
-            let is_funded = is_fundable && list_spenders().next().is_some();
+            let is_funded =
+                is_fundable && terms.inputs.iter().any(|it| (view.find_spender)(*it).is_some());
             let is_creditable = next_index >= ledger.get_first_vault_index()
                 && match terms.purpose {
                     DepositPurpose::Sweep => Some(terms.inputs[0].txid) == commit_txid,

@@ -22,6 +22,7 @@ mod error;
 mod inventory;
 mod participant;
 mod plan;
+mod unfundable;
 
 pub use attempt::{Attempt, SweepId};
 pub use decision::{Decision, Outcome, SignedSweep};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::{DepositTerms, MAX_DEPOSIT_INPUTS, SignerSet};
-use tovana_ledger::{Config, Queries, VaultStatus, schedule};
-use tovana_protocol::base::{OutPoint, OutputKey, Txid};
+use tovana_ledger::{Config, Queries, schedule};
+use tovana_protocol::base::{OutPoint, OutputKey, Transaction, Txid};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Digest, EraParameters, Member, Parameters, UpgradeTerms, Vault,
     VaultIndex,
@@ -15,6 +15,7 @@ use tovana_state::Tree;
 
 use crate::UpgradeError::{self, InvalidRequest};
 use crate::error::require;
+use crate::unfundable::UnfundableDeposits;
 use crate::{Inventory, OldVault, View};
 
 /// The connectors of this many sweeps fit in one commit.
@@ -35,6 +36,8 @@ pub struct Plan {
     pub sweeps: Vec<Vec<OldVault>>,
     /// See [`Inventory::deposits`].
     pub old_deposits: BTreeMap<Txid, DepositTerms>,
+    /// Encoded transactions that can never confirm, parents first. Their vaults have no sweep.
+    pub unfundable_deposits: Vec<Vec<u8>>,
 }
 
 /// A zero-value output that one participant owns.
@@ -79,12 +82,8 @@ impl Inventory {
 
     /// Counts the uncredited vaults that a permit will fund or revoke. Era 1 has no permits.
     fn count_pending_vaults(&self, ledger: &Tree) -> usize {
-        let is_credited = |vault: &Vault| {
-            (ledger.get_vault(vault.index))
-                .is_some_and(|it| it.vault == *vault && it.status != VaultStatus::Registered)
-        };
         let has_permits = ledger.get_config().rules.requires_permits();
-        self.isolated_vaults.values().filter(|old| has_permits && !is_credited(&old.vault)).count()
+        self.isolated_vaults.values().filter(|old| has_permits && !old.is_credited(ledger)).count()
     }
 
     fn count_lasting_sweeps(&self, ledger: &Tree) -> usize {
@@ -105,11 +104,12 @@ impl Plan {
     pub fn build(
         view: View,
         era_parameters: EraParameters,
-        inventory: Inventory,
+        mut inventory: Inventory,
         coins: BTreeMap<Address, Coin>,
     ) -> Result<Self, UpgradeError> {
         let roster_height = schedule::get_progress(view.records).forced_height;
         let (signers, watcher_set) = read_roster(view, roster_height, &coins)?;
+        let unfundable_deposits = inventory.remove_unfundable_vaults();
         let sweep_count = inventory.count_sweeps();
         require(sweep_count <= MAX_SWEEPS, UpgradeError::SweepCount(sweep_count))?;
         let group_length = inventory.get_group_length();
@@ -133,6 +133,7 @@ impl Plan {
             coins,
             sweeps,
             old_deposits: inventory.deposits,
+            unfundable_deposits,
         })
     }
 
@@ -162,7 +163,7 @@ impl Plan {
             self.signers == read_roster(view, roster_height, &self.coins)?.0,
             InvalidRequest("signers are not the seated participants"),
         )?;
-        self.verify_sweeps(&parameters, inventory)?;
+        self.verify_sweeps(view, inventory)?;
         self.authenticate_old_vaults(view)
     }
 
@@ -197,11 +198,8 @@ impl Plan {
         })
     }
 
-    fn verify_sweeps(
-        &self,
-        parameters: &Parameters,
-        inventory: &Inventory,
-    ) -> Result<(), UpgradeError> {
+    fn verify_sweeps(&self, view: View, inventory: &Inventory) -> Result<(), UpgradeError> {
+        let parameters = view.get_config().parameters;
         require(self.sweeps.len() <= MAX_SWEEPS, UpgradeError::SweepCount(self.sweeps.len()))?;
         let mut swept = BTreeMap::new();
         for sweep in &self.sweeps {
@@ -215,7 +213,12 @@ impl Plan {
                 require(is_free || sweep.len() == 1, UpgradeError::SharedSweep(vault.index))?;
             }
         }
-        inventory.list_vaults().try_for_each(|old| {
+        let mut unfundable = UnfundableDeposits::default();
+        for deposit in self.unfundable_deposits.iter().flat_map(|it| Transaction::decode(it)) {
+            unfundable.insert_if_conflicted(view, deposit);
+        }
+        let vaults = inventory.list_vaults();
+        vaults.filter(|old| !unfundable.contains(old.vault.outpoint.txid)).try_for_each(|old| {
             let is_swept = swept.get(&old.vault.outpoint) == Some(&old);
             require(is_swept, UpgradeError::MissingSweep(old.vault.index))
         })

@@ -1,6 +1,7 @@
 //! What an upgrade reads from the node's settlement, base chain and graphs.
 
-use anyhow::Context as _;
+use anyhow::bail;
+use tovana_bridge::presign::Proposal;
 use tovana_dispute::FinalizedChain as _;
 use tovana_ledger::{Queries, VaultStatus};
 use tovana_protocol::VaultIndex;
@@ -28,22 +29,39 @@ pub(super) fn read_settled_view<T>(guard: &Guard, read: impl FnOnce(View) -> T) 
 
 pub(super) fn collect_inventory(guard: &Guard) -> anyhow::Result<Inventory> {
     read_view(guard, |view| {
-        let is_credited = |index| {
-            view.ledger
-                .get_vault(VaultIndex(index))
-                .is_some_and(|it| it.status != VaultStatus::Registered)
-        };
-        let mut proposals = Vec::new();
-        for mut indexes in guard.graphs.list_batches(guard.genesis.get_first_vault_index()) {
-            let index = VaultIndex(indexes.start);
-            if !indexes.all(is_credited) {
-                let graph = guard.graphs.get_graph(index)?;
-                let graph = graph.with_context(|| format!("the graph of vault {index} is lost"))?;
-                proposals.push(graph.proposal.clone());
-            }
+        let mut proposals =
+            list_open_proposals(guard, view, guard.genesis.get_first_vault_index())?;
+        // An unconfirmed sweep may depend on a conflicted deposit of any earlier era.
+        if proposals.iter().any(Proposal::has_sweep) {
+            proposals = list_open_proposals(guard, view, VaultIndex(0))?;
         }
         Ok(Inventory::collect(view, &proposals, guard.find_unused_index())?)
     })
+}
+
+/// Lists the certified batches from `start` on that have an uncredited vault.
+fn list_open_proposals(
+    guard: &Guard,
+    view: View,
+    start: VaultIndex,
+) -> anyhow::Result<Vec<Proposal>> {
+    let is_credited = |index| {
+        view.ledger
+            .get_vault(VaultIndex(index))
+            .is_some_and(|it| it.status != VaultStatus::Registered)
+    };
+    let mut proposals = Vec::new();
+    for mut indexes in guard.graphs.list_batches(start) {
+        let index = VaultIndex(indexes.start);
+        if !indexes.all(is_credited) {
+            match guard.graphs.get_graph(index)? {
+                Some(graph) => proposals.push(graph.proposal.clone()),
+                None if index < guard.genesis.get_first_vault_index() => {}
+                None => bail!("the graph of vault {index} is lost"),
+            }
+        }
+    }
+    Ok(proposals)
 }
 
 impl Guard {

@@ -104,12 +104,17 @@ pub async fn fetch_status(
         ..UpgradeStatus::default()
     };
     let count_vaults = |guard: &Guard| {
-        let inventory = collect_inventory(guard)?;
-        inventory.check_sweep_count(&guard.settlement.get_view().ledger)?;
-        Ok(inventory.count_vaults_by_signer())
+        let (mut inventory, view) = (collect_inventory(guard)?, guard.settlement.get_view());
+        inventory.check_sweep_count(&view.ledger)?;
+        let vault_counts = inventory.count_vaults_by_signer();
+        // The coordinator may know that nobody can fund an uncredited vault.
+        if guard.find_upgrade_coordinator() != Some(guard.keys.get_address()) {
+            inventory.isolated_vaults.retain(|_, old| old.is_credited(&view.ledger));
+        }
+        Ok((vault_counts, inventory.count_vaults_by_signer()))
     };
-    let mut vault_counts = match run_blocking(guard, count_vaults).await {
-        Ok(vault_counts) => vault_counts,
+    let (mut vault_counts, mut required_members) = match run_blocking(guard, count_vaults).await {
+        Ok(counts) => counts,
         Err(error) => {
             match error.downcast()? {
                 error @ (UpgradeError::NotOpen | UpgradeError::UnsettledUpgrade) => {
@@ -117,12 +122,13 @@ pub async fn fetch_status(
                 }
                 error => status.obstacles.push(error.to_string()),
             }
-            BTreeMap::new()
+            Default::default()
         }
     };
     let settled = guard.settlement.get_view().get_summary();
     for record in settled.members.iter().filter(|record| record.has_seat()) {
         vault_counts.entry(record.member.address).or_default();
+        required_members.entry(record.member.address).or_default();
     }
 
     let request = GetReadiness { era_parameters };
@@ -140,6 +146,10 @@ pub async fn fetch_status(
             Ok(Readiness::Unable(reason)) => {
                 status.obstacles.push(format!("{member}: {}", sanitize_reason(&reason)));
             }
+            Err(_) if !required_members.contains_key(&member) => status.waiting_for.push(format!(
+                "{member}, which does not answer, if one of its {vault_count} unfunded vaults can \
+                 still be funded"
+            )),
             Err(error) => status.obstacles.push(format!(
                 "{member} signed {vault_count} live vaults, and does not answer ({}); it must run \
                  this release, or lose its seat so that `tovana upgrade --roll-over` moves them",

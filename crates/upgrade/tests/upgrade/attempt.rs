@@ -30,6 +30,8 @@ pub struct Coordinator {
     pub step: Step,
     /// The node that the step calls next.
     pub node_index: usize,
+    /// The node that has certified no earlier vault, and knows only those of the ledger.
+    pub graphless_index: Option<usize>,
     pub plan: Option<Plan>,
     /// The vaults whose graphs the members have.
     pub new_vaults: Vec<Vault>,
@@ -66,6 +68,7 @@ impl Coordinator {
         Ok(Self {
             step: Step::Pause,
             node_index: 0,
+            graphless_index: None,
             plan: None,
             new_vaults: Vec::new(),
             sweeps: Vec::new(),
@@ -93,6 +96,13 @@ impl Coordinator {
     pub fn call_next_node(&mut self, world: &mut World) -> Result<(), UpgradeError> {
         let inventory =
             if self.step == Step::Pause { collect_inventory(world)? } else { Inventory::default() };
+        let inventory = match self.step == Step::Pause
+            && self.graphless_index == Some(self.node_index)
+        {
+            true => world
+                .call_node(0, |_, view| Inventory::collect(view, &[], inventory.unused_index))?,
+            false => inventory,
+        };
         let tip = world.get_height();
         world.call_node(
             self.node_index,

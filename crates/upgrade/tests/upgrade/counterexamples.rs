@@ -16,7 +16,7 @@ use tovana_upgrade::{
 };
 
 use crate::attempt::{Coordinator, Step, collect_inventory};
-use crate::world::{AMOUNT, HONEST_INDEX, World};
+use crate::world::{AMOUNT, Deposit, HONEST_INDEX, World};
 
 const CLAIMANT: Actor = Actor::Operator(1);
 
@@ -251,6 +251,52 @@ fn deposit_that_is_funded_two_eras_late_is_credited_once() {
     world.broadcast_after(0, late.transaction);
     world.check_invariants();
     assert_eq!(world.network.state.get_account(&late.vault.recipient).balance, AMOUNT);
+}
+
+fn spend_deposit_input(world: &mut World, deposit: &Deposit) {
+    let input = deposit.transaction.inputs[0].previous_output;
+    let conflict = world.network.build_spend(&[input], vec![TxOut::to_anchor()]);
+    world.broadcast_after(0, conflict);
+    world.wait_for_settlement();
+}
+
+fn has_sweep_for(plan: &Plan, deposit: &Deposit) -> bool {
+    plan.sweeps.iter().flatten().any(|old| old.vault.recipient == deposit.vault.recipient)
+}
+
+#[test]
+fn deposit_that_is_revoked_two_eras_late_needs_no_further_sweep() {
+    let (mut world, _) = create_world();
+    let abandoned = world.certify_deposit();
+    for _ in 0..2 {
+        broadcast_commit(&mut world, 0);
+        world.wait_for_settlement();
+    }
+    spend_deposit_input(&mut world, &abandoned);
+    let plan = run_attempt(&mut world, Step::Finished).plan.unwrap();
+    assert!(!has_sweep_for(&plan, &abandoned), "the plan sweeps a vault that nobody can fund");
+}
+
+#[test]
+fn member_without_its_graph_omits_a_registered_vault_only_for_a_conflicted_deposit() {
+    let (mut world, _) = create_world();
+    let [abandoned, fundable] = [(); 2].map(|()| world.certify_deposit());
+    for deposit in [&abandoned, &fundable] {
+        world.network.execute_operation(&deposit.registration).unwrap();
+    }
+    spend_deposit_input(&mut world, &abandoned);
+    let error = propose_altered_plan(&mut world, |plan| {
+        plan.sweeps.retain(|sweep| sweep[0].vault != fundable.vault);
+        plan.unfundable_deposits.push(fundable.transaction.encode());
+    });
+    assert_eq!(error, UpgradeError::MissingSweep(fundable.vault.index));
+
+    world.mine_blocks(1);
+    let mut coordinator = Coordinator::new(&mut world).unwrap();
+    coordinator.graphless_index = Some(1);
+    coordinator.run_until(&mut world, Step::Finished).unwrap();
+    let plan = coordinator.plan.unwrap();
+    assert!(!has_sweep_for(&plan, &abandoned), "the plan needs the signers of an unfundable vault");
 }
 
 #[test]
