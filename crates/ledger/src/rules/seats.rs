@@ -168,7 +168,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
         let posted_heights =
             operators.iter().filter_map(|it| POSTED_HEARTBEATS.get(self.store, &it.member.address));
-        match 2 * posted_heights.filter(is_recent).count() > operators.len() {
+        // An evicted genesis member could not deposit the stake that opens the ledger.
+        match self.store.is_open() && 2 * posted_heights.filter(is_recent).count() > operators.len()
+        {
             true => Liveness::Majority,
             false => Liveness::Outage,
         }

@@ -41,11 +41,15 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     fn update_cosigning_seats(&mut self, registry: &Registry, height: BaseHeight) {
         let previous = SEATS.get(self.store);
         let mut seats = previous.clone();
+        // The ledger opens only with every genesis stake, and a member deposits only from a seat.
+        let is_open = self.store.is_open();
         seats.cosigning_watchers.append(&mut seats.queued_watchers);
         for address in &seats.cosigning_watchers {
             let Some(record) = self.store.get_member(address) else { continue };
             let Some(entry) = registry.get_entry(address).filter(|it| it.is_cosigning()) else {
-                self.set_member_status(record, MemberStatus::Left { height });
+                if is_open {
+                    self.set_member_status(record, MemberStatus::Left { height });
+                }
                 continue;
             };
             let last_seen = entry.lease.height;
@@ -55,7 +59,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 MEMBERS.set(self.store, address, &MemberRecord { last_seen, ..record });
             }
         }
-        seats.cosigning_watchers.retain(|address| registry.is_cosigning(address));
+        seats.cosigning_watchers.retain(|address| !is_open || registry.is_cosigning(address));
         if seats != previous {
             SEATS.set(self.store, &seats);
         }

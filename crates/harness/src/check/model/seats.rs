@@ -141,7 +141,8 @@ impl Model<'_> {
                 Some(it) if it.kind == WatcherKind::Cosigning => {
                     claimant.last_seen = it.renewal_height
                 }
-                _ => claimant.status = Status::Left(self.height),
+                _ if self.is_open => claimant.status = Status::Left(self.height),
+                _ => {}
             }
         }
         let grace_end = self.registry.start_height.add_blocks(self.parameters.cosigner_lease);
@@ -184,7 +185,7 @@ impl Model<'_> {
         let quorum = seated_count - seated_count.saturating_sub(1) / 3;
         if self.era == Era::One || count_recent(|it| Some(it.last_seen)) >= quorum {
             Liveness::Quorum
-        } else if count_recent(|it| it.last_posted) > seated_count / 2 {
+        } else if self.is_open && count_recent(|it| it.last_posted) > seated_count / 2 {
             Liveness::Majority
         } else {
             Liveness::Minority

@@ -7,6 +7,7 @@ use tovana_protocol::base::Tag;
 use tovana_protocol::registry::{Change, RegistryTag};
 use tovana_protocol::{Action, Amount, Era, MAX_COSIGNING_WATCHERS, Parameters};
 
+use super::seats::post_heartbeats;
 use super::{get_code, join_network, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
@@ -101,4 +102,21 @@ fn standing_watcher_needs_a_lease_and_loses_its_slot_without_one() {
         [0, 1].map(|index| network.state.get_standing_watcher(&User(index).get_address()).is_some())
     };
     assert_eq!(Era::ALL.map(run_history), [[true, true], [true, false]]);
+}
+
+#[test]
+fn late_genesis_members_keep_their_seats_until_the_ledger_opens() {
+    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 5, 2);
+    let late_members = [Actor::Operator(4), Watcher(1)];
+    network.mine_blocks(network.config.parameters.cosigner_lease);
+    let announcement = RegistryTag::Announcement(vec![Watcher(1).get_address()]);
+    let announcement = network.build_registry_post(announcement, Amount::ZERO);
+    network.mine_block(vec![announcement]);
+    post_heartbeats(&mut network, 3, 11);
+    network.mine_renewal(Watcher(0));
+    mine_change(&mut network, Change::PassOver { survivor: Watcher(0).get_address() }, Watcher(0));
+    assert_eq!(late_members.map(|it| network.get_member(it).has_seat()), [true; 2]);
+    network.fund_genesis();
+    post_heartbeats(&mut network, 3, 6);
+    assert_eq!(late_members.map(|it| network.get_member(it).has_seat()), [false; 2]);
 }
