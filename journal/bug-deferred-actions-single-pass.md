@@ -3,7 +3,7 @@
 Found by a model that did not write the code, on real processes.
 
 - **Showed:** after an outage of all nodes for `inclusion_timeout`, a user kept both a paid exit and its balance. In a second case a receipt was void.
-  No account had overdrawn.
+  No account had overdrawn. A second model showed that an outage past its deadline dropped an unpaid exit.
 - **Cause:** the log's first import made one pass over the queue, so it dropped each action that a later entry funded. The same kind, by reading:
   no order executes a payment and its refund once an exit has taken the first funds; a retry expired a withdrawal that had a receipt;
   and strangers' unfunded or expired exits delayed every payment's retry without limit.

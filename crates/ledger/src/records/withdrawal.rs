@@ -119,6 +119,8 @@ pub(crate) struct RetryQueue {
     pub cursor: Option<(DeferredList, u64)>,
     /// Whether an action may have become executable since the last pass began.
     pub needs_pass: bool,
+    /// Whether a payment or a paid exit has failed in the last pass.
+    pub has_creditor: bool,
     /// The last import of the log that retries, however many actions strangers have queued.
     pub last_height: BaseHeight,
 }

@@ -2,9 +2,8 @@
 //!
 //! The replicas executed them in order, so each had its funds and used its nonce. It may have a receipt,
 //! or an operator may have paid it. One can fund any other, so each import retries them in passes,
-//! until a pass completes none. The credit that a payment lacks may be a refund or a share of the fees,
-//! which arrives only after the log has resumed. So the retries go on while a payment remains, for
-//! up to `inclusion_timeout`.
+//! until a pass completes none. The missing credit may be a refund, which needs a proof after the log
+//! has resumed. So the retries go on while a payment or a paid exit remains, for up to `inclusion_timeout`.
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -16,7 +15,9 @@ use tovana_state::Store;
 use super::nonces::NonceUse;
 use crate::cost::{ITEM_COST, MAX_DUE_TASKS, compute_posted_cost};
 use crate::ledger::Route;
-use crate::storage::{DEFERRED_ACTION_LISTS, DEFERRED_ACTIONS, FORCED_IMPORT_COUNT, RETRY_QUEUE};
+use crate::storage::{
+    DEFERRED_ACTION_LISTS, DEFERRED_ACTIONS, FORCED_IMPORT_COUNT, PAYOUTS, RETRY_QUEUE, SEATS,
+};
 use crate::{
     Account, DeferredAction, DeferredList, DeferredStep, Event, Host, Ledger, LedgerError, Origin,
     Queries, RetryQueue, WithdrawalId, get_account_key,
@@ -99,14 +100,18 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Begins an import. `follows_forced` says that overtaken operations may have preceded it.
     pub(crate) fn request_retry_pass(&mut self, origin: Origin, follows_forced: bool) {
         let Some(mut queue) = RETRY_QUEUE.get(self.store, &()) else { return };
-        let payments = (queue.logged_height, DeferredList::Payments);
-        queue.needs_pass |=
-            follows_forced || DEFERRED_ACTION_LISTS.get_first(self.store, payments).is_some();
+        queue.needs_pass |= follows_forced || queue.has_creditor;
         if follows_forced && matches!(origin, Origin::Segment(_)) {
             // New operations follow this import. Strangers' exits must not delay the payments.
             queue.cursor = None;
-            let timeout = self.config.parameters.inclusion_timeout;
-            queue.last_height = self.store.get_imported_height().add_blocks(timeout);
+            let (parameters, height) = (&self.config.parameters, self.store.get_imported_height());
+            queue.last_height = height.add_blocks(parameters.inclusion_timeout);
+            // The replicas' epoch boundary shared the fees of the overtaken log too.
+            if (height.0 - 1) / parameters.epoch_length
+                > queue.logged_height.0 / parameters.epoch_length
+            {
+                self.distribute_fees(&SEATS.get(self.store));
+            }
         }
         RETRY_QUEUE.set(self.store, &(), &queue);
     }
@@ -122,11 +127,11 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let find_first =
             |store: &S, list| Some((list, DEFERRED_ACTION_LISTS.get_first(store, (period, list))?));
         if queue.cursor.is_none() && core::mem::take(&mut queue.needs_pass) {
+            queue.has_creditor = false;
             queue.cursor = find_first(self.store, DeferredList::Payments)
                 .or_else(|| find_first(self.store, DeferredList::Exits));
         }
-        let is_finished =
-            queue.cursor.is_none() && find_first(self.store, DeferredList::Payments).is_none();
+        let is_finished = queue.cursor.is_none() && !queue.has_creditor;
         if FORCED_IMPORT_COUNT.get(self.store) == 0
             && (is_finished || self.store.get_imported_height() > queue.last_height)
         {
@@ -173,6 +178,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             }
         }
         let (netted_indexes, netting_task_count) = self.net_transfers(&unfunded);
+        queue.has_creditor |= netted_indexes.len() < unfunded.len();
         for index in netted_indexes {
             self.remove_deferred_action(queue, DeferredList::Payments, index);
         }
@@ -188,6 +194,9 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             if result.is_err() {
                 if !depends_on_order(&result) {
                     self.remove_deferred_action(queue, DeferredList::Exits, index);
+                } else if let Some(withdrawal) = signed.action.get_withdrawal() {
+                    queue.has_creditor |=
+                        PAYOUTS.contains(self.store, &withdrawal.connector.outpoint);
                 }
                 return task_count;
             }

@@ -30,6 +30,7 @@ pub(super) struct RetryQueue {
     action_count: u64,
     cursor: Option<RetryOrder>,
     needs_pass: bool,
+    has_creditor: bool,
     last_height: BaseHeight,
 }
 
@@ -79,12 +80,15 @@ impl Model<'_> {
     /// Precedes each import. `is_logged` says that it is not forced.
     pub(super) fn request_retry_pass(&mut self, is_logged: bool) {
         if let Some(queue) = &mut self.retry_queue {
-            queue.needs_pass |= self.logged_height < self.height
-                || queue.actions.keys().any(|(is_exit, _)| !is_exit);
+            queue.needs_pass |= self.logged_height < self.height || queue.has_creditor;
             if is_logged && self.logged_height < self.height {
                 queue.cursor = None;
                 queue.last_height =
                     self.height.next().add_blocks(self.parameters.inclusion_timeout);
+                let epoch_length = self.parameters.epoch_length;
+                if self.height.0 / epoch_length > queue.logged_height.0 / epoch_length {
+                    self.distribute_fees();
+                }
             }
         }
     }
@@ -94,7 +98,7 @@ impl Model<'_> {
         while task_count < MAX_DUE_TASKS {
             let first = queue.actions.keys().next().copied().filter(|_| queue.needs_pass);
             let next = queue.cursor.or(first);
-            let is_finished = next.is_none() && queue.actions.keys().all(|(is_exit, _)| *is_exit);
+            let is_finished = next.is_none() && !queue.has_creditor;
             if self.logged_height == self.height && (is_finished || self.height > queue.last_height)
             {
                 return;
@@ -105,6 +109,7 @@ impl Model<'_> {
                 break;
             };
             queue.needs_pass &= queue.cursor.is_some();
+            queue.has_creditor &= queue.cursor.is_some();
             let mut remaining = queue.actions.range(order..).map(|(order, _)| *order);
             let batch: Vec<_> = (remaining.clone().take_while(|order| order.0 == is_exit))
                 .take(if is_exit { 1 } else { MAX_BATCH_PAYMENTS })
@@ -133,7 +138,10 @@ impl Model<'_> {
         };
         let next_nonce = self.get_account(&sender).nonce;
         match result {
-            Err(code) if RETRIED_CODES.contains(&code) => {}
+            Err(code) if RETRIED_CODES.contains(&code) => {
+                queue.has_creditor |=
+                    signed.action.get_withdrawal().is_some_and(|it| self.has_payout(it));
+            }
             Ok(()) if next_nonce < nonce => {
                 queue.actions.insert(order, (signed, DeferredStep::UseExitNonce));
             }
@@ -166,7 +174,9 @@ impl Model<'_> {
                 Err(_) => queue.remove_action(order),
             }
         }
+        let failed_count = unfunded.len();
         let netting_task_count = self.net_transfers(&mut unfunded);
+        queue.has_creditor |= unfunded.len() < failed_count;
         for (order, _) in unfunded {
             self.complete_payment(queue, order, false);
         }

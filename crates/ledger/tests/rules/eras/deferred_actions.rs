@@ -242,28 +242,38 @@ fn overtaken_withdrawal_that_lost_its_key_or_lock_to_an_exit_executes_only_if_it
 }
 
 #[test]
-fn transfer_of_a_share_of_the_fees_executes_after_the_next_epoch_boundary() {
+fn transfer_of_a_share_of_the_fees_executes_in_the_first_import_of_the_log() {
     let mut network = start_outage(0);
+    simulate_outage(&mut network);
     (0..5).for_each(|_| log_action(&mut network, User(2), build_transfer(User(3), 1)));
     log_action(&mut network, User(2), build_transfer(Operator(0), 5_000));
     log_action(&mut network, Operator(0), build_transfer(User(0), 5_020));
-    network.mine_blocks(network.config.parameters.epoch_length + 1);
+    network.mine_blocks(1);
     assert_eq!(network.get_balance(User(0)), Amount(5_020));
     assert_eq!(network.state.get_expiry_height(), network.get_height());
 }
 
 #[test]
-fn transfer_of_a_refund_executes_after_the_proof_of_its_connector() {
-    let mut network = start_outage(5_000 + FEE);
-    let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
-    let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
-    force_import(&mut network, vec![spend]);
-    let position = TransactionPosition { height: network.get_height(), index: 1 };
-    log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
-    log_action(&mut network, User(0), build_transfer(User(2), 4_000));
-    network.mine_blocks(5);
-    let proof = Operation::ProveConnector { sender: User(0).get_address(), nonce: 0, position };
-    network.execute_operation(&proof).unwrap();
-    network.mine_blocks(1);
-    assert_eq!(network.get_balance(User(2)).0, STARTING_BALANCE.0 + 4_000);
+fn transfer_or_paid_exit_of_a_refund_executes_after_the_proof_of_its_connector() {
+    for is_exit in [false, true] {
+        let mut network = start_outage(5_000 + FEE);
+        let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+        let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
+        force_import(&mut network, vec![spend]);
+        let position = TransactionPosition { height: network.get_height(), index: 1 };
+        log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
+        if is_exit {
+            let (exit, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
+            force_exits(&mut network, User(0), &exit, 1);
+            let payout = network.build_payout(Operator(0), &[exit]);
+            force_import(&mut network, vec![payout]);
+        } else {
+            log_action(&mut network, User(0), build_transfer(Operator(0), 4_000));
+        }
+        network.mine_blocks(5);
+        let proof = Operation::ProveConnector { sender: User(0).get_address(), nonce: 0, position };
+        network.execute_operation(&proof).unwrap();
+        network.mine_blocks(1);
+        assert_eq!(network.get_balance(Operator(0)), Amount(4_000), "is_exit is {is_exit}");
+    }
 }

@@ -220,7 +220,8 @@ fn paid_exit_that_overtook_its_funds_is_debited_once_and_voids_no_later_receipt(
             }
         }
         let balances = [RECIPIENT, Operator(0), DEPOSITOR].map(|it| network.get_balance(it).0);
-        assert_eq!(balances, [200_000 - 71_000 - 810, 71_000, 700]);
+        let fee_share = if is_log_resumed { 2 * 110 / 5 } else { 0 };
+        assert_eq!(balances, [200_000 - 71_000 - 810, 71_000 + fee_share, 700]);
     }
 }
 
