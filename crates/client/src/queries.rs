@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tovana_protocol::{Address, Member, Operation, OperationId, Receipt, Role, SignedAction};
+use tovana_protocol::{
+    Action, Address, Amount, Member, Operation, OperationId, Receipt, Role, SignedAction,
+};
 
 use crate::api::route::{self, Route};
 use crate::api::{
@@ -64,22 +66,28 @@ impl Client {
     }
 
     /// Lists one page of `sender`'s actions, from the used `nonce` down. The page is empty if a
-    /// forced exit, which has no position in the log, used that nonce.
+    /// forced exit, which has no position in the log, used that nonce. A skipped action has paid
+    /// nothing, so it is listed as a transfer of 0 to `sender`.
     pub async fn list_sent_actions(
         &self,
         sender: Address,
         nonce: u64,
     ) -> Result<Vec<SentAction>, ClientError> {
         // Starting at the nonce's own position skips any number of incoming transfers.
-        let Some(receipt) = self.get_receipt_by_nonce(sender, nonce).await? else {
-            let is_exit = self.get_withdrawal_state(sender, nonce).await.is_ok();
-            return is_exit.then(Vec::new).ok_or(ClientError::UnknownAction { nonce });
+        let position = match self.get_receipt_by_nonce(sender, nonce).await? {
+            Some(receipt) => get_position(&receipt),
+            None if self.get_withdrawal_state(sender, nonce).await.is_ok() => return Ok(Vec::new()),
+            None => self.find_skip_position(sender, nonce).await?,
         };
-        let before = Some(get_position(&receipt) + 1);
+        let before = Some(position.saturating_add(1));
         let query = HistoryQuery { before, limit: Some(MAX_PAGE_ENTRIES) };
         let read_entry = |HistoryEntry { id, timestamp_ms, operation, .. }| match operation {
             Operation::Signed(action) if action.sender == sender => {
                 Some(SentAction { action, id, timestamp_ms })
+            }
+            Operation::SkipAction(skipped) if skipped.sender == sender => {
+                let action = Action::Transfer { recipient: sender, amount: Amount::ZERO };
+                Some(SentAction { action: SignedAction { action, ..*skipped }, id, timestamp_ms })
             }
             _ => None,
         };
@@ -88,6 +96,25 @@ impl Client {
         let is_complete = sent.first().is_some_and(|first| first.action.nonce == nonce)
             && sent.is_sorted_by(|later, earlier| later.action.nonce > earlier.action.nonce);
         is_complete.then_some(sent).ok_or(ClientError::UnknownAction { nonce })
+    }
+
+    async fn find_skip_position(&self, sender: Address, nonce: u64) -> Result<u64, ClientError> {
+        let mut query = HistoryQuery { before: None, limit: Some(MAX_PAGE_ENTRIES) };
+        loop {
+            let page = self.list_history(sender, &query).await?;
+            for entry in page.entries {
+                match entry.operation {
+                    Operation::SkipAction(it) if (it.sender, it.nonce) == (sender, nonce) => {
+                        return Ok(entry.position);
+                    }
+                    Operation::Signed(it) if it.sender == sender && it.nonce <= nonce => {
+                        return Err(ClientError::UnknownAction { nonce });
+                    }
+                    _ => {}
+                }
+            }
+            query.before = Some(page.next_before.ok_or(ClientError::UnknownAction { nonce })?);
+        }
     }
 
     /// Lists the withdrawals that the ledger has debited and not seen paid. It has no proof, so

@@ -70,7 +70,8 @@ pub async fn get_receipt(
         let Some(position) = index.find_nonce(&sender, nonce, view.get_end_position())? else {
             return Ok(None);
         };
-        let is_match = involves_account(&chain.read_operation(position)?, &sender, Direction::Sent);
+        let is_match =
+            matches!(chain.read_operation(position)?, Operation::Signed(it) if it.sender == sender);
         Ok(is_match.then_some(position))
     };
     let message = format!("the log has no action by {sender} with nonce {nonce}");
@@ -142,10 +143,13 @@ fn read_history(
 
 /// The index knows only a prefix of each address.
 fn involves_account(operation: &Operation, address: &Address, direction: Direction) -> bool {
-    let Operation::Signed(signed) = operation else { return false };
-    match direction {
-        Direction::Sent => signed.sender == *address,
-        Direction::Received => signed.action.get_transfer().is_some_and(|(it, _)| it == *address),
+    match (operation, direction) {
+        (Operation::Signed(signed), Direction::Sent) => signed.sender == *address,
+        (Operation::SkipAction(signed), Direction::Sent) => signed.sender == *address,
+        (Operation::Signed(signed), Direction::Received) => {
+            signed.action.get_transfer().is_some_and(|(it, _)| it == *address)
+        }
+        _ => false,
     }
 }
 

@@ -104,10 +104,14 @@ impl Index {
                 let position = Position::new(segment_index, index);
                 entries
                     .push((build_key(ID_KIND, &hashed.operation_ids[index].0, position), [0; 8]));
-                let Ok(Operation::Signed(signed)) = Operation::decode(bytes) else { continue };
+                let (transfer, signed) = match Operation::decode(bytes) {
+                    Ok(Operation::Signed(signed)) => (signed.action.get_transfer(), signed),
+                    Ok(Operation::SkipAction(signed)) => (None, *signed),
+                    _ => continue,
+                };
                 let key = build_key(Direction::Sent as u8, &signed.sender.0, position);
                 entries.push((key, signed.nonce.to_le_bytes()));
-                if let Some((recipient, _)) = signed.action.get_transfer() {
+                if let Some((recipient, _)) = transfer {
                     let key = build_key(Direction::Received as u8, &recipient.0, position);
                     entries.push((key, [0; 8]));
                 }

@@ -150,6 +150,15 @@ async fn a_carried_action_that_fails_voids_no_later_receipt() {
     let receipt = replica.get_receipt(id).await.unwrap();
     assert!(receipt.is_some(), "a failed action voided the next receipt of its sender");
     assert!(replica.get_receipt(failed_id).await.unwrap().is_none());
+    let (client, sender) = (cluster.build_client([0]), Actor::User(1).get_address());
+    assert!(client.get_receipt_by_nonce(sender, 0).await.unwrap().is_none());
+    // A replica alone has no route for withdrawals, so the search for an exit ends with this timeout.
+    let client = client.with_timeout(std::time::Duration::from_secs(15));
+    for (nonce, expected) in [(0, &[0][..]), (1, &[1, 0])] {
+        let sent = client.list_sent_actions(sender, nonce).await.unwrap();
+        let amounts = sent.iter().map(|it| it.action.action.get_transfer().unwrap().1.0);
+        assert_eq!(Vec::from_iter(amounts), expected);
+    }
 
     let transfer = Action::Transfer { recipient, amount: Amount::ZERO };
     let Operation::Signed(failing) = cluster.sign(Actor::User(1), 2, transfer) else {

@@ -200,6 +200,9 @@ pub fn describe_operation(operation: &Operation, viewer: Option<Address>) -> Str
             let vault = &certificate.vault;
             format!("deposit of {} registered as vault {}", vault.amount, vault.index)
         }
+        Operation::SkipAction(signed) => {
+            format!("nonce {} skipped, because its action failed", signed.nonce)
+        }
         _ => "bridge operation".to_owned(),
     }
 }
