@@ -9,5 +9,6 @@ Found by a model that did not write the code, on processes.
 - **Fix:** a conflict extends to the sweeps that depend on the deposit. The coordinator omits such vaults, and the plan has their
   transactions as proof. On other nodes, an absent signer of only unfunded vaults no longer prevents consent.
 - **Left:** a coordinator that did not certify the deposit has no proof, and still needs those signers.
+  `coordinator_without_its_graph_omits_the_vault_of_a_conflicted_deposit` is expected to fail.
 - **Tests:** `deposit_that_is_revoked_two_eras_late_needs_no_further_sweep`,
   `member_without_its_graph_omits_a_registered_vault_only_for_a_conflicted_deposit`.

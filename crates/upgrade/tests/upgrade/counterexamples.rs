@@ -300,6 +300,21 @@ fn member_without_its_graph_omits_a_registered_vault_only_for_a_conflicted_depos
 }
 
 #[test]
+#[should_panic(expected = "the coordinator needs the signers of an unfundable vault")]
+fn coordinator_without_its_graph_omits_the_vault_of_a_conflicted_deposit() {
+    let (mut world, _) = create_world();
+    let abandoned = world.certify_deposit();
+    world.network.execute_operation(&abandoned.registration).unwrap();
+    spend_deposit_input(&mut world, &abandoned);
+    let proposals = std::mem::take(&mut world.proposals);
+    let mut coordinator = Coordinator::new(&mut world).unwrap();
+    world.proposals = proposals;
+    coordinator.run_until(&mut world, Step::Finished).unwrap();
+    let has_sweep = has_sweep_for(&coordinator.plan.unwrap(), &abandoned);
+    assert!(!has_sweep, "the coordinator needs the signers of an unfundable vault");
+}
+
+#[test]
 fn newcomer_joins_no_plan_whose_roster_precedes_its_seat() {
     let (mut world, _) = create_world();
     let (newcomer, coin_key) = (Actor::Watcher(1), Keys::from_seed([9; 32]).payout);
