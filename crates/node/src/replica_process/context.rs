@@ -115,22 +115,21 @@ impl ReplicaContext {
         }
     }
 
-    /// Call it when the link has closed. Completes when one closes with no announced restart.
-    pub(super) async fn serve_restarted_guards(&self) -> anyhow::Result<()> {
-        loop {
-            let Some(listener) = self.link_listener.lock().take() else { return Ok(()) };
-            self.is_guard_replaying.store(true, Ordering::Relaxed);
-            self.guard_status.send_modify(|status| {
-                (status.stored_segment_count, status.precedence) = (None, SettledPrecedence::Never);
-            });
-            let pid = rustix::process::getppid().context("the replica process has no parent")?;
-            let outbound = accept_from(&listener, pid).await?;
-            let inbound = accept_from(&listener, pid).await?;
-            drop(listener);
-            tokio::spawn(serve_link(inbound, super::routes::build_routes(self)));
-            tracing::info!("the replica has reconnected to the restarted guard");
-            self.guard.reconnect(outbound).await?.await;
-        }
+    /// Waits for the restarted guard. The returned future drives the calls to it, until that link closes.
+    pub(super) async fn reconnect_guard(
+        &self,
+        listener: UnixListener,
+    ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+        self.is_guard_replaying.store(true, Ordering::Relaxed);
+        self.guard_status.send_modify(|status| {
+            (status.stored_segment_count, status.precedence) = (None, SettledPrecedence::Never);
+        });
+        let pid = rustix::process::getppid().context("the replica process has no parent")?;
+        let outbound = accept_from(&listener, pid).await?;
+        let inbound = accept_from(&listener, pid).await?;
+        tokio::spawn(serve_link(inbound, super::routes::build_routes(self)));
+        tracing::info!("the replica has reconnected to the restarted guard");
+        self.guard.reconnect(outbound).await
     }
 }
 

@@ -64,7 +64,16 @@ impl ReplicaProcess {
         tracing::info!(pid = std::process::id(), "replica started");
         let serve_guards = async {
             connection.await.ok();
-            context.serve_restarted_guards().await
+            loop {
+                let Some(listener) = context.link_listener.lock().take() else { return Ok(()) };
+                // The tasks start again, because the next guard has none of their offers.
+                tasks.shutdown().await;
+                let connection = context.reconnect_guard(listener).await?;
+                for service in services::build_services(&context, &config.service_names) {
+                    drop(service.start(&context, &context.metrics, &mut tasks));
+                }
+                connection.await;
+            }
         };
         let result = tokio::select! {
             never = serve_public_router(listener, router, tls) => match never {},
