@@ -115,7 +115,8 @@ def test_fees_rows_and_states_agree_with_the_statement(page: Page, devnet: Devne
         operation_id = find_entry(kind, amount)["cause"]["operation_id"]
         own_entries = [it for it in entries if it["cause"]["operation_id"] == operation_id]
         assert sum(it["change"]["fee"] for it in own_entries) == fee
-        submit_search(page, operation_id)
+        # An identifier is accepted in either case.
+        submit_search(page, operation_id.upper() if kind == "transfer" else operation_id)
         expect(result).to_contain_text(f"Amount{amount:,}Fee{fee:,}Nonce")
     submit_search(page, find_entry("exit", 46000)["cause"]["txid"])
     expect(result).to_contain_text("exit: paid")

@@ -214,7 +214,7 @@ export async function renderSearchResult(query, cursor, tip) {
     return createElement("p.warning", message);
   }
   const receipt = await findResource("/v1/operations/{id}", { id: query });
-  if (receipt) return renderOperation(query, receipt);
+  if (receipt) return renderOperation(query.toLowerCase(), receipt);
   const dispute = await findResource("/v1/disputes/{challenge_txid}", { challenge_txid: query });
   if (dispute) return renderDispute(dispute, tip);
   const firstVout = Number(cursor);
