@@ -1,9 +1,10 @@
-//! `tovana challenge` with a lender that stops after the bond is posted.
+//! `tovana challenge` when it or its lender stops after the bond is posted.
 
 use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tovana_harness::devnet::Devnet;
 use tovana_harness::scenarios::disputes::WATCHER;
@@ -49,9 +50,21 @@ async fn a_lender_that_lost_its_disk_and_its_mirror_returns_the_bond() -> Result
     recover_bond(true).await
 }
 
-async fn recover_bond(is_lender_erased: bool) -> Result<()> {
-    let fixture = Fixture::acquire().await;
-    let mut config = build_config(&fixture);
+async fn wait_for_bond(devnet: &Devnet, log_path: &Path) -> Result<bitcoin::Txid> {
+    let bond_txid: bitcoin::Txid = wait_for("the bond is posted", TIMEOUT, async || {
+        let log = std::fs::read_to_string(log_path)?;
+        let line = log.lines().find(|line| line.contains("Posted a bond"));
+        Ok(line.and_then(|line| line.rsplit(' ').next()?.parse().ok()))
+    })
+    .await?;
+    let find_bond = async || Ok(devnet.base.get_transaction(bond_txid).await?);
+    wait_for("the bond is in the mempool", TIMEOUT, find_bond).await?;
+    Ok(bond_txid)
+}
+
+/// Funds a stranger, stops the base clock, and returns a false Claim that no member challenges.
+async fn start_with_false_claim(fixture: &Fixture) -> Result<(Devnet, bitcoin::Txid)> {
+    let mut config = build_config(fixture);
     config.misbehaviours.insert(WATCHER, "without:challenger".into());
     let devnet = Devnet::start(config).await?;
     let (parameters, directory) = (&devnet.network.genesis.parameters, &devnet.config.directory);
@@ -63,17 +76,16 @@ async fn recover_bond(is_lender_erased: bool) -> Result<()> {
     wait_for_spares(&devnet, CHEATER).await?;
     devnet.base_admin.set_block_interval(None).await?;
     let [claim] = file_claims(&devnet, [vault.index]).await?;
+    Ok((devnet, claim.txid))
+}
 
+async fn recover_bond(is_lender_erased: bool) -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, claim_txid) = start_with_false_claim(&fixture).await?;
+    let (parameters, directory) = (&devnet.network.genesis.parameters, &devnet.config.directory);
     let (process, log_path) =
-        (start_challenge(&devnet, claim.txid)?, directory.join(LOG_FILE_NAME));
-    let bond_txid: bitcoin::Txid = wait_for("the bond is posted", TIMEOUT, async || {
-        let log = std::fs::read_to_string(&log_path)?;
-        let line = log.lines().find(|line| line.contains("Posted a bond"));
-        Ok(line.and_then(|line| line.rsplit(' ').next()?.parse().ok()))
-    })
-    .await?;
-    let find_bond = async || Ok(devnet.base.get_transaction(bond_txid).await?);
-    wait_for("the bond is in the mempool", TIMEOUT, find_bond).await?;
+        (start_challenge(&devnet, claim_txid)?, directory.join(LOG_FILE_NAME));
+    let bond_txid = wait_for_bond(&devnet, &log_path).await?;
     devnet.kill_nodes(&[WATCHER]);
     devnet.base_admin.mine_blocks(parameters.claim_timeout - parameters.game_timeout).await?;
     require_failure(process, &log_path, "had to be challenged before").await?;
@@ -85,13 +97,48 @@ async fn recover_bond(is_lender_erased: bool) -> Result<()> {
     devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
     let bond = bitcoin::OutPoint::new(bond_txid, 0);
     wait_until("the lender answers", TIMEOUT, async || {
-        require_failure(start_challenge(&devnet, claim.txid)?, &log_path, "returns bond").await?;
+        require_failure(start_challenge(&devnet, claim_txid)?, &log_path, "returns bond").await?;
         Ok(true)
     })
     .await?;
     let find_spend = async || Ok(devnet.base.get_spend(bond).await?);
     let spend = wait_for("the bond is settled", TIMEOUT, find_spend).await?;
     let refund = devnet.base.get_transaction(spend.txid).await?.context("no transaction")?;
+    let keys = tovana_keys::Keys::from_seed([1; 32]);
     ensure!(refund.output[0].script_pubkey == keys.payout.build_script(), "bond {bond} is lost");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_suspended_challenge_ends_once_its_lender_has_closed_the_channel() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let (devnet, claim_txid) = start_with_false_claim(&fixture).await?;
+    let parameters = &devnet.network.genesis.parameters;
+    let process = start_challenge(&devnet, claim_txid)?;
+    let log_path = devnet.config.directory.join(LOG_FILE_NAME);
+    let bond_txid = wait_for_bond(&devnet, &log_path).await?;
+    // No block follows the bond's finality, so the Challenge cannot confirm.
+    wait_until("the bond confirms", TIMEOUT, async || {
+        devnet.base_admin.mine_blocks(1).await?;
+        Ok(devnet.base.get_confirmation_height(bond_txid).await?.is_some())
+    })
+    .await?;
+    devnet.base_admin.mine_blocks(parameters.confirmations - 1).await?;
+    let is_borrowed = async || Ok(std::fs::read_to_string(&log_path)?.contains("borrowed channel"));
+    wait_until("the channel is borrowed", TIMEOUT, is_borrowed).await?;
+
+    let process_id = process.id().and_then(|id| Pid::from_raw(id as i32)).context("it exited")?;
+    kill_process(process_id, Signal::STOP)?;
+    // An upload that was under way reaches the mempool first.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    devnet.base_admin.drop_transactions(None).await?;
+    devnet.base_admin.mine_blocks(parameters.challenge_window).await?;
+    wait_until("the lender keeps the bond", TIMEOUT, async || {
+        devnet.base_admin.mine_blocks(1).await?;
+        Ok(devnet.base.get_spend(bitcoin::OutPoint::new(bond_txid, 0)).await?.is_some())
+    })
+    .await?;
+    devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
+    kill_process(process_id, Signal::CONT)?;
+    require_failure(process, &log_path, "closed the borrowed channel").await
 }

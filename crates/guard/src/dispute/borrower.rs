@@ -326,6 +326,10 @@ async fn follow_game(
     loop {
         let chain = ChainView::new(guard);
         let challenge = chain.find_challenge(channel)?;
+        ensure!(
+            challenge.is_some() || chain.find_spender(channel.get_root())?.is_none(),
+            "the lender closed the borrowed channel before its Challenge confirmed"
+        );
         let transcript =
             challenge.map(|challenge| Transcript::read(&chain, challenge)).transpose()?;
         if let Some(transcript) = transcript.filter(|latest| Some(latest) != reported.as_ref()) {
