@@ -32,5 +32,5 @@ By reading, an account that never overdrew still loses an action in these cases.
 
 - Its cycle spans two batches of 64 deferred payments, or passes through the credit of a withdrawal's payer.
 - Its retry takes more than one import, and a new operation spends the funds first. So does an exit in the block of the first retry.
-- Reordering moves a new account's `record_fee` to a sender that has nothing left.
+- Reordering moves a new account's `record_fee` to a sender that has nothing left. It can also save a sender that fee, which one of the tester's cases shows.
 - It is the posted `Withdraw` of a wallet of era 1, and its sender's next operation skipped its nonce.
