@@ -15,7 +15,20 @@ One release cluster of 7 operators, 2,000,000 accounts and 3,000 transfers a sec
 | No purge delay | 357 + 468 | 49 | 353 + 904 | 27 |
 | No huge pages either (a delay of 10 ms in the second run) | 285 + 386 | 51 | 279 + 839 | 27 |
 
-So it costs the replica about a quarter more CPU at that rate. Higher rates were not measured. A replica that is starved of CPU
-still grows, for a reason that was not found. In one run of 4 operators with the same accounts and rate, a replica at the lowest priority
-shared one core with a busy loop. In 56 s it fell 43 s behind, and grew from 236 to 504 MiB of anonymous memory and from 48 to 240 threads, while the others
-reached at most 339 MiB. With all four starved, none passed 347 MiB.
+So it costs the replica about a quarter more CPU at that rate. Higher rates were not measured.
+
+## A replica that is starved of CPU
+
+- **Showed as:** a replica that fell 43 s behind grew from 236 to 504 MiB of anonymous memory, and from 48 to 240 threads.
+- **Cause:** each proposal started a task to execute it, which kept every state from the head at its start until it finished.
+- **Fix:** only a block within 32 of the head executes ahead of its verdict.
+- **Test:** `an_operator_whose_execution_lags_keeps_no_state_for_each_new_block`. Without the fix, 197 references keep the head after 200 blocks.
+
+One release run each, of 4 operators with the same accounts and rate. One replica at niceness 10 shared a core with a busy loop for 60 s:
+
+| | Starved replica, MiB | The others, MiB | Load average at the end |
+|---|---|---|---|
+| Before | 214 to 392 | at most 318 | 310 |
+| After | 216 to 296 | at most 295 | 143 |
+
+The loads differ, and neither run repeated the growth in threads or past 1 GiB, so another cause may remain.
