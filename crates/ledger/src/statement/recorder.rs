@@ -57,6 +57,9 @@ pub fn record_segment(
 impl<S: Store, H: Host> Recorder<'_, '_, S, H> {
     fn record_import(&mut self, origin: Origin, height: BaseHeight) {
         let mut next = self.ledger.start_import(origin, height).ok();
+        for Entry { change, cause } in self.take_entries() {
+            self.entries.push(change, cause);
+        }
         while let Some(cursor) = next {
             next = self.ledger.step_import(cursor);
             let deposit_txid = self.find_swept_deposit(cursor.position);

@@ -2,6 +2,7 @@
 
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use tovana_ledger::statement::record_segment;
 use tovana_ledger::testkit::Actor::{self, Operator, User};
 use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
 use tovana_ledger::{FEE_ACCOUNT, Queries};
@@ -248,7 +249,10 @@ fn transfer_of_a_share_of_the_fees_executes_in_the_first_import_of_the_log() {
     (0..5).for_each(|_| log_action(&mut network, User(2), build_transfer(User(3), 1)));
     log_action(&mut network, User(2), build_transfer(Operator(0), 5_000));
     log_action(&mut network, Operator(0), build_transfer(User(0), 5_020));
-    network.mine_blocks(1);
+    let (mut state, unrelated) = (network.state.clone(), network.build_spend(&[], Vec::new()));
+    let segment = Segment::Import(network.mine_block(vec![unrelated]).height);
+    let entries = record_segment(&mut state, &mut network.chain, 0, &segment, &[]);
+    assert!(entries.list_other_entries().all(|entry| entry.cause.txid.is_none()));
     assert_eq!(network.get_balance(User(0)), Amount(5_020));
     assert_eq!(network.state.get_expiry_height(), network.get_height());
 }
