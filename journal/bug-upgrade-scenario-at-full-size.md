@@ -7,4 +7,6 @@ Found by one run of `tovana scenario upgrade --seed 77341`: a release build of `
 - **Cause:** every guard and replica restarted within 0.1 s of the others. With 2,000,000 accounts each, the guards took 7 s to load,
   the replicas 22 s more, and consensus 3 s. The first receipt came 14 s after that.
 - **Fix:** a replica outlives the `exec` of its guard, and reads the rules from its state. The operators' guards restart one after another.
+- **Found in that fix** by a model that did not write it, and corrected: a restarted guard got its fronting offers up to 5 blocks late,
+  and a guard that waited for its turn reported that upgraded peers had not consented.
 - **Test:** `replicas_run_through_two_upgrades_and_stay_supervised`.

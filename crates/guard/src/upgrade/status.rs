@@ -103,6 +103,10 @@ pub async fn fetch_status(
         has_signed_commit: guard.upgrader.decided_era.lock().is_some(),
         ..UpgradeStatus::default()
     };
+    if guard.find_new_era().is_some() {
+        status.waiting_for.push("this guard's turn to restart in the new era".to_owned());
+        return Ok(status);
+    }
     let count_vaults = |guard: &Guard| {
         let (mut inventory, view) = (collect_inventory(guard)?, guard.settlement.get_view());
         inventory.check_sweep_count(&view.ledger)?;
