@@ -329,17 +329,31 @@ def test_row_with_another_slot_on_another_host_is_paid_once(era_2_user: User) ->
     assert wallet.get_base_balance() // AMOUNT == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused row is not planned again")
 def test_batch_that_lost_its_lock_pays_its_other_rows_when_repeated(era_2_user: User) -> None:
     wallet = era_2_user.open_wallet()
     rows = [Row(wallet.base_address, amount) for amount in (7_000, AMOUNT)]
     stored = f"[tovana.Row(wallet.base_address, it) for it in (7000, {AMOUNT})]"
     era_2_user.run_until_killed(f"wallet.withdraw_batch({stored}, idempotency_key='a')", "stored")
     era_2_user.open_wallet("other").withdraw_batch(rows[:1], idempotency_key="a")
-    for _ in range(2):
-        with suppress(tovana.WithdrawalError):
-            wallet.withdraw_batch(rows, idempotency_key="a")
+    assert len(wallet.withdraw_batch(rows, idempotency_key="a")) == 2
     assert wallet.get_base_balance() == AMOUNT + 7_000
+
+
+def test_stored_row_that_equals_a_paid_row_is_paid_once(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    row = Row(wallet.base_address, AMOUNT)
+    era_2_user.open_wallet("first").withdraw_batch([row], idempotency_key="a")
+    stored = f"[tovana.Row(wallet.base_address, it) for it in ({AMOUNT}, 7000, {AMOUNT})]"
+    era_2_user.run_until_killed(f"wallet.withdraw_batch({stored}, idempotency_key='a')", "stored")
+    # An attempt that leaves the other parts unresolved stores the first one as paid.
+    [operation] = wallet._store.list_unfinished()
+    parts = json.loads(operation.state)
+    parts[0]["state"] = {"paid": None}
+    wallet._store.save_state(operation, json.dumps(parts))
+    era_2_user.open_wallet("second").withdraw_batch([row, row], idempotency_key="a")
+    with suppress(tovana.WithdrawalError):
+        wallet.resume_operation("a")
+    assert wallet.get_base_balance() == 2 * AMOUNT + 7_000
 
 
 def test_deposit_cannot_use_the_key_of_a_transfer(era_2_user: User) -> None:

@@ -11,7 +11,3 @@
   repeated. A new key needs no search of the history.
 - **Test:** `lock_admits_the_withdrawals_of_one_owner_on_both_routes`, `different_commands_for_one_row_pay_it_once`,
   `test_stored_batch_and_single_withdrawal_with_one_key_pay_once`.
-
-Open: Python stores the refusal of a row that lost its lock or its slot as final, so no repeat in that state directory pays the row. It has to
-be planned again. A model that did not write the code found it. Expected to fail:
-`test_batch_that_lost_its_lock_pays_its_other_rows_when_repeated`.

@@ -10,9 +10,8 @@
 reads each transaction from the base ledger, and checks its own signature. It follows such an exit, and never signs it again.
 It searches the mempool itself, and the unimported blocks too if no watcher answers. A watcher that is behind the base ledger does not answer.
 
-**Cost.** A guard reads each base block once more. A withdrawal waits up to 10 s for a silent watcher. An exit that waits in a relay's
-queue is not shown. No query can show a signature that a node keeps to itself, so only an idempotency key covers that case:
-`restored_wallet_does_not_repeat_a_withdrawal_that_only_a_relay_holds` is expected to fail.
+**Cost.** A guard reads each base block once more. A withdrawal waits up to 10 s for a silent watcher.
+No query shows an exit that only a relay holds; [a lock](bug-relay-held-withdrawal.md) stops that one.
 
 **Test.** `check_posted_exit` in `each_base_payment_is_made_once_whatever_options_and_devices_finish_it`, and
 `restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quorum`.

@@ -7,8 +7,7 @@
 - **Cause:** The comparison was part of the CLI, read only the log, knew no keys of later parts, and took the faster of two answers. Dropping a row left its signature valid.
 - **Fix:** `Wallet::follow_run` serves both. It reads posted and executed exits too, and asks the watchers alone only if too few operators
   answer. It uses a dropped row's key for a transfer to the wallet itself, and the row is unfinished until that has executed.
-- **Cost:** A statement read at each comparison, and 110 in fees for a dropped row that no lock stops. During forced progress no statement
-  shows an executed exit, so the comparison of a file without a key can miss one that used no nonce.
+- **Cost:** A statement read at each comparison, and 110 in fees for a dropped row that no lock stops.
 - **Test:** `check_row_withdrawn_by_exit`, `check_lagging_watcher` and `check_dropped_row` in `different_commands_for_one_row_pay_it_once`;
   `test_stored_row_that_another_host_has_corrected_is_dropped`.
 
@@ -18,6 +17,3 @@ A model that did not write the code found two bugs in that fix:
   The CLI now stores it, and the next `exit` skips the row. Test: `exit_skips_a_dropped_row_that_no_quorum_can_revoke`.
 - Python paid a row twice if another version of the batch gave it another slot, because the comparison ignored each withdrawal with a part's
   terms. It now ignores only those with a paid part's terms. Test: `test_row_with_another_slot_on_another_host_is_paid_once`.
-
-Open, without tests: `exit` posts a replaced row if the history is already unreadable at the first comparison, and `resume` of a file without
-a key then fails. A balance below 111 cannot revoke a row. A row that was repeated under another slot is not revoked.

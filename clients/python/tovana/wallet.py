@@ -281,13 +281,15 @@ class Wallet:
     def _complete_withdrawals(
         self, operation: Operation, on_progress: ProgressCallback | None, *, is_resumed: bool
     ) -> list[Payout]:
-        if not operation.is_finished:
+        has_pending_part = not operation.is_finished
+        while has_pending_part:
             self._store.save_state(operation, self._native.renew_withdrawals(operation.state))
             parts = self._native.complete_withdrawals(
                 operation.key, operation.state, is_resumed, partial(_report_event, on_progress)
             )
-            is_finished = all("unresolved" not in part["state"] for part in json.loads(parts))
-            self._store.save_state(operation, parts, is_finished=is_finished)
+            states = {name for part in json.loads(parts) for name in part["state"]}
+            self._store.save_state(operation, parts, is_finished=states <= {"paid", "failed"})
+            has_pending_part, is_resumed = "pending" in states, False
         return _parse_payouts(operation.state)
 
 

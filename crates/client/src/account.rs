@@ -52,7 +52,9 @@ impl Client {
         let is_equal = |left: &Account, right: &Account| {
             (left.address, left.balance, left.nonce) == (right.address, right.balance, right.nonce)
         };
-        Poll::for_read(self, self.get_honest_threshold()).run(self, ask, is_equal).await
+        // The ledger checks the balance and the nonce of each payment.
+        let poll = Poll::for_read(self, self.get_honest_threshold());
+        poll.run_with_fallback(self, ask, is_equal, |_| true).await
     }
 
     /// Reads the record of `sender`'s payments under `key`. A stale answer is safe, because the
@@ -76,8 +78,11 @@ impl Client {
         {
             return Ok(record);
         }
-        self.read_agreed(&route::GET_PAYMENT_RECORD, parameters, &(), self.get_honest_threshold())
-            .await
+        let ask = |node: NodeClient| async move {
+            node.call(&route::GET_PAYMENT_RECORD, parameters, &()).await
+        };
+        let poll = Poll::for_read(self, self.get_honest_threshold());
+        poll.run_with_fallback(self, ask, Option::eq, Option::is_none).await
     }
 
     async fn request_proved_account(

@@ -86,9 +86,15 @@ pub enum ClientError {
     DeadlinePassed { deadline: BaseHeight },
     #[error(
         "the withdrawal with nonce {nonce} may have replaced this row, whose signature is not \
-         revoked yet: {reason}"
+         revoked yet, and expires at base height {deadline}: {reason}"
     )]
-    Unrevoked { nonce: u64, reason: String },
+    Unrevoked { nonce: u64, deadline: BaseHeight, reason: String },
+    #[error(
+        "the withdrawal of {amount} to {} was not sent again, because no node shows whether another \
+         device has withdrawn that row: {reason}",
+        tovana_keys::format_base_address(*.destination)
+    )]
+    Uncompared { amount: Amount, destination: tovana_protocol::base::OutputKey, reason: String },
     #[error("the deposit cannot confirm: {0}")]
     DepositConflict(Conflict),
     #[error("the base payment cannot confirm: {0}")]

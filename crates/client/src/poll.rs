@@ -2,7 +2,8 @@
 //!
 //! An answer with a proof needs one node. Any other answer, a refusal included, needs `f + 1`
 //! nodes that agree, of which one is honest. If so many cannot be reached, the watchers decide if
-//! they agree, because a user must be able to withdraw with every operator gone.
+//! they agree, because a user must be able to withdraw with every operator gone. That takes
+//! every watcher whose lease is live.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -118,6 +119,18 @@ impl Poll {
         ask: impl Fn(NodeClient) -> Answer,
         is_equal: impl Fn(&T, &T) -> bool,
     ) -> Result<T, ClientError> {
+        self.run_with_fallback(client, ask, is_equal, |_| false).await
+    }
+
+    /// Like [`Self::run`]. After the timeout, an answer that `is_safe` even if it is false needs only
+    /// the watchers that have answered.
+    pub async fn run_with_fallback<T, Answer: Future<Output = Result<T, NodeError>>>(
+        self,
+        client: &Client,
+        ask: impl Fn(NodeClient) -> Answer,
+        is_equal: impl Fn(&T, &T) -> bool,
+        is_safe: fn(&T) -> bool,
+    ) -> Result<T, ClientError> {
         let start = Instant::now();
         let mut tally = Tally {
             answer_vote_count: self.vote_count,
@@ -139,7 +152,13 @@ impl Poll {
             // A watcher that has not answered may be the honest one.
             let is_complete = tally.watcher_votes.len() == watcher_indexes.len();
             if elapsed >= self.timeout || (is_complete && tally.has_watcher_agreement()) {
-                return tally.decide_by_watcher(elapsed);
+                let get_address = |&index: &usize| client.get_nodes()[index].get_entry().address;
+                let responders: Vec<_> = tally.watcher_votes.keys().map(get_address).collect();
+                let answer = tally.decide_by_watcher(elapsed)?;
+                if !is_complete && !answer.as_ref().is_ok_and(is_safe) {
+                    Box::pin(client.check_responders(&responders, elapsed)).await?;
+                }
+                return answer.map_err(ClientError::Refused);
             }
             pass_count += 1;
             sleep(compute_retry_delay(2 * pass_count + 2)).await;
@@ -249,10 +268,10 @@ impl<T, IsEqual: Fn(&T, &T) -> bool> Tally<T, IsEqual> {
             .is_some_and(|first| votes.all(|other| first.agrees_with(other, &self.is_equal)))
     }
 
-    fn decide_by_watcher(self, elapsed: Duration) -> Result<T, ClientError> {
+    fn decide_by_watcher(self, elapsed: Duration) -> Result<Result<T, ApiError>, ClientError> {
         let has_agreement = self.has_watcher_agreement();
         let last_error = match self.watcher_votes.into_values().next() {
-            Some(vote) if has_agreement => return vote.answer.map_err(ClientError::Refused),
+            Some(vote) if has_agreement => return Ok(vote.answer),
             Some(_) => "the watchers disagree".to_owned(),
             None => self.last_error,
         };

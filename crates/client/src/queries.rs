@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 use tovana_protocol::{
     Action, Address, Amount, Member, Operation, OperationId, Receipt, Role, SignedAction,
 };
@@ -188,17 +189,12 @@ impl Client {
         let mut nodes: Vec<NodeEntry> =
             Poll::for_read(self, self.get_honest_threshold()).run(self, ask, Vec::eq).await?;
         // Operators could otherwise hide a watcher behind another URL.
-        let ask_own_entry = |node: NodeClient| async move {
-            let (known, members) =
-                (node.get_entry(), node.call(&route::LIST_MEMBERS, &[], &()).await?);
-            let own = members.into_iter().find(|status| status.member.address == known.address);
-            Ok((known.address, own.and_then(|it| it.api_url).unwrap_or(known.api_url.clone())))
-        };
-        if let Ok(watchers) = self.restrict_to_watchers() {
-            for (address, api_url) in watchers.ask_all(READ_TIMEOUT, ask_own_entry).await {
-                if let Some(node) = nodes.iter_mut().find(|node| node.address == address) {
-                    node.api_url = api_url;
-                }
+        for node in &mut nodes {
+            if let Some(known) =
+                self.get_nodes().iter().find(|it| it.get_entry().address == node.address)
+                && known.get_entry().role != Role::Operator
+            {
+                node.api_url = self.select_watcher_url(known, &node.api_url).await;
             }
         }
         let is_removed = |known: &NodeEntry| {
@@ -214,6 +210,44 @@ impl Client {
             nodes.extend(kept);
         }
         Ok(Network { nodes, ..self.get_network().clone() })
+    }
+
+    /// A watcher that answers names its own URL. One that does not may have moved, so `listed_url`
+    /// replaces the known one if the watcher has signed it.
+    async fn select_watcher_url(&self, watcher: &NodeClient, listed_url: &str) -> String {
+        let NodeEntry { address, api_url: known_url, .. } = watcher.get_entry().clone();
+        let members = timeout(READ_TIMEOUT, watcher.call(&route::LIST_MEMBERS, &[], &()));
+        if let Ok(Ok(members)) = members.await {
+            let own = members.into_iter().find(|status| status.member.address == address);
+            return own.and_then(|status| status.api_url).unwrap_or(known_url);
+        }
+        if listed_url == known_url || self.has_announced(address, listed_url).await.unwrap_or(false)
+        {
+            return listed_url.to_owned();
+        }
+        tracing::warn!(
+            "no signature of watcher {address} confirms {listed_url:?}; keeping {known_url}"
+        );
+        known_url
+    }
+
+    async fn has_announced(&self, member: Address, url: &str) -> Result<bool, ClientError> {
+        let mut end = self.get_account(member).await?.nonce;
+        while let Some(nonce) = end.checked_sub(1) {
+            let page = self.list_sent_actions(member, nonce).await?;
+            // Only signed actions continue the search, so that lying nodes cannot make it endless.
+            end = 0;
+            for SentAction { action: signed, .. } in page {
+                if !signed.verify_signature(self.get_network_id()) {
+                    return Ok(false);
+                }
+                if let Action::Announce { endpoint } = &signed.action {
+                    return Ok(endpoint.url == url);
+                }
+                end = signed.nonce;
+            }
+        }
+        Ok(false)
     }
 
     /// Reads a route that has no proof, until `vote_count` nodes give the same answer. Pass

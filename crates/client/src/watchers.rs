@@ -269,6 +269,26 @@ impl Client {
         Ok(required)
     }
 
+    /// Fails if a cosigning watcher with a live lease is not among `responders`. It may be the only
+    /// honest one, so the others' answers decide nothing.
+    pub(crate) async fn check_responders(
+        &self,
+        responders: &[Address],
+        elapsed: Duration,
+    ) -> Result<(), ClientError> {
+        let mut required = self.list_required_watchers().await?.into_iter();
+        let Some(NodeEntry { address, api_url, .. }) =
+            required.find(|watcher| !responders.contains(&watcher.address))
+        else {
+            return Ok(());
+        };
+        let last_error = format!(
+            "watcher {address} at {api_url} has a live lease and does not answer, and the other \
+             watchers may lie"
+        );
+        Err(ClientError::Unavailable { elapsed, last_error })
+    }
+
     /// Checks that the vault may be funded now. The caller has verified `certificate`'s signatures.
     pub(crate) async fn check_vault(
         &self,

@@ -14,7 +14,7 @@ pub enum Error {
 }
 
 /// `code` selects the exception class.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Failure {
     code: String,
     message: String,

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tovana_client::api::{ApiError, ErrorCode, UnpaidWithdrawal, WithdrawalState};
 use tovana_client::{
-    ClientError, FinalConnector, IdempotencyKey, PendingWithdrawal, RowOutcome, RunIdentity,
-    SpareConnector, Wallet, WithdrawalLocks, WithdrawalRow, WithdrawalRun,
+    ClientError, FinalConnector, IdempotencyKey, PaymentLabel, PendingWithdrawal, RowOutcome,
+    RunIdentity, SpareConnector, Wallet, WithdrawalLocks, WithdrawalRow, WithdrawalRun,
 };
-use tovana_keys::format_base_address;
+use tovana_keys::{format_base_address, parse_base_address};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, Operation, Withdrawal, encode};
 
@@ -40,6 +40,9 @@ pub struct Part {
     destination: String,
     amount: Amount,
     reference: String,
+    /// Absent in era 1, and in the records of older releases.
+    #[serde(default)]
+    key: Option<IdempotencyKey>,
     state: PartState,
 }
 
@@ -53,13 +56,22 @@ enum PartState {
     Failed(Failure),
     /// The last attempt failed, and it may still be paid.
     Unresolved(Box<PendingWithdrawal>, Failure),
+    /// It cannot execute with its lock. [`replace_lost_locks`] ends this state.
+    #[serde(skip)]
+    LockLost(Box<PendingWithdrawal>),
 }
 
 impl Part {
+    fn build_row(&self) -> Option<WithdrawalRow> {
+        let label = PaymentLabel { reference: self.reference.clone(), key: Some(self.key?) };
+        let destination = parse_base_address(&self.destination).ok()?;
+        Some(WithdrawalRow { destination, amount: self.amount, label })
+    }
+
     fn get_pending(&self) -> Option<&PendingWithdrawal> {
         match &self.state {
             PartState::Pending(pending) | PartState::Unresolved(pending, _) => Some(pending),
-            PartState::Paid(_) | PartState::Failed(_) => None,
+            PartState::Paid(_) | PartState::Failed(_) | PartState::LockLost(_) => None,
         }
     }
 }
@@ -110,6 +122,7 @@ impl WithdrawalPlan {
             destination: format_base_address(row.destination),
             amount: row.amount,
             reference: row.label.reference,
+            key: row.label.key,
             state: state.or_else(|| new_states.next()).expect("each due row has a connector"),
         };
         Ok(rows.into_iter().map(build_part).collect())
@@ -159,14 +172,15 @@ pub async fn renew_parts(wallet: &Wallet, parts: &mut [Part]) {
     let withdrawals: Vec<_> = parts.iter().filter_map(Part::get_pending).cloned().collect();
     let unfinished = parts.iter_mut().filter_map(|part| match &mut part.state {
         PartState::Pending(pending) | PartState::Unresolved(pending, _) => Some(pending),
-        PartState::Paid(_) | PartState::Failed(_) => None,
+        PartState::Paid(_) | PartState::Failed(_) | PartState::LockLost(_) => None,
     });
     for (pending, renewed) in unfinished.zip(wallet.renew_withdrawals(&withdrawals).await) {
         **pending = renewed;
     }
 }
 
-/// Leaves no part in the state `Pending`.
+/// Leaves a part in the state `Pending` if it has a new lock, or follows another host's withdrawal.
+/// The caller stores `parts`, and calls this again.
 pub async fn complete_parts(
     wallet: &Wallet,
     key: IdempotencyKey,
@@ -180,16 +194,37 @@ pub async fn complete_parts(
     let is_distinct =
         |it: &Withdrawal| terms.contains(&(format_base_address(it.destination), it.amount));
     let (identity, is_distinct) = (RunIdentity::Key(key), &is_distinct);
-    let mut run =
+    let run =
         WithdrawalRun { withdrawals: &[], identity, is_resumed, dropped_rows: &[], is_distinct };
     follow_parts(wallet, &run, parts.iter_mut().collect(), &progress).await?;
-    run.is_resumed = false;
-    let is_pending = |part: &Part| matches!(part.state, PartState::Pending(_));
-    while parts.iter().any(is_pending) {
-        let pending_parts = parts.iter_mut().filter(|it| is_pending(it)).collect();
-        follow_parts(wallet, &run, pending_parts, &progress).await?;
-    }
+    replace_lost_locks(wallet, key, parts).await;
     Ok(())
+}
+
+/// Another host's version of the batch may have taken the lock. If `parts` has all that it has
+/// withdrawn, they become the next version. Each keeps its key and connector, so it executes once.
+async fn replace_lost_locks(wallet: &Wallet, key: IdempotencyKey, parts: &mut [Part]) {
+    let rows: Vec<_> = parts.iter().filter_map(Part::build_row).collect();
+    let (mut withdrawals, mut states) = (Vec::new(), Vec::new());
+    for Part { state, .. } in parts {
+        if let PartState::LockLost(pending) = state {
+            withdrawals.push(PendingWithdrawal::clone(pending));
+            states.push(state);
+        }
+    }
+    if withdrawals.is_empty() {
+        return;
+    }
+    let locks = wallet.get_client().select_batch_lock(wallet.get_address(), key, &rows).await;
+    let is_final = matches!(locks, Err(ClientError::KeyReused { .. }));
+    let result = locks.map(|locks| locks.assign_locks(&mut withdrawals)).map_err(Failure::from);
+    for (state, pending) in states.into_iter().zip(withdrawals) {
+        *state = match result.clone() {
+            Ok(()) => PartState::Pending(pending.into()),
+            Err(failure) if is_final => PartState::Failed(failure),
+            Err(failure) => PartState::Unresolved(pending.into(), failure),
+        };
+    }
 }
 
 async fn follow_parts(
@@ -247,6 +282,8 @@ async fn resolve_refusal(
     refusal: ClientError,
 ) -> PartState {
     let is_duplicate = refusal.get_code() == Some(ErrorCode::DuplicatePayment);
+    let has_lost_lock =
+        pending.lock.is_some() && refusal.get_code() == Some(ErrorCode::IdempotencyKeyReused);
     let connector = pending.withdrawal.connector.outpoint;
     let error = match read_recorded_state(wallet, &pending.get_row()).await {
         Ok(Some(PartState::Pending(it))) if it.withdrawal.connector.outpoint == connector => {
@@ -255,6 +292,7 @@ async fn resolve_refusal(
         Ok(Some(state)) => return state,
         // The read was stale.
         Ok(None) if is_duplicate => refusal,
+        Ok(None) if has_lost_lock => return PartState::LockLost(pending.into()),
         Ok(None) => return PartState::Failed(refusal.into()),
         Err(error @ ClientError::KeyReused { .. }) => return PartState::Failed(error.into()),
         Err(error) => error,

@@ -153,7 +153,11 @@ async fn exit_skips_a_dropped_row_that_no_quorum_can_revoke() {
     let devnet = start_devnet(&fixture).await;
     let case = Case::create(&devnet, 0).await;
     case.first.store_command(&["withdraw", &case.write_rows("destination", &[(0, 5_000)])]).await;
-    case.second.run_wallet(&["withdraw", "5000", "--to", &case.derive_destination(0)]).await;
+    // An unkeyed withdrawal would take the row's lock, which needs no revocation.
+    let destination = case.derive_destination(0);
+    case.second
+        .run_wallet(&["withdraw", "5000", "--to", &destination, "--idempotency-key=a"])
+        .await;
     case.wait_for_nodes().await;
     devnet.kill_nodes(&devnet.list_operators());
     let exit = ["exit", "--to", &case.derive_destination(1)];
@@ -163,7 +167,6 @@ async fn exit_skips_a_dropped_row_that_no_quorum_can_revoke() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "both the withdrawal and its repeat are paid")]
 async fn restored_wallet_does_not_repeat_a_withdrawal_that_only_a_relay_holds() {
     let payments = {
         let fixture = Fixture::acquire().await;

@@ -20,6 +20,7 @@ mod quote;
 mod signer;
 mod validity;
 mod withdrawal;
+mod withdrawal_history;
 mod withdrawal_keys;
 mod withdrawal_locks;
 mod withdrawal_rows;

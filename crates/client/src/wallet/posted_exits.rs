@@ -17,6 +17,9 @@ use crate::{Client, ClientError, NodeClient};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
+/// The watcher that listed a post, and the last base block that its ledger has imported.
+type PostSource = (NodeClient, BaseHeight);
+
 impl Client {
     /// Lists the unpaid exits of `sender` that are posted, or in the mempool. The base ledger and the
     /// sender's signature confirm each. They are watch-only, because a post needs no new signature.
@@ -25,6 +28,27 @@ impl Client {
         &self,
         sender: Address,
     ) -> Result<Vec<PendingWithdrawal>, ClientError> {
+        let mut exits = Vec::<PendingWithdrawal>::new();
+        for (txids, source) in self.list_exit_posts(sender).await? {
+            let read_post = |txid| self.read_post(sender, txid, source.as_ref());
+            let reads: Vec<_> = txids.into_iter().map(read_post).collect();
+            let posts: Vec<_> =
+                stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+            for exit in posts.into_iter().flatten() {
+                if exits.iter().all(|it| it.withdrawal.connector != exit.withdrawal.connector) {
+                    exits.push(exit);
+                }
+            }
+        }
+        exits.sort_by_key(|exit| exit.nonce);
+        Ok(exits)
+    }
+
+    /// Lists the posts of `sender` in the mempool, and in the blocks that no settled log has imported.
+    pub(super) async fn list_exit_posts(
+        &self,
+        sender: Address,
+    ) -> Result<Vec<(Vec<Txid>, Option<PostSource>)>, ClientError> {
         let is_needed = self.get_rules().identifies_withdrawals_by_connector();
         let Some(watchers) = self.restrict_to_watchers().ok().filter(|_| is_needed) else {
             return Ok(Vec::new());
@@ -46,20 +70,7 @@ impl Client {
             lists.push((self.search_unimported_blocks(sender).await?, None));
         }
         lists.push((unconfirmed.iter().map(|txid| txid.to_protocol()).collect(), None));
-        let mut exits = Vec::<PendingWithdrawal>::new();
-        for (txids, source) in lists {
-            let read_post = |txid| self.read_post(sender, txid, source.as_ref());
-            let reads: Vec<_> = txids.into_iter().map(read_post).collect();
-            let posts: Vec<_> =
-                stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-            for exit in posts.into_iter().flatten() {
-                if exits.iter().all(|it| it.withdrawal.connector != exit.withdrawal.connector) {
-                    exits.push(exit);
-                }
-            }
-        }
-        exits.sort_by_key(|exit| exit.nonce);
-        Ok(exits)
+        Ok(lists)
     }
 
     /// Finds the posts of `sender` without the watchers' index.
@@ -67,7 +78,9 @@ impl Client {
         let (base, tip) = (self.get_base_client(), self.get_base_tip().await?);
         let min_imported = &Mutex::new(tip);
         let ask = |node: NodeClient| async move {
-            let imported = node.call(&route::GET_TOTALS, &[], &()).await?.base_height;
+            let totals = node.call(&route::GET_TOTALS, &[], &()).await?;
+            let imported =
+                BaseHeight(totals.base_height.0.saturating_sub(totals.forced_import_count));
             let mut min_imported = min_imported.lock();
             *min_imported = imported.min(*min_imported);
             Ok(())
@@ -122,13 +135,12 @@ impl Client {
         operations.iter().filter_map(decode_withdrawal).collect()
     }
 
-    /// Returns the exits of `sender` in a transaction that can still be paid. `source` is the watcher
-    /// that listed it, and the last base block that its ledger has imported.
+    /// Returns the exits of `sender` in a transaction that can still be paid.
     async fn read_post(
         &self,
         sender: Address,
         txid: Txid,
-        source: Option<&(NodeClient, BaseHeight)>,
+        source: Option<&PostSource>,
     ) -> Result<Vec<PendingWithdrawal>, ClientError> {
         let (base, mut exits) = (self.get_base_client(), Vec::new());
         let height =

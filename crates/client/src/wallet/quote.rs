@@ -115,7 +115,7 @@ impl Wallet {
             )
         };
         let mut required = add_fee(0);
-        if (required..add_fee(entries.len())).contains(&account.balance) {
+        if required.max(account.balance) < add_fee(entries.len()) {
             let recipients: Vec<_> = entries.iter().map(|entry| entry.recipient).collect();
             let vote_count = self.client.get_honest_threshold();
             required = add_fee(self.client.count_new_accounts(&recipients, vote_count).await?);

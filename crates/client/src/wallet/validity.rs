@@ -1,10 +1,11 @@
 //! Whether a signed withdrawal can still be paid, according to the watchers.
 
 use std::cmp;
+use std::time::Duration;
 
 use tovana_keys::ToBitcoin as _;
-use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutPoint;
+use tovana_protocol::{Address, BaseHeight};
 
 use super::{KeyLock, PendingWithdrawal, Wallet};
 use crate::api::{ErrorCode, WithdrawalState, route};
@@ -46,6 +47,7 @@ pub(super) struct ValidityReport {
     pub logged_height: Option<BaseHeight>,
     /// Whether every watcher answered.
     pub is_complete: bool,
+    responders: Vec<Address>,
 }
 
 impl ValidityReport {
@@ -73,7 +75,7 @@ impl Wallet {
             if self.client.get_rules().identifies_withdrawals_by_connector() {
                 let is_funded = account.balance >= required;
                 let validity = self.read_by_connector(&node, pending, is_funded, imported).await?;
-                return Ok(((validity, imported), logged));
+                return Ok(((validity, imported), logged, node.get_entry().address));
             }
             let validity = match node.call(&route::GET_WITHDRAWAL, &[&address, &nonce], &()).await {
                 Ok(status) => match status.state {
@@ -91,11 +93,11 @@ impl Wallet {
                 }
                 Err(error) => return Err(error),
             };
-            Ok(((validity, imported), logged))
+            Ok(((validity, imported), logged, node.get_entry().address))
         };
         let watchers = self.client.restrict_to_watchers()?;
-        let (mut answers, logged_heights): (Vec<_>, Vec<_>) =
-            watchers.ask_all(READ_TIMEOUT, ask).await.into_iter().unzip();
+        let (mut answers, logged_heights, responders): (Vec<_>, Vec<_>, _) =
+            watchers.ask_all(READ_TIMEOUT, ask).await.into_iter().collect();
         // A withdrawal that executed in era 1 has no record by connector once it is paid.
         let is_refusal = |validity: &Validity| Validity::REFUSALS.contains(validity);
         if self.client.get_network().genesis.upgrade.is_some()
@@ -106,7 +108,16 @@ impl Wallet {
             answers.iter_mut().for_each(|(validity, _)| *validity = Validity::Closed);
         }
         let is_complete = answers.len() == watchers.get_nodes().len();
-        Ok(ValidityReport { answers, logged_height: logged_heights.into_iter().min(), is_complete })
+        let logged_height = logged_heights.into_iter().min();
+        Ok(ValidityReport { answers, logged_height, is_complete, responders })
+    }
+
+    /// Whether `report` has the answer of each watcher with a live lease, and so an honest one.
+    pub(super) async fn has_honest_answer(&self, report: &ValidityReport) -> bool {
+        report.is_complete
+            || (self.client.check_responders(&report.responders, Duration::ZERO).await)
+                .inspect_err(|error| tracing::warn!(%error, "the withdrawal stays unfinished"))
+                .is_ok()
     }
 
     async fn read_by_connector(

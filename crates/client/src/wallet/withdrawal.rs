@@ -8,14 +8,14 @@ use futures::future::{join_all, pending, ready, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tovana_protocol::base::{OutPoint, OutputKey, Txid};
+use tovana_protocol::base::{OutputKey, Txid};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, Operation, Payment, PaymentIdentity, PaymentKind, Receipt,
+    Action, Amount, BaseHeight, Digest, Operation, Payment, PaymentIdentity, PaymentKind, Receipt,
     Signature, SignedAction, Withdrawal, encode,
 };
 
 use super::validity::Validity;
-use super::withdrawal_tracker::{PostingOrder, PostingTurn, WithdrawalTracker};
+use super::withdrawal_tracker::{PostingOrder, PostingTurn, WithdrawalTracker, build_lock_error};
 use super::{FinalConnector, KeyLock, PaymentLabel, SpareConnector, Wallet, WithdrawalRow};
 use crate::api::{Account, ApiError, ErrorCode, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
 use crate::directory::compute_retry_delay;
@@ -40,7 +40,6 @@ pub struct PendingWithdrawal {
     pub is_watch_only: bool,
     #[serde(default)]
     pub label: PaymentLabel,
-    /// It has an effect only with a key in `label`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lock: Option<KeyLock>,
 }
@@ -78,9 +77,10 @@ impl PendingWithdrawal {
         if !has_payment_identities && *label == PaymentLabel::default() {
             return Action::Withdraw(withdrawal);
         }
-        let identity = match label.key.zip(self.lock) {
-            Some((key, lock)) => {
-                PaymentIdentity::Locked { key: key.0, lock: lock.key.0, owner: lock.owner }
+        let identity = match self.lock {
+            Some(KeyLock { key: lock, owner }) => {
+                let key = label.key.map_or(Digest::ZERO, |key| key.0);
+                PaymentIdentity::Locked { key, lock: lock.0, owner }
             }
             None => label.get_withdrawal_identity(),
         };
@@ -402,10 +402,19 @@ impl Wallet {
         let deadline = pending.withdrawal.connector_deadline;
         let may_execute = self.client.get_rules().identifies_withdrawals_by_connector()
             && error.get_code() == Some(ErrorCode::InsufficientBalance)
-            && !(self.client.get_base_tip().await.is_ok_and(|tip| tip >= deadline)
-                && (self.read_validity(pending).await)
-                    .is_ok_and(|it| it.logged_height >= Some(deadline)));
+            && !self.has_expired(pending).await;
         if may_execute { ClientError::Unfunded { deadline } } else { error }
+    }
+
+    /// Whether the log has passed the deadline of `pending`, so that no route executes it any more.
+    pub(super) async fn has_expired(&self, pending: &PendingWithdrawal) -> bool {
+        let deadline = pending.withdrawal.connector_deadline;
+        if self.client.get_base_tip().await.is_ok_and(|tip| tip >= deadline)
+            && let Ok(report) = self.read_validity(pending).await
+        {
+            return report.logged_height >= Some(deadline) && self.has_honest_answer(&report).await;
+        }
+        false
     }
 
     /// Retries until `has_repeat` is `true`. Under era 2, a withdrawal that loses its nonce stays
@@ -472,19 +481,7 @@ impl Wallet {
     /// Whether the ledger of era 2 has debited the withdrawal in `action`, under any nonce.
     pub async fn has_executed(&self, action: &Action) -> Result<bool, ClientError> {
         let withdrawal = action.get_withdrawal().expect("only withdrawals are submitted");
-        Ok(self.find_connector_nonce(withdrawal).await?.is_some())
-    }
-
-    /// Returns the nonce under which the ledger of era 2 has debited `withdrawal`.
-    pub(super) async fn find_connector_nonce(
-        &self,
-        withdrawal: &Withdrawal,
-    ) -> Result<Option<u64>, ClientError> {
-        let (OutPoint { txid, vout }, sender) = (withdrawal.connector.outpoint, self.get_address());
-        let (route, vote_count) = (&route::GET_CONNECTOR_USE, self.client.get_honest_threshold());
-        let usage =
-            self.client.read_agreed(route, &[&sender, &txid, &vout], &(), vote_count).await?;
-        Ok(usage.map(|usage| usage.nonce))
+        Ok(self.client.find_connector_nonce(self.get_address(), withdrawal).await?.is_some())
     }
 
     /// Returns the operators' refusal if every watcher confirms its reason. Any other refusal may
@@ -504,6 +501,16 @@ impl Wallet {
             }
             Err(refusal) => {
                 let report = self.read_validity(pending).await.ok()?;
+                // The code decides whether the failure is final, so the operators do not choose it.
+                let refusal = if report.is_unanimous(&[Validity::LockTaken]) {
+                    build_lock_error(pending)
+                } else if self.client.has_payment_identities()
+                    && report.answers.iter().any(|(validity, _)| *validity == Validity::Unfunded)
+                {
+                    ApiError { code: ErrorCode::InsufficientBalance, ..refusal }
+                } else {
+                    refusal
+                };
                 (report.is_complete && report.is_unanimous(&Validity::REFUSALS)).then_some(refusal)
             }
         }

@@ -1,6 +1,6 @@
 //! The idempotency keys of a batch of withdrawals.
 //!
-//! A batch's key gives each destination a sequence of keys, its *slots*. A row whose terms are in the
+//! A batch's key gives each group of rows a sequence of keys, its *slots*. A row whose terms are in the
 //! record of a slot keeps that slot, and the other rows take unused ones. So adding, removing or
 //! sorting rows never gives a withdrawn row a second key.
 
@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Address, Amount, Digest, SignedAction};
+use tovana_protocol::{Address, Amount, Digest};
 
 use super::keyed_payroll::is_marker;
 use super::withdrawal_locks::is_batch_lock;
@@ -19,10 +19,19 @@ use crate::{Client, ClientError};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 const KEY_LIFETIME: Duration = Duration::from_hours(91 * 24);
-/// [`IdempotencyKey::list_row_keys`] allows for this many slots of a destination that it cannot see.
+/// [`IdempotencyKey::list_row_keys`] allows for this many slots of a group that it cannot see.
 const MAX_UNSEEN_SLOTS: usize = 64;
 
 type Slot = (IdempotencyKey, Option<PaymentRecord>);
+
+/// The rows that share a sequence of slots.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum SlotGroup {
+    /// Under a generated key, where a row's lock covers its terms.
+    Destination(OutputKey),
+    /// Under the user's key. An unexecuted row then has the same slot in every version of the batch.
+    Terms(Digest),
+}
 
 impl IdempotencyKey {
     /// Returns the key of the batch that begins at `nonce`, for a caller that has no name for it.
@@ -30,20 +39,23 @@ impl IdempotencyKey {
         Self(Digest::ZERO).derive_child(("first nonce", nonce))
     }
 
-    pub(super) fn derive_row_key(self, destination: OutputKey, index: usize) -> Self {
-        self.derive_child((destination, index as u32))
+    pub(super) fn derive_row_key(self, group: SlotGroup, index: usize) -> Self {
+        match group {
+            SlotGroup::Destination(destination) => self.derive_child((destination, index as u32)),
+            SlotGroup::Terms(digest) => self.derive_child(("terms", digest, index as u32)),
+        }
     }
 
-    /// Returns the keys that those of `rows` have which belong to the batch with this key.
+    /// Returns the keys of those withdrawals in `rows` that belong to the batch with this user's key.
     pub fn list_row_keys(self, rows: &[WithdrawalRow]) -> HashSet<Self> {
         let mut counts = HashMap::new();
-        for row in rows {
-            *counts.entry(row.destination).or_insert(MAX_UNSEEN_SLOTS) += 1;
+        for row in rows.iter().filter(|row| row.label.key.is_some()) {
+            let group = SlotGroup::Terms(row.hash_terms(self, Amount(u64::MAX)));
+            *counts.entry(group).or_insert(MAX_UNSEEN_SLOTS) += 1;
         }
         let used: HashSet<_> = rows.iter().filter_map(|row| row.label.key).collect();
-        let list_slots = |(destination, count)| {
-            (0..count).map(move |index| self.derive_row_key(destination, index))
-        };
+        let list_slots =
+            |(group, count)| (0..count).map(move |index| self.derive_row_key(group, index));
         let slots = counts.into_iter().flat_map(list_slots).chain([self]);
         let list_parts = |slot: Self| {
             let later_parts = (1u64..).map(move |index| slot.derive_child(index));
@@ -63,82 +75,97 @@ impl Client {
         key: IdempotencyKey,
         rows: &mut [WithdrawalRow],
     ) -> Result<WithdrawalLocks, ClientError> {
-        let record = self.read_payment_record(sender, key).await?;
-        let locks = WithdrawalLocks::for_batch(key, record, rows);
-        if !self.assign_slots(sender, key, rows).await? || record.is_none() {
-            return Ok(locks);
-        }
-        // No record lists a batch's destinations.
-        let start = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(KEY_LIFETIME);
-        let start_ms = start.as_secs() * 1_000;
-        let sent = self.list_sent_withdrawals(sender, 0, start_ms).await?;
-        let sent_rows: Vec<_> =
-            sent.iter().filter_map(|it| WithdrawalRow::from_action(&it.action)).collect();
-        let mut omitted_keys = key.list_row_keys(&sent_rows);
-        for assigned in self.split_withdrawals(rows)?.iter().filter_map(|row| row.label.key) {
-            omitted_keys.remove(&assigned);
-        }
-        for (signed, row) in sent.iter().zip(sent_rows) {
-            if row.label.key.is_some_and(|key| omitted_keys.contains(&key)) {
-                self.require_refund(sender, signed.nonce).await?;
-            }
-        }
-        let mut nonces = self.check_omitted_exits(sender, key, rows, start_ms).await?;
-        nonces.extend(sent.iter().map(|signed| signed.nonce));
-        // During forced progress, neither the history nor the statement shows an exit.
-        match record.filter(|record| !nonces.contains(&record.nonce)) {
-            Some(record) if !self.has_row_with_nonce(sender, rows, record.nonce).await? => {
-                self.require_refund(sender, record.nonce).await.map(|()| locks)
-            }
-            _ => Ok(locks),
+        let limit = self.get_withdrawal_limit();
+        let get_group = |row: &WithdrawalRow| SlotGroup::Terms(row.hash_terms(key, limit));
+        match self.assign_grouped_slots(sender, key, rows, get_group).await? {
+            true => self.select_batch_lock(sender, key, &self.split_withdrawals(rows)?).await,
+            false => Ok(WithdrawalLocks::default()),
         }
     }
 
-    async fn has_row_with_nonce(
+    /// Returns the lock for a new version of the batch with the user's `key`. Fails unless `parts`,
+    /// which have their keys, include every withdrawal of the earlier versions.
+    pub async fn select_batch_lock(
         &self,
         sender: Address,
-        rows: &[WithdrawalRow],
+        key: IdempotencyKey,
+        parts: &[WithdrawalRow],
+    ) -> Result<WithdrawalLocks, ClientError> {
+        // In this order, a version that executes in between is either found, or has the same lock.
+        let records = self.read_batch_locks(sender, key).await?;
+        if let Some(last) = records.last() {
+            for nonce in self.list_omitted_nonces(sender, key, parts, last.nonce).await? {
+                self.require_refund(sender, nonce).await?;
+            }
+        }
+        Ok(WithdrawalLocks::for_batch(key.derive_batch_lock(records.len()), parts))
+    }
+
+    /// Lists the withdrawals under `key` that `parts` lacks. `last_nonce` is known to be under `key`.
+    async fn list_omitted_nonces(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        parts: &[WithdrawalRow],
+        last_nonce: u64,
+    ) -> Result<Vec<u64>, ClientError> {
+        // No record lists a batch's rows.
+        let start = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(KEY_LIFETIME);
+        let start_ms = start.as_secs() * 1_000;
+        let mut executed = self.list_logged_withdrawals(sender, 0, start_ms).await?;
+        executed.extend(self.list_force_imported_exits(sender, 0).await?);
+        executed.extend(self.list_signed_exits(sender, 0, start_ms).await?);
+        let (nonces, rows): (Vec<_>, Vec<_>) = executed
+            .iter()
+            .filter_map(|(&nonce, it)| Some((nonce, WithdrawalRow::from_action(&it.action)?)))
+            .unzip();
+        let own_keys: HashSet<_> = parts.iter().filter_map(|part| part.label.key).collect();
+        let (omitted_keys, mut omitted) = (&key.list_row_keys(&rows) - &own_keys, Vec::new());
+        for (nonce, row) in nonces.into_iter().zip(rows) {
+            omitted.extend(row.label.key.filter(|key| omitted_keys.contains(key)).map(|_| nonce));
+        }
+        // The statement may be behind the record.
+        if !executed.contains_key(&last_nonce)
+            && !self.has_part_with_nonce(sender, parts, last_nonce).await?
+        {
+            omitted.push(last_nonce);
+        }
+        Ok(omitted)
+    }
+
+    async fn has_part_with_nonce(
+        &self,
+        sender: Address,
+        parts: &[WithdrawalRow],
         nonce: u64,
     ) -> Result<bool, ClientError> {
-        for part in self.split_withdrawals(rows)? {
-            if self.find_keyed_withdrawal(sender, &part).await? == Some(nonce) {
+        for part in parts {
+            if self.find_keyed_withdrawal(sender, part).await? == Some(nonce) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Fails if a forced exit has used `key` for a destination that `rows` lacks. Returns the nonces
-    /// of all exits.
-    async fn check_omitted_exits(
-        &self,
-        sender: Address,
-        key: IdempotencyKey,
-        rows: &[WithdrawalRow],
-        start_ms: u64,
-    ) -> Result<HashSet<u64>, ClientError> {
-        let mut destinations: HashSet<_> = rows.iter().map(|row| row.destination).collect();
-        let exits = self.list_executed_exits(sender, 0, start_ms).await?;
-        for entry in &exits {
-            if let Some(destination) = entry.cause.destination
-                && destinations.insert(destination)
-                && let (slot, Some(record)) =
-                    self.read_slot(sender, key.derive_row_key(destination, 0)).await?
-                && !is_marker(sender, slot, &record)
-            {
-                self.require_refund(sender, record.nonce).await?;
-            }
-        }
-        Ok(exits.iter().filter_map(|entry| entry.cause.nonce).collect())
-    }
-
-    /// Like [`Self::assign_withdrawal_keys`], but ignores what `key` has paid to other destinations.
-    /// Returns whether any row is new.
+    /// Like [`Self::assign_withdrawal_keys`], for a generated `key`. It ignores what that has paid to
+    /// other destinations. The rows need the locks of [`Self::select_row_locks`].
     pub async fn assign_slots(
         &self,
         sender: Address,
         key: IdempotencyKey,
         rows: &mut [WithdrawalRow],
+    ) -> Result<(), ClientError> {
+        let get_group = |row: &WithdrawalRow| SlotGroup::Destination(row.destination);
+        self.assign_grouped_slots(sender, key, rows, get_group).await.map(drop)
+    }
+
+    /// Returns whether any row is new.
+    async fn assign_grouped_slots(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+        rows: &mut [WithdrawalRow],
+        get_group: impl Fn(&WithdrawalRow) -> SlotGroup,
     ) -> Result<bool, ClientError> {
         let limit = self.get_withdrawal_limit();
         // An older wallet's single withdrawal has the key itself.
@@ -148,24 +175,24 @@ impl Client {
         for row in rows {
             match single.take_if(|record| record.chain_digest == row.hash_terms(key, limit)) {
                 Some(_) => row.label.key = Some(key),
-                None => groups.entry(row.destination).or_default().push(row),
+                None => groups.entry(get_group(row)).or_default().push(row),
             }
         }
         let (groups, mut reads) = (Vec::from_iter(groups), Vec::new());
-        for (destination, rows) in &groups {
+        for (group, rows) in &groups {
             for index in 0..=rows.len() {
-                reads.push(self.read_slot(sender, key.derive_row_key(*destination, index)));
+                reads.push(self.read_slot(sender, key.derive_row_key(*group, index)));
             }
         }
         let slots: Vec<_> =
             stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
         let (mut unread_slots, mut has_new_row) = (slots.into_iter(), false);
-        for (destination, rows) in groups {
+        for (group, rows) in groups {
             let mut slots: Vec<_> = unread_slots.by_ref().take(rows.len() + 1).collect();
             while slots.last().is_some_and(|(_, record)| record.is_some())
                 || slots.iter().filter(|(_, record)| record.is_none()).count() < rows.len()
             {
-                let slot = key.derive_row_key(destination, slots.len());
+                let slot = key.derive_row_key(group, slots.len());
                 slots.push(self.read_slot(sender, slot).await?);
             }
             slots.retain(|(key, record)| record.is_none_or(|it| !is_marker(sender, *key, &it)));
@@ -177,30 +204,6 @@ impl Client {
             }
         }
         Ok(has_new_row)
-    }
-
-    /// Lists the withdrawals in the log from `first_nonce` and `start_ms` on, newest first. Forced
-    /// exits are not in the log.
-    pub async fn list_sent_withdrawals(
-        &self,
-        sender: Address,
-        first_nonce: u64,
-        start_ms: u64,
-    ) -> Result<Vec<SignedAction>, ClientError> {
-        let (mut end, mut withdrawals) = (self.get_account(sender).await?.nonce, Vec::new());
-        while end > first_nonce {
-            end -= 1;
-            for sent in self.list_sent_actions(sender, end).await? {
-                end = sent.action.nonce;
-                if end < first_nonce || sent.timestamp_ms < start_ms {
-                    return Ok(withdrawals);
-                }
-                if sent.action.action.get_withdrawal().is_some() {
-                    withdrawals.push(sent.action);
-                }
-            }
-        }
-        Ok(withdrawals)
     }
 
     async fn read_slot(&self, sender: Address, key: IdempotencyKey) -> Result<Slot, ClientError> {
@@ -217,7 +220,7 @@ impl Client {
     }
 }
 
-/// Gives each of one destination's `rows` one of its `slots`, of which enough are unused. If any row
+/// Gives each of one group's `rows` one of its `slots`, of which enough are unused. If any row
 /// is new, returns the records that equal no row.
 pub(super) fn match_slots(
     mut rows: Vec<&mut WithdrawalRow>,
@@ -262,7 +265,7 @@ mod tests {
     fn assign_amounts(amounts: &[u64], withdrawn: [u64; 4]) -> (Vec<usize>, Option<Vec<u64>>) {
         let batch_key = IdempotencyKey::from_text("may").unwrap();
         let build_slot = |(index, amount)| {
-            let key = batch_key.derive_row_key(DESTINATION, index);
+            let key = batch_key.derive_row_key(SlotGroup::Destination(DESTINATION), index);
             let (chain_digest, height) = (build_row(amount).hash_terms(key, LIMIT), BaseHeight(0));
             (
                 key,

@@ -123,7 +123,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::wallet::withdrawal_keys::match_slots;
+    use crate::wallet::withdrawal_keys::{SlotGroup, match_slots};
 
     fn plan_rows(amounts: &[u64]) -> Result<BTreeSet<WithdrawalRow>, ClientError> {
         let build_row = |&amount| WithdrawalRow {
@@ -133,9 +133,14 @@ mod tests {
         };
         let mut rows: Vec<_> = amounts.iter().map(build_row).collect();
         let key = IdempotencyKey::from_text("may")?;
-        let build_slot = |index| (key.derive_row_key(OutputKey([1; 32]), index), None);
-        let slots: Vec<_> = (0..rows.len()).map(build_slot).collect();
-        match_slots(rows.iter_mut().collect(), &slots, Amount(10));
+        let hash_terms = |row: &WithdrawalRow| row.hash_terms(key, Amount(10));
+        rows.sort_by_key(hash_terms);
+        for rows in rows.chunk_by_mut(|left, right| hash_terms(left) == hash_terms(right)) {
+            let group = SlotGroup::Terms(hash_terms(&rows[0]));
+            let build_slot = |index| (key.derive_row_key(group, index), None);
+            let slots: Vec<_> = (0..rows.len()).map(build_slot).collect();
+            match_slots(rows.iter_mut().collect(), &slots, Amount(10));
+        }
         split_rows(&rows, Amount(10)).map(BTreeSet::from_iter)
     }
 

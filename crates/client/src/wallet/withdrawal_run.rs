@@ -6,15 +6,20 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 
+use futures::{StreamExt as _, stream};
 use serde::{Deserialize, Serialize};
 use tovana_keys::format_base_address;
+use tovana_protocol::Withdrawal;
 use tovana_protocol::base::Txid;
-use tovana_protocol::{SignedAction, Withdrawal};
 
+use super::validity::Validity;
+use super::withdrawal_history::ExecutedWithdrawals;
 use super::{IdempotencyKey, PendingWithdrawal, Wallet, WithdrawalProgress, WithdrawalRow};
 use crate::ClientError;
 use crate::api::{ApiError, ErrorCode, WithdrawalState};
 use crate::queries::MAX_TIME_DIFFERENCE_MS;
+
+const CONCURRENT_READ_COUNT: usize = 16;
 
 /// What tells a run's rows from equal withdrawals.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,18 +74,17 @@ impl Wallet {
             (HashMap::new(), run.is_resumed || !run.dropped_rows.is_empty());
         let mut results = loop {
             if needs_check {
-                let mut repeats = match self.find_repeats(run).await {
-                    // An exit must not depend on a node's answer.
-                    Err(error) if run.withdrawals.iter().any(|pending| pending.is_forced) => {
-                        tracing::warn!(%error, "cannot read what other devices have withdrawn");
-                        HashMap::new()
-                    }
-                    result => result?,
+                let (mut repeats, read_error) = match self.find_repeats(run).await {
+                    Ok(repeats) => (repeats, None),
+                    Err(error) => (HashMap::new(), Some(error)),
                 };
                 for &(index, nonce) in run.dropped_rows {
                     repeats.entry(index).or_insert(Repeat { nonce, is_certain: false });
                 }
                 self.end_repeats(run, repeats, &mut outcomes).await?;
+                if let Some(error) = read_error {
+                    self.suspend_open_rows(run, &error, &mut outcomes).await;
+                }
             }
             let rows = run.withdrawals.iter().enumerate();
             let due_rows = rows.filter(|(index, _)| !outcomes.contains_key(index));
@@ -97,6 +101,27 @@ impl Wallet {
         let take_outcome =
             |index| outcomes.remove(&index).or_else(|| results.next().map(RowOutcome::Followed));
         Ok((0..run.withdrawals.len()).filter_map(take_outcome).collect())
+    }
+
+    /// Leaves each row unfinished that could execute if it were sent, because `error` hides whether
+    /// another command has withdrawn it. A row that has executed must still get its payout.
+    async fn suspend_open_rows(
+        &self,
+        run: &WithdrawalRun<'_>,
+        error: &ClientError,
+        outcomes: &mut HashMap<usize, RowOutcome>,
+    ) {
+        let reads = Vec::from_iter(run.withdrawals.iter().map(|it| self.read_validity(it)));
+        let reports: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READ_COUNT).collect().await;
+        for (index, report) in reports.into_iter().enumerate() {
+            let mut answers = report.iter().flat_map(|report| &report.answers);
+            if answers.all(|(it, _)| matches!(it, Validity::Executable | Validity::Unfunded)) {
+                let Withdrawal { amount, destination, .. } = run.withdrawals[index].withdrawal;
+                let error =
+                    ClientError::Uncompared { amount, destination, reason: error.to_string() };
+                outcomes.entry(index).or_insert(RowOutcome::Followed(Err(error)));
+            }
+        }
     }
 
     /// Adds the outcomes of `repeats`. A row that has executed meanwhile gets none.
@@ -121,15 +146,23 @@ impl Wallet {
                 failure = signer.revoke_withdrawal(pending).await.err().map(|it| it.to_string());
             }
             if let Some(reason) = failure.clone() {
-                outcome.insert(RowOutcome::Followed(Err(ClientError::Unrevoked { nonce, reason })));
-            } else if self.find_connector_nonce(&pending.withdrawal).await?.is_none() {
+                let deadline = pending.withdrawal.connector_deadline;
+                let error = ClientError::Unrevoked { nonce, deadline, reason };
+                outcome.insert(RowOutcome::Followed(Err(error)));
+            } else if self
+                .client
+                .find_connector_nonce(self.get_address(), &pending.withdrawal)
+                .await?
+                .is_none()
+            {
                 outcome.insert(RowOutcome::Dropped(build_drop_error(pending, nonce)));
             }
         }
         Ok(())
     }
 
-    /// A node that has received `pending` can post it, unless its key or its lock is taken.
+    /// A node that has received `pending` can post it until its deadline, unless its key or its lock
+    /// is taken.
     async fn revoke_withdrawal(&mut self, pending: &PendingWithdrawal) -> Result<(), ClientError> {
         // A row without a key was signed in era 1, where the loss of its nonce cancels it.
         let Some(key) = pending.label.key else { return Ok(()) };
@@ -138,6 +171,9 @@ impl Wallet {
                 self.client.read_payment_record(self.get_address(), lock.key).await?
             && record.chain_digest != lock.owner
         {
+            return Ok(());
+        }
+        if self.has_expired(pending).await {
             return Ok(());
         }
         match self.mark_key(key).await {
@@ -157,19 +193,16 @@ impl Wallet {
         {
             return Ok(HashMap::new());
         }
-        let Some(key) = run.get_locked_key() else { return self.compare_rows(run).await };
-        let record = self.client.read_payment_record(self.get_address(), key).await?;
-        let Some(record) = record.filter(|record| record.nonce >= run.withdrawals[0].nonce) else {
-            return Ok(HashMap::new());
-        };
-        let result = self.compare_rows(run).await;
-        // In an outage the history may be unreadable, and the run may be the last user of its key.
-        for pending in if result.is_err() { run.withdrawals } else { &[] } {
-            if self.find_connector_nonce(&pending.withdrawal).await? == Some(record.nonce) {
+        if let Some((key, own_lock)) = run.get_batch_lock() {
+            // The ledger decides among the versions with one lock, so those need no history.
+            let records = self.client.read_batch_locks(self.get_address(), key).await?;
+            if records.iter().enumerate().all(|(index, record)| {
+                key.derive_batch_lock(index) == own_lock || record.nonce < run.withdrawals[0].nonce
+            }) {
                 return Ok(HashMap::new());
             }
         }
-        result
+        self.compare_rows(run).await
     }
 
     async fn compare_rows(
@@ -185,7 +218,11 @@ impl Wallet {
         let mut open_rows = Vec::new();
         for (index, pending) in run.withdrawals.iter().enumerate() {
             if posted.iter().all(|exit| exit.withdrawal.connector != pending.withdrawal.connector)
-                && self.find_connector_nonce(&pending.withdrawal).await?.is_none()
+                && self
+                    .client
+                    .find_connector_nonce(self.get_address(), &pending.withdrawal)
+                    .await?
+                    .is_none()
             {
                 open_rows.push((index, pending.get_row()));
             }
@@ -237,62 +274,47 @@ impl Wallet {
         Ok(rows)
     }
 
-    /// Lists the withdrawals and exits that were signed with `first_nonce` or more, each with its
-    /// nonce in the ledger.
+    /// Lists the withdrawals and exits that were signed with `first_nonce` or more.
     async fn list_executed_withdrawals(
         &self,
         first_nonce: u64,
-    ) -> Result<Vec<(u64, SignedAction)>, ClientError> {
+    ) -> Result<ExecutedWithdrawals, ClientError> {
         let (client, sender) = (&self.client, self.get_address());
-        let mut executed = Vec::new();
-        for signed in client.list_sent_withdrawals(sender, first_nonce, 0).await? {
-            if signed.verify_signature(client.get_network_id()) {
-                executed.push((signed.nonce, signed));
+        let mut executed = client.list_logged_withdrawals(sender, first_nonce, 0).await?;
+        executed.extend(client.list_force_imported_exits(sender, first_nonce).await?);
+        match self.list_later_exits(first_nonce).await {
+            // No node may be left that serves the statement. The first exit in it would have used
+            // `first_nonce`.
+            Err(error) => {
+                let read = client.read_account(sender).await?;
+                if read.is_proved || read.account.nonce > first_nonce {
+                    return Err(error);
+                }
             }
-        }
-        match self.list_signed_exits(first_nonce).await {
-            // No node may be left that serves the statement, and the run must still become an exit.
-            Err(error) if !client.read_account(sender).await?.is_proved => {
-                tracing::warn!(%error, "cannot read the exits of other devices");
-            }
-            result => executed.extend(result?),
+            Ok(exits) => executed.extend(exits),
         }
         Ok(executed)
     }
 
-    async fn list_signed_exits(
-        &self,
-        first_nonce: u64,
-    ) -> Result<Vec<(u64, SignedAction)>, ClientError> {
-        let (client, sender) = (&self.client, self.get_address());
-        let (mut executed, mut start_ms) = (Vec::new(), 0);
+    async fn list_later_exits(&self, first_nonce: u64) -> Result<ExecutedWithdrawals, ClientError> {
+        let (client, sender, mut start_ms) = (&self.client, self.get_address(), 0);
         if let Some(nonce) = first_nonce.checked_sub(1)
             && let Some(receipt) = client.get_receipt_by_nonce(sender, nonce).await?
         {
             let timestamp_ms = receipt.certified_header.header.timestamp_ms;
             start_ms = timestamp_ms.saturating_sub(MAX_TIME_DIFFERENCE_MS);
         }
-        let exits = client.list_executed_exits(sender, first_nonce, start_ms).await?;
-        let txids: HashSet<_> = exits.iter().filter_map(|entry| entry.cause.txid).collect();
-        for txid in txids {
-            for signed in client.read_posted_withdrawals(sender, txid).await? {
-                if let Some(withdrawal) = signed.action.get_withdrawal()
-                    && signed.nonce >= first_nonce
-                    && let Some(nonce) = self.find_connector_nonce(withdrawal).await?
-                {
-                    executed.push((nonce, signed));
-                }
-            }
-        }
-        Ok(executed)
+        client.list_signed_exits(sender, first_nonce, start_ms).await
     }
 }
 
 impl WithdrawalRun<'_> {
-    /// Returns the user's key, if its record shows the last withdrawal under it.
-    fn get_locked_key(&self) -> Option<IdempotencyKey> {
-        let key = self.withdrawals.first()?.lock?.key;
-        (self.identity == RunIdentity::Key(key)).then_some(key)
+    /// Returns the user's key, and the lock that all rows have under it.
+    fn get_batch_lock(&self) -> Option<(IdempotencyKey, IdempotencyKey)> {
+        let (RunIdentity::Key(key), lock) = (self.identity, self.withdrawals.first()?.lock?) else {
+            return None;
+        };
+        self.withdrawals.iter().all(|it| it.lock == Some(lock)).then_some((key, lock.key))
     }
 
     fn list_rows(&self) -> Vec<WithdrawalRow> {
@@ -311,8 +333,8 @@ impl WithdrawalRun<'_> {
         others.sort_by_cached_key(|(_, row)| !has_same_key(row));
         let (mut repeats, mut corrections) = (HashMap::new(), Vec::new());
         for (nonce, other) in others {
-            let is_certain = has_user_key || has_same_key(&other);
-            let position = match has_same_key(&other) {
+            let is_certain = has_same_key(&other);
+            let position = match is_certain {
                 true => open_rows.iter().position(|(_, row)| *row == other),
                 false => open_rows.iter().position(|(_, row)| get_terms(row) == get_terms(&other)),
             };

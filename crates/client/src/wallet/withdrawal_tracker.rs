@@ -3,7 +3,7 @@
 use std::fmt::Arguments;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _, format_base_address};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Txid;
 
@@ -16,7 +16,7 @@ use crate::api::{ApiError, ErrorCode};
 use crate::base_ledger::{PollTimer, count_confirmations};
 
 /// A watcher that does not answer may be the honest one. The others end a withdrawal without it
-/// only after this many checks in a row.
+/// only after this many checks in a row, and only if it has no live lease.
 const MAX_INCOMPLETE_CHECKS: u32 = 4;
 
 /// In era 1, a posted operation fails if its predecessor is not before it on the base ledger. So
@@ -199,7 +199,7 @@ impl<'a> WithdrawalTracker<'a> {
         let deadline = self.pending.withdrawal.connector_deadline;
         let may_be_logged = !self.depends_on_nonce() && report.logged_height < Some(deadline);
         let mut results = Vec::new();
-        for (validity, imported) in report.answers {
+        for &(validity, imported) in &report.answers {
             match self.apply_answer(validity, imported, tip, may_be_logged).await {
                 Err(error) if error.is_transient() => return Err(error),
                 result => results.push(result),
@@ -207,7 +207,9 @@ impl<'a> WithdrawalTracker<'a> {
         }
         let result = results.into_iter().reduce(Result::or).unwrap_or(Ok(()));
         self.failed_check_count = if result.is_err() { self.failed_check_count + 1 } else { 0 };
-        let is_decided = report.is_complete || self.failed_check_count >= MAX_INCOMPLETE_CHECKS;
+        let is_decided = report.is_complete
+            || (self.failed_check_count >= MAX_INCOMPLETE_CHECKS
+                && self.wallet.has_honest_answer(&report).await);
         if is_decided { result } else { Ok(()) }
     }
 
@@ -243,14 +245,7 @@ impl<'a> WithdrawalTracker<'a> {
                 ErrorCode::DuplicatePayment,
                 format_args!("another command has used the withdrawal's idempotency key"),
             )),
-            Validity::LockTaken => Err(build_refusal(
-                ErrorCode::IdempotencyKeyReused,
-                format_args!(
-                    "the withdrawal of {} was not made, because another command has withdrawn an \
-                     equal row, or other rows under its idempotency key",
-                    withdrawal.amount
-                ),
-            )),
+            Validity::LockTaken => Err(ClientError::Refused(build_lock_error(self.pending))),
             Validity::TooLarge => Err(build_refusal(
                 ErrorCode::InvalidAmount,
                 format_args!(
@@ -284,4 +279,14 @@ impl<'a> WithdrawalTracker<'a> {
 
 fn build_refusal(code: ErrorCode, message: Arguments) -> ClientError {
     ClientError::Refused(ApiError::new(code, message))
+}
+
+pub(super) fn build_lock_error(pending: &PendingWithdrawal) -> ApiError {
+    let message = format_args!(
+        "the withdrawal of {} to {} was not made, because another command has meanwhile withdrawn an \
+         equal row, or other rows under its idempotency key",
+        pending.withdrawal.amount,
+        format_base_address(pending.withdrawal.destination)
+    );
+    ApiError::new(ErrorCode::IdempotencyKeyReused, message)
 }

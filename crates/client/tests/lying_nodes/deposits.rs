@@ -261,15 +261,18 @@ async fn operators_cannot_remove_a_live_watcher_from_the_node_list() {
 }
 
 #[tokio::test]
-async fn operators_cannot_change_the_url_of_a_watcher_that_answers() {
+async fn operators_cannot_change_the_url_of_a_watcher() {
     let fixture = Fixture::start().await;
     let watcher = &fixture.client.get_nodes()[usize::from(WATCHER)];
     let mut members = watcher.call(&route::LIST_MEMBERS, &[], &()).await.unwrap();
     members[0].member = build_member(WATCHER, Role::CosigningWatcher);
     members[0].api_url = Some(fixture.client.get_nodes()[0].get_entry().api_url.clone());
     fixture.chain.lock().set_response(0..4, route::LIST_MEMBERS.path, json!(members[..1]));
-    let network = fixture.client.discover_nodes().await.unwrap();
-    assert_eq!(network.nodes[0].api_url, watcher.get_entry().api_url);
+    for behaviour in [Honest, Unavailable] {
+        fixture.chain.lock().behaviours[usize::from(WATCHER)] = behaviour;
+        let network = fixture.client.discover_nodes().await.unwrap();
+        assert_eq!(network.nodes[0].api_url, watcher.get_entry().api_url);
+    }
 }
 
 #[tokio::test]

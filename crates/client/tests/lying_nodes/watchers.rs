@@ -123,3 +123,15 @@ async fn read_without_operators_waits_for_every_watcher_until_the_timeout() {
     *chain.lock().behaviours.last_mut().unwrap() = Unavailable;
     assert_eq!(client.get_account(address).await.unwrap().nonce, EXPECTED_ACCOUNT.1);
 }
+
+#[tokio::test]
+async fn liar_denies_no_receipt_while_the_silent_watcher_has_a_lease() {
+    let fixture = start_with_liar(Refuses).await;
+    let client = fixture.client.clone().with_timeout(Duration::from_secs(1));
+    fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
+    let error = client.get_receipt_by_nonce(RECIPIENT, 0).await.unwrap_err();
+    assert!(error.to_string().contains("has a live lease"), "{error}");
+
+    fixture.admin.mine_blocks(client.get_parameters().cosigner_lease + 1).await.unwrap();
+    assert_eq!(client.get_receipt_by_nonce(RECIPIENT, 0).await.unwrap(), None);
+}

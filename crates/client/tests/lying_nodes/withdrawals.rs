@@ -136,6 +136,22 @@ async fn lying_watcher_cannot_end_an_exit_although_the_honest_one_misses_a_reque
 }
 
 #[tokio::test]
+async fn lying_watcher_cannot_end_an_exit_while_the_silent_one_has_a_lease() {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
+    fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
+    let end_height = BaseHeight(8 * fixture.client.get_parameters().fronting_timeout);
+    let exits = fixture.start_exits(1).await;
+    let wait_for_height = async {
+        while fixture.client.get_base_tip().await.unwrap() < end_height {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    fixture.mine_until(wait_for_height).await;
+    assert!(!exits.task.is_finished(), "{:?}", exits.task.await);
+}
+
+#[tokio::test]
 async fn exit_is_reposted_at_growing_intervals_if_a_watcher_denies_each_post() {
     let fixture = Fixture::start().await;
     fixture.chain.lock().imported_height = BaseHeight(u32::MAX);

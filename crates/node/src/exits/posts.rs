@@ -1,4 +1,5 @@
-//! An index of posted withdrawals by sender. Until forced progress starts, no ledger shows them.
+//! An index of posted withdrawals by sender. Until forced progress starts, no ledger shows them, and
+//! until it ends, no statement does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::{Context, Service};
 
 const TIP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The posts in each finalized block that the settled ledger has not imported.
+/// The posts in each finalized block that the settled log has not imported.
 type Index = Arc<Mutex<BTreeMap<BaseHeight, Vec<(Address, Txid)>>>>;
 
 pub(super) fn build_service(context: &Context) -> Service {
@@ -72,7 +73,7 @@ async fn list_posts(
 }
 
 fn update_index(context: &Context, index: &Index) -> anyhow::Result<()> {
-    let first_height = context.settlement.get_view().ledger.get_imported_height().next();
+    let first_height = context.settlement.get_view().ledger.get_logged_height().next();
     let mut index = index.lock();
     *index = index.split_off(&first_height);
     let mut height = index.last_key_value().map_or(first_height, |(last, _)| last.next());

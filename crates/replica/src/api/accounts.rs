@@ -90,7 +90,7 @@ pub async fn list_history(
         return Err(ApiError::new(ErrorCode::MalformedRequest, message));
     }
     // No later block changes a page that ends inside the log.
-    let end_position = replica.get_synced_view()?.get_end_position();
+    let end_position = replica.get_view().get_end_position();
     if query.before.is_none_or(|before| before > end_position.0) {
         replica.wait_for_recent_view().await?;
     }

@@ -10,6 +10,7 @@ use tovana_protocol::{Amount, Operation};
 
 use super::nonces::NonceSet;
 use super::payroll::Payroll;
+use super::payroll_identity::adopt_equal_payments;
 use super::payroll_store::{list_unfinished_payrolls, save_payroll};
 use super::session::Session;
 use super::store::PAYROLLS;
@@ -43,13 +44,30 @@ pub async fn cancel_payroll(
         }
         result => result?,
     }
+    let unpaid_count = payroll.count_unpaid();
+    let first_nonce = payroll.entries.iter().filter_map(|entry| entry.nonce).min();
+    payroll.start_nonce = payroll.start_nonce.or(first_nonce);
+    payroll.entries.iter_mut().for_each(|entry| entry.nonce = entry.id.and(entry.nonce));
+    let account = wallet.refresh_account().await?;
+    adopt_equal_payments(wallet.get_client(), &store, &account, &mut payroll).await?;
 
     let (cancelled_count, row_count) = (payroll.count_unpaid(), payroll.entries.len());
-    let value =
-        json!({ "name": name, "cancelled_count": cancelled_count, "rows": payroll.entries });
-    let text = format!(
+    let matched_count = unpaid_count - cancelled_count;
+    let value = json!({
+        "name": name,
+        "cancelled_count": cancelled_count,
+        "matched_count": matched_count,
+        "rows": payroll.entries,
+    });
+    let mut text = format!(
         "Cancelled {cancelled_count} of the {row_count} rows of the {payroll}. The others are paid."
     );
+    if matched_count > 0 {
+        text += &format!(
+            "\n{matched_count} of them count as paid because another command has made an equal \
+             payment since the payroll began; see `tovana wallet statement`."
+        );
+    }
     payroll.entries.retain(|entry| entry.id.is_some());
     payroll.has_removed_rows = false;
     NonceSet::record_paid(&store, &payroll)?;

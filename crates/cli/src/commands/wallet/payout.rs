@@ -146,9 +146,12 @@ async fn finish_run(
     let is_final = |error: &ClientError| {
         matches!(error, ClientError::Refused(_) | ClientError::Refunded { .. })
     };
-    if !revocations.rows.is_empty() {
+    let is_suspended = |error: &ClientError| {
+        matches!(error, ClientError::Unrevoked { .. } | ClientError::Uncompared { .. })
+    };
+    if errors.iter().any(is_suspended) || run.revocations.are_other_rows_finished {
         revocations.are_other_rows_finished =
-            errors.iter().filter(|error| !is_final(error)).count() == revocations.rows.len();
+            errors.iter().all(|error| is_final(error) || is_suspended(error));
         run.save_revocations(store, revocations)?;
     }
     errors.sort_by_key(|error| !is_final(error));

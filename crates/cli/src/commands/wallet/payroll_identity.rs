@@ -13,7 +13,7 @@ use tovana_protocol::Digest;
 use super::nonces::{NonceSet, read_own_account};
 use super::payroll::Payroll;
 use super::payroll_store::{list_copies, list_unfinished_payrolls};
-use super::repeats::{RowKind, Search};
+use super::repeats::{Row, RowKind, Search};
 use super::session::Session;
 use super::store::{PAYROLLS, Store};
 
@@ -175,6 +175,38 @@ pub async fn match_network_record(
     if payroll.name.is_none() || !payroll.has_unsigned_rows() {
         return Ok(());
     }
+    if let Some(search) = build_search(client, store, account, payroll, searched_nonce)? {
+        let matches = search.match_rows(&list_unsigned_rows(payroll)).await?;
+        adopt_payments(payroll, matches.into_iter().flatten().collect());
+    }
+    payroll.start_nonce = payroll.from_nonce.or(payroll.start_nonce).or(Some(account.nonce));
+    Ok(())
+}
+
+/// Like [`match_network_record`], for a payroll that pays no further row. Each equal payment since
+/// its start counts as a row.
+pub async fn adopt_equal_payments(
+    client: &Client,
+    store: &Store,
+    account: &Account,
+    payroll: &mut Payroll,
+) -> anyhow::Result<()> {
+    if payroll.has_unsigned_rows()
+        && let Some(search) = build_search(client, store, account, payroll, None)?
+    {
+        let payments = search.list_equal_payments(&list_unsigned_rows(payroll)).await?;
+        adopt_payments(payroll, payments);
+    }
+    Ok(())
+}
+
+fn build_search<'a>(
+    client: &'a Client,
+    store: &Store,
+    account: &'a Account,
+    payroll: &mut Payroll,
+    searched_nonce: Option<u64>,
+) -> anyhow::Result<Option<Search<'a>>> {
     let stored = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())?;
     let unfinished = stored.as_ref().filter(|stored| stored.is_unfinished());
     // An older wallet did not store where it began, and its key may have expired since.
@@ -182,40 +214,45 @@ pub async fn match_network_record(
         payroll.start_nonce.get_or_insert(0);
     }
     let first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
-    if let Some(kind) = select_row_kind(client, payroll, searched_nonce.is_some()) {
-        // The ledger has forgotten the key if it shows fewer paid rows than the stored payroll.
-        let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
-        let has_expired = unfinished.is_some_and(|stored| count_paid(stored) > count_paid(payroll));
-        // A name tells this payroll from the directory's other payments, but not from unknown ones.
-        // `from_nonce` counts every payment, as it does on another device.
-        let mut excluded =
-            match payroll.has_generated_name() || has_expired || payroll.from_nonce.is_some() {
-                true => NonceSet::default(),
-                false => NonceSet::load(store)?,
-            };
-        excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
-        let (from_nonce, is_keyed) = (payroll.from_nonce, payroll.is_keyed);
-        let key = is_keyed.then(|| payroll.get_key()).transpose()?;
-        let name = stored.and_then(|stored| stored.name);
-        let search = Search { client, account, from_nonce, first_nonce, excluded, kind, key, name };
-        let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
-        let rows: Vec<_> = unsigned.iter().map(|entry| (entry.recipient.0, entry.amount)).collect();
-        let matches = match_references(&unsigned, search.match_rows(&rows).await?);
-        for (entry, sent) in unsigned.into_iter().zip(matches) {
-            entry.is_outside_key = is_keyed && sent.is_some();
-            (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
-        }
+    let Some(kind) = select_row_kind(client, payroll, searched_nonce.is_some()) else {
+        return Ok(None);
+    };
+    // The ledger has forgotten the key if it shows fewer paid rows than the stored payroll.
+    let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
+    let has_expired = unfinished.is_some_and(|stored| count_paid(stored) > count_paid(payroll));
+    // A name tells this payroll from the directory's other payments, but not from unknown ones.
+    // `from_nonce` counts every payment, as it does on another device.
+    let mut excluded =
+        match payroll.has_generated_name() || has_expired || payroll.from_nonce.is_some() {
+            true => NonceSet::default(),
+            false => NonceSet::load(store)?,
+        };
+    excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
+    let key = payroll.is_keyed.then(|| payroll.get_key()).transpose()?;
+    let (from_nonce, name) = (payroll.from_nonce, stored.and_then(|stored| stored.name));
+    Ok(Some(Search { client, account, from_nonce, first_nonce, excluded, kind, key, name }))
+}
+
+fn list_unsigned_rows(payroll: &Payroll) -> Vec<Row> {
+    let unsigned = payroll.entries.iter().filter(|entry| entry.nonce.is_none());
+    unsigned.map(|entry| (entry.recipient.0, entry.amount)).collect()
+}
+
+/// Gives each of `payments` to an unsigned row with its recipient and amount, if one is left.
+fn adopt_payments(payroll: &mut Payroll, payments: Vec<SentAction>) {
+    let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
+    let matches = match_references(&unsigned, payments);
+    for (entry, sent) in unsigned.into_iter().zip(matches) {
+        entry.is_outside_key = payroll.is_keyed && sent.is_some();
+        (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
     }
-    payroll.start_nonce = payroll.from_nonce.or(payroll.start_nonce).or(Some(account.nonce));
-    Ok(())
 }
 
 /// Among rows with one recipient and amount, moves each payment to a row with its reference.
 fn match_references(
     entries: &[&mut PayrollEntry],
-    matches: Vec<Option<SentAction>>,
+    mut remaining: Vec<SentAction>,
 ) -> Vec<Option<SentAction>> {
-    let mut remaining = Vec::from_iter(matches.into_iter().flatten());
     let mut assigned = vec![None; entries.len()];
     for compares_references in [true, false] {
         let mut indexes = HashMap::<_, Vec<_>>::new();

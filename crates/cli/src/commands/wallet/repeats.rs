@@ -5,7 +5,7 @@
 //! `N` on belong to this file, and the earlier ones do not. That holds on any device, so the same
 //! command can be repeated until it succeeds.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, bail, ensure};
@@ -67,6 +67,15 @@ impl Search<'_> {
     /// Returns, for each of `rows`, the action that has paid it.
     pub async fn match_rows(&self, rows: &[Row]) -> anyhow::Result<Vec<Option<SentAction>>> {
         Ok(self.match_logged_rows(rows).await?.0)
+    }
+
+    /// Returns each searched payment that equals one of `rows`, and refuses none.
+    pub async fn list_equal_payments(&self, rows: &[Row]) -> anyhow::Result<Vec<SentAction>> {
+        let (rows, mut payments) = (HashSet::<&Row>::from_iter(rows), Vec::new());
+        let visit =
+            |row, sent: &SentAction| payments.extend(rows.contains(&row).then(|| sent.clone()));
+        self.visit_payments(visit).await?;
+        Ok(payments)
     }
 
     /// Like [`Self::match_rows`], and fails if a forced exit may have paid one of `rows`.
@@ -197,25 +206,44 @@ impl Search<'_> {
         )
     }
 
-    /// Only the statement shows whom an exit paid.
+    /// Lists the destination and amount of each searched exit, and removes its nonce from `gaps`.
+    async fn list_exits(
+        &self,
+        gaps: &mut Gaps,
+    ) -> anyhow::Result<BTreeMap<u64, (OutputKey, Amount)>> {
+        let (address, first_nonce) = (self.account.address, self.first_nonce.unwrap_or(0));
+        let mut exits = BTreeMap::new();
+        for (nonce, signed) in self.client.list_force_imported_exits(address, first_nonce).await? {
+            let is_visited = nonce < self.account.nonce && !self.excluded.contains(nonce);
+            if let Some(withdrawal) = signed.action.get_withdrawal()
+                && (gaps.nonces.remove(&nonce) || !is_visited)
+            {
+                exits.insert(nonce, (withdrawal.destination, withdrawal.amount));
+            }
+        }
+        let start_ms = gaps.start_ms.saturating_sub(TIME_MARGIN_MS);
+        let entries = self.client.list_executed_exits(address, first_nonce, start_ms).await?;
+        let start_ms = self.compute_start_ms()?;
+        for StatementEntry { timestamp_ms, change, cause, .. } in entries {
+            let Some((nonce, destination)) = cause.nonce.zip(cause.destination) else { continue };
+            gaps.nonces.remove(&nonce);
+            if timestamp_ms >= start_ms {
+                exits.insert(nonce, (destination, change.debit));
+            }
+        }
+        Ok(exits)
+    }
+
     async fn check_exits(
         &self,
         due_rows: &[Row],
         keyed_rows: &[Row],
         mut gaps: Gaps,
     ) -> anyhow::Result<()> {
-        let (address, first_nonce) = (self.account.address, self.first_nonce.unwrap_or(0));
-        let start_ms = gaps.start_ms.saturating_sub(TIME_MARGIN_MS);
-        let exits = self.client.list_executed_exits(address, first_nonce, start_ms).await;
+        let (exits, mut keyed_rows) = (self.list_exits(&mut gaps).await, keyed_rows.to_vec());
         let exits = exits.context("nothing was sent: cannot read the account's forced exits")?;
-        let (start_ms, mut keyed_rows) = (self.compute_start_ms()?, keyed_rows.to_vec());
-        for StatementEntry { timestamp_ms, change, cause, .. } in exits {
-            let Some((nonce, destination)) = cause.nonce.zip(cause.destination) else { continue };
-            gaps.nonces.remove(&nonce);
-            if timestamp_ms < start_ms {
-                continue;
-            }
-            for exit in self.split_row(destination, change.debit) {
+        for (nonce, (destination, amount)) in exits {
+            for exit in self.split_row(destination, amount) {
                 if let Some(index) = keyed_rows.iter().position(|row| *row == exit) {
                     keyed_rows.swap_remove(index);
                     continue;
@@ -224,10 +252,9 @@ impl Search<'_> {
                     |row: &Row| *row == exit || (self.from_nonce.is_some() && row.0 == exit.0);
                 ensure!(
                     !due_rows.iter().any(is_match),
-                    "nothing was sent: a forced exit with nonce {nonce} has withdrawn {} to {}, \
+                    "nothing was sent: a forced exit with nonce {nonce} has withdrawn {amount} to {}, \
                      which may be a row of this file. The base ledger may not show its payment \
                      yet. Remove the row; if it is a further payment, withdraw it by itself",
-                    change.debit,
                     format_base_address(destination)
                 );
             }

@@ -125,7 +125,7 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
         None => {
             ensure!(label.key.is_none(), "--idempotency-key needs an AMOUNT");
             let mut runs = load_runs(session, &store).await?;
-            // A revocation needs a quorum, and an exit must not.
+            // A revocation needs a quorum and a comparison the history. An exit must need neither.
             runs.retain(|run| !run.revocations.are_other_rows_finished);
             let untracked = recover_exits(&wallet, &store).await;
             let untracked =
@@ -213,9 +213,10 @@ impl Order<'_> {
                 return Ok(Some(run));
             }
             let (client, mut locks) = (self.wallet.get_client(), WithdrawalLocks::default());
+            // A file's rows are compared with the history after their locks are read.
             if matches!(self.request, Request::File { .. }) && !connectors.is_empty() {
                 let parts = client.split_withdrawals(&self.rows)?;
-                locks = client.select_row_locks(self.wallet.get_address(), &parts).await?;
+                locks = client.select_row_locks(self.wallet.get_address(), &parts, &[]).await?;
             }
             let account = wait_for_free_nonce(session, client, store).await?;
             let rows = self.list_due_rows(&account, &mut locks).await?;
@@ -227,6 +228,10 @@ impl Order<'_> {
                 self.confirm_rows(&rows, total)?;
                 spare = take_spare(store, account.nonce)?;
             } else if spare.take().is_none_or(|spare| spare.is_usable_at(account.nonce)) {
+                if matches!(self.request, Request::Single | Request::WholeBalance) {
+                    let concurrent = list_withdrawals(store)?;
+                    locks = client.select_row_locks(account.address, &rows, &concurrent).await?;
+                }
                 return self.sign_run(&rows, account.nonce, connectors, locks).await.map(Some);
             }
             drop(lock);
