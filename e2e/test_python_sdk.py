@@ -356,6 +356,23 @@ def test_stored_row_that_equals_a_paid_row_is_paid_once(era_2_user: User) -> Non
     assert wallet.get_base_balance() == 2 * AMOUNT + 7_000
 
 
+def test_progress_callback_can_call_the_wallet(era_2_user: User) -> None:
+    wallet = era_2_user.open_wallet()
+    # So many rows take every permit for the base ledger's requests.
+    rows = [Row(wallet.base_address, 2_000 + index) for index in range(600)]
+    readers: list[threading.Thread] = []
+
+    def read_balance(progress: dict[str, Any]) -> None:
+        if progress["event"] != "submitted" and progress["nonce"] % 20 == 0:
+            readers.append(threading.Thread(target=wallet.get_base_balance, daemon=True))
+            readers[-1].start()
+            readers[-1].join(60)
+            assert not readers[-1].is_alive()
+
+    assert len(wallet.withdraw_batch(rows, idempotency_key="a", on_progress=read_balance)) == 600
+    assert readers
+
+
 def test_deposit_cannot_use_the_key_of_a_transfer(era_2_user: User) -> None:
     wallet = era_2_user.open_wallet()
     wallet.send_payment(generate_address(), 3, idempotency_key="a")

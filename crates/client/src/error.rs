@@ -71,6 +71,11 @@ pub enum ClientError {
     )]
     KeyReused { nonce: u64 },
     #[error(
+        "nonce {nonce} withdrew a row under this idempotency key over 91 days ago, and its record \
+         has expired; withdraw only the rows that the statement lacks, under a new key"
+    )]
+    KeyExpired { nonce: u64 },
+    #[error(
         "the amounts take {count} withdrawals of at most {limit}; the limit is {MAX_BATCH_OPERATIONS}"
     )]
     TooManyWithdrawals { count: u64, limit: Amount },
@@ -146,7 +151,9 @@ impl ClientError {
             Self::InsufficientBalance { .. }
             | Self::Unfunded { .. }
             | Self::InsufficientCoins { .. } => Some(ErrorCode::InsufficientBalance),
-            Self::KeyReused { .. } => Some(ErrorCode::IdempotencyKeyReused),
+            Self::KeyReused { .. } | Self::KeyExpired { .. } => {
+                Some(ErrorCode::IdempotencyKeyReused)
+            }
             Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
                 Some(ErrorCode::InvalidAmount)
             }

@@ -144,6 +144,14 @@ impl Client {
             .state)
     }
 
+    /// Whether forced imports have overtaken the log. The ledger then retries payments that failed.
+    pub async fn has_forced_imports(&self) -> Result<bool, ClientError> {
+        let ask = |node: NodeClient| async move {
+            Ok(node.call(&route::GET_TOTALS, &[], &()).await?.forced_import_count > 0)
+        };
+        Poll::for_read(self, self.get_honest_threshold()).run(self, ask, bool::eq).await
+    }
+
     pub async fn get_receipt(&self, id: OperationId) -> Result<Option<Receipt>, ClientError> {
         let is_requested = |operation: &Operation| operation.compute_id() == id;
         self.find_receipt(&route::GET_RECEIPT, &[&id], is_requested).await

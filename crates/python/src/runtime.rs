@@ -1,9 +1,13 @@
 //! Runs the SDK's futures for a blocking Python call.
 
+use std::panic::resume_unwind;
 use std::pin::pin;
 use std::sync::{LazyLock, mpsc};
+use std::thread;
 use std::time::Duration;
 
+use futures::channel::oneshot;
+use futures::future::select;
 use pyo3::prelude::*;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -53,14 +57,39 @@ pub fn run_task_with_progress<T: Send, Task: Future<Output = Result<T>> + Send>(
         // Each wait detaches by itself. `Python::attach` inside one long wait would initialize the
         // interpreter again in a daemon thread that outlives it, which crashes the process.
         let wait = async { timeout(SIGNAL_CHECK_INTERVAL, &mut task).await };
-        let result = py.detach(|| runtime.block_on(wait));
+        let mut result = py.detach(|| runtime.block_on(wait)).ok();
         // Outside `block_on`, callbacks and signal handlers can call the SDK themselves.
-        for event in events.try_iter() {
-            on_progress.map(|it| it.call1(py, (event.to_string(),))).transpose()?;
+        let events = Vec::from_iter(events.try_iter());
+        if let Some(callback) = on_progress.filter(|_| !events.is_empty()) {
+            let report_event = |event: &Value| callback.call1(py, (event.to_string(),)).map(drop);
+            // The task may hold the client's locks, which a callback or another thread needs.
+            let poll_task = async {
+                if result.is_none() {
+                    result = Some((&mut task).await);
+                }
+            };
+            poll_during(py, runtime, poll_task, || events.iter().try_for_each(report_event))?;
         }
         py.check_signals()?;
-        if let Ok(result) = result {
+        if let Some(result) = result {
             return result;
         }
     }
+}
+
+/// Polls `future` on another thread until `call` returns.
+fn poll_during<T>(
+    py: Python,
+    runtime: &Runtime,
+    future: impl Future<Output = ()> + Send,
+    call: impl FnOnce() -> T,
+) -> T {
+    let (stop_sender, stop) = oneshot::channel::<()>();
+    thread::scope(|scope| {
+        let poller = scope.spawn(|| drop(runtime.block_on(select(pin!(future), stop))));
+        let output = call();
+        drop(stop_sender);
+        py.detach(|| poller.join()).unwrap_or_else(|panic| resume_unwind(panic));
+        output
+    })
 }

@@ -80,15 +80,30 @@ impl KeyedPayer {
         Ok(account)
     }
 
-    /// Fails if an entry is unpaid, and the key has the transfer of [`Wallet::mark_key`]. That entry
-    /// may have been paid without the key, which only a search of the history can show.
+    /// Whether the key has a marker, as of [`Self::read_progress`] for `entries`.
+    pub fn has_marker(&self, entries: &[PayrollEntry]) -> bool {
+        self.progress.0 != hash_paid_entries(self.key, entries)
+    }
+
+    /// Tries to add the marker of [`Wallet::mark_key`] to the key's payments. Read the progress again
+    /// afterwards.
+    pub async fn append_marker(&mut self, wallet: &mut Wallet) -> Result<(), ClientError> {
+        let (reported, mut entries) =
+            ((self.paid_count, self.receipt.take()), [build_marker(wallet.get_address())]);
+        let result = self.pay_entries(wallet, &mut entries, |_| {}).await;
+        (self.paid_count, self.receipt) = reported;
+        result.map(drop)
+    }
+
+    /// Fails if an entry is unpaid, and the key has a marker. That entry may have been paid without
+    /// the key, which only a search of the history can show.
     pub async fn check_marker(
         &self,
         wallet: &Wallet,
         entries: &[PayrollEntry],
     ) -> Result<(), ClientError> {
         if entries.iter().any(|entry| entry.id.is_none())
-            && self.progress.0 != hash_paid_entries(self.key, entries)
+            && self.has_marker(entries)
             && let Some(record) =
                 wallet.client.read_payment_record(wallet.get_address(), self.key).await?
         {
@@ -350,10 +365,12 @@ impl Client {
 
 /// Whether `record` is that of [`Wallet::mark_key`].
 pub(super) fn is_marker(sender: Address, key: IdempotencyKey, record: &PaymentRecord) -> bool {
-    let reference = MARKER_REFERENCE.to_owned();
-    let marker = PayrollEntry { reference, ..PayrollEntry::new(sender, Amount(1)) };
-    marker.build_payment(PaymentIdentity::from_key(key.0)).compute_chain_digest()
+    build_marker(sender).build_payment(PaymentIdentity::from_key(key.0)).compute_chain_digest()
         == record.chain_digest
+}
+
+fn build_marker(sender: Address) -> PayrollEntry {
+    PayrollEntry { reference: MARKER_REFERENCE.to_owned(), ..PayrollEntry::new(sender, Amount(1)) }
 }
 
 fn hash_paid_entries(IdempotencyKey(key): IdempotencyKey, entries: &[PayrollEntry]) -> Digest {

@@ -4,6 +4,7 @@
 //! operation is shown to have used it. So every retry sends the same operation.
 
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
@@ -82,6 +83,7 @@ impl Wallet {
         mut save: impl FnMut(&[PayrollEntry]) -> io::Result<()>,
     ) -> Result<Option<Receipt>, ClientError> {
         self.check_unsigned_entries(entries)?;
+        let is_resumed = entries.iter().any(|entry| entry.nonce.is_some());
         let mut last_receipt = None;
         while entries.iter().any(|entry| entry.id.is_none()) {
             let current = match account.take() {
@@ -93,6 +95,7 @@ impl Wallet {
             let mut unpaid: Vec<_> =
                 (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
             unpaid.sort_by_key(|&index| entries[index].nonce);
+            let first_nonce = entries[unpaid[0]].nonce.unwrap_or_default();
             let (mut result, mut save_time) = (Ok(None), Instant::now());
             for indexes in unpaid.chunks(TRANSFERS_PER_SUBMISSION) {
                 if save_time.elapsed() >= SAVE_INTERVAL {
@@ -104,18 +107,40 @@ impl Wallet {
                     break;
                 }
             }
+            // A salted transfer is distinct at any nonce, so it need not wait for a new proof.
+            if let [entry @ PayrollEntry { salt: Some(_), nonce: None, .. }] = entries {
+                let latest = self.client.get_agreed_account(current.address).await?;
+                let nonce = latest.nonce.max(self.get_next_nonce().await?);
+                if is_resumed {
+                    self.find_salted_transfer(entry, first_nonce + 1..nonce).await?;
+                }
+                account = Some(Account { nonce, ..latest });
+            }
             save(entries).map_err(ClientError::Save)?;
             last_receipt = result?;
-            // A salted transfer is distinct at any nonce, so it need not wait for a new proof.
-            if let [PayrollEntry { salt: Some(_), nonce: None, .. }] = entries {
-                let latest = self.client.get_agreed_account(current.address).await?;
-                account = Some(Account {
-                    nonce: latest.nonce.max(self.get_next_nonce().await?),
-                    ..latest
-                });
-            }
         }
         Ok(last_receipt)
+    }
+
+    /// Marks `entry` as paid if a copy of the saved entries has sent it with one of `nonces`.
+    async fn find_salted_transfer(
+        &self,
+        entry: &mut PayrollEntry,
+        mut nonces: Range<u64>,
+    ) -> Result<(), ClientError> {
+        let action = entry.build_action();
+        while let Some(nonce) = nonces.next_back() {
+            for sent in self.client.list_sent_actions(self.get_address(), nonce).await? {
+                nonces.end = sent.action.nonce;
+                if sent.action.action == action
+                    && sent.action.verify_signature(self.client.get_network_id())
+                {
+                    (entry.nonce, entry.id) = (Some(sent.action.nonce), Some(sent.id));
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn check_unsigned_entries(

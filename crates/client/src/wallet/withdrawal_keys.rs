@@ -5,7 +5,6 @@
 //! sorting rows never gives a withdrawn row a second key.
 
 use std::collections::{HashMap, HashSet};
-use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use tovana_protocol::base::OutputKey;
@@ -18,7 +17,6 @@ use crate::api::{PaymentRecord, WithdrawalState};
 use crate::{Client, ClientError};
 
 const CONCURRENT_READ_COUNT: usize = 16;
-const KEY_LIFETIME: Duration = Duration::from_hours(91 * 24);
 /// [`IdempotencyKey::list_row_keys`] allows for this many slots of a group that it cannot see.
 const MAX_UNSEEN_SLOTS: usize = 64;
 
@@ -93,15 +91,17 @@ impl Client {
     ) -> Result<WithdrawalLocks, ClientError> {
         // In this order, a version that executes in between is either found, or has the same lock.
         let records = self.read_batch_locks(sender, key).await?;
-        if let Some(last) = records.last() {
+        if let Some(last) = records.values().max_by_key(|record| record.height) {
             for nonce in self.list_omitted_nonces(sender, key, parts, last.nonce).await? {
                 self.require_refund(sender, nonce).await?;
             }
         }
-        Ok(WithdrawalLocks::for_batch(key.derive_batch_lock(records.len()), parts))
+        let index = (0..).take_while(|index| records.contains_key(index)).count();
+        Ok(WithdrawalLocks::for_batch(key.derive_batch_lock(index), parts))
     }
 
     /// Lists the withdrawals under `key` that `parts` lacks. `last_nonce` is known to be under `key`.
+    /// Fails if one of `parts` was withdrawn, and the record of its key has expired.
     async fn list_omitted_nonces(
         &self,
         sender: Address,
@@ -109,42 +109,32 @@ impl Client {
         parts: &[WithdrawalRow],
         last_nonce: u64,
     ) -> Result<Vec<u64>, ClientError> {
-        // No record lists a batch's rows.
-        let start = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(KEY_LIFETIME);
-        let start_ms = start.as_secs() * 1_000;
-        let mut executed = self.list_logged_withdrawals(sender, 0, start_ms).await?;
+        // No record lists a batch's rows, or says when it began.
+        let mut executed = self.list_logged_withdrawals(sender, 0, 0).await?;
         executed.extend(self.list_force_imported_exits(sender, 0).await?);
-        executed.extend(self.list_signed_exits(sender, 0, start_ms).await?);
+        executed.extend(self.list_signed_exits(sender, 0, 0).await?);
         let (nonces, rows): (Vec<_>, Vec<_>) = executed
             .iter()
             .filter_map(|(&nonce, it)| Some((nonce, WithdrawalRow::from_action(&it.action)?)))
             .unzip();
         let own_keys: HashSet<_> = parts.iter().filter_map(|part| part.label.key).collect();
         let (omitted_keys, mut omitted) = (&key.list_row_keys(&rows) - &own_keys, Vec::new());
+        let reads = Vec::from_iter(parts.iter().map(|it| self.find_keyed_withdrawal(sender, it)));
+        let recorded_nonces: HashSet<_> =
+            stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
         for (nonce, row) in nonces.into_iter().zip(rows) {
-            omitted.extend(row.label.key.filter(|key| omitted_keys.contains(key)).map(|_| nonce));
+            let Some(key) = row.label.key else { continue };
+            if omitted_keys.contains(&key) {
+                omitted.push(nonce);
+            } else if own_keys.contains(&key) && !recorded_nonces.contains(&Some(nonce)) {
+                return Err(ClientError::KeyExpired { nonce });
+            }
         }
         // The statement may be behind the record.
-        if !executed.contains_key(&last_nonce)
-            && !self.has_part_with_nonce(sender, parts, last_nonce).await?
-        {
+        if !executed.contains_key(&last_nonce) && !recorded_nonces.contains(&Some(last_nonce)) {
             omitted.push(last_nonce);
         }
         Ok(omitted)
-    }
-
-    async fn has_part_with_nonce(
-        &self,
-        sender: Address,
-        parts: &[WithdrawalRow],
-        nonce: u64,
-    ) -> Result<bool, ClientError> {
-        for part in parts {
-            if self.find_keyed_withdrawal(sender, part).await? == Some(nonce) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Like [`Self::assign_withdrawal_keys`], for a generated `key`. It ignores what that has paid to

@@ -7,9 +7,9 @@
 //!
 //! [`PaymentIdentity::Locked`]: tovana_protocol::PaymentIdentity::Locked
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use futures::future::ready;
+use futures::future::{ready, try_join_all};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use serde::{Deserialize, Serialize};
 use tovana_protocol::base::OutputKey;
@@ -21,6 +21,8 @@ use crate::poll::READ_TIMEOUT;
 use crate::{Client, ClientError, NodeClient};
 
 const CONCURRENT_READ_COUNT: usize = 16;
+/// The locks of a batch expire one by one, so only this many unused ones in a row end the search.
+const LOCK_SEARCH_DISTANCE: usize = 16;
 
 type Terms = (OutputKey, Amount);
 
@@ -52,9 +54,8 @@ pub(super) fn is_batch_lock(record: &PaymentRecord) -> bool {
 }
 
 impl IdempotencyKey {
-    /// Returns the lock for the version of this key's batch that follows `version_count` others.
-    pub(super) fn derive_batch_lock(self, version_count: usize) -> Self {
-        if version_count == 0 { self } else { self.derive_child(("version", version_count as u64)) }
+    pub(super) fn derive_batch_lock(self, index: usize) -> Self {
+        if index == 0 { self } else { self.derive_child(("version", index as u64)) }
     }
 }
 
@@ -100,17 +101,19 @@ impl Client {
         rows.await.map(|rows| WithdrawalLocks { batch: None, rows })
     }
 
-    /// Returns the lock's record of each version of the batch with `key`, oldest first.
+    /// Returns the records of the used locks of the batch with `key`, by index.
     pub(super) async fn read_batch_locks(
         &self,
         sender: Address,
         key: IdempotencyKey,
-    ) -> Result<Vec<PaymentRecord>, ClientError> {
-        let mut records = Vec::new();
-        while let Some(record) =
-            self.read_payment_record(sender, key.derive_batch_lock(records.len())).await?
-        {
-            records.push(record);
+    ) -> Result<BTreeMap<usize, PaymentRecord>, ClientError> {
+        let (mut records, mut indexes) = (BTreeMap::new(), 0..LOCK_SEARCH_DISTANCE);
+        while !indexes.is_empty() {
+            let read_lock = |index| self.read_payment_record(sender, key.derive_batch_lock(index));
+            let found = try_join_all(indexes.clone().map(read_lock)).await?;
+            records.extend(indexes.clone().zip(found).filter_map(|(index, it)| Some((index, it?))));
+            let next_index = records.last_key_value().map_or(0, |(index, _)| index + 1);
+            indexes = indexes.end..next_index + LOCK_SEARCH_DISTANCE;
         }
         Ok(records)
     }

@@ -14,7 +14,9 @@ use tovana_protocol::base::Txid;
 
 use super::validity::Validity;
 use super::withdrawal_history::ExecutedWithdrawals;
-use super::{IdempotencyKey, PendingWithdrawal, Wallet, WithdrawalProgress, WithdrawalRow};
+use super::{
+    IdempotencyKey, KeyLock, PendingWithdrawal, Wallet, WithdrawalProgress, WithdrawalRow,
+};
 use crate::ClientError;
 use crate::api::{ApiError, ErrorCode, WithdrawalState};
 use crate::queries::MAX_TIME_DIFFERENCE_MS;
@@ -194,10 +196,12 @@ impl Wallet {
             return Ok(HashMap::new());
         }
         if let Some((key, own_lock)) = run.get_batch_lock() {
-            // The ledger decides among the versions with one lock, so those need no history.
+            // Only another version of the batch can have replaced a row.
             let records = self.client.read_batch_locks(self.get_address(), key).await?;
-            if records.iter().enumerate().all(|(index, record)| {
-                key.derive_batch_lock(index) == own_lock || record.nonce < run.withdrawals[0].nonce
+            if records.into_iter().all(|(index, record)| {
+                let lock =
+                    KeyLock { key: key.derive_batch_lock(index), owner: record.chain_digest };
+                lock == own_lock || record.nonce < run.withdrawals[0].nonce
             }) {
                 return Ok(HashMap::new());
             }
@@ -310,11 +314,11 @@ impl Wallet {
 
 impl WithdrawalRun<'_> {
     /// Returns the user's key, and the lock that all rows have under it.
-    fn get_batch_lock(&self) -> Option<(IdempotencyKey, IdempotencyKey)> {
+    fn get_batch_lock(&self) -> Option<(IdempotencyKey, KeyLock)> {
         let (RunIdentity::Key(key), lock) = (self.identity, self.withdrawals.first()?.lock?) else {
             return None;
         };
-        self.withdrawals.iter().all(|it| it.lock == Some(lock)).then_some((key, lock.key))
+        self.withdrawals.iter().all(|it| it.lock == Some(lock)).then_some((key, lock))
     }
 
     fn list_rows(&self) -> Vec<WithdrawalRow> {

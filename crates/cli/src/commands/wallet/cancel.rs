@@ -3,9 +3,9 @@
 //! A node that has received a signed row can submit it until its nonce is used. So the wallet uses
 //! that nonce, with a transfer to itself.
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use serde_json::json;
-use tovana_client::{ClientError, Wallet};
+use tovana_client::{ClientError, PaymentLabel, Wallet};
 use tovana_protocol::{Amount, Operation};
 
 use super::nonces::NonceSet;
@@ -31,10 +31,15 @@ pub async fn cancel_payroll(
     let payroll = payrolls.find(|payroll| payroll.name.as_ref() == Some(&name));
     let mut payroll =
         payroll.with_context(|| format!("no unfinished payroll is named {name:?}"))?;
+    ensure!(
+        !wallet.get_client().has_forced_imports().await?,
+        "nothing was cancelled: until forced progress ends, the ledger may retry a row that has failed"
+    );
     let fee = wallet.get_client().get_rules().get_fees().transfer_fee;
     let text = format!("Cancelling the unpaid rows of the {payroll}. Fee: {fee}.");
     session.console.confirm_payment(&json!({ "fee": fee }), text)?;
-    revoke_signatures(&mut wallet, &payroll).await?;
+    revoke_signatures(&mut wallet, &payroll, payroll.format_cancellation().unwrap_or_default())
+        .await?;
     match read_paid_rows(&wallet, &mut payroll).await {
         Err(error @ ClientError::KeyReused { .. }) => {
             store.remove(PAYROLLS, &payroll.get_file_name())?;
@@ -80,13 +85,18 @@ pub async fn cancel_payroll(
 
 /// No earlier signature of a row executes afterwards. Under a key, a signed row needs the one before
 /// it, so one nonce stops them all.
-pub async fn revoke_signatures(wallet: &mut Wallet, payroll: &Payroll) -> anyhow::Result<()> {
+pub async fn revoke_signatures(
+    wallet: &mut Wallet,
+    payroll: &Payroll,
+    reference: String,
+) -> anyhow::Result<()> {
+    let label = PaymentLabel { reference, key: None };
     let mut last_nonce = payroll.list_unpaid().filter_map(|entry| entry.nonce).max();
     if payroll.is_keyed {
         last_nonce = Some(wallet.refresh_account().await?.nonce);
     }
     while Some(wallet.get_next_nonce().await?) <= last_nonce {
-        wallet.transfer(wallet.get_address(), Amount(1)).await.context(
+        wallet.pay(wallet.get_address(), Amount(1), label.clone()).await.context(
             "cannot revoke the signatures of unpaid rows, which takes a transfer of 1 to this \
              wallet, and its fee",
         )?;

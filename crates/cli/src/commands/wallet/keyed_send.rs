@@ -24,7 +24,10 @@ pub async fn pay_keyed_payroll(
     fee: Option<Amount>,
 ) -> anyhow::Result<()> {
     let (mut payer, row_count) = (KeyedPayer::new(payroll.get_key()?), payroll.entries.len());
-    if !payroll.has_user_name() || payroll.from_nonce.is_some() {
+    if !payroll.has_user_name()
+        || payroll.from_nonce.is_some()
+        || has_unfinished_record(store, &payroll)?
+    {
         payer = payer.with_exact_nonces();
     }
     wallet.advance_nonce(load_min_nonce(store)?.max(searched_nonce.unwrap_or_default()));
@@ -33,7 +36,7 @@ pub async fn pay_keyed_payroll(
     let pay_rows = async {
         if payroll.needs_revocation() {
             save_payroll(store, &payroll)?;
-            revoke_signatures(&mut wallet, &payroll).await?;
+            revoke_signatures(&mut wallet, &payroll, String::new()).await?;
             payroll.has_removed_rows = false;
             save_payroll(store, &payroll)?;
         }
@@ -42,16 +45,26 @@ pub async fn pay_keyed_payroll(
             let client = wallet.get_client();
             match_network_record(client, store, &account, &mut payroll, searched_nonce).await?;
             searched_nonce = Some(account.nonce);
-            if payroll.count_unpaid() == 0 {
+            let needs_marker = payroll.needs_key_marker() && !payer.has_marker(&payroll.entries);
+            if payroll.count_unpaid() == 0 && !needs_marker {
                 return anyhow::Ok(());
             }
-            if payroll.is_keyed_transfer {
-                payer.check_marker(&wallet, &payroll.entries).await?;
+            if payroll.from_nonce.is_none() {
+                payer.check_marker(&wallet, &payroll.entries).await.context(
+                    "nothing was sent: a command with this name and --from-nonce may have counted \
+                     other payments as its rows; send its file with the same options",
+                )?;
             }
             payer.check_entries(&wallet, &account, &payroll.entries).await?;
             if first_nonce.is_none() {
                 save_payroll(store, &payroll)?;
                 first_nonce = Some(account.nonce);
+            }
+            if needs_marker {
+                payer.append_marker(&mut wallet).await.context(
+                    "cannot record that rows were paid without this payroll's name; repeat the command",
+                )?;
+                continue;
             }
             let print_progress = |count| print_payroll_progress(session, count, row_count);
             if payer.pay_entries(&mut wallet, &mut payroll.entries, print_progress).await? {
@@ -71,11 +84,6 @@ pub async fn pay_keyed_payroll(
         };
     }
     payroll.has_removed_rows = false;
-    if payroll.needs_key_marker() {
-        let result = wallet.mark_key(payroll.get_key()?).await;
-        let context = "the network has no record of this payroll's name; repeat the command";
-        session.console.warn_on_error(result.context(context));
-    }
     record_nonces(session, store, &payroll, first_nonce.or(searched_nonce).unwrap_or_default());
     report_keyed_payroll(session, store, &payroll, Some(payer), fee).await
 }

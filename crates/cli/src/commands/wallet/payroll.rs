@@ -49,6 +49,9 @@ pub struct Payroll {
     /// Whether this command has seen a payment under the key.
     #[serde(skip)]
     pub has_key_record: bool,
+    /// Random, and the same in each copy of the wallet's directory. Older wallets stored none.
+    #[serde(default)]
+    pub instance_id: Option<u64>,
 }
 
 pub fn read_payroll_file(
@@ -74,7 +77,7 @@ pub fn read_payroll_file(
 
 impl Payroll {
     pub fn new(name: Option<String>, entries: Vec<PayrollEntry>) -> Self {
-        Self { name, entries, ..Self::default() }
+        Self { name, entries, instance_id: Some(rand::random()), ..Self::default() }
     }
 
     pub fn is_file(&self) -> bool {
@@ -178,12 +181,16 @@ impl Payroll {
         self.list_terms().into_iter().all(|terms| remaining.any(|other| other == terms))
     }
 
-    /// Whether the user has declared every row as paid, and no other device could tell.
+    /// Whether the user has declared a row as paid, which no other device could tell.
     pub fn needs_key_marker(&self) -> bool {
         self.from_nonce.is_some()
-            && !self.has_key_record
-            && self.entries.iter().all(|entry| entry.is_outside_key)
+            && self.entries.iter().any(|entry| entry.is_outside_key)
             && self.has_user_name()
+    }
+
+    /// Returns the reference of the transfer with which `cancel` ends this stored payroll.
+    pub fn format_cancellation(&self) -> Option<String> {
+        self.instance_id.filter(|_| self.is_keyed).map(|id| format!("cancels payroll {id:016x}"))
     }
 
     pub fn needs_revocation(&self) -> bool {

@@ -104,6 +104,7 @@ fn continue_payroll(payroll: &mut Payroll, earlier: &Payroll) -> anyhow::Result<
     payroll.merge_progress(earlier)?;
     payroll.is_keyed = earlier.is_keyed;
     if earlier.is_keyed && earlier.is_unfinished() {
+        payroll.instance_id = earlier.instance_id;
         payroll.has_removed_rows = earlier.has_removed_rows || !earlier.is_subset(payroll);
         payroll.is_divergent = !earlier.has_removed_rows && !payroll.is_subset(earlier);
     }
@@ -194,6 +195,7 @@ pub async fn adopt_equal_payments(
     if payroll.has_unsigned_rows()
         && let Some(search) = build_search(client, store, account, payroll, None)?
     {
+        let search = Search { cancellation: None, ..search };
         let payments = search.list_equal_payments(&list_unsigned_rows(payroll)).await?;
         adopt_payments(payroll, payments);
     }
@@ -219,7 +221,8 @@ fn build_search<'a>(
     };
     // The ledger has forgotten the key if it shows fewer paid rows than the stored payroll.
     let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
-    let has_expired = unfinished.is_some_and(|stored| count_paid(stored) > count_paid(payroll));
+    let has_expired =
+        stored.as_ref().is_some_and(|stored| count_paid(stored) > count_paid(payroll));
     // A name tells this payroll from the directory's other payments, but not from unknown ones.
     // `from_nonce` counts every payment, as it does on another device.
     let mut excluded =
@@ -230,7 +233,18 @@ fn build_search<'a>(
     excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
     let key = payroll.is_keyed.then(|| payroll.get_key()).transpose()?;
     let (from_nonce, name) = (payroll.from_nonce, stored.and_then(|stored| stored.name));
-    Ok(Some(Search { client, account, from_nonce, first_nonce, excluded, kind, key, name }))
+    let cancellation = payroll.format_cancellation();
+    Ok(Some(Search {
+        client,
+        account,
+        from_nonce,
+        first_nonce,
+        excluded,
+        kind,
+        key,
+        name,
+        cancellation,
+    }))
 }
 
 fn list_unsigned_rows(payroll: &Payroll) -> Vec<Row> {

@@ -40,6 +40,8 @@ pub struct Search<'a> {
     pub key: Option<IdempotencyKey>,
     /// The name of the stored payroll, which an advised command must continue.
     pub name: Option<String>,
+    /// A payment with this reference shows that the stored payroll was cancelled.
+    pub cancellation: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -289,6 +291,12 @@ impl Search<'_> {
                 if end < first_nonce || sent.timestamp_ms < start_ms {
                     return Ok(Gaps { start_ms: sent.timestamp_ms, ..gaps });
                 }
+                ensure!(
+                    self.cancellation.as_deref() != Some(sent.action.action.get_reference()),
+                    "nothing was sent: this directory or a copy of it has cancelled these payments, \
+                     with nonce {end}; run `tovana wallet cancel {:?}`",
+                    self.name.as_deref().unwrap_or_default()
+                );
                 if !self.excluded.contains(end) {
                     self.list_rows(&sent.action.action).into_iter().for_each(|it| visit(it, &sent));
                 }

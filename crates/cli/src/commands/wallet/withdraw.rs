@@ -320,7 +320,17 @@ impl Order<'_> {
         };
         let posted = client.list_posted_exits(account.address).await?;
         let (first_nonce, kind, key, name) = (from_nonce, RowKind::Withdrawal, None, None);
-        let search = Search { client, account, from_nonce, first_nonce, excluded, kind, key, name };
+        let search = Search {
+            client,
+            account,
+            from_nonce,
+            first_nonce,
+            excluded,
+            kind,
+            key,
+            name,
+            cancellation: None,
+        };
         let list_terms = |parts: &[WithdrawalRow]| Vec::from_iter(parts.iter().map(get_terms));
         let matches =
             search.match_withdrawals(&list_terms(&parts), &list_terms(&keyed_parts)).await?;

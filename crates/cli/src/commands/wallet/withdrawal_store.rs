@@ -171,7 +171,8 @@ impl Record {
                 (withdrawals, identity, revocations)
             }
             Self::Run(withdrawals) => (withdrawals, RunIdentity::Unknown, Revocations::default()),
-            Self::Single(pending) => (vec![*pending], RunIdentity::Unknown, Revocations::default()),
+            // The wallets that wrote this form had no `--file`.
+            Self::Single(pending) => (vec![*pending], RunIdentity::Command, Revocations::default()),
         }
     }
 }
