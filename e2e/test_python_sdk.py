@@ -437,8 +437,7 @@ def test_tls_refuses_a_server_with_the_key_of_another_member(era_2_user: User) -
 def test_bad_arguments_raise_typed_errors_and_store_nothing(era_2_user: User) -> None:
     user, wallet = era_2_user, era_2_user.open_wallet()
     valid: dict[str, Any] = {"recipient": generate_address(), "amount": 1, "idempotency_key": "a"}
-    # The balance is refused before the wallet asks whether the recipient is new.
-    fee = Client(user.network_file).quote_transfer_fee([wallet.address])
+    fee = Client(user.network_file).quote_transfer_fee([valid["recipient"]])
     for name, value, error_class, message in [
         ("amount", 0, tovana.InvalidArgumentError, "amount at index 0 is 0"),
         ("amount", 2.5, tovana.InvalidArgumentError, "is 2.5"),

@@ -71,10 +71,17 @@ pub enum ClientError {
     )]
     KeyReused { nonce: u64 },
     #[error(
-        "nonce {nonce} withdrew a row under this idempotency key over 91 days ago, and its record \
-         has expired; withdraw only the rows that the statement lacks, under a new key"
+        "nonce {nonce} withdrew a row under this idempotency key, and the nodes show no record of it. \
+         Try again. Only if the statement dates it over 91 days ago, its record has expired: then \
+         withdraw the rows that the statement lacks under a new key"
     )]
-    KeyExpired { nonce: u64 },
+    MissingRecord { nonce: u64 },
+    #[error(
+        "another version of the batch with this idempotency key is partly withdrawn, with nonce \
+         {nonce}, and its other rows may execute until base height {deadline}; finish that version \
+         first"
+    )]
+    UnfinishedVersion { nonce: u64, deadline: BaseHeight },
     #[error(
         "the amounts take {count} withdrawals of at most {limit}; the limit is {MAX_BATCH_OPERATIONS}"
     )]
@@ -145,15 +152,15 @@ impl ClientError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Refused(error) => Some(error.code),
-            Self::Unavailable { .. } => Some(ErrorCode::Unavailable),
+            Self::Unavailable { .. }
+            | Self::MissingRecord { .. }
+            | Self::UnfinishedVersion { .. } => Some(ErrorCode::Unavailable),
             Self::Unacknowledged { .. } | Self::DeadlinePassed { .. } => Some(ErrorCode::Timeout),
             Self::Superseded { .. } => Some(ErrorCode::NonceUsed),
             Self::InsufficientBalance { .. }
             | Self::Unfunded { .. }
             | Self::InsufficientCoins { .. } => Some(ErrorCode::InsufficientBalance),
-            Self::KeyReused { .. } | Self::KeyExpired { .. } => {
-                Some(ErrorCode::IdempotencyKeyReused)
-            }
+            Self::KeyReused { .. } => Some(ErrorCode::IdempotencyKeyReused),
             Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
                 Some(ErrorCode::InvalidAmount)
             }

@@ -53,11 +53,12 @@ pub fn run_task_with_progress<T: Send, Task: Future<Output = Result<T>> + Send>(
     let _context = runtime.enter();
     let (sender, events) = mpsc::channel();
     let mut task = pin!(task(ProgressSender(sender)));
+    let mut result = None;
     loop {
         // Each wait detaches by itself. `Python::attach` inside one long wait would initialize the
         // interpreter again in a daemon thread that outlives it, which crashes the process.
         let wait = async { timeout(SIGNAL_CHECK_INTERVAL, &mut task).await };
-        let mut result = py.detach(|| runtime.block_on(wait)).ok();
+        result = result.or_else(|| py.detach(|| runtime.block_on(wait)).ok());
         // Outside `block_on`, callbacks and signal handlers can call the SDK themselves.
         let events = Vec::from_iter(events.try_iter());
         if let Some(callback) = on_progress.filter(|_| !events.is_empty()) {
@@ -71,7 +72,8 @@ pub fn run_task_with_progress<T: Send, Task: Future<Output = Result<T>> + Send>(
             poll_during(py, runtime, poll_task, || events.iter().try_for_each(report_event))?;
         }
         py.check_signals()?;
-        if let Some(result) = result {
+        // The task may have sent further events during a callback.
+        if let Some(result) = result.take_if(|_| events.is_empty()) {
             return result;
         }
     }

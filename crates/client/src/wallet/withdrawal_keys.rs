@@ -91,24 +91,36 @@ impl Client {
     ) -> Result<WithdrawalLocks, ClientError> {
         // In this order, a version that executes in between is either found, or has the same lock.
         let records = self.read_batch_locks(sender, key).await?;
-        if let Some(last) = records.values().max_by_key(|record| record.height) {
-            for nonce in self.list_omitted_nonces(sender, key, parts, last.nonce).await? {
-                self.require_refund(sender, nonce).await?;
+        if let Some((&index, &last)) = records.iter().max_by_key(|(_, record)| record.height) {
+            let executed = self.check_executed_rows(sender, key, parts, last.nonce).await?;
+            // Nothing shows a version's unexecuted rows, and a new row may be a correction of one.
+            let is_last_version = |rows: &[_]| {
+                key.derive_batch_lock(index).derive_batch_owner(rows) == last.chain_digest
+            };
+            let deadline =
+                last.height.add_blocks(self.get_parameters().inclusion_timeout.saturating_mul(3));
+            if is_batch_lock(&last)
+                && !is_last_version(parts)
+                && !is_last_version(&executed[0])
+                && !is_last_version(&executed.concat())
+                && self.get_base_tip().await? < deadline
+            {
+                return Err(ClientError::UnfinishedVersion { nonce: last.nonce, deadline });
             }
         }
         let index = (0..).take_while(|index| records.contains_key(index)).count();
         Ok(WithdrawalLocks::for_batch(key.derive_batch_lock(index), parts))
     }
 
-    /// Lists the withdrawals under `key` that `parts` lacks. `last_nonce` is known to be under `key`.
-    /// Fails if one of `parts` was withdrawn, and the record of its key has expired.
-    async fn list_omitted_nonces(
+    /// Lists the withdrawals under `key`: those of `parts`, and the refunded others. Fails if there is any
+    /// further one, or if one of `parts` has no record. `last_nonce` is known to be under `key`.
+    async fn check_executed_rows(
         &self,
         sender: Address,
         key: IdempotencyKey,
         parts: &[WithdrawalRow],
         last_nonce: u64,
-    ) -> Result<Vec<u64>, ClientError> {
+    ) -> Result<[Vec<WithdrawalRow>; 2], ClientError> {
         // No record lists a batch's rows, or says when it began.
         let mut executed = self.list_logged_withdrawals(sender, 0, 0).await?;
         executed.extend(self.list_force_imported_exits(sender, 0).await?);
@@ -118,23 +130,28 @@ impl Client {
             .filter_map(|(&nonce, it)| Some((nonce, WithdrawalRow::from_action(&it.action)?)))
             .unzip();
         let own_keys: HashSet<_> = parts.iter().filter_map(|part| part.label.key).collect();
-        let (omitted_keys, mut omitted) = (&key.list_row_keys(&rows) - &own_keys, Vec::new());
+        let (batch_keys, mut batch_rows, mut refunded_rows) =
+            (key.list_row_keys(&rows), Vec::new(), Vec::new());
         let reads = Vec::from_iter(parts.iter().map(|it| self.find_keyed_withdrawal(sender, it)));
         let recorded_nonces: HashSet<_> =
             stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await?;
         for (nonce, row) in nonces.into_iter().zip(rows) {
             let Some(key) = row.label.key else { continue };
-            if omitted_keys.contains(&key) {
-                omitted.push(nonce);
-            } else if own_keys.contains(&key) && !recorded_nonces.contains(&Some(nonce)) {
-                return Err(ClientError::KeyExpired { nonce });
+            if own_keys.contains(&key) {
+                if !recorded_nonces.contains(&Some(nonce)) {
+                    return Err(ClientError::MissingRecord { nonce });
+                }
+                batch_rows.push(row);
+            } else if batch_keys.contains(&key) {
+                self.require_refund(sender, nonce).await?;
+                refunded_rows.push(row);
             }
         }
         // The statement may be behind the record.
         if !executed.contains_key(&last_nonce) && !recorded_nonces.contains(&Some(last_nonce)) {
-            omitted.push(last_nonce);
+            self.require_refund(sender, last_nonce).await?;
         }
-        Ok(omitted)
+        Ok([batch_rows, refunded_rows])
     }
 
     /// Like [`Self::assign_withdrawal_keys`], for a generated `key`. It ignores what that has paid to

@@ -54,6 +54,13 @@ pub(super) fn is_batch_lock(record: &PaymentRecord) -> bool {
 }
 
 impl IdempotencyKey {
+    /// Returns the owner with which a version that has `parts`, paid ones included, takes this lock.
+    pub(super) fn derive_batch_owner(self, parts: &[WithdrawalRow]) -> Digest {
+        let mut terms = Vec::from_iter(parts.iter().map(|it| (get_terms(it), &it.label.reference)));
+        terms.sort_unstable();
+        self.derive_child(terms).mark_as_generated().0
+    }
+
     pub(super) fn derive_batch_lock(self, index: usize) -> Self {
         if index == 0 { self } else { self.derive_child(("version", index as u64)) }
     }
@@ -61,9 +68,7 @@ impl IdempotencyKey {
 
 impl WithdrawalLocks {
     pub(super) fn for_batch(key: IdempotencyKey, parts: &[WithdrawalRow]) -> Self {
-        let mut terms = Vec::from_iter(parts.iter().map(|it| (get_terms(it), &it.label.reference)));
-        terms.sort_unstable();
-        let owner = key.derive_child(terms).mark_as_generated().0;
+        let owner = key.derive_batch_owner(parts);
         Self { batch: Some(KeyLock { key, owner }), ..Self::default() }
     }
 

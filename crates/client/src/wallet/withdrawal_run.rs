@@ -195,18 +195,22 @@ impl Wallet {
         {
             return Ok(HashMap::new());
         }
-        if let Some((key, own_lock)) = run.get_batch_lock() {
-            // Only another version of the batch can have replaced a row.
-            let records = self.client.read_batch_locks(self.get_address(), key).await?;
-            if records.into_iter().all(|(index, record)| {
-                let lock =
-                    KeyLock { key: key.derive_batch_lock(index), owner: record.chain_digest };
-                lock == own_lock || record.nonce < run.withdrawals[0].nonce
-            }) {
-                return Ok(HashMap::new());
-            }
+        let Some((key, own_lock)) = run.get_batch_lock() else {
+            return self.compare_rows(run).await;
+        };
+        let mut records = self.client.read_batch_locks(self.get_address(), key).await?;
+        records.retain(|_, record| record.nonce >= run.withdrawals[0].nonce);
+        if records.is_empty() {
+            return Ok(HashMap::new());
         }
-        self.compare_rows(run).await
+        let has_other_version = records.into_iter().any(|(index, record)| {
+            own_lock != KeyLock { key: key.derive_batch_lock(index), owner: record.chain_digest }
+        });
+        match self.compare_rows(run).await {
+            // Within one version the rows' keys decide, so the history only saves a futile post.
+            Err(_) if !has_other_version => Ok(HashMap::new()),
+            result => result,
+        }
     }
 
     async fn compare_rows(

@@ -195,7 +195,11 @@ pub async fn adopt_equal_payments(
     if payroll.has_unsigned_rows()
         && let Some(search) = build_search(client, store, account, payroll, None)?
     {
-        let search = Search { cancellation: None, ..search };
+        let kind = match search.kind {
+            RowKind::Transfer if payroll.from_nonce.is_none() => RowKind::UnnamedTransfer,
+            kind => kind,
+        };
+        let search = Search { kind, cancellation: None, ..search };
         let payments = search.list_equal_payments(&list_unsigned_rows(payroll)).await?;
         adopt_payments(payroll, payments);
     }
@@ -215,7 +219,7 @@ fn build_search<'a>(
     if unfinished.is_some_and(|stored| stored.is_keyed && stored.start_nonce.is_none()) {
         payroll.start_nonce.get_or_insert(0);
     }
-    let first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
+    let mut first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
     let Some(kind) = select_row_kind(client, payroll, searched_nonce.is_some()) else {
         return Ok(None);
     };
@@ -223,6 +227,10 @@ fn build_search<'a>(
     let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
     let has_expired =
         stored.as_ref().is_some_and(|stored| count_paid(stored) > count_paid(payroll));
+    if has_expired && searched_nonce.is_none() {
+        // Another device may have paid rows before this directory began.
+        first_nonce = stored.iter().flat_map(Payroll::list_paid_nonces).chain(first_nonce).min();
+    }
     // A name tells this payroll from the directory's other payments, but not from unknown ones.
     // `from_nonce` counts every payment, as it does on another device.
     let mut excluded =
