@@ -125,7 +125,14 @@ impl Client {
         sender: Address,
         vote_count: usize,
     ) -> Result<Vec<UnpaidWithdrawal>, ClientError> {
-        match self.read_agreed(&route::LIST_WITHDRAWALS, &[&sender], &(), vote_count).await {
+        let ask = |node: NodeClient| async move {
+            node.call(&route::LIST_WITHDRAWALS, &[&sender], &()).await
+        };
+        // Each withdrawal reads this list, so a silent watcher would otherwise stop them all.
+        match Poll::for_read(self, vote_count)
+            .run_with_fallback(self, ask, Vec::eq, Vec::is_empty)
+            .await
+        {
             // Nodes that have not been upgraded lack the route.
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(Vec::new()),
             result => result,
