@@ -14,6 +14,7 @@ use tovana_protocol::SideHeight;
 
 use crate::chain::{Chain, write_snapshots};
 use crate::consensus::{Participation, run_operator};
+use crate::execution::preload_settled_ledgers;
 use crate::proposals::collect_proposals;
 use crate::runtime;
 use crate::sync::{self, Peers};
@@ -143,6 +144,7 @@ impl Tasks {
         tasks.spawn("log sync", maintenance::sync_log(chain()));
         tasks.spawn("snapshots", write_snapshots(chain()));
         if let Some(config) = self.consensus.clone() {
+            tasks.spawn("settled ledgers", preload_settled_ledgers(chain()));
             let shared = (chain(), peers(), participation());
             let (directory, failure) = (self.journal_directory.clone(), self.failure.clone());
             let cancellation = tasks.cancellation.clone();

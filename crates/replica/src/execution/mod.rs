@@ -23,6 +23,8 @@ use tovana_state::{Overlay, Store, Tree};
 
 pub use self::host::PostedOperation;
 use self::host::{Host, SignatureCache};
+use self::resumption::SharedLedger;
+pub use self::resumption::preload_settled_ledgers;
 pub use self::state::{ChainState, HeadState, LogState};
 use crate::runtime::ExecutionThread;
 use crate::segment::CheckedSegment;
@@ -70,6 +72,7 @@ pub struct Executor {
     pub failed_operations: Counter,
     log: Arc<Log>,
     directory: PathBuf,
+    shared_ledger: SharedLedger,
     signatures: SignatureCache,
     thread: ExecutionThread,
 }
@@ -104,6 +107,7 @@ impl Executor {
             failed_operations: Counter::default(),
             log,
             directory,
+            shared_ledger: SharedLedger::default(),
             signatures,
             thread,
         })

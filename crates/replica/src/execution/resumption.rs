@@ -6,22 +6,94 @@
 
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
-use tovana_ledger::schedule::Progress;
-use tovana_protocol::BaseHeight;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tovana_ledger::Queries;
+use tovana_ledger::schedule::{Mode, Progress, get_progress};
+use tovana_protocol::{BaseHeight, Segment};
 use tovana_state::{Overlay, Tree};
 use tovana_storage::{FileAccess, write_file_atomically};
 
-use super::{Executor, OnViolation, load_accounts};
-use crate::segment::CheckedSegment;
-use crate::{StoreError, run_blocking};
+use super::{ChainState, Execution, Executor, OnViolation, load_accounts};
+use crate::chain::Chain;
+use crate::segment::{CheckedSegment, HashedSegment};
+use crate::{StoreError, View, run_blocking, runtime};
 
 const SEGMENTS_PER_READ: u64 = 256;
 const FILE_PREFIX: &str = "resumption-";
 
+/// Lets concurrent loads of one settled ledger share the work and the memory.
+#[derive(Default)]
+pub(super) struct SharedLedger(Mutex<(BaseHeight, Weak<OnceCell<Tree>>)>);
+
+impl SharedLedger {
+    /// A cell for another height is not shared while the current one is in use.
+    fn get_cell(&self, height: BaseHeight) -> Arc<OnceCell<Tree>> {
+        let (mut shared, cell) = (self.0.lock(), Arc::default());
+        match shared.1.upgrade() {
+            Some(current) if shared.0 == height => return current,
+            Some(_) => {}
+            None => *shared = (height, Arc::downgrade(&cell)),
+        }
+        cell
+    }
+}
+
+/// Loads the settled ledger once a final base block ends forced progress, and keeps it in memory
+/// until the head has imported that block.
+///
+/// The load takes longer than a view's timeout, which cancels a proposal. Without this task, each
+/// leader in turn would start the load and drop it.
+pub async fn preload_settled_ledgers(chain: Arc<Chain>) -> StoreError {
+    let is_forced = |view: &View| get_progress(&view.state).mode != Mode::Normal;
+    loop {
+        let state = chain.wait_for_view(is_forced).await.get_chain_state();
+        let resumed_at = get_progress(&state.tree).resumed_at;
+        let has_resumed =
+            |view: &View| !is_forced(view) || get_progress(&view.state).resumed_at != resumed_at;
+        let preload = async {
+            // Execution reports the error if it persists.
+            let _ledger = (chain.executor.preload_settled_ledger(state).await)
+                .inspect_err(|error| tracing::warn!(%error, "cannot preload the settled ledger"));
+            std::future::pending::<()>().await;
+        };
+        runtime::select! {
+            () = preload => {}
+            _ = chain.wait_for_view(has_resumed) => {}
+        }
+    }
+}
+
 impl Executor {
+    /// Imports base blocks into `state` until one ends forced progress.
+    async fn preload_settled_ledger(
+        self: &Arc<Self>,
+        mut state: ChainState,
+    ) -> Result<Arc<OnceCell<Tree>>, StoreError> {
+        loop {
+            let hashed =
+                HashedSegment::new(Segment::Import(state.tree.get_imported_height().next()));
+            let imports = [Arc::new(CheckedSegment { hashed, operations: Vec::new() })];
+            self.wait_for_imports(&state.tree, &imports).await?;
+            let (executor, execution) = (Arc::clone(self), Execution { state, violation: None });
+            let apply =
+                move || executor.apply_until_resumption(execution, &imports, OnViolation::Stop);
+            let (execution, resumption) = self.run(apply).await?;
+            if execution.violation.is_some() {
+                return Ok(Arc::default());
+            }
+            state = execution.state;
+            if let Some(progress) = resumption {
+                let cell = self.shared_ledger.get_cell(progress.height);
+                self.load_settled_ledger(progress.height, state.log.get_segment_count()).await?;
+                return Ok(cell);
+            }
+        }
+    }
+
     /// `unstored` are the segments from `first_index` up to the import that ends forced progress.
     pub(super) async fn resume(
         self: &Arc<Self>,
@@ -76,8 +148,17 @@ impl Executor {
         Ok(())
     }
 
-    /// Keeps a copy on disk, because a restart replays the log before settlement is running.
     pub async fn load_settled_ledger(
+        &self,
+        height: BaseHeight,
+        segment_count: u64,
+    ) -> Result<Tree, StoreError> {
+        let cell = self.shared_ledger.get_cell(height);
+        cell.get_or_try_init(|| self.read_settled_ledger(height, segment_count)).await.cloned()
+    }
+
+    /// Keeps a copy on disk, because a restart replays the log before settlement is running.
+    async fn read_settled_ledger(
         &self,
         height: BaseHeight,
         segment_count: u64,

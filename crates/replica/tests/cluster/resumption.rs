@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::BoxFuture;
 use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
@@ -164,4 +165,23 @@ async fn a_statement_shows_the_difference_that_the_settled_order_makes() {
     let (entries, balance) = read_statement(&cluster.build_client([0]), filter).await;
     let kinds: Vec<_> = entries.iter().map(|entry| entry.change.kind).collect();
     assert_eq!((kinds, balance), (vec![EntryKind::Adjustment], Some(Amount(9))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_loads_the_settled_ledger_once_although_its_views_time_out() {
+    const LOAD_DURATION: std::time::Duration = std::time::Duration::from_secs(3);
+    let mut cluster = configure_resumption().await;
+    cluster.start_node(0).await;
+    let (state, load_count) = (cluster.ledger.state.clone(), Arc::new(AtomicUsize::new(0)));
+    let (replica, counter) = (cluster.get_replica(0), Arc::clone(&load_count));
+    replica.set_settled_ledger(Arc::new(move |_| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        let state = state.clone();
+        Box::pin(async {
+            tokio::time::sleep(LOAD_DURATION).await;
+            state
+        })
+    }));
+    wait_for(replica.wait_for_view(|view| view.header.base_height == RESUMPTION_HEIGHT)).await;
+    assert_eq!(load_count.load(Ordering::Relaxed), 1);
 }
