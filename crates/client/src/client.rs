@@ -235,7 +235,7 @@ impl Client {
             Err(NodeError::InvalidProof(VerificationError::UnconfirmedTakeover {
                 height, ..
             })) => {
-                self.confirm_takeover(&self.verifier, height, certified.header.height).await?;
+                self.share_confirmation(height, certified.header.height).await?;
                 Ok(self.verifier.verify_header(certified)?)
             }
             result => result,

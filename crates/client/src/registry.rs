@@ -7,9 +7,9 @@
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::StreamExt as _;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, WeakShared, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt as _, StreamExt as _};
 use tovana_base_client::{BaseClient, ClientError as BaseError, HistoryEntry, ScriptHistory};
 use tovana_keys::{ToBitcoin as _, ToProtocol};
 use tovana_ledger::Rules;
@@ -49,11 +49,16 @@ struct PostedTag {
     outputs: [TxOut; 2],
 }
 
+/// Fails with the reason why the registry is unreadable.
+type Confirmation = WeakShared<BoxFuture<'static, Result<(), String>>>;
+
 pub(crate) struct RegistryCache {
     snapshot: parking_lot::Mutex<RegistrySnapshot>,
     /// When `snapshot` was last known to be current.
     read_time: parking_lot::Mutex<Option<SystemTime>>,
     reader_lock: tokio::sync::Mutex<()>,
+    /// The newest confirmation of a takeover, with that takeover's height.
+    confirmation: parking_lot::Mutex<Option<(SideHeight, Confirmation)>>,
 }
 
 impl RegistryCache {
@@ -64,7 +69,12 @@ impl RegistryCache {
             height: registry.get_start_height(),
             registry,
         };
-        Self { snapshot: snapshot.into(), read_time: None.into(), reader_lock: ().into() }
+        Self {
+            snapshot: snapshot.into(),
+            read_time: None.into(),
+            reader_lock: ().into(),
+            confirmation: None.into(),
+        }
     }
 }
 
@@ -117,9 +127,39 @@ impl Client {
         }
     }
 
+    /// Runs one [`Self::confirm_takeover`] for all concurrent callers, which then verify their
+    /// headers again. Every request that waited through the outage gets its receipt at once.
+    pub(crate) async fn share_confirmation(
+        &self,
+        height: SideHeight,
+        header_height: SideHeight,
+    ) -> Result<(), NodeError> {
+        let client = self.clone();
+        let confirm = async move {
+            let verifier = client.get_verifier();
+            if verifier.check_takeovers(header_height).is_err()
+                && let Err(NodeError::UnreadableRegistry(reason)) =
+                    client.confirm_takeover(verifier, height, header_height).await
+            {
+                return Err(reason);
+            }
+            Ok(())
+        };
+        let confirmation = {
+            let mut newest = self.registry.confirmation.lock();
+            let running = (newest.as_ref().filter(|it| it.0 == height))
+                .and_then(|it| it.1.upgrade())
+                .filter(|it| it.peek().is_none());
+            let confirmation = running.unwrap_or_else(|| confirm.boxed().shared());
+            *newest = confirmation.downgrade().map(|it| (height, it));
+            confirmation
+        };
+        confirmation.await.map_err(NodeError::UnreadableRegistry)
+    }
+
     /// Asks the cosigning watchers for the takeover at `height`, unless their leases show that it has
     /// settled. A node lists only those that its own settlement admitted.
-    pub(crate) async fn confirm_takeover(
+    async fn confirm_takeover(
         &self,
         verifier: &Verifier,
         height: SideHeight,

@@ -65,6 +65,8 @@ pub struct Verifier {
     settled_committees: RwLock<Vec<(Address, SettledCommittee)>>,
     /// Newest first. A block's receipts share a header, so its votes are checked once.
     verified_headers: Mutex<VecDeque<Arc<CertifiedHeader>>>,
+    /// Newest first. Valid certificates that failed the check against the watchers' statements.
+    refused_headers: Mutex<VecDeque<(CertifiedHeader, Committee)>>,
     newest_height: AtomicU64,
 }
 
@@ -79,6 +81,7 @@ impl Verifier {
             confirmed_takeovers: RwLock::default(),
             settled_committees: RwLock::default(),
             verified_headers: Mutex::default(),
+            refused_headers: Mutex::default(),
             newest_height: AtomicU64::new(0),
         }
     }
@@ -128,7 +131,10 @@ impl Verifier {
         }
         let (_, committee) = self.get_committee(height);
         if self.accepts_takeovers && change.certified_header.is_takeover() {
-            self.verify_takeover(&change, &committee)?;
+            // Each open request repeats the takeover until a later header is verified.
+            if self.changes.read().get(&height) != Some(&change) {
+                self.verify_takeover(&change, &committee)?;
+            }
         } else {
             change.certified_header.verify(&self.network_id, &committee)?;
             if committee == change.next_committee {
@@ -194,7 +200,15 @@ impl Verifier {
         {
             return Ok(known.clone());
         }
-        certified.verify(&self.network_id, &self.get_committee(certified.header.height).1)?;
+        let committee = self.get_committee(certified.header.height).1;
+        let mut refused_headers = self.refused_headers.lock();
+        if !refused_headers.iter().any(|it| it.0 == *certified && it.1 == committee) {
+            certified.verify(&self.network_id, &committee)?;
+            if self.check_settled_committee(certified.header.height).is_err() {
+                refused_headers.truncate(MAX_CACHED_HEADERS - 1);
+                refused_headers.push_front((certified.clone(), committee));
+            }
+        }
         self.check_settled_committee(certified.header.height)?;
         self.newest_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
         let certified = Arc::new(certified.clone());

@@ -409,3 +409,24 @@ async fn wallet_that_skips_renewals_agrees_with_a_reader_of_every_tag() {
         "a kind of change never succeeded"
     );
 }
+
+#[tokio::test]
+async fn concurrent_receipts_share_the_confirmation_of_a_takeover() {
+    const RECEIPT_COUNT: usize = 64;
+    let fixture = start_fixture(Era::Two).await;
+    let (client, path) = (&fixture.client, route::LIST_COMMITTEE_CHANGES.path);
+    client.read_registry().await.unwrap();
+    fixture.chain.lock().take_over(14);
+    let watcher_index = usize::from(GENESIS_WATCHER);
+    fixture.chain.lock().set_response(watcher_index..watcher_index + 1, path, "[]");
+    let genesis_header = Header::from_genesis(&client.get_network().genesis);
+    let header = Header { height: SideHeight(1 << 40), ..genesis_header };
+    let certified = fixture.chain.lock().sign_header(header);
+    let verify_header = |_| client.verify_header(&client.get_nodes()[0], &certified);
+    for result in futures::future::join_all((0..RECEIPT_COUNT).map(verify_header)).await {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("confirms the takeover"), "{message}");
+    }
+    let request_count = fixture.chain.lock().replaced_response_count;
+    assert!(request_count <= RECEIPT_COUNT / 4, "the watcher got {request_count} requests");
+}
