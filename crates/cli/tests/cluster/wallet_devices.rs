@@ -1,6 +1,7 @@
 //! Withdrawals of devices that cannot see each other's work, and withdrawals in an outage.
 
 use axum::Router;
+use axum::http::StatusCode;
 use axum::routing::get;
 use futures::FutureExt as _;
 use futures::future::join_all;
@@ -14,13 +15,13 @@ use tovana_protocol::Role;
 
 use crate::support::Fixture;
 use crate::wallet_recovery::{start_server, write_network};
-use crate::wallet_repeats::{Case, run_cases, start_devnet};
-use crate::wallet_user::{TIMEOUT, User};
+use crate::wallet_repeats::{Case, run_cases, start_devnet, write_proxied_network};
+use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User};
 
 impl Case<'_> {
     /// Acts as a node that has received the first device's stored withdrawal, and posts it later.
     /// Returns whether it is paid.
-    async fn post_withdrawal(&self, pending: PendingWithdrawal) -> bool {
+    pub async fn post_withdrawal(&self, pending: PendingWithdrawal) -> bool {
         let wallet =
             Wallet::new(Client::new(self.devnet.network.clone()).unwrap(), self.get_keys());
         let exit = PendingWithdrawal { is_forced: true, ..pending };
@@ -30,13 +31,43 @@ impl Case<'_> {
 
     /// Leaves the command signed and unsent on the first device. Returns its last withdrawal.
     async fn store_withdrawal(&self, arguments: &[&str]) -> PendingWithdrawal {
+        self.store_withdrawals(arguments).await.pop().unwrap()
+    }
+
+    /// Writes a version of a keyed file with one destination.
+    fn write_version(&self, amounts: &[u64]) -> String {
+        self.write_rows("destination", &Vec::from_iter(amounts.iter().map(|&amount| (0, amount))))
+    }
+
+    async fn store_version(&self, amounts: &[u64]) -> Vec<PendingWithdrawal> {
+        let file = self.write_version(amounts);
+        self.store_withdrawals(&["withdraw", &file, "--idempotency-key=may"]).await
+    }
+
+    async fn withdraw_version(&self, amounts: &[u64]) {
+        let file = self.write_version(amounts);
+        self.second.list_results(&["withdraw", &file, "--idempotency-key=may"]).await;
+        self.wait_for_nodes().await;
+    }
+
+    async fn store_withdrawals(&self, arguments: &[&str]) -> Vec<PendingWithdrawal> {
         self.first.store_command(arguments).await;
-        let entries = std::fs::read_dir(self.first.find_store_directory().join("withdrawals"));
-        let mut paths = entries.unwrap().map(|entry| entry.unwrap().path());
-        let path = paths.find(|path| path.extension().is_some_and(|it| it == "json")).unwrap();
-        let record: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-        let withdrawals = record["value"]["withdrawals"].as_array().unwrap();
-        serde_json::from_value(withdrawals.last().unwrap().clone()).unwrap()
+        self.first.list_stored_withdrawals()
+    }
+}
+
+impl User {
+    pub fn list_stored_withdrawals(&self) -> Vec<PendingWithdrawal> {
+        let entries = std::fs::read_dir(self.find_store_directory().join("withdrawals"));
+        let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+        let read_run = |path| -> Vec<PendingWithdrawal> {
+            let record: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+            serde_json::from_value(record["value"]["withdrawals"].clone()).unwrap()
+        };
+        paths
+            .filter(|path| path.extension().is_some_and(|it| it == "json"))
+            .flat_map(read_run)
+            .collect()
     }
 }
 
@@ -54,7 +85,69 @@ async fn different_commands_for_one_row_pay_it_once() {
         check_lagging_watcher,
         check_dropped_row,
         check_invented_withdrawal,
+        check_withdrawal_held_by_relay,
+        check_row_of_two_later_versions,
+        check_corrected_later_version,
+        check_partly_executed_version,
+        check_expired_first_version,
     );
+}
+
+async fn check_withdrawal_held_by_relay(case: Case<'_>) {
+    for (index, command) in [(0, "withdraw"), (1, "exit")] {
+        let destination = case.derive_destination(index);
+        let pending = case.store_withdrawal(&["withdraw", "5000", "--to", &destination]).await;
+        let repeat = case.second.run_wallet(&[command, "5000", "--to", &destination]).await;
+        assert_eq!(repeat["fee"], 1_000);
+        assert!(!case.post_withdrawal(pending).await);
+        case.first.expect_error(&["resume"], "was not made, because another command").await;
+        assert_eq!(case.list_base_payments(index).await, [5_000]);
+    }
+    case.first.wait_for_balance("balance", STARTING_BALANCE - 12_000).await;
+}
+
+/// The row of 9,000 has another rank in each version.
+async fn check_row_of_two_later_versions(case: Case<'_>) {
+    case.withdraw_version(&[3_000]).await;
+    let pending = case.store_version(&[3_000, 5_000, 9_000]).await.pop().unwrap();
+    case.withdraw_version(&[3_000, 9_000]).await;
+    assert!(!case.post_withdrawal(pending).await);
+}
+
+async fn check_corrected_later_version(case: Case<'_>) {
+    case.withdraw_version(&[3_000]).await;
+    let pending = case.store_version(&[3_000, 5_000]).await.pop().unwrap();
+    case.withdraw_version(&[3_000, 6_000]).await;
+    assert!(!case.post_withdrawal(pending).await);
+}
+
+async fn check_partly_executed_version(case: Case<'_>) {
+    let [first, second] = case.store_version(&[3_000, 9_000]).await.try_into().unwrap();
+    assert!(case.post_withdrawal(first).await);
+    case.wait_for_nodes().await;
+    let corrected = ["withdraw", &case.write_version(&[3_000, 8_000]), "--idempotency-key=may"];
+    case.second.expect_error(&corrected, "finish that version first").await;
+    case.withdraw_version(&[9_000, 3_000]).await;
+    case.withdraw_version(&[3_000, 5_000, 9_000]).await;
+    assert!(!case.post_withdrawal(second).await);
+    assert_eq!(case.list_base_payments(0).await, [3_000, 5_000, 9_000]);
+}
+
+/// The nodes answer that the first version has no records, as they do after 91 days.
+async fn check_expired_first_version(case: Case<'_>) {
+    let pending = case.store_version(&[3_000]).await.pop().unwrap();
+    case.withdraw_version(&[3_000]).await;
+    case.withdraw_version(&[3_000, 5_000]).await;
+    let mut router =
+        Router::new().route(route::GET_PAYMENT_RECORD_PROOF.path, get(StatusCode::BAD_GATEWAY));
+    for key in [pending.label.key.unwrap(), pending.lock.unwrap().key] {
+        let path = route::GET_PAYMENT_RECORD.path.replace("{key}", &key.0.to_string());
+        router = router.route(&path, get(async || Json(Value::Null)));
+    }
+    let (network, file) =
+        (write_proxied_network(&case.second, router).await, case.write_version(&[3_000, 5_000]));
+    let repeat = ["withdraw", &file, "--idempotency-key=may", &network];
+    case.second.expect_error(&repeat, "show no record of it").await;
 }
 
 async fn check_unkeyed_files(case: Case<'_>) {
@@ -167,22 +260,6 @@ async fn exit_skips_a_dropped_row_that_no_quorum_can_revoke() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restored_wallet_does_not_repeat_a_withdrawal_that_only_a_relay_holds() {
-    let payments = {
-        let fixture = Fixture::acquire().await;
-        let devnet = start_devnet(&fixture).await;
-        let case = Case::create(&devnet, 0).await;
-        let arguments = ["withdraw", "5000", "--to", &case.derive_destination(0)];
-        let pending = case.store_withdrawal(&arguments).await;
-        let repeat = tokio::time::timeout(TIMEOUT, case.second.build_command(&arguments).output());
-        repeat.await.unwrap().unwrap();
-        case.post_withdrawal(pending).await;
-        case.list_base_payments(0).await
-    };
-    assert!(payments.len() < 2, "both the withdrawal and its repeat are paid");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quorum() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
@@ -216,7 +293,6 @@ async fn restored_wallet_finds_an_unimported_exit_and_signs_files_without_a_quor
     wait_until("no root is recent", TIMEOUT, has_stopped).await.unwrap();
     join_all(devices.map(sign_file)).await;
 
-    // A restarted watcher serves no history while the operators are gone.
     devnet.kill_nodes(&devnet.list_operators()[2..]);
     devnet.restart_nodes(&[NodeId::Watcher(0)]).unwrap();
     let arguments = ["withdraw", "7000", "--idempotency-key=june", "--timeout=120s"];

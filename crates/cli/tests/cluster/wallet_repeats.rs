@@ -11,7 +11,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tovana_client::api::route;
 use tovana_client::api::server::Json;
-use tovana_client::{Client, IdempotencyKey, KeyedPayer, PayrollEntry, Wallet};
+use tovana_client::{Client, IdempotencyKey, KeyedPayer, Network, PayrollEntry, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::wait::wait_until;
 use tovana_keys::{BaseKey, Keys, ToBitcoin as _, format_base_address};
@@ -164,7 +164,76 @@ async fn each_payroll_row_is_paid_once_whatever_options_and_devices_finish_it() 
         check_concurrent_reports,
         check_payroll_of_older_wallet,
         check_expired_key,
+        check_cancel_after_unnamed_payment,
+        check_required_amount,
+        check_partly_adopted_payroll,
+        check_copied_directory,
     );
+}
+
+async fn check_cancel_after_unnamed_payment(case: Case<'_>) {
+    let [paid, unpaid] = [0, 1].map(|index| case.derive_recipient(index).to_string());
+    case.second.run_wallet(&["send", &unpaid, "20"]).await;
+    case.wait_for_nodes().await;
+    let file = case.write_rows("recipient", &[(0, 10), (1, 20)]);
+    case.first.store_command(&["send", &file, "--name=may"]).await;
+    case.second.run_wallet(&["send", &paid, "10"]).await;
+    let client = Client::new(case.devnet.network.clone()).unwrap();
+    let mut totals = client.read_agreed(&route::GET_TOTALS, &[], &(), 1).await.unwrap();
+    totals.forced_import_count = 1;
+    let router = Router::new().route(route::GET_TOTALS.path, get(async move || Json(totals)));
+    let network = write_proxied_network(&case.first, router).await;
+    case.first.expect_error(&["cancel", "may", &network], "until forced progress ends").await;
+    let result = case.first.run_wallet(&["cancel", "may"]).await;
+    assert_eq!([&result["cancelled_count"], &result["matched_count"]], [1, 1]);
+    assert_eq!((&result["rows"][0]["nonce"], &result["rows"][1]["id"]), (&json!(1), &Value::Null));
+}
+
+async fn check_partly_adopted_payroll(case: Case<'_>) {
+    let file = case.write_rows("recipient", &[(0, 10), (1, 20)]);
+    let recipient = case.derive_recipient(0).to_string();
+    case.first.run_wallet(&["send", &recipient, "10", "--idempotency-key=7"]).await;
+    case.wait_for_nodes().await;
+    let adoption = ["send", &file, "--name=may", "--from-nonce=0"];
+    assert_eq!(case.second.run_wallet(&adoption).await["paid_count"], 1);
+    case.wait_for_nodes().await;
+    for device in [&case.first, &case.restore_wallet("third").await] {
+        device.expect_error(&adoption[..3], "with the same options").await;
+        assert_eq!(device.run_wallet(&adoption).await["paid_count"], 0);
+    }
+    assert_eq!(case.list_balances(2).await, [10, 20]);
+    case.first.wait_for_balance("nonce", 3).await;
+}
+
+/// The stored work is restored from a backup after it has ended.
+async fn check_copied_directory(case: Case<'_>) {
+    let [recipient, other] = [0, 1].map(|index| case.derive_recipient(index).to_string());
+    let create_backup = |name: &str| {
+        let path = case.first.find_store_directory().join(format!("payrolls/{name}.json"));
+        let bytes = std::fs::read(&path).unwrap();
+        move || std::fs::write(path, bytes).unwrap()
+    };
+    case.first.store_command(&["send", &recipient, "10"]).await;
+    let restore_backup = create_backup("transfer");
+    case.second.run_wallet(&["send", &other, "20"]).await;
+    let id = case.first.run_wallet(&["resume"]).await["id"].take();
+    restore_backup();
+    assert_eq!(case.first.run_wallet(&["resume"]).await["id"], id);
+
+    let payroll = ["send", &case.write_rows("recipient", &[(2, 30)]), "--name=may"];
+    case.first.store_command(&payroll).await;
+    let restore_backup = create_backup(&sha256::Hash::hash(b"may").to_string());
+    case.first.run_wallet(&["cancel", "may"]).await;
+    restore_backup();
+    case.first.expect_error(&["resume"], "has cancelled these payments").await;
+    case.first.run_wallet(&["cancel", "may"]).await;
+    assert_eq!(case.list_balances(3).await, [10, 20, 0]);
+    assert_eq!(case.first.run_wallet(&payroll).await["paid_count"], 1);
+}
+
+async fn check_required_amount(case: Case<'_>) {
+    let arguments = ["send", &case.derive_recipient(0).to_string(), "2000000"];
+    case.first.expect_error(&arguments, "below the required 2000110").await;
 }
 
 async fn check_corrected_payroll(case: Case<'_>) {
@@ -310,15 +379,25 @@ async fn check_expired_key(case: Case<'_>) {
         case.second.run_wallet(arguments).await;
     }
     case.wait_for_nodes().await;
-    let network = start_network_without_keys(case.devnet, &case.first).await;
+    let network = start_network_without_keys(&case.first).await;
     let results = case.first.list_results(&["resume", &network]).await;
     assert!(results.len() == 2 && results.iter().all(|it| it["is_repeat"] == true), "{results:?}");
+    let repeat = ["send", &file, "--name=may", "--dry-run", &network];
+    assert_eq!(case.second.run_wallet(&repeat).await["unpaid_count"], 0);
     assert_eq!(case.list_unfinished().await, json!([]));
 }
 
 /// Returns the option that selects nodes which forward every read but that of a key's record.
-async fn start_network_without_keys(devnet: &Devnet, user: &User) -> String {
-    let mut network = devnet.network.clone();
+async fn start_network_without_keys(user: &User) -> String {
+    let router = Router::new()
+        .route(route::GET_PAYMENT_RECORD.path, get(async || Json(Value::Null)))
+        .route(route::GET_PAYMENT_RECORD_PROOF.path, get(async || StatusCode::BAD_GATEWAY));
+    write_proxied_network(user, router).await
+}
+
+/// Returns the option `--network` for nodes that answer the routes of `router` with it.
+pub async fn write_proxied_network(user: &User, router: Router) -> String {
+    let mut network = Network::load(&user.directory.join("network.toml")).unwrap();
     for node in &mut network.nodes {
         let target = node.api_url.clone();
         let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -327,11 +406,7 @@ async fn start_network_without_keys(devnet: &Devnet, user: &User) -> String {
             let response = http_client.get(format!("{target}{path}")).send().await.unwrap();
             (response.status(), response.bytes().await.unwrap())
         };
-        let router = Router::new()
-            .route(route::GET_PAYMENT_RECORD.path, get(async || Json(Value::Null)))
-            .route(route::GET_PAYMENT_RECORD_PROOF.path, get(async || StatusCode::BAD_GATEWAY))
-            .fallback(get(forward));
-        node.api_url = start_server(router).await;
+        node.api_url = start_server(router.clone().fallback(get(forward))).await;
     }
     write_network(user, &network)
 }

@@ -1,6 +1,7 @@
 //! Seeded schedules of commands, kills, repeats, edited files, `resume` and restores on two devices.
 //!
 //! The seed fixes the steps. The assertions hold for every outcome of the races between them.
+//! `TOVANA_FIRST_SEED` selects other seeds.
 
 use std::collections::BTreeSet;
 use std::process::Output;
@@ -9,19 +10,21 @@ use futures::future::join_all;
 use rand::seq::{IndexedRandom as _, SliceRandom as _};
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use tovana_client::PendingWithdrawal;
+use tovana_keys::ToBitcoin as _;
 
 use crate::support::Fixture;
 use crate::wallet_link::Interruption;
 use crate::wallet_repeats::{Case, start_devnet};
 use crate::wallet_user::{TIMEOUT, User};
 
-const AMOUNT: u64 = 2_000;
 /// A file is repeated and edited until so many newer ones exist.
 const OPEN_FILE_COUNT: usize = 2;
 
-/// The payments that the user intends with one file. Each payee is in one file only.
+/// The payments that the user intends with one file or keyed command. Each payee is in only one.
 struct Intent {
     payees: Vec<u8>,
+    is_file: bool,
     /// The options with which the user may run it, all of which mean the same payments.
     option_lists: Vec<Vec<String>>,
 }
@@ -36,6 +39,10 @@ struct Schedule<'a> {
     reported: BTreeSet<u8>,
     /// The payees of commands that did not say that nothing was sent.
     attempted: BTreeSet<u8>,
+    /// Each withdrawal that a device has stored. A node may have received it, and post it later.
+    signatures: Vec<PendingWithdrawal>,
+    /// Those that were unfinished when their device was lost.
+    lost_signatures: Vec<PendingWithdrawal>,
     log: Vec<String>,
 }
 
@@ -47,6 +54,7 @@ impl Schedule<'_> {
                 0 | 1 => self.add_intent().await,
                 2 => {
                     self.log.push("restore the second device".to_owned());
+                    self.lost_signatures.extend(self.case.second.list_stored_withdrawals());
                     self.case.second = self.case.restore_wallet(&format!("step-{step}")).await;
                 }
                 3 | 4 => {
@@ -59,7 +67,50 @@ impl Schedule<'_> {
         self.resume_device(true).await;
         self.resume_device(false).await;
         self.check_payments().await;
+        self.check_signatures().await;
         self
+    }
+
+    /// A withdrawal that its device has ended must not execute, and no other may pay a row again.
+    async fn check_signatures(&self) {
+        let mut unfinished = self.lost_signatures.clone();
+        unfinished
+            .extend([true, false].map(|it| self.get_device(it).list_stored_withdrawals()).concat());
+        let ended = self.signatures.iter().filter(|pending| {
+            unfinished.iter().all(|it| it.withdrawal.connector != pending.withdrawal.connector)
+        });
+        let check_ended = async |pending: &PendingWithdrawal| {
+            let connector = pending.withdrawal.connector.outpoint.to_bitcoin();
+            let is_paid = self.case.devnet.base.get_spend(connector).await.unwrap().is_some();
+            let is_paid_late = !is_paid && self.case.post_withdrawal(pending.clone()).await;
+            assert!(!is_paid_late, "{pending:?} is paid after its end:\n{}", self.log.join("\n"));
+        };
+        join_all(ended.map(check_ended)).await;
+        join_all(unfinished.into_iter().map(|pending| self.case.post_withdrawal(pending))).await;
+        self.check_payments().await;
+    }
+
+    /// Returns the index of the payee's address, and its amount. A file's withdrawals share two
+    /// destinations, and a new row sorts before the older ones.
+    fn get_row(&self, payee: u8) -> (u8, u64) {
+        let index = self.intents.iter().position(|it| it.payees.contains(&payee)).unwrap();
+        let address = if self.command == "send" { payee } else { 2 * index as u8 + payee % 2 };
+        (address, 2_000 - u64::from(payee))
+    }
+
+    fn build_arguments(&self, index: usize, payees: &[u8], is_forced: bool) -> Vec<String> {
+        let rows = Vec::from_iter(payees.iter().map(|&payee| self.get_row(payee)));
+        let (case, address, amount) = (&self.case, rows[0].0, rows[0].1.to_string());
+        let command = self.command.to_owned();
+        match (self.intents[index].is_file, self.command) {
+            (true, "send") => vec![command, case.write_rows("recipient", &rows)],
+            (true, _) => vec![command, case.write_rows("destination", &rows)],
+            (false, "send") => vec![command, case.derive_recipient(address).to_string(), amount],
+            (false, _) => {
+                let command = if is_forced { "exit".to_owned() } else { command };
+                vec![command, amount, format!("--to={}", case.derive_destination(address))]
+            }
+        }
     }
 
     async fn add_intent(&mut self) {
@@ -67,13 +118,15 @@ impl Schedule<'_> {
         let nonce = self.case.first.run_wallet(&["balance"]).await["nonce"].take();
         let from_nonce = format!("--from-nonce={nonce}");
         let key = format!("--idempotency-key={}", self.intents.len());
+        let is_file = self.rng.random_bool(0.75);
         let option_lists = match (self.rng.random(), self.command) {
+            _ if !is_file => vec![vec![key]],
             (true, "send") => vec![vec![key.clone()], vec![key, from_nonce]],
             (true, _) => vec![vec![key]],
             (false, _) => vec![vec![], vec![from_nonce]],
         };
-        let payees = vec![self.add_payee(), self.add_payee()];
-        self.intents.push(Intent { payees, option_lists });
+        let payees = (0..=u8::from(is_file)).map(|_| self.add_payee()).collect();
+        self.intents.push(Intent { payees, is_file, option_lists });
     }
 
     fn add_payee(&mut self) -> u8 {
@@ -94,17 +147,17 @@ impl Schedule<'_> {
     async fn run_file(&mut self) {
         let count = self.intents.len();
         let index = self.rng.random_range(count.saturating_sub(OPEN_FILE_COUNT)..count);
-        if self.rng.random_bool(0.3) {
+        if self.intents[index].is_file && self.rng.random_bool(0.3) {
             let payee = self.add_payee();
             self.intents[index].payees.push(payee);
         }
-        let Intent { payees, option_lists } = &self.intents[index];
-        let (mut payees, options) = (payees.clone(), option_lists.choose(&mut self.rng).unwrap());
-        let column = if self.command == "send" { "recipient" } else { "destination" };
+        let Intent { payees, option_lists, .. } = &self.intents[index];
+        let (mut payees, options) =
+            (payees.clone(), option_lists.choose(&mut self.rng).unwrap().clone());
         let [arguments, other_arguments] = [(); 2].map(|()| {
             payees.shuffle(&mut self.rng);
-            let rows = Vec::from_iter(payees.iter().map(|&payee| (payee, AMOUNT)));
-            [&[self.command.to_owned(), self.case.write_rows(column, &rows)], &options[..]].concat()
+            let is_forced = self.rng.random_bool(0.3);
+            [self.build_arguments(index, &payees, is_forced), options.clone()].concat()
         });
         let [arguments, other_arguments] =
             [&arguments, &other_arguments].map(|it| Vec::from_iter(it.iter().map(String::as_str)));
@@ -119,6 +172,11 @@ impl Schedule<'_> {
             }
             _ => vec![Some(run_command(device, &arguments).await)],
         };
+        for pending in device.list_stored_withdrawals() {
+            if !self.signatures.contains(&pending) {
+                self.signatures.push(pending);
+            }
+        }
         for output in outputs {
             let outcome = output.as_ref().map_or("killed".to_owned(), describe_output);
             self.log
@@ -139,18 +197,17 @@ impl Schedule<'_> {
     }
 
     async fn check_payments(&self) {
-        let mut amounts = self.case.list_balances(self.payee_count).await;
-        for (payee, amount) in (0..).zip(&mut amounts) {
+        let balances = self.case.list_balances(self.payee_count).await;
+        for (payee, mut total) in (0..).zip(balances) {
+            let (address, amount) = self.get_row(payee);
             if self.command == "withdraw" {
-                *amount = self.case.list_base_payments(payee).await.iter().sum();
+                let payments = self.case.list_base_payments(address).await;
+                total = payments.into_iter().filter(|it| *it == amount).sum();
             }
-            let min_amount = if self.reported.contains(&payee) { AMOUNT } else { 0 };
-            let max_amount = if self.attempted.contains(&payee) { AMOUNT } else { 0 };
+            let min_total = if self.reported.contains(&payee) { amount } else { 0 };
+            let max_total = if self.attempted.contains(&payee) { amount } else { 0 };
             let log = self.log.join("\n");
-            assert!(
-                (min_amount..=max_amount).contains(amount),
-                "payee {payee} has {amount}:\n{log}"
-            );
+            assert!((min_total..=max_total).contains(&total), "payee {payee} has {total}:\n{log}");
         }
     }
 }
@@ -170,13 +227,26 @@ fn describe_output(output: &Output) -> String {
 async fn every_schedule_pays_what_it_reports_and_no_row_twice() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
-    let run_schedule = async |seed: u8| {
-        let (command, step_count) = if seed < 6 { ("send", 30) } else { ("withdraw", 10) };
-        let (case, rng) =
-            (Case::create(&devnet, seed).await, ChaCha8Rng::seed_from_u64(seed.into()));
-        let (intents, payee_count, reported, attempted, log) = Default::default();
-        let schedule =
-            Schedule { case, command, rng, intents, payee_count, reported, attempted, log };
+    let first_seed: u64 = std::env::var("TOVANA_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    let run_schedule = async |index: u8| {
+        let (command, step_count) = if index < 6 { ("send", 30) } else { ("withdraw", 14) };
+        let seed = first_seed + u64::from(index);
+        let (case, rng) = (Case::create(&devnet, index).await, ChaCha8Rng::seed_from_u64(seed));
+        let (intents, payee_count, reported, attempted, signatures, lost_signatures) =
+            Default::default();
+        let log = vec![format!("seed {seed}")];
+        let schedule = Schedule {
+            case,
+            command,
+            rng,
+            intents,
+            payee_count,
+            reported,
+            attempted,
+            signatures,
+            lost_signatures,
+            log,
+        };
         schedule.run_steps(step_count).await.reported.len()
     };
     let reported_counts = join_all((0..12).map(run_schedule)).await;
