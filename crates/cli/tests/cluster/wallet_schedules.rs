@@ -91,11 +91,13 @@ impl Schedule<'_> {
     }
 
     /// Returns the index of the payee's address, and its amount. A file's withdrawals share two
-    /// destinations, and a new row sorts before the older ones.
+    /// destinations, which get equal amounts, and a new row sorts before the older ones.
     fn get_row(&self, payee: u8) -> (u8, u64) {
         let index = self.intents.iter().position(|it| it.payees.contains(&payee)).unwrap();
-        let address = if self.command == "send" { payee } else { 2 * index as u8 + payee % 2 };
-        (address, 2_000 - u64::from(payee))
+        match self.command {
+            "send" => (payee, 2_000),
+            _ => (2 * index as u8 + payee % 2, 2_000 - u64::from(payee / 2)),
+        }
     }
 
     fn build_arguments(&self, index: usize, payees: &[u8], is_forced: bool) -> Vec<String> {
@@ -202,6 +204,13 @@ impl Schedule<'_> {
             let (address, amount) = self.get_row(payee);
             if self.command == "withdraw" {
                 let payments = self.case.list_base_payments(address).await;
+                let rows = Vec::from_iter((0..self.payee_count).map(|it| self.get_row(it)));
+                let is_expected = payments.iter().all(|it| rows.contains(&(address, *it)));
+                assert!(
+                    is_expected,
+                    "destination {address} has {payments:?}:\n{}",
+                    self.log.join("\n")
+                );
                 total = payments.into_iter().filter(|it| *it == amount).sum();
             }
             let min_total = if self.reported.contains(&payee) { amount } else { 0 };
