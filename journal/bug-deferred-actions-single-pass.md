@@ -34,3 +34,5 @@ By reading, an account that never overdrew still loses an action in these cases.
 - Its retry takes more than one import, and a new operation spends the funds first. So does an exit in the block of the first retry.
 - Reordering moves a new account's `record_fee` to a sender that has nothing left. It can also save a sender that fee, which one of the tester's cases shows.
 - It is the posted `Withdraw` of a wallet of era 1, and its sender's next operation skipped its nonce.
+- It is a posted exit with no Payout yet, and only a later refund funds it. The balance stays intact. A model that did not write the code showed this on real
+  processes: `unpaid_exit_of_a_refund_executes_after_the_proof_of_its_connector`.

@@ -6,3 +6,4 @@
 - **Fix:** During forced progress, each operator imports final base blocks on a copy of its head. At the one that ends it, the operator loads the settled ledger outside any view, and keeps it until its head has imported that block. Concurrent loads share one copy.
 - **Cost:** An operator executes each import twice during forced progress.
 - **Test:** `an_operator_loads_the_settled_ledger_once_although_its_views_time_out`.
+- **Open:** Watchers do not load it ahead. While receipts are suspended, `rollover` presigns vaults that it cannot register; whether that uses up indexes or permits is unknown.

@@ -281,3 +281,21 @@ fn transfer_or_paid_exit_of_a_refund_executes_after_the_proof_of_its_connector()
         assert_eq!(network.get_balance(Operator(0)), Amount(4_000), "is_exit is {is_exit}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the exit was dropped")]
+fn unpaid_exit_of_a_refund_executes_after_the_proof_of_its_connector() {
+    let mut network = start_outage(5_000 + FEE);
+    let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+    let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
+    force_import(&mut network, vec![spend]);
+    let position = TransactionPosition { height: network.get_height(), index: 1 };
+    log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
+    let (exit, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
+    force_exits(&mut network, User(0), &exit, 1);
+    network.mine_blocks(5);
+    let proof = Operation::ProveConnector { sender: User(0).get_address(), nonce: 0, position };
+    network.execute_operation(&proof).unwrap();
+    network.mine_blocks(1);
+    assert!(network.get_balance(User(0)) < Amount(4_000), "the exit was dropped");
+}
