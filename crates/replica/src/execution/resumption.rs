@@ -9,6 +9,8 @@ use std::io::{BufReader, ErrorKind};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
+use futures::FutureExt as _;
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tovana_ledger::Queries;
@@ -25,14 +27,20 @@ use crate::{StoreError, View, run_blocking, runtime};
 const SEGMENTS_PER_READ: u64 = 256;
 const FILE_PREFIX: &str = "resumption-";
 
+type LedgerRequest = Shared<BoxFuture<'static, Tree>>;
+
 /// Lets concurrent loads of one settled ledger share the work and the memory.
 #[derive(Default)]
-pub(super) struct SharedLedger(Mutex<(BaseHeight, Weak<OnceCell<Tree>>)>);
+pub(super) struct SharedLedger {
+    cell: Mutex<(BaseHeight, Weak<OnceCell<Tree>>)>,
+    /// Outlives a cancelled load, so that the next load continues it.
+    request: Mutex<Option<(BaseHeight, LedgerRequest)>>,
+}
 
 impl SharedLedger {
     /// A cell for another height is not shared while the current one is in use.
     fn get_cell(&self, height: BaseHeight) -> Arc<OnceCell<Tree>> {
-        let (mut shared, cell) = (self.0.lock(), Arc::default());
+        let (mut shared, cell) = (self.cell.lock(), Arc::default());
         match shared.1.upgrade() {
             Some(current) if shared.0 == height => return current,
             Some(_) => {}
@@ -154,7 +162,9 @@ impl Executor {
         segment_count: u64,
     ) -> Result<Tree, StoreError> {
         let cell = self.shared_ledger.get_cell(height);
-        cell.get_or_try_init(|| self.read_settled_ledger(height, segment_count)).await.cloned()
+        let result = cell.get_or_try_init(|| self.read_settled_ledger(height, segment_count)).await;
+        self.shared_ledger.request.lock().take_if(|request| request.0 == height);
+        result.cloned()
     }
 
     /// Keeps a copy on disk, because a restart replays the log before settlement is running.
@@ -177,7 +187,12 @@ impl Executor {
         if !self.has_replayed_log.load(Ordering::Acquire) {
             return Err(StoreError::MissingResumption { segment_count, height });
         }
-        let tree = self.settled_ledger.wait().await(height).await;
+        let request_ledger = self.settled_ledger.wait().await;
+        let request = match &mut *self.shared_ledger.request.lock() {
+            Some((requested_height, request)) if *requested_height == height => request.clone(),
+            other => other.insert((height, request_ledger(height).shared())).1.clone(),
+        };
+        let tree = request.await;
         run_blocking(move || {
             write_file_atomically(&path, FileAccess::Public, |file| tree.write_snapshot(file))?;
             Ok(tree)
