@@ -72,7 +72,7 @@ signatures, in pages of 256, from index 0 to 128 past the newest registered vaul
 are older than the channel. `GET /v1/channels` shows whether a channel's coverage is complete.
 
 Channels between operators, and the second and third spares, open in the background once the ledger
-is open. Each node opens one every 3 s in a small network, and every 10 s with 40 operators.
+is open. Each node opens one every 3 s in a small network, and every 20 s with 40 operators.
 
 ### As a standing watcher
 

@@ -36,9 +36,9 @@ use crate::{Guard, NodeKind, Service};
 const MAX_CONCURRENT_CALLS: [usize; 2] = [16, 2];
 /// A slower call gives up its permit. Each claimant still has only one call open at a time.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A setup takes about a second of CPU, and 40 members need 1,640. At this interval for each
-/// claimant, all members together start at most 4 a second, which one machine can carry.
-const BACKGROUND_INTERVAL_PER_CLAIMANT: Duration = Duration::from_millis(250);
+/// A setup takes seconds of CPU, and 40 members need 1,640. At this interval for each claimant, all
+/// members together start 2 a second, which leaves CPU for receipts if they share a machine.
+const BACKGROUND_INTERVAL_PER_CLAIMANT: Duration = Duration::from_millis(500);
 const MIN_BACKGROUND_INTERVAL: Duration = Duration::from_secs(3);
 
 /// One channel that this node has, or is opening.
@@ -135,7 +135,7 @@ impl Opener {
         for rules in guard.list_channel_rules() {
             let missing = self.list_missing_channels(&rules, role, &targets)?;
             if is_settled && !missing.is_empty() {
-                self.open_channels(&rules, missing, targets.len()).await?;
+                self.open_channels(&rules, missing, &targets).await?;
             }
         }
         Ok(())
@@ -145,7 +145,7 @@ impl Opener {
         &mut self,
         rules: &Rules,
         mut missing: Vec<MissingChannel>,
-        target_count: usize,
+        targets: &[Member],
     ) -> anyhow::Result<()> {
         let guard = self.guard.clone();
         let amount = rules.get_root_amount(&guard.genesis.parameters);
@@ -168,17 +168,15 @@ impl Opener {
         let txid = create_roots(&guard, salt, roots.clone()).await;
         let txid = txid.context("cannot create channel roots; check the node's base coins")?;
 
-        let interval = BACKGROUND_INTERVAL_PER_CLAIMANT * target_count as u32;
-        let mut background_delay = Duration::ZERO;
+        let address = guard.keys.get_address();
+        let member_index = targets.iter().filter(|target| target.address < address).count();
+        let mut background_delays = list_background_delays(member_index, targets.len());
         for ((vout, ChannelRoot { nonce, .. }), channel) in (0..).zip(roots).zip(missing) {
             let MissingChannel { claimant, kind, is_background } = channel;
             let root = OutPoint { txid, vout };
             let offer = build_offer(&guard, rules, &claimant, root, &nonce).await?;
             let offered = OfferedChannel { claimant: claimant.address, kind, nonce, offer };
-            let delay = is_background.then(|| {
-                background_delay += interval.max(MIN_BACKGROUND_INTERVAL);
-                background_delay
-            });
+            let delay = if is_background { background_delays.next() } else { None };
             let slot = Slot {
                 claim_tree: claimant.get_claim_tree(),
                 program_root: rules.get_program_root(),
@@ -307,6 +305,18 @@ impl Opener {
     }
 }
 
+/// Returns the delay of each background setup. All genesis members begin at once, so `member_index`,
+/// which is at most `target_count`, gives each its own offset in the interval.
+fn list_background_delays(
+    member_index: usize,
+    target_count: usize,
+) -> impl Iterator<Item = Duration> {
+    let member_count = target_count as u32 + 1;
+    let interval = (BACKGROUND_INTERVAL_PER_CLAIMANT * member_count).max(MIN_BACKGROUND_INTERVAL);
+    let offset = interval * member_index as u32 / member_count;
+    (1..).map(move |setup_count| offset + interval * setup_count)
+}
+
 async fn build_offer(
     guard: &Guard,
     rules: &Rules,
@@ -397,4 +407,22 @@ fn names_lost_channel(guard: &Guard, error: &anyhow::Error) -> bool {
         guard.channels.list_held().iter().all(|held| held.channel.get_root() != root)
             && !matches!(ChainView::new(guard).find_spender(root), Ok(Some(_)))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_members_together_start_at_most_two_background_setups_a_second() {
+        for target_count in [4, 7, 40] {
+            let mut delays: Vec<_> = (0..=target_count)
+                .flat_map(|index| list_background_delays(index, target_count).take(target_count))
+                .collect();
+            delays.sort();
+            for window in delays.windows(3) {
+                assert!(window[2] - window[0] >= Duration::from_secs(1), "{window:?}");
+            }
+        }
+    }
 }

@@ -28,7 +28,7 @@ pub const WATCHER: NodeId = NodeId::Watcher(0);
 /// The magic bytes, the format version and the variant.
 const CHALLENGE_TAG_PREFIX: &[u8] = b"TVNA\x00\x03";
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
-/// Each of 40 operators opens a channel every 10 s.
+/// Each of 40 operators opens a channel every 20 s.
 const CHANNEL_TIMEOUT: Duration = Duration::from_secs(900);
 /// All signers share this machine's cores. With many more vaults at once, signing rounds would
 /// reach their timeout.
