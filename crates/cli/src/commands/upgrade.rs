@@ -21,8 +21,8 @@ pub struct Arguments {
     /// The admin.token in the node's data directory. On loopback, the node says where that is.
     #[arg(long, env = "TOVANA_ADMIN_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Consent although era 2 is unaudited. An upgrade cannot be undone.
-    #[arg(long)]
+    /// Has no effect. Earlier releases required it.
+    #[arg(long, hide = true)]
     accept_unaudited_era: bool,
     /// Start a new era even if it has the current program, which moves every vault.
     #[arg(long)]
@@ -31,10 +31,10 @@ pub struct Arguments {
     #[arg(long)]
     check: bool,
     /// Redeem the vaults of former members with this node's spare coins, until it restarts.
-    #[arg(long, conflicts_with_all = ["check", "renew", "accept_unaudited_era", "cancel"])]
+    #[arg(long, conflicts_with_all = ["check", "renew", "cancel"])]
     roll_over: bool,
     /// Withdraw the consent, end --roll-over, and abort any attempt whose commit has not confirmed.
-    #[arg(long, conflicts_with_all = ["check", "renew", "accept_unaudited_era"])]
+    #[arg(long, conflicts_with_all = ["check", "renew"])]
     cancel: bool,
 }
 
@@ -72,13 +72,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "Nothing prevents an upgrade. It would wait for:{waiting_for}"
         ));
     }
-    ensure!(
-        arguments.accept_unaudited_era,
-        "era 2 is unaudited, and an upgrade cannot be undone; pass --accept-unaudited-era to consent"
-    );
     client.set_upgrade_consent(Some(target)).await?;
     print_progress(format!(
-        "This node consents to program {}. It goes on if this command ends.",
+        "This node consents to program {}. It goes on if this command ends. --cancel withdraws the \
+         consent, but a confirmed upgrade cannot be undone.",
         target.program_root
     ));
     let height = wait_for_new_era(&client, target, status.era_height).await;

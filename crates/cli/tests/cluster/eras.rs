@@ -21,7 +21,6 @@ use crate::support::{EXECUTABLE, Fixture};
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient};
 
 const ABSENT: NodeId = NodeId::Operator(3);
-const CONSENT: &str = "--accept-unaudited-era";
 const DEPOSIT_AMOUNT: u64 = 50_000;
 
 fn build_config(fixture: &Fixture, era_2: Option<EraParameters>) -> DevnetConfig {
@@ -117,16 +116,16 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
     assert!(log.contains("must run `tovana upgrade`"), "{log}");
 
     devnet.kill_nodes(&[ABSENT]);
-    let error = run_upgrade(&devnet, WATCHER, &[CONSENT]).await.unwrap_err().to_string();
+    let error = run_upgrade(&devnet, WATCHER, &[]).await.unwrap_err().to_string();
     assert!(error.contains(&format!("{} signed", devnet.get_address(ABSENT))), "{error}");
     devnet.start_node(ABSENT)?;
     let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
     let missing = wait_for("every member answers", TIMEOUT, check).await?;
     assert_eq!(missing.matches("has not run `tovana upgrade`").count(), 5, "{missing}");
-    assert!(run_upgrade(&devnet, WATCHER, &[]).await.unwrap_err().to_string().contains(CONSENT));
 
     let members = devnet.config.list_members();
-    try_join_all(members.iter().map(|node| run_upgrade(&devnet, *node, &[CONSENT]))).await?;
+    let get_options = |node| if node == WATCHER { &["--accept-unaudited-era"][..] } else { &[] };
+    try_join_all(members.iter().map(|&node| run_upgrade(&devnet, node, get_options(node)))).await?;
     let find_network = async || Ok(client.find_upgraded_network().await?);
     let network = wait_for("the client finds the commit", TIMEOUT, find_network).await?;
     assert_eq!(network.genesis.compute_network_id(), *client.get_network_id());
