@@ -88,7 +88,11 @@ impl Planner<'_> {
             // The ledger requires a watcher's signature only once it has a seat.
             let has_successor = list_others()
                 .any(|it| it.has_live_lease(parameters, height) && self.has_settled_seat(it));
-            return has_successor.then_some(MembershipStep::Change(Change::Retire(address)));
+            if has_successor {
+                return Some(MembershipStep::Change(Change::Retire(address)));
+            }
+            // Without a seat it renews no lease, so it must not be the survivor of a pass-over.
+            self.has_settled_seat(own_entry).then_some(())?;
         }
         if list_others().any(|entry| entry.is_overdue(parameters, height)) {
             return Some(MembershipStep::Change(Change::PassOver { survivor: address }));

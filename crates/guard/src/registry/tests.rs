@@ -195,3 +195,26 @@ fn retired_watcher_keeps_its_lease_for_a_vault_that_its_assignee_never_claims() 
     network.mine_renewal(leaver);
     assert_eq!(plan_steps(&network, &network, leaver).0, Some(LeaseStep::Renew));
 }
+
+#[test]
+fn leaver_passes_over_a_silent_watcher_and_retires_for_its_replacement() {
+    let (mut network, leaver, entrant) = (start_network(), Watcher(0), Watcher(2));
+    let parameters = network.config.parameters.clone();
+    network.deposit(entrant, parameters.watcher_stake);
+    network.mine_blocks(parameters.cosigner_lease);
+    network.execute_action(leaver, Action::Leave).unwrap();
+    for block_count in [0, parameters.get_pass_over_delay()] {
+        network.mine_blocks(block_count);
+        network.mine_renewal(leaver);
+        mine_planned_step(&mut network, leaver);
+    }
+    assert_eq!(list_cosigning(&network), [true, false, false]);
+
+    let change = Change::Admit(entrant.get_address());
+    let admission = network.build_registry_change(change, &[leaver, entrant]);
+    network.mine_block(vec![admission]);
+    network.execute_action(entrant, network.build_join(entrant, &[])).unwrap();
+    network.mine_blocks(1);
+    mine_planned_step(&mut network, leaver);
+    assert_eq!(list_cosigning(&network), [false, false, true]);
+}
