@@ -8,7 +8,9 @@ Found by a model that did not write the code, on processes.
   with no graph reported the registered vault, so the plan needed signers that the coordinator had not invited.
 - **Fix:** a conflict extends to the sweeps that depend on the deposit. The coordinator omits such vaults, and the plan has their
   transactions as proof. On other nodes, an absent signer of only unfunded vaults no longer prevents consent.
-- **Left:** a coordinator that did not certify the deposit has no proof, and still needs those signers.
-  `coordinator_without_its_graph_omits_the_vault_of_a_conflicted_deposit` is expected to fail.
-- **Tests:** `deposit_that_is_revoked_two_eras_late_needs_no_further_sweep`,
+  A coordinator that did not certify the deposit asks the signers for that proof, and verifies it against the base ledger.
+- **Cost:** while such a vault exists, each of the coordinator's polls makes one more call to each signer.
+- **Tests:** `conflicted_deposit_that_the_coordinator_did_not_sign_needs_no_former_signer` on processes,
+  `coordinator_without_its_graph_omits_the_vault_of_a_conflicted_deposit`, `false_proof_of_a_conflict_removes_no_vault`,
+  `deposit_that_is_revoked_two_eras_late_needs_no_further_sweep`,
   `member_without_its_graph_omits_a_registered_vault_only_for_a_conflicted_deposit`.

@@ -26,7 +26,7 @@ use crate::settlement::{GenesisLoader, SettlementHandle};
 use crate::side_chain::{LedgerSummary, SegmentSource, SideChain};
 use crate::store::{check_separate, open_peer_store, open_store};
 
-use crate::upgrade::{Upgrader, apply_stored_era};
+use crate::upgrade::{Upgrader, apply_stored_era, check_upgraded_parameters};
 
 const DATABASE_FILE_NAME: &str = "node.redb";
 /// The network and the node to which a data directory belongs.
@@ -52,6 +52,7 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         self.network.genesis.validate()?;
         check_program(&self.network.genesis, &self.data_directory)?;
+        check_upgraded_parameters(&self.network.genesis)?;
         self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
     }
 }

@@ -43,10 +43,7 @@ pub fn count_remaining_lease_blocks(guard: &Guard) -> Option<u32> {
 
 async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     let interval = guard.genesis.parameters.lease_renewal_interval;
-    let mut last_lease = match Rules::from_genesis(&guard.genesis).has_watcher_registry() {
-        true => registry::recover_lease(&guard).await,
-        false => None,
-    };
+    let mut last_lease = registry::recover_lease(&guard).await;
     loop {
         guard.base.wait_until_synced().await;
         let tip = guard.base.get_tip_height();
@@ -67,13 +64,14 @@ async fn renew_lease(guard: Guard) -> anyhow::Result<()> {
     }
 }
 
-/// Only a renewal in the registry has a [`Lease`].
+/// Only a renewal in the registry has a [`Lease`]. So `last_lease` proves to a restored watcher
+/// that era 1 has ended, long before its replay reaches the commit.
 fn build_renewal(
     guard: &Guard,
     tip: BaseHeight,
     last_lease: Option<Lease>,
 ) -> Option<(Post, Option<Lease>)> {
-    if Rules::from_genesis(&guard.genesis).has_watcher_registry() {
+    if guard.genesis.era_2.is_some() || last_lease.is_some() || guard.find_new_era().is_some() {
         return registry::build_renewal(guard, last_lease).map(|(post, lease)| (post, Some(lease)));
     }
     is_seated_in_any(guard.list_ledgers(), &guard.keys.get_address()).then(|| {

@@ -12,8 +12,8 @@ pub use crate::dispute::relay::RelayCall;
 pub use crate::repayment::release::ProbeRelease;
 pub use crate::repayment::sharing::ShareRepays;
 pub use crate::upgrade::calls::{
-    CancelAttempt, GetReadiness, InsertSweeps, JoinPlan, PauseSigning, PrepareCommit,
-    PresignSweeps, SignCommit, SignSweeps,
+    CancelAttempt, GetConflictProofs, GetReadiness, InsertSweeps, JoinPlan, PauseSigning,
+    PrepareCommit, PresignSweeps, SignCommit, SignSweeps,
 };
 pub use crate::upgrade::recovery::ListSweeps;
 

@@ -36,6 +36,7 @@ pub use node::Node;
 pub use replica_process::{ReplicaProcess, open_replica};
 pub use status::NodeStatus;
 pub use tovana_guard::NodeKind;
+pub use tovana_guard::upgrade::UpgradeStatus;
 pub use tovana_replica::Tuning;
 
 pub type Service = tovana_transport::Service<Context>;

@@ -190,6 +190,12 @@ async fn get_base_status(State(context): State<Context>) -> Json<api::BaseStatus
 }
 
 /// Names a new era at once, although the guard may still wait for its turn to restart.
-async fn get_era(State(context): State<Context>) -> Json<Option<EraStart>> {
-    Json(context.find_new_era().or_else(|| context.genesis.get_era_start().cloned()))
+/// A client takes `None` for era 1, in which it ignores the ledger's idempotency keys.
+async fn get_era(State(context): State<Context>) -> ApiResult<Option<EraStart>> {
+    let check = context.check_era_known();
+    let start = context.find_new_era().or_else(|| context.genesis.get_era_start().cloned());
+    match (start, check) {
+        (None, Err(error)) => Err(ApiError::new(ErrorCode::Unavailable, error.to_string())),
+        (start, _) => Ok(Json(start)),
+    }
 }

@@ -138,14 +138,28 @@ impl Inventory {
         self.unused_index = self.unused_index.max(report.unused_index);
     }
 
+    /// Returns the transactions that show which of the deposits `txids` can never confirm.
+    pub fn encode_conflict_proofs(&self, txids: &BTreeSet<Txid>) -> Vec<Vec<u8>> {
+        txids.iter().flat_map(|txid| self.unfundable_deposits.encode_proof(*txid)).collect()
+    }
+
+    /// Takes another member's result of [`Self::encode_conflict_proofs`]. A false one has no effect.
+    pub fn insert_conflict_proofs(&mut self, view: View, proofs: &[Vec<u8>]) {
+        // Only those of listed vaults are kept, because a member can invent any number of others.
+        let mut received = UnfundableDeposits::default();
+        received.insert_proofs(view, proofs);
+        for outpoint in self.isolated_vaults.keys() {
+            self.unfundable_deposits.insert_proofs(view, &received.encode_proof(outpoint.txid));
+        }
+    }
+
     /// Removes the reported vaults that nobody can fund, and returns the proofs for their reporters.
-    pub(crate) fn remove_unfundable_vaults(&mut self) -> Vec<Vec<u8>> {
+    pub fn remove_unfundable_vaults(&mut self) -> Vec<Vec<u8>> {
         let unfundable = &self.unfundable_deposits;
         let removed = self.isolated_vaults.extract_if(.., |it, _| unfundable.contains(it.txid));
         let txids: BTreeSet<_> = removed.map(|(outpoint, _)| outpoint.txid).collect();
-        let proofs = txids.into_iter().flat_map(|txid| unfundable.encode_proof(txid)).collect();
         self.remove_unused_signer_sets();
-        proofs
+        self.encode_conflict_proofs(&txids)
     }
 
     fn insert_ledger_vaults(&mut self, ledger: &Tree) -> Result<(), UpgradeError> {

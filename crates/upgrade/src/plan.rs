@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::{DepositTerms, MAX_DEPOSIT_INPUTS, SignerSet};
 use tovana_ledger::{Config, Queries, schedule};
-use tovana_protocol::base::{OutPoint, OutputKey, Transaction, Txid};
+use tovana_protocol::base::{OutPoint, OutputKey, Txid};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Digest, EraParameters, Member, Parameters, UpgradeTerms, Vault,
     VaultIndex,
@@ -214,9 +214,7 @@ impl Plan {
             }
         }
         let mut unfundable = UnfundableDeposits::default();
-        for deposit in self.unfundable_deposits.iter().flat_map(|it| Transaction::decode(it)) {
-            unfundable.insert_if_conflicted(view, deposit);
-        }
+        unfundable.insert_proofs(view, &self.unfundable_deposits);
         let vaults = inventory.list_vaults();
         vaults.filter(|old| !unfundable.contains(old.vault.outpoint.txid)).try_for_each(|old| {
             let is_swept = swept.get(&old.vault.outpoint) == Some(&old);

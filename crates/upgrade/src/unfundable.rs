@@ -24,6 +24,13 @@ impl UnfundableDeposits {
         is_conflicted
     }
 
+    /// Takes results of [`Self::encode_proof`], and ignores each transaction that has no conflict.
+    pub fn insert_proofs(&mut self, view: View, proofs: &[Vec<u8>]) {
+        for deposit in proofs.iter().flat_map(|it| Transaction::decode(it)) {
+            self.insert_if_conflicted(view, deposit);
+        }
+    }
+
     pub fn contains(&self, txid: Txid) -> bool {
         self.0.contains_key(&txid)
     }

@@ -5,13 +5,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use tovana_node::NodeAdminClient;
 use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::{NodeAdminClient, UpgradeStatus};
 use tovana_protocol::{BaseHeight, EraParameters};
 
 use crate::output::{print_progress, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// 62 days, as for a repeated `member send`.
+const REPEAT_WINDOW_BLOCKS: u32 = 89_280;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,6 +29,10 @@ pub struct Arguments {
     /// Start a new era even if it has the current program, which moves every vault.
     #[arg(long)]
     renew: bool,
+    /// With --renew: the base block after which the current era began. A second renewal within
+    /// 89,280 blocks needs it.
+    #[arg(long, requires = "renew", value_name = "HEIGHT")]
+    after: Option<u32>,
     /// Only show what is missing.
     #[arg(long)]
     check: bool,
@@ -46,6 +52,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         if let Some(era_height) = era_height {
             print_progress("This node has signed the commit. Waiting until its abort is final.");
             wait_for_abort(&client, era_height).await?;
+        } else {
+            print_progress("Waiting until no commit that an earlier process signed can confirm.");
+            client.abort_unrecorded_commit().await?;
         }
         return print_result("This node no longer consents to an upgrade.");
     }
@@ -55,12 +64,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "This node now rolls over the vaults of former members. --check counts those that remain.",
         );
     }
-    let (current, latest) = (client.get_network().await?.genesis.era_2, build_era_2_parameters());
-    let target = EraParameters { program_root: latest.program_root, ..current.unwrap_or(latest) };
-    if current == Some(target) && !arguments.renew {
-        return print_result(format!("The network already runs program {}.", target.program_root));
+    let (target, status) = wait_for_current_era(&client, arguments.check).await?;
+    if status.era_parameters == Some(target) {
+        if !arguments.renew {
+            return print_result(format!(
+                "The network already runs program {}.",
+                target.program_root
+            ));
+        }
+        if !arguments.check {
+            check_not_repeated(&status, arguments.after.map(BaseHeight))?;
+        }
     }
-    let status = client.get_upgrade_status(target).await?;
     let obstacles = format_list(&status.obstacles);
     ensure!(
         obstacles.is_empty(),
@@ -80,6 +95,41 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     ));
     let height = wait_for_new_era(&client, target, status.era_height).await;
     print_result(format!("The new era began after base block {height}."))
+}
+
+/// Returns the era to consent to, and the status of a node that runs the network's current era.
+/// A consent belongs to the era in which the node gets it.
+async fn wait_for_current_era(
+    client: &NodeAdminClient,
+    is_check: bool,
+) -> anyhow::Result<(EraParameters, UpgradeStatus)> {
+    let latest = build_era_2_parameters();
+    let mut status = client.get_upgrade_status(latest).await?;
+    if status.is_era_stale {
+        let reasons = format_list(&status.waiting_for);
+        ensure!(!is_check, "the node cannot check an upgrade yet. It waits for:{reasons}");
+        print_progress(format!("This command has not consented yet. Waiting for:{reasons}"));
+    }
+    while status.is_era_stale {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        // The node restarts if it finds a commit.
+        status = client.get_upgrade_status(latest).await.unwrap_or(status);
+    }
+    let current = status.era_parameters.unwrap_or(latest);
+    let target = EraParameters { program_root: latest.program_root, ..current };
+    Ok((target, if target == latest { status } else { client.get_upgrade_status(target).await? }))
+}
+
+/// A renewal goes on after its command ends, so a repeat of that command must not start another.
+fn check_not_repeated(status: &UpgradeStatus, after: Option<BaseHeight>) -> anyhow::Result<()> {
+    let height = status.era_height;
+    let is_recent = status.renewal_age_blocks.is_some_and(|age| age < REPEAT_WINDOW_BLOCKS);
+    ensure!(
+        after.map_or(!is_recent, |after| after == height),
+        "the current era began after base block {height}, and this command has changed nothing; \
+         to renew that era too, pass --after {height}"
+    );
+    Ok(())
 }
 
 /// The abort races the commit, and can lose.

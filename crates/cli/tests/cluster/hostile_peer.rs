@@ -47,6 +47,7 @@ peer_requests! {
     FetchLabels,
     FetchRejects,
     FindSpare,
+    GetConflictProofs,
     GetGraph,
     GetHighestReservation,
     GetReadiness,

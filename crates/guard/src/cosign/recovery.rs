@@ -96,6 +96,7 @@ async fn check_watcher_disk(guard: &Guard) -> anyhow::Result<()> {
         guard.side_chain.wait_for_head().await;
         return recover_graphs(guard).await;
     }
+    tracing::info!("the disk is empty or stale, so signing waits until settlement has caught up");
     guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
     guard.side_chain.wait_until_synced().await;
     recover_graphs(guard).await?;

@@ -20,7 +20,7 @@ use tovana_broadcaster::{Class, Post};
 use tovana_chain::ToBitcoin;
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::registry::{Lease, RegistryTag, SettledCommittee};
-use tovana_protocol::{Amount, BaseHeight};
+use tovana_protocol::{Amount, BaseHeight, EraParameters};
 
 use self::entrance::wait_for_finalized_view;
 pub use self::entrance::{
@@ -78,10 +78,8 @@ async fn fetch_last_lease(guard: &Guard) -> Option<Lease> {
 
 /// Whether this watcher has renewed its lease since the state that its disk holds.
 pub(crate) async fn is_disk_stale(guard: &Guard) -> bool {
-    Rules::from_genesis(&guard.genesis).has_watcher_registry()
-        && (fetch_last_lease(guard).await).is_some_and(|lease| {
-            block_in_place(|| statement::precedes_lease(&guard.database, &lease))
-        })
+    (fetch_last_lease(guard).await)
+        .is_some_and(|lease| block_in_place(|| statement::precedes_lease(&guard.database, &lease)))
 }
 
 /// Returns this watcher's newest confirmed lease, or `None` if there is none or settlement catches
@@ -113,7 +111,7 @@ pub(crate) fn build_renewal(guard: &Guard, last_lease: Option<Lease>) -> Option<
     }
     let (lease, mut fee) = draft_lease(guard, &view, step, last_lease.map(|it| it.settled));
     if let Some(unread_lease) = unread_lease {
-        let fee_per_block = Rules::from_genesis(&guard.genesis).get_fees().standing_fee_per_block;
+        let fee_per_block = get_standing_fee_per_block(guard);
         let block_count = lease.height.count_blocks_since(unread_lease.height);
         fee = fee.min(Amount(fee_per_block.0.saturating_mul(block_count.into())));
     }
@@ -202,11 +200,17 @@ fn draft_lease(
     }
     let fee = schedule::get_registry(&view.records).compute_lease_fee(
         &guard.genesis.parameters,
-        Rules::from_genesis(&guard.genesis).get_fees().standing_fee_per_block,
+        get_standing_fee_per_block(guard),
         &guard.keys.get_address(),
         lease.height,
     );
     (lease, fee)
+}
+
+/// Until a replay of era 1 reaches the commit, this is the fee to which `tovana upgrade` consents.
+fn get_standing_fee_per_block(guard: &Guard) -> Amount {
+    let era = guard.genesis.era_2.or_else(|| Some(guard.find_new_era()?.terms.era_parameters));
+    era.unwrap_or(EraParameters::new(guard.get_program_root())).fees.standing_fee_per_block
 }
 
 fn build_post(guard: &Guard, tag: RegistryTag, fee: Amount) -> Post {

@@ -1,5 +1,6 @@
 //! The peer calls of an upgrade, and a participant's answers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
@@ -7,6 +8,7 @@ use axum::Router;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_bridge::joint::Group;
 use tovana_bridge::presign::{MAX_MESSAGE_BYTES, Request, Response};
+use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, BaseHeight, EraParameters, Signature, Vault};
 use tovana_transport::run_blocking;
 use tovana_upgrade::{Consent, Inventory, Participant, Plan, SweepId, View};
@@ -34,6 +36,17 @@ pub struct GetReadiness {
 impl PeerRequest for GetReadiness {
     const NAME: &str = "upgrade-readiness";
     type Response = Readiness;
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct GetConflictProofs {
+    pub txids: BTreeSet<Txid>,
+}
+
+impl PeerRequest for GetConflictProofs {
+    const NAME: &str = "upgrade-conflicts";
+    const MAX_BYTES: usize = MAX_MESSAGE_BYTES;
+    type Response = Vec<Vec<u8>>;
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -142,6 +155,9 @@ pub(super) fn build_routes(guard: &Guard) -> Router {
         peer::route(guard, pause_signing),
         peer::route(guard, presign_sweeps),
         joint::build_routes::<SignSweeps>(guard),
+        route_step(guard, |guard, _, _, GetConflictProofs { txids }| {
+            Ok(collect_inventory(guard)?.encode_conflict_proofs(&txids))
+        }),
         route_step(guard, |_, participant, _, CancelAttempt { height }| {
             participant.cancel_attempt(height);
             Ok(())

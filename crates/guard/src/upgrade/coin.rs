@@ -1,11 +1,18 @@
 //! The node's input of the commit, which it spends to abort.
 
+use anyhow::bail;
+use tokio::task::block_in_place;
 use tovana_broadcaster::{Broadcast, Class, Post, PostHandle};
+use tovana_chain::ScriptHistory;
 use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, SEQUENCE_FINAL, Transaction, TxIn, TxOut};
 use tovana_protocol::{Amount, BaseHeight};
 
+use super::inventory::{read_settled_view, read_view};
 use crate::Guard;
+
+/// An attempt takes the oldest coin that the mempool leaves unspent. Anyone can create later ones.
+const MAX_ABORTED_COINS: usize = 4;
 
 /// The broadcaster does not know this key, so it never spends the coin by itself.
 pub(super) fn derive_key(keys: &Keys) -> BaseKey {
@@ -27,6 +34,9 @@ pub(super) async fn maintain_coin(
     }
     let (key, finalized_height) = (derive_key(&guard.keys), guard.base.get_finalized_height());
     let is_posting = post.as_ref().is_some_and(|post| post.get_progress() == Ok(None));
+    if let Some(Ok(Some(confirmation))) = post.as_ref().map(PostHandle::get_progress) {
+        *guard.upgrader.created_coin_txid.lock() = Some(confirmation.txid.to_protocol());
+    }
     let mut coins = guard.base.get_client().list_coins(&key.build_script()).await?;
     coins.retain(|coin| coin.amount == bitcoin::Amount::ZERO);
     let final_coins = coins.iter().filter(|it| it.height.is_some_and(|it| it <= finalized_height));
@@ -37,6 +47,56 @@ pub(super) async fn maintain_coin(
         *post = Some(guard.broadcaster.post(Post::from_outputs(Class::Routine, outputs)));
     }
     Ok(())
+}
+
+/// Spends each coin with which an earlier process may have signed a commit whose record is lost.
+/// Returns once those spends have settled, and fails if a commit has won.
+pub async fn abort_unrecorded_commit(guard: &Guard) -> anyhow::Result<()> {
+    let mut coins = fetch_earlier_coins(guard).await?;
+    let remove_settled = |coins: &mut Vec<OutPoint>| {
+        block_in_place(|| {
+            read_settled_view(guard, |view| coins.retain(|it| (view.find_spender)(*it).is_none()));
+        });
+    };
+    guard.base.wait_until_synced().await;
+    let (mut aborts, tip) = (Vec::new(), guard.base.get_tip_height());
+    block_in_place(|| {
+        coins.retain(|coin| {
+            if read_view(guard, |view| (view.find_spender)(*coin).is_some()) {
+                return true;
+            }
+            let is_aborted = aborts.len() < MAX_ABORTED_COINS;
+            aborts.extend(is_aborted.then(|| build_abort(guard, *coin, tip)));
+            is_aborted
+        });
+    });
+    guard.broadcaster.submit(aborts).await;
+    let mut views = guard.settlement.watch_view();
+    remove_settled(&mut coins);
+    while !coins.is_empty() {
+        views.changed().await?;
+        remove_settled(&mut coins);
+    }
+    match guard.find_new_era() {
+        Some(start) => bail!("too late: the commit confirmed in base block {}", start.height),
+        None => Ok(()),
+    }
+}
+
+/// Lists the confirmed coins, spent or not, that this process has not created, oldest first.
+async fn fetch_earlier_coins(guard: &Guard) -> anyhow::Result<Vec<OutPoint>> {
+    let expected = build_output(&derive_key(&guard.keys)).to_bitcoin();
+    let (mut history, mut coins) = (ScriptHistory::new(&expected.script_pubkey, None), Vec::new());
+    while let Some(entry) = history.read_entry(guard.base.get_client()).await? {
+        let txid = entry.txid.to_protocol();
+        if *guard.upgrader.created_coin_txid.lock() != Some(txid) {
+            let outputs = (0..entry.outputs.len() as u32).zip(entry.outputs).rev();
+            let outputs = outputs.filter(|(_, output)| *output == expected);
+            coins.extend(outputs.map(|(vout, _)| OutPoint { txid, vout }));
+        }
+    }
+    coins.reverse();
+    Ok(coins)
 }
 
 pub(super) fn build_abort(guard: &Guard, coin: OutPoint, tip: BaseHeight) -> Broadcast {

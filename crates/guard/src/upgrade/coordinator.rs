@@ -20,7 +20,7 @@ use super::calls::{
     SignSweeps,
 };
 use super::fetch_status;
-use super::inventory::{collect_inventory, read_view};
+use super::inventory::{collect_inventory, fetch_conflict_proofs, read_view};
 use crate::Guard;
 use crate::cosign::{build_config, run_job};
 use crate::joint::{self, Policy as _};
@@ -91,6 +91,7 @@ async fn run_attempt_if_ready(guard: &Guard, era_parameters: EraParameters) -> a
         let reports = session.call_all(&PauseSigning { height: session.height }).await?;
         reports.into_iter().for_each(|report| inventory.merge_report(report));
         let coins = session.coins.clone();
+        fetch_conflict_proofs(guard, &mut inventory, coins.keys().copied().collect()).await;
         let plan = run_blocking(guard, move |guard| {
             Ok(read_view(guard, |view| Plan::build(view, era_parameters, inventory, coins))?)
         });

@@ -1,14 +1,24 @@
 //! What an upgrade reads from the node's settlement, base chain and graphs.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use anyhow::bail;
+use futures::{StreamExt as _, stream};
+use tokio::task::block_in_place;
 use tovana_bridge::presign::Proposal;
 use tovana_dispute::FinalizedChain as _;
 use tovana_ledger::{Queries, VaultStatus};
-use tovana_protocol::VaultIndex;
+use tovana_protocol::{Address, DepositPurpose, VaultIndex};
 use tovana_upgrade::{Inventory, View};
 
+use super::calls::GetConflictProofs;
 use crate::Guard;
 use crate::dispute::{ChainView, get_unsigned_reject_index};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the memory that responses take.
+const MAX_CONCURRENT_CALLS: usize = 8;
 
 /// An output that cannot be looked up counts as unspent, which adds a sweep or delays an outcome.
 pub(super) fn read_view<T>(guard: &Guard, read: impl FnOnce(View) -> T) -> T {
@@ -37,6 +47,34 @@ pub(super) fn collect_inventory(guard: &Guard) -> anyhow::Result<Inventory> {
         }
         Ok(Inventory::collect(view, &proposals, guard.find_unused_index())?)
     })
+}
+
+/// Asks `members` about the uncredited vaults whose deposits this node may not have certified.
+/// Without a proof of its conflict, each needs a sweep, and so every one of its signers.
+pub(super) async fn fetch_conflict_proofs(
+    guard: &Guard,
+    inventory: &mut Inventory,
+    members: Vec<Address>,
+) {
+    let txids: BTreeSet<_> = block_in_place(|| {
+        let ledger = &guard.settlement.get_view().ledger;
+        (inventory.isolated_vaults.values().filter(|old| !old.is_credited(ledger)))
+            .map(|old| &old.vault)
+            .filter(|it| it.purpose == DepositPurpose::Sweep || !guard.graphs.has_graph(it.index))
+            .map(|vault| vault.outpoint.txid)
+            .collect()
+    });
+    if txids.is_empty() {
+        return;
+    }
+    let request = &GetConflictProofs { txids };
+    let mut responses = stream::iter(members)
+        .map(|member| async move { guard.peers.call(&member, request, CALL_TIMEOUT).await })
+        .buffer_unordered(MAX_CONCURRENT_CALLS);
+    while let Some(response) = responses.next().await {
+        let proofs = response.unwrap_or_default();
+        block_in_place(|| read_view(guard, |view| inventory.insert_conflict_proofs(view, &proofs)));
+    }
 }
 
 /// Lists the certified batches from `start` on that have an uncredited vault.

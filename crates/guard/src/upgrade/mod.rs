@@ -23,15 +23,17 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Address, BaseHeight, Digest, EraParameters, EraStart, Genesis};
+use tovana_state::ReadStore;
 use tovana_storage::{Database, RecordTable, Store, Table};
 use tovana_transport::run_blocking;
 use tovana_upgrade::{Decision, Participant};
 
+pub use self::coin::abort_unrecorded_commit;
 pub use self::status::{UpgradeStatus, fetch_status};
 use crate::dispute::REPLACEMENT_AGE_BLOCKS;
 use crate::health::Duty;
@@ -54,6 +56,11 @@ const ALERT_AGE_BLOCKS: u32 = RENEWAL_AGE_BLOCKS + RENEWAL_AGE_BLOCKS / 32;
 const RESTART_INTERVAL: Duration = Duration::from_secs(2);
 /// Ends that interval early on a fast base chain, because the protocol's deadlines count blocks.
 const RESTART_INTERVAL_BLOCKS: u32 = 2;
+/// Covers the short replay of settlement after a restart.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(5);
+
+const EXPORT_REMEDY: &str =
+    "use the file of genesis, or a new one from `tovana member export-network`";
 
 /// The state that the services of this module share.
 pub(crate) struct Upgrader {
@@ -68,11 +75,15 @@ pub(crate) struct Upgrader {
     consent_change: Notify,
     /// Final and unspent.
     coin: Mutex<Option<OutPoint>>,
+    /// Of the last coin that this process has created, and for which it knows each signed commit.
+    created_coin_txid: Mutex<Option<Txid>>,
     /// Why the last attempt that this node coordinated has failed.
     last_failure: Mutex<Option<String>>,
     is_full_rollover_enabled: AtomicBool,
     /// Set while only pending deposits keep this coordinator from starting an attempt.
     is_draining_deposits: AtomicBool,
+    /// Set once settlement has caught up after the start, and has found no later era.
+    has_replayed: watch::Sender<bool>,
 }
 
 impl Upgrader {
@@ -104,9 +115,11 @@ impl Upgrader {
             decided_era,
             consent_change: Notify::new(),
             coin: Mutex::default(),
+            created_coin_txid: Mutex::default(),
             last_failure: Mutex::default(),
             is_full_rollover_enabled: AtomicBool::default(),
             is_draining_deposits: AtomicBool::default(),
+            has_replayed: watch::Sender::default(),
         })
     }
 
@@ -133,6 +146,15 @@ impl Upgrader {
         }
         Ok(decided_height.map(|_| era_height))
     }
+}
+
+/// The network identifier covers only the parameters that preceded the first upgrade.
+pub(crate) fn check_upgraded_parameters(genesis: &Genesis) -> anyhow::Result<()> {
+    ensure!(
+        genesis.get_era_start().is_none_or(|start| genesis.to_upgraded(start.clone()) == *genesis),
+        "parameters or era_2 of the network file do not follow from its upgrade; {EXPORT_REMEDY}"
+    );
+    Ok(())
 }
 
 /// Moves `genesis` to the last era that this node has seen begin.
@@ -206,7 +228,7 @@ impl Guard {
     /// Whether a signature that creates or releases a vault could break an upgrade. Blocks. Ask
     /// after storing the record or reading the assignment.
     pub(crate) fn is_paused_by_upgrade(&self) -> bool {
-        self.side_chain.get_head().first_vault_index > self.genesis.get_first_vault_index()
+        self.has_head_of_new_era()
             || self.find_new_era().is_some()
             || self.upgrader.participant.lock().is_paused()
     }
@@ -217,7 +239,7 @@ impl Guard {
             // The eras before the current one may have programs that this binary lacks.
             self.base.wait_until_synced().await;
             let height = self.base.get_finalized_height();
-            self.settlement.wait_for_height(height).await;
+            check_era_start(&self.genesis, &self.settlement.wait_for_height(height).await.records)?;
             if let Some(start) = self.find_new_era() {
                 tracing::info!(commit = %start.commit_txid, height = %start.height, "a new era has begun");
                 let era_height = start.height;
@@ -228,8 +250,40 @@ impl Guard {
                 timeout(RESTART_INTERVAL * turn, self.base.wait_for_tip(last_height)).await.ok();
                 return Ok(());
             }
+            self.upgrader.has_replayed.send_replace(true);
             self.settlement.wait_for_height(height.next()).await;
         }
+    }
+
+    /// Fails if this guard runs era 1, and the network may not. Later eras change only the program.
+    pub async fn check_rules_known(&self) -> anyhow::Result<()> {
+        if self.genesis.era_2.is_some() {
+            return Ok(());
+        }
+        let mut has_replayed = self.upgrader.has_replayed.subscribe();
+        timeout(REPLAY_TIMEOUT, has_replayed.wait_for(|it| *it)).await.ok();
+        self.check_era_known()
+    }
+
+    /// Fails while the base ledger may hold a commit that settlement has yet to execute. A restored
+    /// node starts in the era of its network file or its backup.
+    pub fn check_era_known(&self) -> anyhow::Result<()> {
+        let may_lack_commit = self.has_head_of_new_era()
+            || (self.has_signed_commit() && calls::check_current_view(self).is_err());
+        ensure!(
+            *self.upgrader.has_replayed.borrow()
+                && (!may_lack_commit || self.find_new_era().is_some()),
+            "the network's era is unknown until this node's settlement has caught up"
+        );
+        Ok(())
+    }
+
+    fn has_signed_commit(&self) -> bool {
+        self.upgrader.decided_era.lock().is_some()
+    }
+
+    fn has_head_of_new_era(&self) -> bool {
+        self.side_chain.get_head().first_vault_index > self.genesis.get_first_vault_index()
     }
 
     /// Whether an honest guard may still wait for its turn to restart in this guard's era.
@@ -258,6 +312,19 @@ impl Guard {
         let view = self.settlement.get_view();
         view.ledger.get_roster(view.progress.forced_height)?.live_watchers.first().copied()
     }
+}
+
+/// The network identifier does not cover the upgrade in a network file, so settlement verifies it.
+fn check_era_start(genesis: &Genesis, records: &impl ReadStore) -> anyhow::Result<()> {
+    let (height, settled) = (genesis.get_era_height(), schedule::get_era_start(records));
+    let get_fields = |it: &EraStart| (it.terms, it.commit_txid, it.height, it.program_height);
+    ensure!(
+        schedule::get_progress(records).height < height
+            || settled.as_ref().is_some_and(|start| start.height > height)
+            || settled.as_ref().map(get_fields) == genesis.get_era_start().map(get_fields),
+        "the upgrade in the network file is not that of base block {height}; {EXPORT_REMEDY}"
+    );
+    Ok(())
 }
 
 /// Returns the tip at which the guard with `turn` restarts at the latest.
@@ -378,6 +445,32 @@ mod tests {
         for upgrader in [upgrader, open_upgrader()] {
             assert_eq!(upgrader.participant.lock().process_tip(height), Some(outpoint));
         }
+    }
+
+    #[test]
+    fn altered_upgrade_in_a_network_file_is_refused() {
+        let mut network = TestNetwork::start();
+        let replayed_state = network.state.clone();
+        network.mine_commit();
+        network.mine_blocks(1);
+        let upgraded =
+            network.genesis.to_upgraded(schedule::get_era_start(&network.state).unwrap());
+        check_era_start(&upgraded, &replayed_state).unwrap();
+        check_era_start(&network.genesis, &network.state).unwrap();
+        let alterations: [fn(&mut Genesis); 5] = [
+            |_| {},
+            |it| it.parameters.claim_timeout += 1,
+            |it| it.era_2.as_mut().unwrap().fees.transfer_fee.0 += 1,
+            |it| it.upgrade.as_mut().unwrap().start.terms.first_vault_index.0 += 1,
+            |it| it.upgrade.as_mut().unwrap().start.height.0 += 1,
+        ];
+        let are_accepted = alterations.map(|alter_genesis| {
+            let mut genesis = upgraded.clone();
+            alter_genesis(&mut genesis);
+            check_upgraded_parameters(&genesis).is_ok()
+                && check_era_start(&genesis, &network.state).is_ok()
+        });
+        assert_eq!(are_accepted, [true, false, false, false, false]);
     }
 
     #[test]

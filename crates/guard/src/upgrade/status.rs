@@ -1,6 +1,6 @@
 //! What an upgrade is waiting for. Asking changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
@@ -13,7 +13,7 @@ use tovana_transport::run_blocking;
 use tovana_upgrade::{Coin, UpgradeError};
 
 use super::calls::{GetReadiness, check_current_view};
-use super::inventory::collect_inventory;
+use super::inventory::{collect_inventory, fetch_conflict_proofs};
 use super::{check_era_parameters, coin};
 use crate::side_chain::LedgerSummary;
 use crate::{Guard, dispute};
@@ -41,6 +41,12 @@ pub struct UpgradeStatus {
     /// Whether a commit that this node has signed has no final abort.
     #[serde(default)]
     pub has_signed_commit: bool,
+    /// Whether the node may have yet to enter a later era than that of `era_height`.
+    #[serde(default)]
+    pub is_era_stale: bool,
+    /// The age of the node's era, if it has the program of the previous one.
+    #[serde(default)]
+    pub renewal_age_blocks: Option<u32>,
     /// Of the members that are ready.
     #[serde(skip)]
     pub(super) coins: BTreeMap<Address, Coin>,
@@ -100,24 +106,21 @@ pub async fn fetch_status(
     let mut status = UpgradeStatus {
         era_height: guard.genesis.get_era_height(),
         era_parameters: guard.genesis.era_2,
-        has_signed_commit: guard.upgrader.decided_era.lock().is_some(),
+        has_signed_commit: guard.has_signed_commit(),
+        renewal_age_blocks: (guard.genesis.get_era_start())
+            .filter(|start| start.program_height < start.height)
+            .map(|start| guard.base.get_tip_height().count_blocks_since(start.height)),
         ..UpgradeStatus::default()
     };
-    if guard.find_new_era().is_some() {
+    if let Err(error) = guard.check_era_known() {
+        status.waiting_for.push(error.to_string());
+    } else if guard.find_new_era().is_some() {
         status.waiting_for.push("this guard's turn to restart in the new era".to_owned());
-        return Ok(status);
     }
-    let count_vaults = |guard: &Guard| {
-        let (mut inventory, view) = (collect_inventory(guard)?, guard.settlement.get_view());
-        inventory.check_sweep_count(&view.ledger)?;
-        let vault_counts = inventory.count_vaults_by_signer();
-        // The coordinator may know that nobody can fund an uncredited vault.
-        if guard.find_upgrade_coordinator() != Some(guard.keys.get_address()) {
-            inventory.isolated_vaults.retain(|_, old| old.is_credited(&view.ledger));
-        }
-        Ok((vault_counts, inventory.count_vaults_by_signer()))
-    };
-    let (mut vault_counts, mut required_members) = match run_blocking(guard, count_vaults).await {
+    if !status.waiting_for.is_empty() {
+        return Ok(UpgradeStatus { is_era_stale: true, ..status });
+    }
+    let [mut vault_counts, mut required_members] = match count_vaults(guard).await {
         Ok(counts) => counts,
         Err(error) => {
             match error.downcast()? {
@@ -162,6 +165,29 @@ pub async fn fetch_status(
         }
     }
     Ok(status)
+}
+
+/// Returns how many vaults each member has signed, and how many of those need a sweep for certain.
+async fn count_vaults(guard: &Guard) -> anyhow::Result<[BTreeMap<Address, usize>; 2]> {
+    let mut inventory = run_blocking(guard, collect_inventory).await?;
+    let is_coordinator = guard.find_upgrade_coordinator() == Some(guard.keys.get_address());
+    if is_coordinator {
+        let signers = inventory.signer_sets.values().flatten().map(|signer| signer.address);
+        let signers = BTreeSet::from_iter(signers).into_iter().collect();
+        fetch_conflict_proofs(guard, &mut inventory, signers).await;
+    }
+    run_blocking(guard, move |guard| {
+        let view = guard.settlement.get_view();
+        inventory.remove_unfundable_vaults();
+        inventory.check_sweep_count(&view.ledger)?;
+        let vault_counts = inventory.count_vaults_by_signer();
+        // The coordinator may know that nobody can fund an uncredited vault.
+        if !is_coordinator {
+            inventory.isolated_vaults.retain(|_, old| old.is_credited(&view.ledger));
+        }
+        Ok([vault_counts, inventory.count_vaults_by_signer()])
+    })
+    .await
 }
 
 /// A peer must not choose the size or the control characters of what a terminal shows.

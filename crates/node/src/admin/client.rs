@@ -101,6 +101,11 @@ impl NodeAdminClient {
         self.send_command(upgrade::CONSENT_PATH, &consent).await
     }
 
+    /// Returns once no commit can confirm that the node signed before it lost its record of that.
+    pub async fn abort_unrecorded_commit(&self) -> anyhow::Result<()> {
+        self.send_command(upgrade::ABORT_PATH, &()).await
+    }
+
     /// Makes the node roll over every vault of a former member, until it restarts.
     pub async fn set_full_rollover(&self, is_enabled: bool) -> anyhow::Result<()> {
         self.send_command(upgrade::ROLLOVER_PATH, &is_enabled).await

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
-use tovana_guard::upgrade::fetch_status;
+use tovana_guard::upgrade::{abort_unrecorded_commit, fetch_status};
 use tovana_transport::run_blocking;
 
 use super::build_response;
@@ -11,6 +11,7 @@ use crate::Context;
 
 pub(super) const STATUS_PATH: &str = "/upgrade/status";
 pub(super) const CONSENT_PATH: &str = "/upgrade/consent";
+pub(super) const ABORT_PATH: &str = "/upgrade/abort";
 pub(super) const ROLLOVER_PATH: &str = "/upgrade/rollover";
 
 pub(super) fn build_routes() -> Router<Context> {
@@ -21,6 +22,9 @@ pub(super) fn build_routes() -> Router<Context> {
         let result = run_blocking(&context, move |context| context.set_upgrade_consent(consent));
         build_response(result.await)
     };
+    let abort_commit = async |State(context): State<Context>, Json(()): Json<()>| {
+        build_response(abort_unrecorded_commit(&context).await)
+    };
     let set_rollover = async |State(context): State<Context>, Json(is_enabled)| {
         context.set_full_rollover(is_enabled);
         Json(())
@@ -28,5 +32,6 @@ pub(super) fn build_routes() -> Router<Context> {
     Router::new()
         .route(STATUS_PATH, post(get_status))
         .route(CONSENT_PATH, post(set_consent))
+        .route(ABORT_PATH, post(abort_commit))
         .route(ROLLOVER_PATH, post(set_rollover))
 }

@@ -35,7 +35,10 @@ pub(crate) fn build_admin_routes() -> Router<Context> {
             STATUS_PATH,
             get(async |State(context)| build_response(fetch_status(&context).await)),
         )
-        .route(NETWORK_PATH, get(async |State(context)| build_response(describe_network(&context))))
+        .route(
+            NETWORK_PATH,
+            get(async |State(context)| build_response(describe_network(&context).await)),
+        )
         .route(
             CHANGE_PATH,
             post(async |State(context), Json(change)| {
@@ -69,6 +72,9 @@ async fn apply_change(
         context.replica.get_status().is_synced,
         "the node is still catching up with the side chain"
     );
+    if !matches!(change, MembershipChange::Announce { .. }) {
+        context.check_rules_known().await?;
+    }
     let status = fetch_status(context).await?;
     if matches!(change, MembershipChange::Leave)
         && status.member.is_none()
@@ -263,6 +269,7 @@ async fn find_claim_root(context: &Context) -> anyhow::Result<Option<OutPoint>> 
 }
 
 async fn approve_watcher(context: &Context, member: &Member) -> anyhow::Result<Approval> {
+    context.check_rules_known().await?;
     ensure!(
         member.role == Role::CosigningWatcher
             || Rules::from_genesis(&context.genesis).verifies_applicants(),

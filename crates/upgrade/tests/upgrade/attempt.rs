@@ -152,8 +152,11 @@ impl Coordinator {
     fn finish_step(&mut self, world: &mut World) -> Result<Step, UpgradeError> {
         Ok(match self.step {
             Step::Pause => {
-                let (inventory, coins) = (self.inventory.clone(), self.coins.clone());
+                let (mut inventory, coins) = (self.inventory.clone(), self.coins.clone());
+                let txids = inventory.isolated_vaults.keys().map(|it| it.txid).collect();
+                let proofs = collect_inventory(world).map(|it| it.encode_conflict_proofs(&txids));
                 self.plan = Some(world.call_node(0, |_, view| {
+                    inventory.insert_conflict_proofs(view, &proofs.unwrap_or_default());
                     Plan::build(view, build_era_parameters(), inventory, coins)
                 })?);
                 Step::Join

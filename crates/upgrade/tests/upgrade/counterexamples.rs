@@ -300,7 +300,6 @@ fn member_without_its_graph_omits_a_registered_vault_only_for_a_conflicted_depos
 }
 
 #[test]
-#[should_panic(expected = "the coordinator needs the signers of an unfundable vault")]
 fn coordinator_without_its_graph_omits_the_vault_of_a_conflicted_deposit() {
     let (mut world, _) = create_world();
     let abandoned = world.certify_deposit();
@@ -312,6 +311,17 @@ fn coordinator_without_its_graph_omits_the_vault_of_a_conflicted_deposit() {
     coordinator.run_until(&mut world, Step::Finished).unwrap();
     let has_sweep = has_sweep_for(&coordinator.plan.unwrap(), &abandoned);
     assert!(!has_sweep, "the coordinator needs the signers of an unfundable vault");
+}
+
+#[test]
+fn false_proof_of_a_conflict_removes_no_vault() {
+    let (mut world, _) = create_world();
+    let fundable = world.certify_deposit();
+    let mut inventory = collect_inventory(&mut world).unwrap();
+    let proofs = [vec![0xff; 9], fundable.transaction.encode()];
+    world.call_node(0, |_, view| inventory.insert_conflict_proofs(view, &proofs));
+    inventory.remove_unfundable_vaults();
+    assert!(inventory.isolated_vaults.contains_key(&fundable.vault.outpoint));
 }
 
 #[test]
