@@ -34,8 +34,8 @@ pub fn get_config(store: &impl ReadStore, ledger: &impl ReadStore) -> Config {
 /// The roster is a settled one that has not expired. So the settled ledger and the importing ledger
 /// both have it, and no quorum can make a signed commit invalid while its sweeps stay valid.
 ///
-/// Sweeps never expire. So a roster of era 2 expires only once a member that it lacks has had a
-/// seat for `certificate_lifetime`. Era 1 deletes each roster at that age.
+/// Sweeps never expire. So a roster of era 2 expires only once it has lacked a cosigning watcher or
+/// a quorum of operators for `certificate_lifetime`. Era 1 deletes each roster at that age.
 pub fn authenticate_commit(
     (store, ledger): (&impl ReadStore, &impl ReadStore),
     config: &Config,
@@ -61,8 +61,11 @@ pub fn authenticate_commit(
     let has_later_members = || {
         let end = BaseHeight(progress.height.0 - lifetime).min(progress.forced_height);
         ledger.get_roster(end).is_some_and(|later| {
-            (later.operators.iter().chain(&later.cosigning_watchers))
-                .all(|member| signatures.binary_search_by(|(it, _)| it.cmp(member)).is_ok())
+            let has_signed =
+                |member: &Address| signatures.binary_search_by(|(it, _)| it.cmp(member)).is_ok();
+            later.cosigning_watchers.iter().all(has_signed)
+                && later.operators.iter().filter(|it| has_signed(it)).count()
+                    >= later.quorum as usize
         })
     };
     let is_usable = terms.roster_height <= progress.forced_height

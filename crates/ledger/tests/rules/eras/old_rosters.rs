@@ -79,23 +79,23 @@ fn old_roster_commits_an_upgrade_only_during_the_admission_delay() {
 }
 
 #[test]
-fn commit_outlasts_an_outage_but_not_a_certificate_lifetime_of_a_new_operator() {
-    let has_committed = [false, true].map(|has_newcomer| {
+fn commit_outlasts_an_outage_while_its_signers_are_a_quorum() {
+    let has_committed = [0, 1, 2].map(|replaced_count| {
         let mut network = start_network(Era::Two, 4);
         let commit =
             network.build_commit(network.build_upgrade_terms(), &network.list_seated_actors());
-        if has_newcomer {
-            join_network(&mut network, Operator(4)).unwrap();
-            network.execute_action(Operator(0), Action::Leave).unwrap();
+        for index in 0..replaced_count {
+            join_network(&mut network, Operator(4 + index)).unwrap();
+            network.execute_action(Operator(index), Action::Leave).unwrap();
             network.mine_blocks(network.config.parameters.epoch_length);
-            assert!(network.get_member(Operator(4)).has_seat());
+            assert!(network.get_member(Operator(4 + index)).has_seat());
             network.settle_log();
         }
         network.mine_blocks(network.config.parameters.certificate_lifetime + 1);
         network.mine_block(vec![commit]);
         schedule::get_era_start(&network.state).is_some()
     });
-    assert_eq!(has_committed, [true, false]);
+    assert_eq!(has_committed, [true, true, false]);
 }
 
 /// Watcher 0 colludes with the operators. Watcher 1 is honest, and returns from an absence.
