@@ -38,8 +38,8 @@ pub use ledger::{Ledger, PREFETCH_BATCH_LENGTH, list_transfer_keys, prefetch_acc
 pub use queries::Queries;
 pub use records::*;
 pub use rules::{
-    FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS, MAX_PROOFS_PER_HEIGHT, MAX_QUEUE_LENGTH,
-    MAX_REPORTED_EQUIVOCATIONS, MAX_STANDING_WATCHERS, judge_claim,
+    FEE_ACCOUNT, MAX_PROOFS_PER_HEIGHT, MAX_QUEUE_LENGTH, MAX_REPORTED_EQUIVOCATIONS,
+    MAX_STANDING_WATCHERS, judge_claim,
 };
 pub use schedule::Origin;
 pub use statement::{BalanceChange, EntryKind};

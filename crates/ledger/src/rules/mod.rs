@@ -30,7 +30,7 @@ pub use admission::MAX_QUEUE_LENGTH;
 pub(crate) use admission::insert_member;
 pub use claim::judge_claim;
 pub use equivocation::MAX_REPORTED_EQUIVOCATIONS;
-pub use payment::{FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS};
+pub use payment::FEE_ACCOUNT;
 pub use proofs::MAX_PROOFS_PER_HEIGHT;
 pub(crate) use seats::record_roster;
 pub use standing_watcher::MAX_STANDING_WATCHERS;

@@ -6,7 +6,7 @@ use tovana_protocol::{
 use tovana_state::{Key, Store};
 
 use crate::ledger::{Route, subtract_balance};
-use crate::storage::{PAYMENT_KEY_LIST, PAYMENT_KEYS};
+use crate::storage::PAYMENT_KEYS;
 use crate::{
     Account, BalanceChange, EntryKind, Host, Ledger, LedgerError, PaymentRecord, Queries, Seats,
     WithdrawalId, get_account_key,
@@ -14,11 +14,6 @@ use crate::{
 
 /// Collects the fees of an epoch. It is not a curve point, so no signature is valid for it.
 pub const FEE_ACCOUNT: Address = Address([2; 32]);
-
-/// An idempotency key is remembered for at least 91 days after its last payment.
-pub const IDEMPOTENCY_KEY_LIFETIME_BLOCKS: u32 = 91 * 1_440;
-/// More than a payment adds, so that expired keys do not accumulate.
-const REMOVED_KEYS_PER_PAYMENT: usize = 2;
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Pays `recipient` from `sender`, the account of `address`, which it then writes under `sender_key`.
@@ -162,30 +157,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         }
     }
 
-    /// Keeps the list of keys in order of their last use.
+    /// No rule removes the record, because a repeat under a key without one would pay again.
     pub(super) fn record_key(&mut self, key: (Address, Digest), nonce: u64, chain_digest: Digest) {
         let height = self.store.get_imported_height();
-        let previous_height = PAYMENT_KEYS.get(self.store, &key).map(|record| record.height);
         PAYMENT_KEYS.set(self.store, &key, &PaymentRecord { nonce, chain_digest, height });
-        if previous_height != Some(height) {
-            PAYMENT_KEY_LIST.remove(self.store, (), key);
-            PAYMENT_KEY_LIST.push_back(self.store, (), key);
-            self.remove_expired_keys();
-        }
-    }
-
-    fn remove_expired_keys(&mut self) {
-        let height = self.store.get_logged_height();
-        for _ in 0..REMOVED_KEYS_PER_PAYMENT {
-            let Some(key) = PAYMENT_KEY_LIST.get_first(self.store, ()) else { return };
-            let age_blocks =
-                PAYMENT_KEYS.get(self.store, &key).map(|it| height.count_blocks_since(it.height));
-            if age_blocks <= Some(IDEMPOTENCY_KEY_LIFETIME_BLOCKS) {
-                return;
-            }
-            PAYMENT_KEYS.remove(self.store, &key);
-            PAYMENT_KEY_LIST.remove(self.store, (), key);
-        }
     }
 
     /// Splits the collected fees equally among the seated members, and keeps the remainder.

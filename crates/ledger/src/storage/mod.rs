@@ -67,7 +67,6 @@ pub(crate) enum Prefix {
     ElectedCommittee,
     PostingBudget,
     PaymentKey,
-    PaymentKeyList,
     SweepSignerSet,
     Era1VaultEnd,
     ExpiredAssignee,
@@ -187,8 +186,6 @@ pub(crate) const POSTING_BUDGETS: Table<u64, Amount> = Table::new(Prefix::Postin
 /// By sender and idempotency key.
 pub(crate) const PAYMENT_KEYS: Table<(Address, Digest), PaymentRecord> =
     Table::new(Prefix::PaymentKey);
-pub(crate) const PAYMENT_KEY_LIST: Lists<(), (Address, Digest)> =
-    Lists::new(Prefix::PaymentKeyList);
 /// The signers of the vaults that the sweeps of the last commit create.
 pub(crate) const SWEEP_SIGNER_SET: Cell<Digest> = Cell::new(Prefix::SweepSignerSet);
 /// The index after the vaults of era 1.

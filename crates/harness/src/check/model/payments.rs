@@ -1,55 +1,23 @@
 //! Transfers, idempotency keys and fees.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, Digest, MAX_REFERENCE_BYTES, Payment, PaymentIdentity,
-    PaymentKind, SignedAction,
+    Action, Address, Amount, Digest, MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind,
+    SignedAction,
 };
 
 use super::{Model, Route, RuleResult, require};
 
 pub(super) const FEE_ACCOUNT: Address = Address([2; 32]);
-const KEY_LIFETIME_BLOCKS: u32 = 91 * 1_440;
-const MAX_EXPIRED_KEYS_PER_PAYMENT: usize = 2;
 
 /// A sender and an idempotency key.
 type Key = (Address, Digest);
-/// The height of a key's last use, and its order among the keys of that height.
-type LastUse = (BaseHeight, u64);
 
 #[derive(Clone, Default)]
 pub(super) struct Payments {
     /// The end of each key's hash chain.
-    chains: HashMap<Key, (Digest, LastUse)>,
-    keys_by_use: BTreeMap<LastUse, Key>,
-    use_count: u64,
-}
-
-impl Payments {
-    fn extend_chain(
-        &mut self,
-        key: Key,
-        digest: Digest,
-        height: BaseHeight,
-        logged_height: BaseHeight,
-    ) {
-        if let Some((end, last_use)) = self.chains.get_mut(&key) {
-            *end = digest;
-            if last_use.0 == height {
-                return;
-            }
-            self.keys_by_use.remove(last_use);
-        }
-        self.use_count += 1;
-        self.chains.insert(key, (digest, (height, self.use_count)));
-        self.keys_by_use.insert((height, self.use_count), key);
-        let oldest_kept = (BaseHeight(logged_height.0.saturating_sub(KEY_LIFETIME_BLOCKS)), 0);
-        let expired = self.keys_by_use.extract_if(..oldest_kept, |_, _| true);
-        for (_, key) in expired.take(MAX_EXPIRED_KEYS_PER_PAYMENT) {
-            self.chains.remove(&key);
-        }
-    }
+    chains: HashMap<Key, Digest>,
 }
 
 impl Model<'_> {
@@ -84,7 +52,7 @@ impl Model<'_> {
         let (mut key_fee, mut key_result, mut lock_result) = (0, Ok(()), Ok(()));
         let link = payment.identity.get_chain_link();
         if let Some((key, previous)) = link {
-            let end = self.payments.chains.get(&(sender, key)).map(|(end, _)| *end);
+            let end = self.payments.chains.get(&(sender, key)).copied();
             key_result = require(end != Some(payment.compute_chain_digest()), "duplicate_payment")
                 .and(require(end.unwrap_or(Digest::ZERO) == previous, "idempotency_key_reused"));
             key_fee = u64::from(end.is_none()) * self.fees.record_fee.0;
@@ -92,9 +60,8 @@ impl Model<'_> {
         if let PaymentIdentity::Locked { lock, owner, .. } = payment.identity {
             let record = self.payments.chains.get(&(sender, lock));
             lock_result =
-                require(matches!(payment.kind, PaymentKind::Withdraw(_)), "locked_transfer").and(
-                    require(record.is_none_or(|(end, _)| *end == owner), "idempotency_key_reused"),
-                );
+                require(matches!(payment.kind, PaymentKind::Withdraw(_)), "locked_transfer")
+                    .and(require(record.is_none_or(|end| *end == owner), "idempotency_key_reused"));
         }
         let is_overtaken_and_paid = self.route == Route::Logged
             && (self.logged_height < self.height || self.retry_height.is_some())
@@ -120,13 +87,13 @@ impl Model<'_> {
         if lock_result.is_ok()
             && let PaymentIdentity::Locked { lock, owner, .. } = payment.identity
         {
-            self.payments.extend_chain((sender, lock), owner, self.height, self.logged_height);
+            self.payments.chains.insert((sender, lock), owner);
         }
         if key_result.is_ok()
             && let Some((key, _)) = payment.identity.get_chain_link()
         {
             let digest = payment.compute_chain_digest();
-            self.payments.extend_chain((sender, key), digest, self.height, self.logged_height);
+            self.payments.chains.insert((sender, key), digest);
         }
         Ok(())
     }
@@ -170,7 +137,7 @@ impl Model<'_> {
                 && let Some((key, _)) = payment.identity.get_chain_link()
             {
                 let (key, digest) = ((signed.sender, key), payment.compute_chain_digest());
-                self.payments.extend_chain(key, digest, self.height, self.logged_height);
+                self.payments.chains.insert(key, digest);
             }
         }
         checked_count.div_ceil(4)
@@ -192,7 +159,7 @@ impl Model<'_> {
             if let Action::Pay(payment) = action
                 && let Some((key, previous)) = payment.identity.get_chain_link()
             {
-                let stored = self.payments.chains.get(&(*sender, key)).map(|(end, _)| *end);
+                let stored = self.payments.chains.get(&(*sender, key)).copied();
                 let end = chain_ends.entry((*sender, key)).or_insert(stored);
                 if end.unwrap_or(Digest::ZERO) != previous {
                     return false;

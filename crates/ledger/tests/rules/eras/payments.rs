@@ -2,7 +2,7 @@
 
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::STARTING_BALANCE;
-use tovana_ledger::{FEE_ACCOUNT, IDEMPOTENCY_KEY_LIFETIME_BLOCKS, LedgerError, Queries};
+use tovana_ledger::{FEE_ACCOUNT, LedgerError, Queries};
 use tovana_protocol::{
     Action, Amount, Digest, Era, MAX_REFERENCE_BYTES, Operation, Payment, PaymentIdentity,
     PaymentKind, Salt, SignedAction,
@@ -102,15 +102,13 @@ fn withdrawal_retried_with_another_connector_is_a_duplicate() {
 }
 
 #[test]
-fn key_is_removed_only_after_its_lifetime() {
+fn key_refuses_a_repeat_at_any_age() {
     let mut network = start_network(Era::Two, 1);
-    for (key, block_count, expected) in
-        [(1, 0, Some(0)), (2, IDEMPOTENCY_KEY_LIFETIME_BLOCKS, Some(0)), (3, 1, None)]
-    {
+    for (key, block_count) in [(1, 0), (2, 91 * 1_440), (3, 1_440)] {
         network.mine_blocks(block_count);
         network.execute_action(SENDER, build_transfer(key, "", 1)).unwrap();
-        let record = network.state.get_payment_record(SENDER.get_address(), Digest([1; 32]));
-        assert_eq!(record.map(|record| record.nonce), expected);
+        let result = network.execute_action(SENDER, build_transfer(1, "", 1));
+        assert_eq!(result, Err(LedgerError::DuplicatePayment { nonce: 0 }));
     }
 }
 
