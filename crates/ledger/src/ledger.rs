@@ -9,7 +9,7 @@ use tovana_state::{Key, ReadStore, Store};
 
 use crate::import::TaggedTransaction;
 use crate::rules::nonces::NonceUse;
-use crate::storage::TOTALS;
+use crate::storage::{SKIPPED_NONCE_RANGES, TOTALS};
 use crate::{
     Account, BalanceChange, Config, EntryKind, Host, LedgerError, Origin, Pool, Queries,
     WithdrawalId, get_account_key,
@@ -174,16 +174,21 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         let nonce_use = self.authorize_action(route, signed, &account)?;
         let next_nonce = match nonce_use {
             NonceUse::Advances => nonce.saturating_add(1),
-            NonceUse::Ignored | NonceUse::Shared => account.nonce,
+            NonceUse::Ignored | NonceUse::Shared | NonceUse::Skipped => account.nonce,
         };
-        let has_own_nonce = nonce_use == NonceUse::Advances;
+        let has_own_nonce = matches!(nonce_use, NonceUse::Advances | NonceUse::Skipped);
+        let expected_nonce = account.nonce;
         let account = Account { nonce: next_nonce, ..account };
-        let result = self.apply_action(origin, route, signed, has_own_nonce, (key, account));
+        let result =
+            self.apply_action(origin, route, signed, has_own_nonce, (key, account), Amount::ZERO);
         if result.is_ok() || (!is_candidate && self.is_overtaken(route)) {
             // A transfer that succeeds has written the nonce with the balance.
             if result.is_err() || !matches!(action, Action::Transfer { .. }) {
                 let account = Account { nonce: next_nonce, ..Account::read(self.store, &key) };
                 self.store.set(key, &account.to_bytes());
+            }
+            if has_own_nonce && nonce > expected_nonce {
+                SKIPPED_NONCE_RANGES.set(self.store, &(sender, expected_nonce), &nonce);
             }
             self.record_forced_exit(route, signed, nonce_use);
             self.defer_payment(signed, has_own_nonce, &result);
@@ -191,7 +196,8 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         result
     }
 
-    /// Checks no signature or nonce. A transfer writes the sender's `account` under `key`.
+    /// Checks no signature or nonce. A transfer writes the sender's `account` under `key`, and also
+    /// pays `extra_fee`.
     pub(crate) fn apply_action(
         &mut self,
         origin: Origin,
@@ -199,13 +205,14 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
         signed: &SignedAction,
         has_own_nonce: bool,
         (key, account): (Key, Account),
+        extra_fee: Amount,
     ) -> Result<(), LedgerError> {
         let SignedAction { sender, nonce, ref action, .. } = *signed;
         let needs_substitute = !has_own_nonce && action.get_withdrawal().is_some();
         let nonce = if needs_substitute { self.get_substitute_nonce() } else { nonce };
         match action {
             Action::Transfer { recipient, amount } => {
-                self.transfer_funds(&sender, key, account, recipient, *amount, Amount::ZERO)
+                self.transfer_funds(&sender, key, account, recipient, *amount, extra_fee)
             }
             Action::Withdraw(withdrawal) => {
                 self.create_withdrawal(WithdrawalId { sender, nonce }, withdrawal, None, route)
@@ -219,7 +226,7 @@ impl<'a, S: Store, H: Host> Ledger<'a, S, H> {
             Action::ReleaseStake => self.release_stake(sender),
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, endpoint),
             Action::Announce { endpoint } => self.announce_endpoint(sender, endpoint),
-            Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route),
+            Action::Pay(payment) => self.execute_payment(sender, nonce, payment, route, extra_fee),
         }
     }
 

@@ -92,7 +92,8 @@ pub(crate) enum DeferredStep {
     /// The exit has executed before its account reached its nonce.
     UseExitNonce,
     /// The logged payment has failed. It has used its own nonce, or shared that of an exit.
-    ExecutePayment { has_own_nonce: bool },
+    /// It owes `record_fee` for its recipient's account.
+    ExecutePayment { has_own_nonce: bool, record_fee: Amount },
 }
 
 /// An action that a forced import has reordered, and that waits for the overtaken log.
@@ -117,11 +118,13 @@ pub(crate) struct RetryQueue {
     pub action_count: u64,
     /// The next action of the current pass.
     pub cursor: Option<(DeferredList, u64)>,
+    /// The exit at which the current pass continues after it has repeated the payments.
+    pub next_exit_index: Option<u64>,
     /// Whether an action may have become executable since the last pass began.
     pub needs_pass: bool,
-    /// Whether a payment or a paid exit has failed in the last pass.
+    /// Whether an action has failed in the last pass.
     pub has_creditor: bool,
-    /// The last import of the log that retries, however many actions strangers have queued.
+    /// The last import of the log that requests a pass.
     pub last_height: BaseHeight,
 }
 

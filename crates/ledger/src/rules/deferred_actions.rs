@@ -3,20 +3,21 @@
 //! The replicas executed them in order, so each had its funds and used its nonce. It may have a receipt,
 //! or an operator may have paid it. One can fund any other, so each import retries them in passes,
 //! until a pass completes none. The missing credit may be a refund, which needs a proof after the log
-//! has resumed. So the retries go on while a payment or a paid exit remains, for up to `inclusion_timeout`.
+//! has resumed. So the retries go on while an action fails, for `inclusion_timeout` and one more pass.
+//! An exit with no Payout counts too, because one may have been broadcast.
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use tovana_protocol::base::TransactionPosition;
-use tovana_protocol::{Action, Operation, SignedAction, encode};
+use tovana_protocol::{Action, Amount, Operation, SignedAction, encode};
 use tovana_state::Store;
 
 use super::nonces::NonceUse;
 use crate::cost::{ITEM_COST, MAX_DUE_TASKS, compute_posted_cost};
 use crate::ledger::Route;
 use crate::storage::{
-    DEFERRED_ACTION_LISTS, DEFERRED_ACTIONS, FORCED_IMPORT_COUNT, PAYOUTS, RETRY_QUEUE, SEATS,
+    DEFERRED_ACTION_LISTS, DEFERRED_ACTIONS, FORCED_IMPORT_COUNT, RETRY_QUEUE, SEATS,
 };
 use crate::{
     Account, DeferredAction, DeferredList, DeferredStep, Event, Host, Ledger, LedgerError, Origin,
@@ -80,7 +81,15 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 Action::Transfer { .. } | Action::Withdraw(_) | Action::Pay(_)
             )
         {
-            let step = DeferredStep::ExecutePayment { has_own_nonce };
+            let mut record_fee = Amount::ZERO;
+            // Otherwise the next sender to this recipient would pay a fee that its receipt lacks.
+            if let Some(key) = signed.action.get_transfer().map(|it| get_account_key(&it.0))
+                && !self.store.contains(&key)
+            {
+                self.store.set(key, &Account::default().to_bytes());
+                record_fee = self.config.rules.get_fees().record_fee;
+            }
+            let step = DeferredStep::ExecutePayment { has_own_nonce, record_fee };
             self.queue_action(DeferredList::Payments, signed, step);
         }
     }
@@ -100,11 +109,19 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Begins an import. `follows_forced` says that overtaken operations may have preceded it.
     pub(crate) fn request_retry_pass(&mut self, origin: Origin, follows_forced: bool) {
         let Some(mut queue) = RETRY_QUEUE.get(self.store, &()) else { return };
-        queue.needs_pass |= follows_forced || queue.has_creditor;
+        let (parameters, height) = (&self.config.parameters, self.store.get_imported_height());
+        if follows_forced || (queue.has_creditor && height <= queue.last_height) {
+            queue.needs_pass = true;
+            // Strangers' exits must not delay the payments.
+            if let Some((DeferredList::Exits, index)) = queue.cursor
+                && let Some(first) = self.find_first_action(&queue, DeferredList::Payments)
+            {
+                (queue.cursor, queue.next_exit_index) = (Some(first), Some(index));
+            }
+        }
         if follows_forced && matches!(origin, Origin::Segment(_)) {
-            // New operations follow this import. Strangers' exits must not delay the payments.
-            queue.cursor = None;
-            let (parameters, height) = (&self.config.parameters, self.store.get_imported_height());
+            // New operations follow this import. The oldest actions get their funds first.
+            (queue.cursor, queue.next_exit_index) = (None, None);
             queue.last_height = height.add_blocks(parameters.inclusion_timeout);
             // The replicas' epoch boundary shared the fees of the overtaken log too.
             if (height.0 - 1) / parameters.epoch_length
@@ -116,6 +133,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         RETRY_QUEUE.set(self.store, &(), &queue);
     }
 
+    fn find_first_action(
+        &self,
+        queue: &RetryQueue,
+        list: DeferredList,
+    ) -> Option<(DeferredList, u64)> {
+        Some((list, DEFERRED_ACTION_LISTS.get_first(self.store, (queue.logged_height, list))?))
+    }
+
     /// Runs the next step of a pass, after `task_count` due tasks. Returns its cost in due tasks.
     pub(crate) fn retry_deferred_actions(
         &mut self,
@@ -124,17 +149,15 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     ) -> Option<u32> {
         let mut queue = RETRY_QUEUE.get(self.store, &())?;
         let period = queue.logged_height;
-        let find_first =
-            |store: &S, list| Some((list, DEFERRED_ACTION_LISTS.get_first(store, (period, list))?));
         if queue.cursor.is_none() && core::mem::take(&mut queue.needs_pass) {
             queue.has_creditor = false;
-            queue.cursor = find_first(self.store, DeferredList::Payments)
-                .or_else(|| find_first(self.store, DeferredList::Exits));
+            queue.cursor = (self.find_first_action(&queue, DeferredList::Payments))
+                .or_else(|| self.find_first_action(&queue, DeferredList::Exits));
         }
-        let is_finished = queue.cursor.is_none() && !queue.has_creditor;
-        if FORCED_IMPORT_COUNT.get(self.store) == 0
-            && (is_finished || self.store.get_imported_height() > queue.last_height)
-        {
+        let is_logged = FORCED_IMPORT_COUNT.get(self.store) == 0;
+        let is_expired = is_logged && self.store.get_imported_height() > queue.last_height;
+        // The last pass completes, or strangers' exits could keep any later one from its retry.
+        if is_logged && queue.cursor.is_none() && (is_expired || !queue.has_creditor) {
             RETRY_QUEUE.remove(self.store, &());
             return None;
         }
@@ -148,17 +171,21 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             DEFERRED_ACTION_LISTS.iterate_from(self.store, (period, list), Some(first_index));
         let indexes: Vec<_> = remaining.by_ref().take(batch_length).collect();
         queue.cursor = match remaining.next() {
-            None if list == DeferredList::Payments => find_first(self.store, DeferredList::Exits),
+            None if list == DeferredList::Payments => (queue.next_exit_index.take())
+                .map(|index| (DeferredList::Exits, index))
+                .or_else(|| self.find_first_action(&queue, DeferredList::Exits)),
             next_index => next_index.map(|index| (list, index)),
         };
         drop(remaining);
 
+        let can_request_pass = queue.needs_pass || !is_expired;
         self.retry_height = Some(period);
         let added_count = match list {
             DeferredList::Payments => self.retry_payments(origin, &mut queue, &indexes),
             DeferredList::Exits => self.retry_exit(origin, &mut queue, first_index),
         };
         self.retry_height = None;
+        queue.needs_pass &= can_request_pass;
         RETRY_QUEUE.set(self.store, &(), &queue);
         Some(added_count)
     }
@@ -167,12 +194,19 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let mut unfunded = Vec::new();
         for &index in indexes {
             let DeferredAction { signed, step } = self.get_deferred_action(index);
-            let has_own_nonce = step == DeferredStep::ExecutePayment { has_own_nonce: true };
+            let DeferredStep::ExecutePayment { has_own_nonce, record_fee } = step else { continue };
             let key = get_account_key(&signed.sender);
             let account = (key, Account::read(self.store, &key));
-            let result = self.apply_action(origin, Route::Segment, &signed, has_own_nonce, account);
+            let result = self.apply_action(
+                origin,
+                Route::Segment,
+                &signed,
+                has_own_nonce,
+                account,
+                record_fee,
+            );
             if depends_on_order(&result) {
-                unfunded.push((index, signed));
+                unfunded.push((index, signed, record_fee));
             } else {
                 self.remove_deferred_action(queue, DeferredList::Payments, index);
             }
@@ -192,11 +226,12 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if let DeferredStep::ExecuteExit(position) = step {
             let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
             if result.is_err() {
-                if !depends_on_order(&result) {
+                queue.has_creditor |= depends_on_order(&result);
+                // A skipped nonce counts as used until the exits before it have executed.
+                if !depends_on_order(&result)
+                    && !matches!(result, Err(LedgerError::NonceUsed { .. }))
+                {
                     self.remove_deferred_action(queue, DeferredList::Exits, index);
-                } else if let Some(withdrawal) = signed.action.get_withdrawal() {
-                    queue.has_creditor |=
-                        PAYOUTS.contains(self.store, &withdrawal.connector.outpoint);
                 }
                 return task_count;
             }
@@ -211,6 +246,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             self.record_forced_exit(Route::BaseTransaction, &signed, NonceUse::Advances);
         }
         if account.nonce >= signed.nonce {
+            self.use_skipped_nonce(&signed);
             self.remove_deferred_action(queue, DeferredList::Exits, index);
         }
         task_count

@@ -4,7 +4,7 @@
 //! transfers execute together: all credits, and then all debits. Rounds first drop each overdrawn
 //! sender's last transfers, until nobody is overdrawn.
 
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use tovana_protocol::{Action, Address, Amount, Digest, Payment, PaymentIdentity, SignedAction};
@@ -20,7 +20,9 @@ struct Transfer<'a> {
     signed: &'a SignedAction,
     recipient: Address,
     amount: Amount,
-    /// Depends on which earlier transfers execute, because the first creates a record.
+    /// For the recipient's account, which exists since the transfer was deferred.
+    record_fee: Amount,
+    /// Depends on which earlier transfers execute, because the first of a key creates its record.
     fee: Amount,
     link: Option<ChainLink>,
 }
@@ -35,7 +37,7 @@ struct ChainLink {
 
 impl<'a> Transfer<'a> {
     /// Returns `None` for a withdrawal, and for a transfer that fails in every state.
-    fn new(index: u64, signed: &'a SignedAction) -> Option<Self> {
+    fn new(index: u64, signed: &'a SignedAction, record_fee: Amount) -> Option<Self> {
         let (recipient, amount) = signed.action.get_transfer()?;
         let link = match &signed.action {
             Action::Pay(it) if matches!(it.identity, PaymentIdentity::Locked { .. }) => {
@@ -44,7 +46,8 @@ impl<'a> Transfer<'a> {
             Action::Pay(payment) => ChainLink::new(payment),
             _ => None,
         };
-        let transfer = Self { index, signed, recipient, amount, fee: Amount::ZERO, link };
+        let transfer =
+            Self { index, signed, recipient, amount, record_fee, fee: Amount::ZERO, link };
         (amount != Amount::ZERO).then_some(transfer)
     }
 
@@ -62,10 +65,15 @@ impl ChainLink {
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// Executes the transfers among the deferred `payments` that together overdraw no account.
-    /// Returns their indexes, and the cost in due tasks.
-    pub(super) fn net_transfers(&mut self, payments: &[(u64, SignedAction)]) -> (Vec<u64>, u32) {
-        let mut transfers: Vec<_> =
-            payments.iter().filter_map(|(index, signed)| Transfer::new(*index, signed)).collect();
+    /// Each has its index and its `record_fee`. Returns their indexes, and the cost in due tasks.
+    pub(super) fn net_transfers(
+        &mut self,
+        payments: &[(u64, SignedAction, Amount)],
+    ) -> (Vec<u64>, u32) {
+        let mut transfers: Vec<_> = payments
+            .iter()
+            .filter_map(|(index, signed, fee)| Transfer::new(*index, signed, *fee))
+            .collect();
         let mut checked_count = 0;
         loop {
             checked_count += transfers.len();
@@ -101,14 +109,13 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     /// not continue their key's hash chain, or whose credit would overflow before the debits.
     fn compute_net_balances(&self, transfers: &mut Vec<Transfer>) -> BTreeMap<Address, i128> {
         let fees = self.config.rules.get_fees();
-        let (mut balances, mut recipients, mut chain_ends) =
-            (BTreeMap::new(), BTreeSet::new(), BTreeMap::new());
+        let (mut balances, mut chain_ends) = (BTreeMap::new(), BTreeMap::new());
         let mut gross_total = self.store.get_totals().balances;
         transfers.retain_mut(|transfer| {
             let Transfer { signed: &SignedAction { sender, .. }, recipient, amount, .. } =
                 *transfer;
             let Some(next_total) = gross_total.checked_add(amount) else { return false };
-            transfer.fee = fees.transfer_fee;
+            transfer.fee = fees.transfer_fee.saturating_add(transfer.record_fee);
             if let Some(ChainLink { key, previous, next }) = transfer.link {
                 let end = (chain_ends.get(&(sender, key)).copied())
                     .or_else(|| Some(self.store.get_payment_record(sender, key)?.chain_digest));
@@ -119,9 +126,6 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
                 if end.is_none() {
                     transfer.fee = transfer.fee.saturating_add(fees.record_fee);
                 }
-            }
-            if recipients.insert(recipient) && !self.store.contains(&get_account_key(&recipient)) {
-                transfer.fee = transfer.fee.saturating_add(fees.record_fee);
             }
             gross_total = next_total;
             for (party, change) in

@@ -9,7 +9,7 @@ use tovana_protocol::SignedAction;
 use tovana_state::Store;
 
 use crate::ledger::Route;
-use crate::storage::{FORCED_EXITS, FORCED_IMPORT_COUNT};
+use crate::storage::{FORCED_EXITS, FORCED_IMPORT_COUNT, SKIPPED_NONCE_RANGES};
 use crate::{ForcedExit, Host, Ledger, LedgerError, Queries};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub(crate) enum NonceUse {
     Ignored,
     /// A logged action whose nonce a forced exit has used.
     Shared,
+    /// A deferred `Withdraw` whose nonce a logged action has skipped.
+    Skipped,
 }
 
 impl<S: Store, H: Host> Ledger<'_, S, H> {
@@ -41,6 +43,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             && self.config.rules.ignores_posted_nonce(&signed.action)
         {
             Ok(NonceUse::Ignored)
+        } else if self.retry_height.is_some()
+            && SKIPPED_NONCE_RANGES.contains(self.store, &(signed.sender, nonce))
+        {
+            Ok(NonceUse::Skipped)
         } else if nonce < expected {
             let exit = find_exit(nonce).filter(|exit| exit.has_used_nonce);
             exit.map(|_| NonceUse::Shared).ok_or(LedgerError::NonceUsed { nonce, expected })
@@ -48,6 +54,15 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             // The replicas imported that exit in order, so for them it used its nonce.
             let exit = find_exit(nonce - 1);
             exit.map(|_| NonceUse::Advances).ok_or(LedgerError::NonceGap { nonce, expected })
+        }
+    }
+
+    /// Removes the nonce of an executed exit from its skipped range, so that no other exit uses it.
+    pub(super) fn use_skipped_nonce(&mut self, &SignedAction { sender, nonce, .. }: &SignedAction) {
+        let Some(end) = SKIPPED_NONCE_RANGES.get(self.store, &(sender, nonce)) else { return };
+        SKIPPED_NONCE_RANGES.remove(self.store, &(sender, nonce));
+        if nonce + 1 < end {
+            SKIPPED_NONCE_RANGES.set(self.store, &(sender, nonce + 1), &end);
         }
     }
 

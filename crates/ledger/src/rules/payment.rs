@@ -62,6 +62,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         nonce: u64,
         payment: &Payment,
         route: Route,
+        extra_fee: Amount,
     ) -> Result<(), LedgerError> {
         if payment.reference.len() > MAX_REFERENCE_BYTES {
             return Err(LedgerError::ReferenceTooLong(payment.reference.len()));
@@ -85,8 +86,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let account = self.store.get_account(&sender);
         match &payment.kind {
             PaymentKind::Transfer { recipient, amount } => {
-                let key = get_account_key(&sender);
-                self.transfer_funds(&sender, key, account, recipient, *amount, key_fee)?;
+                let (key, fee) = (get_account_key(&sender), key_fee.saturating_add(extra_fee));
+                self.transfer_funds(&sender, key, account, recipient, *amount, fee)?;
             }
             PaymentKind::Withdraw(withdrawal) => {
                 let total = Amount::checked_sum([withdrawal.amount, withdrawal.fee, key_fee]);

@@ -7,7 +7,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 
 use tovana_protocol::base::{Transaction, TransactionPosition};
-use tovana_protocol::{BaseHeight, SignedAction};
+use tovana_protocol::{Amount, BaseHeight, SignedAction};
 use tovana_state::{Key, ReadStore, Store};
 
 use crate::ledger::Route;
@@ -54,6 +54,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
             signed,
             true,
             (key, account),
+            Amount::ZERO,
         );
         require(result.is_err(), "the action would succeed")?;
         self.store.set(key, &Account { nonce: nonce.saturating_add(1), ..account }.to_bytes());

@@ -78,6 +78,7 @@ pub(crate) enum Prefix {
     DeferredAction,
     DeferredActionList,
     RetryQueue,
+    SkippedNonceRange,
 }
 
 pub(crate) const CONFIG: Table<(), Config> = Table::new(Prefix::Config);
@@ -137,6 +138,9 @@ pub(crate) const DUE_HEIGHT: Cell<BaseHeight> = Cell::new(Prefix::DueHeight);
 pub(crate) const FORCED_IMPORT_COUNT: Cell<u32> = Cell::new(Prefix::ForcedImportCount);
 /// By sender and signed nonce.
 pub(crate) const FORCED_EXITS: Table<(Address, u64), ForcedExit> = Table::new(Prefix::ForcedExit);
+/// The exclusive end of the unused nonces that an overtaken action skipped, by sender and first nonce.
+pub(crate) const SKIPPED_NONCE_RANGES: Table<(Address, u64), u64> =
+    Table::new(Prefix::SkippedNonceRange);
 /// Exists from the first deferred action until the last pass.
 pub(crate) const RETRY_QUEUE: Table<(), RetryQueue> = Table::new(Prefix::RetryQueue);
 pub(crate) const DEFERRED_ACTIONS: Table<u64, DeferredAction> = Table::new(Prefix::DeferredAction);

@@ -16,7 +16,7 @@ const MAX_BATCH_TASKS: u64 = 768;
 enum DeferredStep {
     ExecuteExit,
     UseExitNonce,
-    ExecutePayment { position: (u64, u64), has_own_nonce: bool },
+    ExecutePayment { position: (u64, u64), has_own_nonce: bool, record_fee: u64 },
 }
 
 /// The order of a pass: whether the action is an exit, and the number of earlier ones.
@@ -29,6 +29,8 @@ pub(super) struct RetryQueue {
     actions: BTreeMap<RetryOrder, (SignedAction, DeferredStep)>,
     action_count: u64,
     cursor: Option<RetryOrder>,
+    /// The exit at which the pass continues after it has repeated the payments.
+    next_exit: Option<RetryOrder>,
     needs_pass: bool,
     has_creditor: bool,
     last_height: BaseHeight,
@@ -72,7 +74,15 @@ impl Model<'_> {
         if is_payment
             && result.is_err_and(|code| code != "nonce_gap" && RETRIED_CODES.contains(&code))
         {
-            self.queue_action(signed, DeferredStep::ExecutePayment { position, has_own_nonce });
+            let mut record_fee = 0;
+            if let Some((recipient, _)) = signed.action.get_transfer()
+                && !self.has_account(&recipient)
+            {
+                self.get_account_mut(recipient);
+                record_fee = self.fees.record_fee.0;
+            }
+            let step = DeferredStep::ExecutePayment { position, has_own_nonce, record_fee };
+            self.queue_action(signed, step);
         }
         result
     }
@@ -80,9 +90,18 @@ impl Model<'_> {
     /// Precedes each import. `is_logged` says that it is not forced.
     pub(super) fn request_retry_pass(&mut self, is_logged: bool) {
         if let Some(queue) = &mut self.retry_queue {
-            queue.needs_pass |= self.logged_height < self.height || queue.has_creditor;
+            if self.logged_height < self.height
+                || (queue.has_creditor && self.height < queue.last_height)
+            {
+                queue.needs_pass = true;
+                if let (Some((true, _)), Some(&first @ (false, _))) =
+                    (queue.cursor, queue.actions.keys().next())
+                {
+                    queue.next_exit = queue.cursor.replace(first);
+                }
+            }
             if is_logged && self.logged_height < self.height {
-                queue.cursor = None;
+                (queue.cursor, queue.next_exit) = (None, None);
                 queue.last_height =
                     self.height.next().add_blocks(self.parameters.inclusion_timeout);
                 let epoch_length = self.parameters.epoch_length;
@@ -95,12 +114,13 @@ impl Model<'_> {
 
     pub(super) fn retry_deferred_actions(&mut self, mut task_count: u64) {
         let Some(mut queue) = self.retry_queue.take() else { return };
+        let is_logged = self.logged_height == self.height;
+        let is_expired = is_logged && self.height > queue.last_height;
         while task_count < MAX_DUE_TASKS {
+            queue.has_creditor &= !queue.actions.is_empty();
             let first = queue.actions.keys().next().copied().filter(|_| queue.needs_pass);
             let next = queue.cursor.or(first);
-            let is_finished = next.is_none() && !queue.has_creditor;
-            if self.logged_height == self.height && (is_finished || self.height > queue.last_height)
-            {
+            if is_logged && next.is_none() && (is_expired || !queue.has_creditor) {
                 return;
             }
             let has_quota = task_count + MAX_BATCH_TASKS <= MAX_DUE_TASKS;
@@ -115,12 +135,17 @@ impl Model<'_> {
                 .take(if is_exit { 1 } else { MAX_BATCH_PAYMENTS })
                 .collect();
             queue.cursor = remaining.nth(batch.len());
+            if matches!(queue.cursor, Some((true, _))) {
+                queue.cursor = queue.next_exit.take().or(queue.cursor);
+            }
+            let can_request_pass = queue.needs_pass || !is_expired;
             self.retry_height = Some(queue.logged_height);
             task_count += match is_exit {
                 true => self.retry_exit(&mut queue, order),
                 false => self.retry_payments(&mut queue, &batch),
             };
             self.retry_height = None;
+            queue.needs_pass &= can_request_pass;
         }
         self.retry_queue = Some(queue);
     }
@@ -138,10 +163,8 @@ impl Model<'_> {
         };
         let next_nonce = self.get_account(&sender).nonce;
         match result {
-            Err(code) if RETRIED_CODES.contains(&code) => {
-                queue.has_creditor |=
-                    signed.action.get_withdrawal().is_some_and(|it| self.has_payout(it));
-            }
+            Err(code) if RETRIED_CODES.contains(&code) => queue.has_creditor = true,
+            Err("nonce_used") => {}
             Ok(()) if next_nonce < nonce => {
                 queue.actions.insert(order, (signed, DeferredStep::UseExitNonce));
             }
@@ -154,6 +177,12 @@ impl Model<'_> {
                 self.forced_exits.insert((sender, nonce), true);
             }
         }
+        if result.is_ok()
+            && let Some(end) = self.skipped_nonce_ranges.remove(&(sender, nonce))
+            && nonce + 1 < end
+        {
+            self.skipped_nonce_ranges.insert((sender, nonce + 1), end);
+        }
         2 + byte_count.div_ceil(ITEM_COST)
     }
 
@@ -162,22 +191,25 @@ impl Model<'_> {
         let mut unfunded = Vec::new();
         for &order in batch {
             let (signed, step) = queue.actions[&order].clone();
-            let nonce = match step {
-                DeferredStep::ExecutePayment { has_own_nonce: true, .. } => signed.nonce,
-                _ => self.withdrawals.get_substitute_nonce(),
+            let DeferredStep::ExecutePayment { has_own_nonce, record_fee, .. } = step else {
+                continue;
             };
+            let nonce =
+                if has_own_nonce { signed.nonce } else { self.withdrawals.get_substitute_nonce() };
             let withdrawal = signed.action.get_withdrawal();
             let is_copy = withdrawal.is_some_and(|it| self.has_used_connector(signed.sender, it));
-            match self.apply_action(signed.sender, nonce, signed.action.clone()) {
+            match self.apply_action(signed.sender, nonce, signed.action.clone(), record_fee) {
                 Ok(()) => self.complete_payment(queue, order, is_copy),
-                Err(code) if RETRIED_CODES.contains(&code) => unfunded.push((order, signed)),
+                Err(code) if RETRIED_CODES.contains(&code) => {
+                    unfunded.push((order, signed, record_fee))
+                }
                 Err(_) => queue.remove_action(order),
             }
         }
         let failed_count = unfunded.len();
         let netting_task_count = self.net_transfers(&mut unfunded);
         queue.has_creditor |= unfunded.len() < failed_count;
-        for (order, _) in unfunded {
+        for (order, ..) in unfunded {
             self.complete_payment(queue, order, false);
         }
         batch.len() as u64 * TASKS_PER_PAYMENT + netting_task_count

@@ -79,6 +79,8 @@ pub(super) struct Model<'a> {
     logged_height: BaseHeight,
     /// Since `logged_height`, by sender and signed nonce: whether a forced exit used that nonce.
     forced_exits: HashMap<(Address, u64), bool>,
+    /// By sender and first nonce: the exclusive end of the unused nonces that an action skipped.
+    skipped_nonce_ranges: HashMap<(Address, u64), u64>,
     retry_queue: Option<deferred_actions::RetryQueue>,
     /// During a retry: the height against which the action expires.
     retry_height: Option<BaseHeight>,
@@ -134,6 +136,7 @@ impl<'a> Model<'a> {
             height: BaseHeight(0),
             logged_height: BaseHeight(0),
             forced_exits: HashMap::new(),
+            skipped_nonce_ranges: HashMap::new(),
             retry_queue: None,
             retry_height: None,
             segment_count: 0,
@@ -369,16 +372,23 @@ impl<'a> Model<'a> {
         let advances =
             nonce == next_nonce || (nonce > next_nonce && find_exit(nonce - 1).is_some());
         let ignores_nonce = is_exit && matches!(action, Action::Pay(_));
-        if !is_shared && !ignores_nonce {
+        let is_skipped = !ignores_nonce
+            && self.retry_height.is_some()
+            && self.skipped_nonce_ranges.contains_key(&(sender, nonce));
+        if !is_shared && !ignores_nonce && !is_skipped {
             require(nonce >= next_nonce, "nonce_used")?;
             require(advances, "nonce_gap")?;
         }
         require(self.is_open || matches!(action, Action::Announce { .. }), "not_open")?;
-        let id_nonce = if advances { nonce } else { self.withdrawals.get_substitute_nonce() };
+        let id_nonce =
+            if advances || is_skipped { nonce } else { self.withdrawals.get_substitute_nonce() };
         let is_copy = action.get_withdrawal().is_some_and(|it| self.has_used_connector(sender, it));
-        let result = self.apply_action(sender, id_nonce, action);
+        let result = self.apply_action(sender, id_nonce, action, 0);
         if result.is_err() && !is_overtaken {
             return result;
+        }
+        if advances && nonce > next_nonce {
+            self.skipped_nonce_ranges.insert((sender, next_nonce), nonce);
         }
         let new_nonce = if advances { nonce.saturating_add(1) } else { next_nonce };
         self.get_account_mut(sender).nonce = new_nonce;
@@ -407,16 +417,23 @@ impl<'a> Model<'a> {
         require(is_allowed, "invalid_skip")?;
         require(signed.verify_signature(&self.network_id), "invalid_signature")?;
         let SignedAction { sender, nonce, action, .. } = signed;
-        require(self.clone().apply_action(sender, nonce, action).is_err(), "invalid_skip")?;
+        require(self.clone().apply_action(sender, nonce, action, 0).is_err(), "invalid_skip")?;
         self.get_account_mut(sender).nonce = nonce.saturating_add(1);
         *self.nonce_offsets.entry(sender).or_default() += 1;
         Ok(())
     }
 
-    fn apply_action(&mut self, sender: Address, nonce: u64, action: Action) -> RuleResult {
+    /// A transfer also pays `extra_fee`.
+    fn apply_action(
+        &mut self,
+        sender: Address,
+        nonce: u64,
+        action: Action,
+        extra_fee: u64,
+    ) -> RuleResult {
         match action {
             Action::Transfer { recipient, amount } => {
-                self.transfer_funds(sender, recipient, amount, 0)?
+                self.transfer_funds(sender, recipient, amount, extra_fee)?
             }
             Action::Withdraw(withdrawal) => {
                 self.create_withdrawal((sender, nonce), *withdrawal, None)?
@@ -430,7 +447,7 @@ impl<'a> Model<'a> {
             Action::ReleaseStake => self.release_stake(sender)?,
             Action::BondWatcher { endpoint } => self.bond_watcher(sender, &endpoint)?,
             Action::Announce { endpoint } => self.record_announcement(&sender, &endpoint)?,
-            Action::Pay(payment) => self.execute_payment(sender, nonce, *payment)?,
+            Action::Pay(payment) => self.execute_payment(sender, nonce, *payment, extra_fee)?,
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Transfers, idempotency keys and fees.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use tovana_protocol::{
     Action, Address, Amount, Digest, MAX_REFERENCE_BYTES, Payment, PaymentIdentity, PaymentKind,
@@ -26,11 +26,11 @@ impl Model<'_> {
         sender: Address,
         recipient: Address,
         amount: Amount,
-        key_fee: u64,
+        extra_fee: u64,
     ) -> RuleResult {
         require(amount.0 > 0, "zero_amount")?;
         let is_new = !self.has_account(&recipient);
-        let fee = self.fees.transfer_fee.0 + key_fee + u64::from(is_new) * self.fees.record_fee.0;
+        let fee = self.fees.transfer_fee.0 + extra_fee + u64::from(is_new) * self.fees.record_fee.0;
         self.debit_account(sender, amount.0.checked_add(fee).ok_or("amount_overflow")?)?;
         self.credit_account(recipient, amount.0);
         self.collect_fee(sender, fee);
@@ -42,6 +42,7 @@ impl Model<'_> {
         sender: Address,
         nonce: u64,
         payment: Payment,
+        extra_fee: u64,
     ) -> RuleResult {
         require(payment.reference.len() <= MAX_REFERENCE_BYTES, "reference_too_long")?;
         if let PaymentKind::Withdraw(withdrawal) = &payment.kind
@@ -72,7 +73,7 @@ impl Model<'_> {
         }
         match payment.kind.clone() {
             PaymentKind::Transfer { recipient, amount } => {
-                self.transfer_funds(sender, recipient, amount, key_fee)?
+                self.transfer_funds(sender, recipient, amount, key_fee + extra_fee)?
             }
             PaymentKind::Withdraw(withdrawal) => {
                 let total =
@@ -104,8 +105,8 @@ impl Model<'_> {
 
     /// Executes and keeps the transfers among `payments` that together overdraw no account. Returns
     /// the cost in due tasks.
-    pub(super) fn net_transfers<T>(&mut self, payments: &mut Vec<(T, SignedAction)>) -> u64 {
-        payments.retain(|(_, signed)| {
+    pub(super) fn net_transfers<T>(&mut self, payments: &mut Vec<(T, SignedAction, u64)>) -> u64 {
+        payments.retain(|(_, signed, _)| {
             let is_locked = matches!(&signed.action, Action::Pay(it) if matches!(it.identity, PaymentIdentity::Locked { .. }));
             !is_locked && signed.action.get_transfer().is_some_and(|(_, amount)| amount.0 > 0)
         });
@@ -131,7 +132,7 @@ impl Model<'_> {
         for (address, balance) in balances {
             self.get_account_mut(address).balance = balance as u64;
         }
-        for ((_, signed), fee) in payments.iter().zip(fees) {
+        for ((_, signed, _), fee) in payments.iter().zip(fees) {
             self.collect_fee(signed.sender, fee);
             if let Action::Pay(payment) = &signed.action
                 && let Some((key, _)) = payment.identity.get_chain_link()
@@ -147,12 +148,12 @@ impl Model<'_> {
     /// those that fail for their key, or whose amounts overflow `total`.
     fn simulate_transfers<T>(
         &self,
-        transfers: &mut Vec<(T, SignedAction)>,
+        transfers: &mut Vec<(T, SignedAction, u64)>,
         mut total: Amount,
     ) -> (HashMap<Address, i128>, Vec<u64>) {
         let (mut balances, mut fees) = (HashMap::new(), Vec::new());
-        let (mut chain_ends, mut recipients) = (HashMap::new(), HashSet::new());
-        transfers.retain(|(_, SignedAction { sender, action, .. })| {
+        let mut chain_ends = HashMap::new();
+        transfers.retain(|(_, SignedAction { sender, action, .. }, record_fee)| {
             let Some((recipient, amount)) = action.get_transfer() else { return false };
             let Some(next_total) = total.checked_add(amount) else { return false };
             let mut record_count = 0;
@@ -166,9 +167,7 @@ impl Model<'_> {
                 }
                 record_count += u64::from(end.replace(payment.compute_chain_digest()).is_none());
             }
-            record_count +=
-                u64::from(recipients.insert(recipient) && !self.has_account(&recipient));
-            let fee = self.fees.transfer_fee.0 + record_count * self.fees.record_fee.0;
+            let fee = self.fees.transfer_fee.0 + record_fee + record_count * self.fees.record_fee.0;
             let amount = i128::from(amount.0);
             for (party, change) in [(*sender, -amount - i128::from(fee)), (recipient, amount)] {
                 *balances.entry(party).or_insert(i128::from(self.get_account(&party).balance)) +=

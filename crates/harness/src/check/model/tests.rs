@@ -591,6 +591,68 @@ fn model_agrees_with_the_ledger_on_overtaken_actions() {
     }
 }
 
+/// Unfunded exits make each pass span several imports, and outlast `inclusion_timeout`.
+#[test]
+fn model_agrees_with_the_ledger_on_long_passes_skipped_nonces_and_new_recipients() {
+    let mut generator = Generator::new(Era::Two, 0);
+    let (Generator { network, rng, .. }, mut states) = (&mut generator, Vec::new());
+    let (network_id, users) =
+        (network.config.network_id, Vec::from_iter((100..130).map(Actor::User)));
+    let mut exits = Vec::new();
+    for (index, &user) in users.iter().cycle().take(700).enumerate() {
+        let amount = Amount(if index % 7 < 2 { 1_000 } else { 1_000_000 });
+        let (withdrawal, _) = network.build_withdrawal(user, amount);
+        let action = match amount.0 {
+            1_000 if rng.random_bool(0.8) => Action::Withdraw(withdrawal.into()),
+            _ => TestNetwork::build_exit(&withdrawal),
+        };
+        let nonce = rng.random_range(0..3);
+        exits.push(SignedAction::sign(&network_id, &user.derive_key(), nonce, action).into());
+    }
+    let posts = exits.chunks(64).map(|exits| network.build_posted(exits)).collect();
+    let height = network.chain.append_block(posts);
+    let mut ledger = Ledger::new(&network.config, &mut network.state, &mut network.chain);
+    ledger.import_block(Origin::ForcedImport(height), height).unwrap();
+    let timeout = network.config.parameters.inclusion_timeout;
+    let first_overtaken_index = network.quorum.header.segment_count;
+    for block_index in 0..timeout + 10 {
+        for _ in 0..if block_index == 0 { 30 } else { 0 } {
+            let sender = *users.choose(rng).unwrap();
+            let recipient = Actor::User(rng.random_range(120..140)).get_address();
+            let nonce = network.state.get_account(&sender.get_address()).nonce.max(2);
+            let action = Action::Transfer { recipient, amount: Amount(500) };
+            let signed = SignedAction::sign(&network_id, &sender.derive_key(), nonce, action);
+            network.log_segment(Segment::Operations(vec![encode(&Operation::from(signed))]));
+        }
+        if !(20..timeout - 10).contains(&block_index) {
+            let recipient = users.choose(rng).unwrap().get_address();
+            let credit = Action::Transfer { recipient, amount: Amount(5_000) };
+            network.execute_action(Actor::User(1), credit).unwrap();
+        }
+        network.mine_blocks(1);
+        states.push((network.quorum.segments.len(), network.state.clone()));
+    }
+    assert_eq!(network.state.get_expiry_height(), network.get_height());
+    let (chain, network) = (generator.build_chain(), &generator.network);
+    let balances = HashMap::from_iter(network.balances.clone());
+    let mut model = Model::new(&network.genesis, &balances, &chain);
+    let mut segments = network.quorum.segments.iter();
+    for (segment_count, state) in states {
+        for segment in segments.by_ref().take(segment_count - model.segment_count as usize) {
+            if model.segment_count == first_overtaken_index {
+                model.force_imports(height);
+            }
+            model.execute_segment(segment, false, BaseHeight(u32::MAX));
+        }
+        for address in users.iter().map(|user| user.get_address()) {
+            let (actual, expected) = (model.get_account(&address), state.get_account(&address));
+            assert_eq!((actual.balance, actual.nonce), (expected.balance.0, expected.nonce));
+        }
+        let expected_count = model.height.count_blocks_since(state.get_expiry_height());
+        assert_eq!(model.compute_totals().forced_import_count, expected_count);
+    }
+}
+
 #[test]
 fn model_skips_only_a_failing_action_after_a_takeover() {
     let (mut generator, user) = (Generator::new(Era::Two, 0), Actor::User(0));

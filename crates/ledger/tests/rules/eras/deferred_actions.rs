@@ -5,8 +5,8 @@ use rand_chacha::ChaCha8Rng;
 use tovana_ledger::statement::record_segment;
 use tovana_ledger::testkit::Actor::{self, Operator, User};
 use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
-use tovana_ledger::{FEE_ACCOUNT, Queries};
-use tovana_protocol::base::TransactionPosition;
+use tovana_ledger::{FEE_ACCOUNT, Queries, WithdrawalId};
+use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
     Action, Amount, Digest, Era, Operation, Payment, PaymentIdentity, PaymentKind, Segment,
     SignedAction, Withdrawal, encode,
@@ -17,6 +17,8 @@ use super::start_network;
 
 const ACTORS: [Actor; 5] = [User(0), User(1), User(2), User(3), Operator(0)];
 const FEE: u64 = 1_000;
+/// Far shorter than a pass over 1,000 exits. The state's parameters replace it after one import.
+const INCLUSION_TIMEOUT: u32 = 1;
 
 fn build_transfer(recipient: Actor, amount: u64) -> Action {
     Action::Transfer { recipient: recipient.get_address(), amount: Amount(amount) }
@@ -164,6 +166,7 @@ fn unfunded_exits_delay_no_payment_and_nothing_expires_until_their_last_retry() 
     force_exits(&mut network, User(1), &withdrawal, 1_000);
     log_action(&mut network, User(0), build_transfer(User(3), 5_000));
     log_action(&mut network, User(2), build_transfer(User(0), 5_010));
+    network.config.parameters.inclusion_timeout = INCLUSION_TIMEOUT;
     network.mine_blocks(1);
     assert_eq!(network.get_balance(User(0)), Amount::ZERO);
     assert_eq!(network.state.get_expiry_height(), logged_height);
@@ -172,17 +175,17 @@ fn unfunded_exits_delay_no_payment_and_nothing_expires_until_their_last_retry() 
 }
 
 #[test]
-fn retries_end_inclusion_timeout_after_the_log_has_resumed() {
+fn retries_end_one_pass_after_inclusion_timeout_although_each_pass_executes_an_exit() {
     let mut network = start_outage(0);
-    let (withdrawal, _) = network.build_withdrawal(User(1), Amount(5_000));
-    force_exits(&mut network, User(1), &withdrawal, 1_000);
-    // The state's parameters replace this after the next import.
-    network.config.parameters.inclusion_timeout = 1;
-    let has_ended = [(); 3].map(|()| {
+    (0..20).for_each(|_| drop(force_unpaid_exit(&mut network)));
+    force_unfunded_exits(&mut network);
+    let import_count = (1..20).find(|_| {
+        log_action(&mut network, User(2), build_transfer(User(0), 4_000));
+        network.config.parameters.inclusion_timeout = INCLUSION_TIMEOUT;
         network.mine_blocks(1);
         network.state.get_expiry_height() == network.get_height()
     });
-    assert_eq!(has_ended, [false, false, true]);
+    assert_eq!(import_count, Some(9), "two passes take 9 imports");
 }
 
 #[test]
@@ -257,25 +260,41 @@ fn transfer_of_a_share_of_the_fees_executes_in_the_first_import_of_the_log() {
     assert_eq!(network.state.get_expiry_height(), network.get_height());
 }
 
+/// Returns a network in forced progress in which user 0 has no balance, and the proof that refunds it 5,000.
+fn start_outage_with_refund() -> (TestNetwork, Operation) {
+    let mut network = start_outage(5_000 + FEE);
+    let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+    let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
+    force_import(&mut network, vec![spend]);
+    let position = TransactionPosition { height: network.get_height(), index: 1 };
+    log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
+    (network, Operation::ProveConnector { sender: User(0).get_address(), nonce: 0, position })
+}
+
+/// Forces an exit of user 0 that debits 4,000. Returns its Payout by operator 0.
+fn force_unpaid_exit(network: &mut TestNetwork) -> Transaction {
+    let (exit, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
+    force_exits(network, User(0), &exit, 1);
+    network.build_payout(Operator(0), &[exit])
+}
+
+/// One pass over these takes 5 imports.
+fn force_unfunded_exits(network: &mut TestNetwork) {
+    let (withdrawal, _) = network.build_withdrawal(User(1), Amount(50_000));
+    force_exits(network, User(1), &withdrawal, 1_000);
+}
+
 #[test]
 fn transfer_or_paid_exit_of_a_refund_executes_after_the_proof_of_its_connector() {
     for is_exit in [false, true] {
-        let mut network = start_outage(5_000 + FEE);
-        let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
-        let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
-        force_import(&mut network, vec![spend]);
-        let position = TransactionPosition { height: network.get_height(), index: 1 };
-        log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
+        let (mut network, proof) = start_outage_with_refund();
         if is_exit {
-            let (exit, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
-            force_exits(&mut network, User(0), &exit, 1);
-            let payout = network.build_payout(Operator(0), &[exit]);
+            let payout = force_unpaid_exit(&mut network);
             force_import(&mut network, vec![payout]);
         } else {
             log_action(&mut network, User(0), build_transfer(Operator(0), 4_000));
         }
         network.mine_blocks(5);
-        let proof = Operation::ProveConnector { sender: User(0).get_address(), nonce: 0, position };
         network.execute_operation(&proof).unwrap();
         network.mine_blocks(1);
         assert_eq!(network.get_balance(Operator(0)), Amount(4_000), "is_exit is {is_exit}");
@@ -283,19 +302,125 @@ fn transfer_or_paid_exit_of_a_refund_executes_after_the_proof_of_its_connector()
 }
 
 #[test]
-#[should_panic(expected = "the exit was dropped")]
 fn unpaid_exit_of_a_refund_executes_after_the_proof_of_its_connector() {
-    let mut network = start_outage(5_000 + FEE);
-    let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
-    let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
-    force_import(&mut network, vec![spend]);
-    let position = TransactionPosition { height: network.get_height(), index: 1 };
-    log_action(&mut network, User(0), TestNetwork::build_exit(&withdrawal));
-    let (exit, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
-    force_exits(&mut network, User(0), &exit, 1);
+    for is_past_deadline in [false, true] {
+        let (mut network, proof) = start_outage_with_refund();
+        let payout = force_unpaid_exit(&mut network);
+        if is_past_deadline {
+            simulate_outage(&mut network);
+        }
+        network.mine_blocks(5);
+        network.execute_operation(&proof).unwrap();
+        network.mine_blocks(1);
+        assert_eq!(network.get_balance(User(0)), Amount(1_000), "the exit was dropped");
+        network.mine_block(vec![payout]);
+        assert_eq!(network.get_balance(Operator(0)), Amount(4_000));
+        assert_eq!(network.state.get_expiry_height(), network.get_height());
+    }
+}
+
+#[test]
+fn payout_between_the_resumption_and_a_refund_debits_its_exit() {
+    let (mut network, proof) = start_outage_with_refund();
+    let payout = force_unpaid_exit(&mut network);
     network.mine_blocks(5);
-    let proof = Operation::ProveConnector { sender: User(0).get_address(), nonce: 0, position };
+    network.mine_block(vec![payout]);
     network.execute_operation(&proof).unwrap();
     network.mine_blocks(1);
-    assert!(network.get_balance(User(0)) < Amount(4_000), "the exit was dropped");
+    assert_eq!([User(0), Operator(0)].map(|it| network.get_balance(it).0), [1_000, 4_000]);
+}
+
+#[test]
+fn unfunded_exits_delay_no_transfer_of_a_refund() {
+    let (mut network, proof) = start_outage_with_refund();
+    force_unfunded_exits(&mut network);
+    log_action(&mut network, User(0), build_transfer(Operator(0), 4_000));
+    network.mine_blocks(1);
+    network.execute_operation(&proof).unwrap();
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(Operator(0)), Amount(4_000));
+}
+
+#[test]
+fn paid_exit_executes_after_more_unfunded_exits_than_inclusion_timeout_retries() {
+    let mut network = start_outage(0);
+    force_unfunded_exits(&mut network);
+    let payout = force_unpaid_exit(&mut network);
+    force_import(&mut network, vec![payout]);
+    log_action(&mut network, User(2), build_transfer(User(0), 4_000));
+    network.config.parameters.inclusion_timeout = INCLUSION_TIMEOUT;
+    network.mine_blocks(6);
+    assert_eq!([User(0), Operator(0)].map(|it| network.get_balance(it).0), [0, 4_000]);
+}
+
+#[test]
+fn posted_withdraw_executes_once_if_its_nonce_was_skipped_and_never_if_it_was_used() {
+    let mut network = start_outage(10);
+    let (network_id, key) = (network.config.network_id, User(0).derive_key());
+    let sign_action =
+        |nonce, action| Operation::from(SignedAction::sign(&network_id, &key, nonce, action));
+    let exits = [0, 1, 1, 2].map(|nonce| {
+        let (withdrawal, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
+        sign_action(nonce, Action::Withdraw(withdrawal.into()))
+    });
+    let post = network.build_posted(&exits);
+    force_import(&mut network, vec![post]);
+    log_action(&mut network, User(2), build_transfer(User(0), 20_000));
+    let transfer = sign_action(2, build_transfer(User(3), 500));
+    network.log_segment(Segment::Operations(vec![encode(&transfer)]));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(0)), Amount(11_500));
+    let sender = User(0).get_address();
+    let is_listed = |nonce| network.state.get_withdrawal(&WithdrawalId { sender, nonce }).is_some();
+    assert_eq!([0, 1, 2].map(is_listed), [true, true, false]);
+    assert_eq!(network.state.get_account(&sender).nonce, 3);
+}
+
+#[test]
+fn deferred_transfer_pays_the_record_fee_of_the_account_that_it_created_in_the_log() {
+    for creditor in [User(2), User(77)] {
+        let mut network = start_outage(1_000);
+        log_action(&mut network, User(0), build_transfer(User(77), 5_000));
+        log_action(&mut network, User(1), build_transfer(User(77), 490));
+        log_action(&mut network, User(1), build_transfer(User(3), 490));
+        log_action(&mut network, creditor, build_transfer(User(0), 4_110));
+        network.mine_blocks(1);
+        assert_eq!([User(0), User(1)].map(|user| network.get_balance(user).0), [0, 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cycle is void")]
+fn netting_executes_a_cycle_through_the_payer_of_a_withdrawal() {
+    let mut network = start_outage(10);
+    let payout = force_unpaid_exit(&mut network);
+    force_import(&mut network, vec![payout]);
+    log_action(&mut network, Operator(0), build_transfer(User(0), 3_990));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(0)), Amount::ZERO, "the cycle is void");
+}
+
+#[test]
+#[should_panic(expected = "the receipt is void")]
+fn new_transfer_cannot_spend_the_refund_that_funds_a_deferred_one() {
+    let (mut network, proof) = start_outage_with_refund();
+    log_action(&mut network, User(0), build_transfer(Operator(0), 4_000));
+    network.mine_blocks(1);
+    network.execute_operation(&proof).unwrap();
+    log_action(&mut network, User(0), build_transfer(User(3), 4_000));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(Operator(0)), Amount(4_000), "the receipt is void");
+}
+
+#[test]
+#[should_panic(expected = "the receipt is void")]
+fn exit_in_the_block_of_the_first_retry_cannot_spend_the_funds_of_a_deferred_transfer() {
+    let mut network = start_outage(0);
+    log_action(&mut network, User(0), build_transfer(Operator(0), 4_000));
+    log_action(&mut network, User(2), build_transfer(User(0), 4_010));
+    let (exit, _) = network.build_withdrawal(User(0), Amount(3_000));
+    let exit = network.sign_action(User(0), TestNetwork::build_exit(&exit));
+    let post = network.build_posted(&[exit]);
+    network.mine_block(vec![post]);
+    assert_eq!(network.get_balance(Operator(0)), Amount(4_000), "the receipt is void");
 }

@@ -276,9 +276,13 @@ fn deferred_exit_executes_after_the_deferred_transfer_that_funds_it() {
 }
 
 #[test]
-fn deferred_exit_outlasts_its_deadline_and_ends_once_the_log_imports_again() {
-    let interruptions: [fn(&mut TestNetwork); 3] =
-        [|_| {}, simulate_outage, |it| it.mine_blocks(1)];
+fn deferred_exit_outlasts_its_deadline_and_ends_inclusion_timeout_after_the_log_imports_again() {
+    let interruptions: [fn(&mut TestNetwork); 4] = [
+        |_| {},
+        simulate_outage,
+        |it| it.mine_blocks(it.config.parameters.inclusion_timeout),
+        |it| it.mine_blocks(it.config.parameters.inclusion_timeout + 2),
+    ];
     let pending_counts = interruptions.map(|interrupt| {
         let mut network = start_network(Era::Two, 4);
         let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
@@ -290,7 +294,7 @@ fn deferred_exit_outlasts_its_deadline_and_ends_once_the_log_imports_again() {
         force_import(&mut network, Vec::new());
         network.state.list_pending_withdrawals().count()
     });
-    assert_eq!(pending_counts, [1, 1, 0]);
+    assert_eq!(pending_counts, [1, 1, 1, 0]);
 }
 
 #[test]
