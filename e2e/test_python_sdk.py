@@ -207,6 +207,24 @@ def test_killed_transfer_of_era_1_is_paid_once(era_1_user: User, kill_point: str
     assert [entry.debit for entry in user.list_entries()] == [0, 4, 4]
 
 
+def test_backup_of_era_1_repeats_no_row_that_has_a_later_nonce(era_1_user: User) -> None:
+    user, recipient = era_1_user, generate_address()
+    rows = f"[tovana.Row({recipient!r}, amount) for amount in (4, 5)]"
+    user.run_until_killed(f"wallet.send_batch({rows}, idempotency_key='a')", "stored")
+    shutil.copytree(user.directory / "state", user.directory / "backup")
+    client = Client(user.network_file)
+    wallet, backup = (
+        Wallet(client, user.mnemonic, user.directory / it) for it in ("state", "backup")
+    )
+    wallet.send_payment(recipient, 6, idempotency_key="b")
+    wallet.resume_operation("a")
+    for _ in range(2):
+        with pytest.raises(tovana.TovanaError, match=r"indexes \[0\]") as error:
+            backup.resume_operation("a")
+        assert error.value.code == "possible_repeat" and not backup.list_unfinished_keys()
+    assert [entry.debit for entry in user.list_entries()] == [0, 6, 5, 4]
+
+
 def test_killed_deposits_are_credited_once(user: User) -> None:
     wallet, keys = user.open_wallet(), ["a", "b"]
     # The coins would cover a third deposit.

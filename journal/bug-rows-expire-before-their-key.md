@@ -4,7 +4,8 @@
 - **How it showed:** A withdrawal file gained a row on day 88, and paid its first row again on day 92. So did a finished payroll in its own directory,
   92 days after its last payment.
 - **Cause:** Each withdrawal has its own record, and an expired one counted as unused. A finished payroll's stored rows were not compared with the key's.
-- **Fix:** While a version's lock exists, the wallet searches the whole history, and refuses a row whose record has expired. The payroll finds its rows in the history.
-- **Cost:** That search, and 16 reads of locks for a new key.
-- **Open:** A file whose first 16 versions have expired counts as new, although a later one has not. Finding it takes a search of the history for every new key.
-- **Test:** `check_expired_first_version` in `different_commands_for_one_row_pay_it_once`; `check_expired_key`.
+- **First fix:** The wallet searched the history while any record of the key was left. It still paid a file again whose first 16 versions had
+  expired, and a payroll in a directory that had paid none of its rows. Searching for every new key would take 8.7 s for 100,000 transfers.
+- **Fix:** The ledger never removes a key's record. That holds for every client, and deletes a rule.
+- **Cost:** One permanent state entry for each key and lock, like an account or a withdrawal. A name can never be used for other payments.
+- **Test:** `key_refuses_a_repeat_at_any_age`.

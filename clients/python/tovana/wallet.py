@@ -224,13 +224,15 @@ class Wallet:
         except RefusedError as error:
             if not operation.state:
                 raise
-            # A refusal does not revoke a signature.
-            message = f"idempotency_key {operation.key!r} has signed, unpaid transfers: {error}"
-            raise UnfinishedError(error.code, message) from error
-        transfers = _parse_transfers(entries)
-        self._store.advance_counter("next_nonce", max(it.nonce for it in transfers) + 1)
+            # No other refusal revokes a signature.
+            if error.code != "duplicate_payment":
+                message = f"idempotency_key {operation.key!r} has signed, unpaid transfers: {error}"
+                raise UnfinishedError(error.code, message) from error
+            entries = operation.state
+        next_nonces = [it["nonce"] + 1 for it in json.loads(entries) if it["id"]]
+        self._store.advance_counter("next_nonce", max(next_nonces, default=0))
         self._store.save_state(operation, entries, is_finished=True)
-        return transfers
+        return _parse_transfers(entries)
 
     def _complete_deposit(
         self, operation: Operation, max_fee: int | None, on_progress: ProgressCallback | None
@@ -323,9 +325,17 @@ def _parse_terms(entries: str) -> set[tuple[str, int]]:
 
 
 def _parse_transfers(entries: str) -> list[Transfer]:
+    parsed = json.loads(entries)
+    if dropped_indexes := [index for index, it in enumerate(parsed) if not it["id"]]:
+        message = (
+            f"the rows at indexes {dropped_indexes} lost their nonces, and were dropped: a copy of "
+            "state_directory may have made the equal transfers in the statement for them. All "
+            "other rows are paid"
+        )
+        raise TovanaError("possible_repeat", message)
     return [
         Transfer(it["recipient"], it["amount"], it.get("reference", ""), it["nonce"], it["id"])
-        for it in json.loads(entries)
+        for it in parsed
     ]
 
 

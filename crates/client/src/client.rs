@@ -44,6 +44,7 @@ pub struct Client {
     /// Whether a certified root may stand for the current state of an account.
     pub(crate) trusts_quorum: bool,
     pub(crate) interrupts_requests: bool,
+    pub(crate) requires_every_watcher: bool,
     timeout: Duration,
 }
 
@@ -65,6 +66,7 @@ impl Client {
             registry: Arc::new(RegistryCache::new(&network.genesis)),
             trusts_quorum: true,
             interrupts_requests: false,
+            requires_every_watcher: false,
             timeout: DEFAULT_TIMEOUT,
             network: Arc::new(network),
         })

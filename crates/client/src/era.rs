@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use tovana_keys::ToProtocol as _;
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::registry::RegistryOrigin;
-use tovana_protocol::{Address, BaseHeight, EraStart, Role, UpgradeTerms};
+use tovana_protocol::{Address, BaseHeight, EraStart, UpgradeTerms};
 
 use crate::api::route;
 use crate::watchers::Watchers;
@@ -19,8 +19,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl Client {
     /// Returns the network for a new client, if this client's is of era 1 and has since upgraded.
-    /// Fails unless a watcher or `f + 1` nodes answer: a client of era 1 ignores the ledger's
-    /// idempotency keys, so it must not take silence for era 1.
+    /// It asks every node, and fails unless `f + 1` of them or the live watchers answer: a client of
+    /// era 1 ignores the ledger's idempotency keys, so neither silence nor one node may select era 1.
     pub async fn find_upgraded_network(&self) -> Result<Option<Network>, ClientError> {
         let network = self.get_network();
         if network.genesis.era_2.is_some() {
@@ -30,18 +30,14 @@ impl Client {
         let ask = |node: NodeClient| async move {
             let start = node.call(&route::GET_ERA, &[], &()).await;
             Ok((
-                node.get_entry().role,
+                node.get_entry().address,
                 start.inspect_err(|it| *last_error.lock() = it.to_string())?,
             ))
         };
         let (watchers, start_time) = (self.restrict_to_watchers()?, Instant::now());
         loop {
-            let mut answers = watchers.ask_all(NODE_TIMEOUT, ask).await;
-            if answers.len() < watchers.get_nodes().len() {
-                answers = self.ask_all(NODE_TIMEOUT, ask).await;
-            }
-            let is_decided = answers.len() >= self.get_honest_threshold()
-                || answers.iter().any(|(role, _)| *role != Role::Operator);
+            let answers = self.ask_all(NODE_TIMEOUT, ask).await;
+            let responders = Vec::from_iter(answers.iter().map(|(address, _)| *address));
             for origin in answers.into_iter().filter_map(|(_, start)| start?.registry_origin) {
                 if let Some(start) = self.find_commit(origin.height, origin.watchers).await? {
                     let genesis = network.genesis.to_upgraded(start);
@@ -49,8 +45,16 @@ impl Client {
                 }
             }
             let elapsed = start_time.elapsed();
-            if is_decided {
+            let has_answered = |node: &NodeClient| responders.contains(&node.get_entry().address);
+            if responders.len() >= self.get_honest_threshold()
+                || watchers.get_nodes().iter().all(has_answered)
+            {
                 return Ok(None);
+            } else if watchers.get_nodes().iter().any(has_answered) {
+                let result = self.check_responders(&responders, elapsed).await;
+                if result.is_ok() || elapsed >= self.get_timeout() {
+                    return result.map(|()| None);
+                }
             } else if elapsed >= self.get_timeout() {
                 let last_error = last_error.lock().clone();
                 return Err(ClientError::Unavailable { elapsed, last_error });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tovana_protocol::{Amount, BaseHeight, OperationId};
+use tovana_protocol::{Address, Amount, BaseHeight, OperationId};
 
 use crate::api::batch::MAX_BATCH_OPERATIONS;
 use crate::api::{ApiError, ErrorCode};
@@ -41,6 +41,12 @@ pub enum ClientError {
     Unacknowledged { id: OperationId, timeout: Duration, last_error: String },
     #[error("nonce {nonce} is used by another operation, so this one can never execute")]
     Superseded { nonce: u64 },
+    #[error(
+        "the transfer of {amount} to {recipient} lost its nonce, and was dropped: nonce {nonce} is an \
+         equal transfer, which a copy of this wallet may have made for it. Send it again only if \
+         that is another payment"
+    )]
+    PossibleRepeat { nonce: u64, recipient: Address, amount: Amount },
     #[error("the nodes do not show which action used nonce {nonce}")]
     UnknownAction { nonce: u64 },
     #[error("balance {balance} is below the required {required}")]
@@ -72,8 +78,7 @@ pub enum ClientError {
     KeyReused { nonce: u64 },
     #[error(
         "nonce {nonce} withdrew a row under this idempotency key, and the nodes show no record of it. \
-         Try again. Only if the statement dates it over 91 days ago, its record has expired: then \
-         withdraw the rows that the statement lacks under a new key"
+         Try again"
     )]
     MissingRecord { nonce: u64 },
     #[error(
@@ -160,6 +165,7 @@ impl ClientError {
             Self::InsufficientBalance { .. }
             | Self::Unfunded { .. }
             | Self::InsufficientCoins { .. } => Some(ErrorCode::InsufficientBalance),
+            Self::PossibleRepeat { .. } => Some(ErrorCode::DuplicatePayment),
             Self::KeyReused { .. } => Some(ErrorCode::IdempotencyKeyReused),
             Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
                 Some(ErrorCode::InvalidAmount)

@@ -93,7 +93,8 @@ fn parse_rows<T>(
     }
     let (mut rows, mut lines) = (Vec::new(), LineCounter { text, offset: 0, line_number: 1 });
     let has_unpaired_quote = text.matches('"').count() % 2 == 1;
-    let (mut errors, mut split_numbers) = (BTreeMap::new(), SplitNumbers::new(&columns));
+    let (mut errors, mut split_numbers) =
+        (BTreeMap::new(), SplitNumbers::new(&columns, count_cells(&header)));
     let list_data_lines = |range: Range<usize>| {
         let is_data = |line: &&str| {
             line.split(separator).any(|cell| marks_row(cell.trim().trim_matches('"').trim()))
@@ -290,6 +291,29 @@ mod tests {
             assert!(parse_body(rows).is_err(), "{rows}");
         }
         parse_payments("paid_to;amount;note\na;1;500").unwrap();
+    }
+
+    #[test]
+    fn split_amount_is_an_error_if_rows_omit_their_last_cells() {
+        for text in [
+            "paid_to,amount,note\na,7\nb,2,500",
+            "paid_to,amount,note,team\na,7,x,y\nb,2,500",
+            "paid_to,amount,note\na,7\nb,2,500EUR",
+            "paid_to,amount,note\na,7,x\nb,2,500EUR",
+            "paid_to,amount,note\na,7,x\nb,2,500 US$",
+            "paid_to,amount,note\na,7,x\nb,2,500 Rs.",
+            "paid_to,amount,note\na,7,x\nb,2 ,500",
+            "paid_to,amount,note\na,7,x\nb,2,  500",
+            "paid_to,amount,note\na,7\nb,2,500 per month",
+            "paid_to,gross,amount,note\na,9,7\nb,2,500,900",
+            "paid_to,amount,id,note\na,20,10002\nb,15,50,10001",
+            "paid_to,gross,amount,note\na,9,7\nb,2,500,1900",
+        ] {
+            let error = parse_payments(text).expect_err(text).to_string();
+            assert!(error.starts_with("line 3: "), "{text:?}: {error}");
+        }
+        parse_payments("paid_to,id,amount,year\na,9,7,\nb,2,500,1900").unwrap();
+        parse_payments("paid_to,id,amount,note\na,9,7\nb,2,500,rent").unwrap();
     }
 
     #[test]

@@ -4,7 +4,12 @@
 use crate::number::parse_integer;
 use crate::{AMOUNT_COLUMN, Row};
 
-pub(crate) struct SplitNumbers<'a>(Vec<Column<'a>>);
+pub(crate) struct SplitNumbers<'a> {
+    columns: Vec<Column<'a>>,
+    column_count: usize,
+    /// Whether a row omits its last cells. A row with a surplus comma can then look complete.
+    has_short_row: bool,
+}
 
 /// The amount's column, or a required column that an ignored one follows.
 #[derive(Default)]
@@ -27,31 +32,50 @@ enum Continuation {
     Cents,
     /// Up to three digits, as in `15,5` and `1500,000`.
     ShortNumber,
+    /// Three digits that start a longer text, or an amount that may be the end of the cell before it.
+    UnlikelyThousands,
 }
 
 impl<'a> SplitNumbers<'a> {
-    pub fn new(columns: &[(&'a str, usize)]) -> Self {
+    pub fn new(columns: &[(&'a str, usize)], column_count: usize) -> Self {
         let is_ignored = |index| columns.iter().all(|(_, required)| *required != index);
         let build_column = |&(name, index)| Column { name, index, ..Column::default() };
         let can_split =
             |(name, index): &&(&str, usize)| *name == AMOUNT_COLUMN || is_ignored(index + 1);
-        Self(columns.iter().filter(can_split).map(build_column).collect())
+        let columns = columns.iter().filter(can_split).map(build_column).collect();
+        Self { columns, column_count, has_short_row: false }
     }
 
     /// `text` is the row as the file has it.
     pub fn inspect_row(&mut self, row: &Row, text: &str) {
-        for column in &mut self.0 {
+        self.has_short_row |= row.record.len() < self.column_count;
+        for column in &mut self.columns {
             let get_cell = |offset| row.record.get(column.index + offset).unwrap_or_default();
-            let (cell, next) = (get_cell(0), strip_currency(get_cell(1)));
+            let (cell, next_cell) = (get_cell(0), get_cell(1));
+            let next = strip_currency(next_cell);
+            let mut add_suspect = |first: &str, second: &str, continuation| {
+                if has_unquoted_pair(text, first, second) {
+                    let joined = format!("{first},{second}");
+                    column.suspects.push((row.line_number, joined, continuation));
+                }
+            };
             if !is_number(cell) && parse_integer(cell, None).is_err() {
                 continue;
+            }
+            let previous = column.index.checked_sub(1).and_then(|index| row.record.get(index));
+            let previous = previous.filter(|_| parse_integer(next_cell, None).is_ok());
+            for (first, second) in [(previous.unwrap_or_default(), cell), (cell, next)] {
+                let digit_count = second.bytes().take_while(u8::is_ascii_digit).count();
+                if is_number(first) && first.len() <= 3 && digit_count == 3 {
+                    add_suspect(first, &second[..3], Continuation::UnlikelyThousands);
+                }
             }
             if !is_number(next) {
                 column.precedes_text = true;
                 continue;
             }
             // A note such as `3 days` is no identifier.
-            let is_bare = next == get_cell(1);
+            let is_bare = next == next_cell;
             column.precedes_text |= !is_bare;
             let continuation = match (next.find('.').unwrap_or(next.len()), next.len()) {
                 (3, _) if cell.len() <= 3 => Continuation::Thousands,
@@ -64,22 +88,27 @@ impl<'a> SplitNumbers<'a> {
                 }
             };
             column.precedes_numbers |= is_bare && continuation == Continuation::ShortNumber;
-            let joined = format!("{cell},{next}");
-            if text.contains(&joined) || text.contains(&format!("{cell}, {next}")) {
-                column.suspects.push((row.line_number, joined, continuation));
-            }
+            add_suspect(cell, next, continuation);
         }
     }
 
     pub fn into_errors(self) -> Vec<(u64, String)> {
         let mut errors = Vec::new();
-        for column @ Column { name, suspects, .. } in &self.0 {
+        for column @ Column { name, suspects, .. } in &self.columns {
             for (line_number, joined, continuation) in suspects {
-                let message = format!(
-                    "{name} may be all of {joined}, or only the part before the comma; put quotes \
-                     around the {name}, or make it the last column"
-                );
-                errors.extend(column.is_ambiguous(continuation).then_some((*line_number, message)));
+                let message = match continuation {
+                    Continuation::UnlikelyThousands => format!(
+                        "{joined} may be one number, because some rows have fewer cells than the \
+                         header; put quotes around the {name}, or give every row all its cells"
+                    ),
+                    _ => format!(
+                        "{name} may be all of {joined}, or only the part before the comma; put \
+                         quotes around the {name}, or make it the last column"
+                    ),
+                };
+                if column.is_ambiguous(continuation, self.has_short_row) {
+                    errors.push((*line_number, message));
+                }
             }
         }
         errors
@@ -87,9 +116,11 @@ impl<'a> SplitNumbers<'a> {
 }
 
 impl Column<'_> {
-    fn is_ambiguous(&self, continuation: &Continuation) -> bool {
+    fn is_ambiguous(&self, continuation: &Continuation, has_short_row: bool) -> bool {
         match continuation {
             Continuation::Thousands => true,
+            _ if has_short_row => true,
+            Continuation::UnlikelyThousands => false,
             _ if self.precedes_long_numbers => false,
             Continuation::Cents => self.precedes_text || !self.precedes_numbers,
             Continuation::ShortNumber => self.precedes_text,
@@ -101,10 +132,15 @@ fn is_number(cell: &str) -> bool {
     cell.split('.').all(|part| !part.is_empty() && part.bytes().all(|it| it.is_ascii_digit()))
 }
 
-/// Removes a final symbol or separate word, as in `500€` and `500 EUR`.
+/// Whether only a comma and white space separate `first` from `second` somewhere in `text`.
+fn has_unquoted_pair(text: &str, first: &str, second: &str) -> bool {
+    text.match_indices(',').any(|(index, _)| {
+        text[..index].trim_end().ends_with(first)
+            && text[index + 1..].trim_start().starts_with(second)
+    })
+}
+
+/// Removes one final symbol or word, as in `500€`, `500EUR` and `500 US$`.
 fn strip_currency(cell: &str) -> &str {
-    match cell.split_once(char::is_whitespace) {
-        Some((number, word)) if word.chars().all(char::is_alphabetic) => number,
-        _ => cell.trim_end_matches(|character: char| !character.is_alphanumeric()),
-    }
+    cell.trim_end_matches(|it: char| !it.is_ascii_digit() && !it.is_whitespace()).trim_end()
 }

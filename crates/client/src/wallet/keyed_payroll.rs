@@ -125,6 +125,19 @@ impl KeyedPayer {
         wallet.check_transfers(account, due_entries, has_new_key).await
     }
 
+    /// Like [`Self::check_entries`], before [`Self::append_marker`].
+    pub async fn check_entries_and_marker(
+        &self,
+        wallet: &Wallet,
+        account: &Account,
+        entries: &[PayrollEntry],
+    ) -> Result<(), ClientError> {
+        // The marker's amount returns to the account, and then counts toward the entries.
+        let amount = Amount(entries.iter().all(|entry| entry.id.is_some()).into());
+        let marker = PayrollEntry { amount, ..build_marker(account.address) };
+        self.check_entries(wallet, account, &[entries, &[marker]].concat()).await
+    }
+
     /// Returns `false` if another process of the sender has interfered. `on_progress` takes the
     /// number of paid entries.
     pub async fn pay_entries(

@@ -69,6 +69,14 @@ impl Wallet {
         }
     }
 
+    /// If too few operators answer, every read then needs each watcher with a live lease. Use it
+    /// where a hidden withdrawal would be paid again.
+    #[must_use]
+    pub fn require_every_watcher(mut self) -> Self {
+        self.client.requires_every_watcher = true;
+        self
+    }
+
     pub fn get_client(&self) -> &Client {
         &self.client
     }

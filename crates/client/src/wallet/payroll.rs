@@ -3,8 +3,8 @@
 //! A transfer's nonce is saved before the transfer is sent, and changes only once another
 //! operation is shown to have used it. So every retry sends the same operation.
 
+use std::collections::{HashMap, HashSet};
 use std::io;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
@@ -16,8 +16,8 @@ use tovana_protocol::{
 };
 
 use super::Wallet;
-use crate::ClientError;
 use crate::api::Account;
+use crate::{ClientError, SentAction};
 
 const TRANSFERS_PER_SUBMISSION: usize = 4_096;
 /// Safety needs only the nonces on disk. Saving the receipts' identifiers spares a resumed payroll
@@ -41,12 +41,19 @@ pub struct PayrollEntry {
     /// Whether the transfer was made without the payroll's idempotency key.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_outside_key: bool,
+    /// The nonce that the transfer has lost to another operation, until it gets a new one. A copy of
+    /// the saved entries may have sent it with a later nonce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superseded_nonce: Option<u64>,
 }
+
+/// The nonce of the newest transfer with each recipient and amount.
+type TransferNonces = HashMap<(Address, Amount), u64>;
 
 impl PayrollEntry {
     pub fn new(recipient: Address, amount: Amount) -> Self {
-        let (reference, salt, nonce, id, is_outside_key) = Default::default();
-        Self { recipient, amount, reference, salt, nonce, id, is_outside_key }
+        let (reference, salt, nonce, id, is_outside_key, superseded_nonce) = Default::default();
+        Self { recipient, amount, reference, salt, nonce, id, is_outside_key, superseded_nonce }
     }
 
     /// Returns the action of an entry that has no idempotency key.
@@ -55,6 +62,14 @@ impl PayrollEntry {
             Some(salt) => Action::Pay(self.build_payment(PaymentIdentity::Salt(salt)).into()),
             None => Action::Transfer { recipient: self.recipient, amount: self.amount },
         }
+    }
+
+    /// Without a salt, nothing tells this superseded entry from an equal one of `transfers`.
+    fn find_possible_repeat(&self, transfers: &TransferNonces) -> Option<ClientError> {
+        let first_nonce = self.superseded_nonce.filter(|_| self.salt.is_none())?;
+        let Self { recipient, amount, .. } = *self;
+        let nonce = *transfers.get(&(recipient, amount))?;
+        (nonce >= first_nonce).then_some(ClientError::PossibleRepeat { nonce, recipient, amount })
     }
 
     pub(super) fn build_payment(&self, identity: PaymentIdentity) -> Payment {
@@ -66,6 +81,7 @@ impl PayrollEntry {
 impl Wallet {
     /// Pays the unpaid `entries`, or none of them if the balance is too low. `save` must put the
     /// entries on disk before it returns. After an error or a crash, pass the saved entries again.
+    /// After [`ClientError::PossibleRepeat`], the entries that have no `id` never execute.
     pub async fn pay_payroll(
         &mut self,
         entries: &mut [PayrollEntry],
@@ -83,19 +99,27 @@ impl Wallet {
         mut save: impl FnMut(&[PayrollEntry]) -> io::Result<()>,
     ) -> Result<Option<Receipt>, ClientError> {
         self.check_unsigned_entries(entries)?;
-        let is_resumed = entries.iter().any(|entry| entry.nonce.is_some());
+        let is_resumed = entries.iter().any(|it| it.nonce.or(it.superseded_nonce).is_some());
         let mut last_receipt = None;
         while entries.iter().any(|entry| entry.id.is_none()) {
             let current = match account.take() {
                 Some(account) => account,
                 None => self.refresh_account().await?,
             };
-            self.assign_nonces(&current, entries).await?;
+            let transfers = match is_resumed {
+                true => self.match_superseded_entries(entries, current.nonce).await?,
+                false => TransferNonces::new(),
+            };
+            self.assign_nonces(&current, entries, &transfers).await?;
             save(entries).map_err(ClientError::Save)?;
+            let is_in_flight = |entry: &PayrollEntry| entry.id.is_none() && entry.nonce.is_some();
             let mut unpaid: Vec<_> =
-                (0..entries.len()).filter(|&index| entries[index].id.is_none()).collect();
+                (0..entries.len()).filter(|&index| is_in_flight(&entries[index])).collect();
+            if unpaid.is_empty() {
+                let error = entries.iter().find_map(|it| it.find_possible_repeat(&transfers));
+                return error.map_or(Ok(last_receipt), Err);
+            }
             unpaid.sort_by_key(|&index| entries[index].nonce);
-            let first_nonce = entries[unpaid[0]].nonce.unwrap_or_default();
             let (mut result, mut save_time) = (Ok(None), Instant::now());
             for indexes in unpaid.chunks(TRANSFERS_PER_SUBMISSION) {
                 if save_time.elapsed() >= SAVE_INTERVAL {
@@ -108,12 +132,9 @@ impl Wallet {
                 }
             }
             // A salted transfer is distinct at any nonce, so it need not wait for a new proof.
-            if let [entry @ PayrollEntry { salt: Some(_), nonce: None, .. }] = entries {
+            if let [PayrollEntry { salt: Some(_), nonce: None, .. }] = entries {
                 let latest = self.client.get_agreed_account(current.address).await?;
                 let nonce = latest.nonce.max(self.get_next_nonce().await?);
-                if is_resumed {
-                    self.find_salted_transfer(entry, first_nonce + 1..nonce).await?;
-                }
                 account = Some(Account { nonce, ..latest });
             }
             save(entries).map_err(ClientError::Save)?;
@@ -122,25 +143,40 @@ impl Wallet {
         Ok(last_receipt)
     }
 
-    /// Marks `entry` as paid if a copy of the saved entries has sent it with one of `nonces`.
-    async fn find_salted_transfer(
+    /// Marks each superseded entry as paid whose salt a copy of `entries` has sent below `end_nonce`.
+    /// Returns the other transfers since the first superseded nonce that belong to no entry.
+    async fn match_superseded_entries(
         &self,
-        entry: &mut PayrollEntry,
-        mut nonces: Range<u64>,
-    ) -> Result<(), ClientError> {
-        let action = entry.build_action();
+        entries: &mut [PayrollEntry],
+        end_nonce: u64,
+    ) -> Result<TransferNonces, ClientError> {
+        let first_nonce = entries.iter().filter_map(|entry| entry.superseded_nonce).min();
+        let own_nonces: HashSet<_> = entries.iter().filter_map(|it| it.id.and(it.nonce)).collect();
+        let superseded = entries.iter_mut().filter(|entry| entry.superseded_nonce.is_some());
+        let mut salted: HashMap<_, _> = superseded.filter_map(|it| Some((it.salt?, it))).collect();
+        let (mut nonces, mut transfers) =
+            (first_nonce.unwrap_or(end_nonce)..end_nonce, TransferNonces::new());
         while let Some(nonce) = nonces.next_back() {
-            for sent in self.client.list_sent_actions(self.get_address(), nonce).await? {
-                nonces.end = sent.action.nonce;
-                if sent.action.action == action
-                    && sent.action.verify_signature(self.client.get_network_id())
+            for SentAction { action: signed, id, .. } in
+                self.client.list_sent_actions(self.get_address(), nonce).await?
+            {
+                nonces.end = signed.nonce;
+                if let Action::Pay(payment) = &signed.action
+                    && let PaymentIdentity::Salt(salt) = payment.identity
+                    && let Some(entry) = salted.get_mut(&salt)
+                    && signed.action == entry.build_action()
+                    && signed.verify_signature(self.client.get_network_id())
                 {
-                    (entry.nonce, entry.id) = (Some(sent.action.nonce), Some(sent.id));
-                    return Ok(());
+                    (entry.nonce, entry.id) = (Some(signed.nonce), Some(id));
+                    entry.superseded_nonce = None;
+                } else if let Some(terms) = signed.action.get_transfer()
+                    && !own_nonces.contains(&signed.nonce)
+                {
+                    transfers.entry(terms).or_insert(signed.nonce);
                 }
             }
         }
-        Ok(())
+        Ok(transfers)
     }
 
     pub(super) fn check_unsigned_entries(
@@ -157,19 +193,24 @@ impl Wallet {
         &self,
         account: &Account,
         entries: &mut [PayrollEntry],
+        transfers: &TransferNonces,
     ) -> Result<(), ClientError> {
+        let mut entries = Vec::from_iter(entries);
+        entries.retain(|entry| entry.find_possible_repeat(transfers).is_none());
         // An entry below the account's nonce was either paid or superseded. The retry tells which.
         let is_due = |entry: &&PayrollEntry| {
             entry.id.is_none() && entry.nonce.is_none_or(|nonce| nonce >= account.nonce)
         };
-        self.check_transfers(account, entries.iter().filter(is_due).collect(), false).await?;
+        let due_entries = entries.iter().map(|entry| &**entry).filter(is_due).collect();
+        self.check_transfers(account, due_entries, false).await?;
         let after_assigned = entries.iter().filter_map(|entry| entry.nonce?.checked_add(1));
         let first_nonce = after_assigned.fold(account.nonce, u64::max);
         for (entry, nonce) in
             entries.iter_mut().filter(|entry| entry.nonce.is_none()).zip(first_nonce..)
         {
             entry.nonce = Some(nonce);
-            if self.client.has_payment_identities() {
+            // An entry of era 1 gets no salt later, because its copies would each get another.
+            if entry.superseded_nonce.take().is_none() && self.client.has_payment_identities() {
                 entry.salt.get_or_insert_with(|| Salt(rand::random()));
             }
         }
@@ -202,7 +243,9 @@ impl Wallet {
                         entry.id = Some(submission.get_id(position));
                         last_receipt = inclusion.map(|inclusion| (inclusion, action));
                     }
-                    Err(ClientError::Superseded { .. }) => entry.nonce = None,
+                    Err(ClientError::Superseded { .. }) => {
+                        entry.superseded_nonce = entry.nonce.take()
+                    }
                     Err(error) => return Err(error),
                 }
                 self.advance_nonce(action.nonce.saturating_add(1));

@@ -19,7 +19,6 @@ use super::withdrawal_tracker::{PostingOrder, PostingTurn, WithdrawalTracker, bu
 use super::{FinalConnector, KeyLock, PaymentLabel, SpareConnector, Wallet, WithdrawalRow};
 use crate::api::{Account, ApiError, ErrorCode, MAX_LISTED_WITHDRAWALS, UnpaidWithdrawal, route};
 use crate::directory::compute_retry_delay;
-use crate::poll::READ_TIMEOUT;
 use crate::{ClientError, NodeClient};
 
 /// What the operators say to a submitted withdrawal.
@@ -263,7 +262,7 @@ impl Wallet {
         let ask = |node: NodeClient| async move {
             node.call(&route::LIST_WITHDRAWALS, &[&address], &()).await
         };
-        let mut lists = watchers.ask_all(READ_TIMEOUT, ask).await;
+        let mut lists = watchers.ask_watchers(ask).await?;
         if lists.is_empty() {
             lists.push(watchers.list_unpaid_withdrawals(address, 1).await?);
         }
@@ -315,7 +314,31 @@ impl Wallet {
         &self,
         withdrawals: &[PendingWithdrawal],
     ) -> Vec<PendingWithdrawal> {
-        join_all(withdrawals.iter().map(|it| self.renew_deadline(it))).await
+        let ends = join_all(withdrawals.iter().map(|it| self.may_have_ended(it))).await;
+        let rows = withdrawals.iter().zip(ends);
+        // A copy of an expired withdrawal may have been reported as failed, and then made again.
+        // That takes another operation of the account.
+        let is_final = match rows.clone().filter(|row| row.1).map(|row| row.0.nonce).min() {
+            Some(nonce) => {
+                !self.client.get_account(self.get_address()).await.is_ok_and(|it| it.nonce <= nonce)
+            }
+            None => false,
+        };
+        let renewals = Vec::from_iter(rows.map(|(pending, has_ended)| async move {
+            if has_ended && is_final { pending.clone() } else { self.renew_deadline(pending).await }
+        }));
+        join_all(renewals).await
+    }
+
+    /// Whether the log of era 2 may have passed the deadline of `pending` without executing it.
+    async fn may_have_ended(&self, pending: &PendingWithdrawal) -> bool {
+        let deadline = pending.withdrawal.connector_deadline;
+        self.client.get_rules().identifies_withdrawals_by_connector()
+            && !self.client.get_base_tip().await.is_ok_and(|tip| tip < deadline)
+            && !self.read_validity(pending).await.is_ok_and(|report| {
+                report.logged_height.is_some_and(|height| height < deadline)
+                    || report.is_unanimous(&[Validity::Pending, Validity::Closed])
+            })
     }
 
     /// Like [`Self::complete_withdrawals`], but signs only the given deadlines.

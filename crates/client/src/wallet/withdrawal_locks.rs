@@ -17,11 +17,10 @@ use tovana_protocol::{Action, Address, Amount, Digest, PaymentIdentity};
 
 use super::{IdempotencyKey, PendingWithdrawal, WithdrawalRow};
 use crate::api::{PaymentRecord, route};
-use crate::poll::READ_TIMEOUT;
 use crate::{Client, ClientError, NodeClient};
 
 const CONCURRENT_READ_COUNT: usize = 16;
-/// The locks of a batch expire one by one, so only this many unused ones in a row end the search.
+/// A forced exit can take a lock before the earlier ones settle, so only this many unused ones in a row end the search.
 const LOCK_SEARCH_DISTANCE: usize = 16;
 
 type Terms = (OutputKey, Amount);
@@ -70,6 +69,14 @@ impl WithdrawalLocks {
     pub(super) fn for_batch(key: IdempotencyKey, parts: &[WithdrawalRow]) -> Self {
         let owner = key.derive_batch_owner(parts);
         Self { batch: Some(KeyLock { key, owner }), ..Self::default() }
+    }
+
+    /// Whether the rows have the first locks of their terms. The ledger then refuses a repeat, even if
+    /// the nodes have hidden the earlier withdrawal.
+    pub fn has_first_row_locks(&self) -> bool {
+        self.rows.iter().all(|(&terms, keys)| {
+            keys.iter().rev().zip(0..).all(|(key, index)| *key == derive_row_lock(terms, index))
+        })
     }
 
     pub fn assign_locks(mut self, withdrawals: &mut [PendingWithdrawal]) {
@@ -130,12 +137,10 @@ impl Client {
         count: usize,
         reserved: &HashSet<IdempotencyKey>,
     ) -> Result<Vec<IdempotencyKey>, ClientError> {
-        let derive_lock =
-            |index: u32| IdempotencyKey(Digest::ZERO).derive_child(("row lock", terms, index));
-        let is_used = |index| self.is_lock_used(sender, derive_lock(index));
+        let is_used = |index| self.is_lock_used(sender, derive_row_lock(terms, index));
         let first_index = find_unused_index(is_used).await?;
         let read_key = |index| async move {
-            let key = derive_lock(index);
+            let key = derive_row_lock(terms, index);
             let is_taken =
                 reserved.contains(&key) || (index > first_index && is_used(index).await?);
             Ok::<_, ClientError>((!is_taken).then_some(key))
@@ -156,8 +161,7 @@ impl Client {
         let ask = |node: NodeClient| async move {
             Ok(node.call(&route::GET_PAYMENT_RECORD, &[&sender, &key.0], &()).await?.is_some())
         };
-        let answers =
-            if self.trusts_quorum { Vec::new() } else { self.ask_all(READ_TIMEOUT, ask).await };
+        let answers = if self.trusts_quorum { Vec::new() } else { self.ask_watchers(ask).await? };
         if answers.is_empty() {
             return Ok(self.read_payment_record(sender, key).await?.is_some());
         }
@@ -185,6 +189,10 @@ async fn find_unused_index<Answer: Future<Output = Result<bool, ClientError>>>(
         (start, end) = if is_used(middle).await? { (middle + 1, end) } else { (start, middle) };
     }
     Ok(end)
+}
+
+fn derive_row_lock(terms: Terms, index: u32) -> IdempotencyKey {
+    IdempotencyKey(Digest::ZERO).derive_child(("row lock", terms, index))
 }
 
 fn get_terms(row: &WithdrawalRow) -> Terms {

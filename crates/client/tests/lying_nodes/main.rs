@@ -199,7 +199,29 @@ async fn payroll_entry_whose_nonce_was_taken_gets_a_new_one() {
         .await
         .unwrap_err();
     let mut wallet = create_wallet(&client);
-    wallet.transfer(RECIPIENT, Amount(100)).await.unwrap();
+    let first = wallet.transfer(RECIPIENT, Amount(100)).await.unwrap().operation;
+    let second = Operation::from(wallet.sign_action(1, entries[1].build_action()));
+    let history = [(256, second), (0, first)].map(|(position, operation)| {
+        let id = operation.compute_id();
+        tovana_client::api::HistoryEntry {
+            position,
+            id,
+            height: Default::default(),
+            timestamp_ms: 0,
+            operation,
+        }
+    });
+    let page = serde_json::json!({ "entries": history, "next_before": null }).to_string();
+    // Two nodes serve only the history, which a mock node lacks.
+    let path = tovana_client::api::route::LIST_HISTORY.path;
+    let router = axum::Router::new().route(path, axum::routing::get(page));
+    let mut network = client.get_network().clone();
+    for node in &mut network.nodes[..2] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        node.api_url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(tovana_transport::serve_router(listener, router.clone(), Default::default()));
+    }
+    let mut wallet = create_wallet(&tovana_client::Client::new(network).unwrap());
 
     wallet.pay_payroll(&mut entries, |_| Ok(())).await.unwrap();
     assert_eq!(entries.iter().map(|entry| entry.nonce).collect::<Vec<_>>(), [Some(2), Some(1)]);

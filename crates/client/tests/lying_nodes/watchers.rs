@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tovana_client::api::route;
 use tovana_client::{Client, ClientError};
 use tovana_protocol::Amount;
 
@@ -134,4 +135,24 @@ async fn liar_denies_no_receipt_while_the_silent_watcher_has_a_lease() {
 
     fixture.admin.mine_blocks(client.get_parameters().cosigner_lease + 1).await.unwrap();
     assert_eq!(client.get_receipt_by_nonce(RECIPIENT, 0).await.unwrap(), None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lying watcher has selected the balance")]
+async fn liar_selects_no_balance_while_the_silent_watcher_has_a_lease() {
+    let fixture = start_with_liar(MisreportsAccount(Amount(5), EXPECTED_ACCOUNT.1)).await;
+    let client = fixture.client.clone().with_timeout(Duration::from_secs(1));
+    fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
+    let liar_index = usize::from(WATCHER) + 1;
+    fixture.chain.lock().set_response(
+        liar_index..liar_index + 1,
+        route::GET_ACCOUNT_PROOF.path,
+        "",
+    );
+    if let Ok(account) = client.get_account(fixture.wallet.get_address()).await {
+        assert_eq!(
+            account.balance, EXPECTED_ACCOUNT.0,
+            "the lying watcher has selected the balance"
+        );
+    }
 }

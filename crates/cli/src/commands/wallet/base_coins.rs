@@ -67,7 +67,7 @@ pub async fn resume_payments(
     drop(lock);
     let results =
         payments.iter().map(|(payment, _)| finish_payment(session, wallet, store, payment));
-    join_all(results).await.into_iter().collect()
+    session.console.merge_results(join_all(results).await)
 }
 
 /// Lists the inputs of unfinished deposits and payments, which no other transaction may spend.

@@ -33,6 +33,17 @@ impl Console {
         result.inspect_err(|error| self.print_warning(format_args!("Warning: {error:#}"))).ok()
     }
 
+    /// Returns the last error, and prints the others. Their work may have ended, so no later command would.
+    pub fn merge_results(
+        &self,
+        results: impl IntoIterator<Item = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let mut errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        let last_error = errors.pop();
+        errors.iter().for_each(|error| self.print_warning(format_args!("{error:#}")));
+        last_error.map_or(Ok(()), Err)
+    }
+
     /// Shows what is about to be paid. At a terminal, fails unless the user agrees.
     pub fn confirm_payment(
         &self,

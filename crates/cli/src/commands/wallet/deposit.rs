@@ -134,7 +134,7 @@ pub async fn resume_deposits(
     let results = join_all(
         deposits.iter().map(|deposit| finish_deposit(session, wallet, store, deposit, || {})),
     );
-    results.await.into_iter().collect()
+    session.console.merge_results(results.await)
 }
 
 async fn finish_deposit(

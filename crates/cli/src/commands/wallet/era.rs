@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use anyhow::Context as _;
 use tovana_client::{Client, Network};
 use tovana_protocol::{EraStart, FormatVersion};
 
@@ -30,15 +31,13 @@ pub fn apply_stored_era(session: &Session, mut network: Network) -> Network {
     apply_stored_watchers(session, network)
 }
 
-/// Takes effect for the clients that are built afterwards. A command goes on after any failure,
-/// because an exit must not depend on a node's answer.
-pub async fn follow_upgrade(session: &Session) {
-    if let Err(error) = store_new_era(session).await {
-        tracing::debug!("cannot check for an upgrade: {error:#}");
-    }
+/// Takes effect for the clients that are built afterwards. Fails if the era is unknown.
+pub async fn follow_upgrade(session: &Session) -> anyhow::Result<()> {
+    let result = store_new_era(session).await;
     if let Err(error) = store_new_watchers(session).await {
         tracing::debug!("cannot check for new watchers: {error:#}");
     }
+    result.inspect_err(|error| tracing::debug!("cannot check for an upgrade: {error:#}"))
 }
 
 /// For a command that works in either era, and otherwise needs only one connection.
@@ -54,7 +53,10 @@ pub async fn follow_upgrade_if_due(session: &Session) {
 async fn store_new_era(session: &Session) -> anyhow::Result<()> {
     session.load_key_file()?;
     let client = Client::new(session.load_network()?)?.with_strict_timeout(session.get_timeout());
-    let Some(network) = client.find_upgraded_network().await? else { return Ok(()) };
+    let upgraded = client.find_upgraded_network().await;
+    let upgraded =
+        upgraded.context("nothing was sent: cannot tell whether the network has upgraded")?;
+    let Some(network) = upgraded else { return Ok(()) };
     write_json(
         &get_era_path(session, &network),
         &(FormatVersion::V1, network.genesis.get_era_start()),

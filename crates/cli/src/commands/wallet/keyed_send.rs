@@ -8,7 +8,7 @@ use tovana_protocol::Amount;
 use super::cancel::revoke_signatures;
 use super::nonces::load_min_nonce;
 use super::payroll::Payroll;
-use super::payroll_identity::match_network_record;
+use super::payroll_identity::{check_signed_rows, match_network_record};
 use super::payroll_store::{finish_keyed_payroll, has_unfinished_record, save_payroll};
 use super::send::{print_payroll_progress, record_nonces, report_payroll, report_transfer};
 use super::session::Session;
@@ -34,9 +34,13 @@ pub async fn pay_keyed_payroll(
     // It is set when the payroll is stored, which is just before the first signature.
     let mut first_nonce = None;
     let pay_rows = async {
-        if payroll.needs_revocation() {
+        // Whatever fails from here on, `resume` must not pay the rows that this version replaces.
+        if has_unfinished_record(store, &payroll)? {
             save_payroll(store, &payroll)?;
-            revoke_signatures(&mut wallet, &payroll, String::new()).await?;
+        }
+        if payroll.needs_revocation() {
+            let reference = payroll.format_replacement().unwrap_or_default();
+            revoke_signatures(&mut wallet, store, &payroll, reference).await?;
             payroll.has_removed_rows = false;
             save_payroll(store, &payroll)?;
         }
@@ -44,6 +48,7 @@ pub async fn pay_keyed_payroll(
             let account = payer.read_progress(&mut wallet, &mut payroll.entries).await?;
             let client = wallet.get_client();
             match_network_record(client, store, &account, &mut payroll, searched_nonce).await?;
+            check_signed_rows(client, store, &account, &payroll).await?;
             searched_nonce = Some(account.nonce);
             let needs_marker = payroll.needs_key_marker() && !payer.has_marker(&payroll.entries);
             if payroll.count_unpaid() == 0 && !needs_marker {
@@ -51,11 +56,15 @@ pub async fn pay_keyed_payroll(
             }
             if payroll.from_nonce.is_none() {
                 payer.check_marker(&wallet, &payroll.entries).await.context(
-                    "nothing was sent: a command with this name and --from-nonce may have counted \
-                     other payments as its rows; send its file with the same options",
+                    "nothing was sent: --from-nonce or `cancel` may have counted other payments as rows \
+                     of this name; send its file with the same options, or with the --from-nonce \
+                     that `cancel` printed",
                 )?;
             }
-            payer.check_entries(&wallet, &account, &payroll.entries).await?;
+            match needs_marker {
+                true => payer.check_entries_and_marker(&wallet, &account, &payroll.entries).await?,
+                false => payer.check_entries(&wallet, &account, &payroll.entries).await?,
+            }
             if first_nonce.is_none() {
                 save_payroll(store, &payroll)?;
                 first_nonce = Some(account.nonce);

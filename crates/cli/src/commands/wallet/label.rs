@@ -15,8 +15,7 @@ pub struct LabelOptions {
     /// Public text for the recipient, such as an invoice number: up to 256 bytes. Needs era 2.
     #[arg(long, value_name = "TEXT")]
     pub reference: Option<String>,
-    /// Pay once under this key, however often and wherever the command runs in the next 91 days.
-    /// Needs era 2.
+    /// Pay once under this key, however often and wherever the command runs. Needs era 2.
     #[arg(long, value_name = "TEXT")]
     pub idempotency_key: Option<String>,
 }

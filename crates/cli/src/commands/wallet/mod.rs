@@ -143,9 +143,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             era::follow_upgrade_if_due(&session).await
         }
         Balance(_) => era::follow_upgrade_if_due(&session).await,
-        Refresh | Send(_) | Deposit(_) | Withdraw(_) | Exit(_) | Resume(_) | Cancel(_) => {
-            era::follow_upgrade(&session).await
+        // With the rules of era 1, they would miss the keys and posted exits of era 2.
+        Send(_) | Withdraw(_) | Cancel(_) => {
+            era::follow_upgrade(&session).await.map_err(|it| session.console.report_error(it))?
         }
+        // An exit must not depend on a node's answer.
+        Refresh | Deposit(_) | Exit(_) | Resume(_) => drop(era::follow_upgrade(&session).await),
         _ => {}
     }
     let result = run_command(&session, arguments.command).await;
@@ -202,5 +205,5 @@ async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Res
         deposit::resume_deposits(session, &wallet, &store, limits),
         payout::resume_withdrawals(session, &wallet, &store, untracked, posted),
     );
-    transfers.and(payments).and(deposits).and(withdrawals)
+    session.console.merge_results([withdrawals, deposits, payments, transfers])
 }

@@ -9,6 +9,7 @@ use serde_json::json;
 use tovana_client::api::Account;
 use tovana_client::{Client, PendingWithdrawal};
 
+use super::cancel::load_revocations;
 use super::payroll::Payroll;
 use super::session::Session;
 use super::store::{ACCOUNT, PAYROLLS, Store};
@@ -50,6 +51,10 @@ impl NonceSet {
         self.find_range(nonce).map_or(Some(nonce), |range| range.start.checked_sub(1))
     }
 
+    pub fn into_nonces(self) -> impl Iterator<Item = u64> {
+        self.0.into_iter().flatten()
+    }
+
     pub fn contains(&self, nonce: u64) -> bool {
         self.find_range(nonce).is_some()
     }
@@ -86,7 +91,8 @@ pub async fn read_own_account(
 
 /// Returns the nonce after this directory's last transfer.
 pub fn load_min_nonce(store: &Store) -> anyhow::Result<u64> {
-    let used_end = NonceSet::load(store)?.0.last().map(|range| range.end);
+    let sets = load_revocations(store)?.into_values().chain([NonceSet::load(store)?]);
+    let used_end = sets.filter_map(|set| set.0.last().map(|range| range.end)).max();
     Ok(used_end.max(store.load(ACCOUNT, NEXT_NONCE_FILE_NAME)?).unwrap_or(0))
 }
 

@@ -65,7 +65,7 @@ pub async fn finish_runs(
     runs: Vec<Run>,
 ) -> anyhow::Result<()> {
     let results = join_all(runs.into_iter().map(|run| finish_run(session, wallet, store, run)));
-    results.await.into_iter().collect()
+    session.console.merge_results(results.await)
 }
 
 async fn finish_run(

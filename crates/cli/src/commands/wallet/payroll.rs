@@ -49,9 +49,14 @@ pub struct Payroll {
     /// Whether this command has seen a payment under the key.
     #[serde(skip)]
     pub has_key_record: bool,
-    /// Random, and the same in each copy of the wallet's directory. Older wallets stored none.
+    /// The account's next nonce when these rows were stored. A revocation from then on applies to them.
     #[serde(default)]
-    pub instance_id: Option<u64>,
+    pub version_nonce: Option<u64>,
+    #[serde(default, skip_serializing, rename = "instance_id")]
+    pub _legacy_instance_id: Option<u64>,
+    /// The lowest nonce that a row has lost. A cancellation in era 1 has this nonce or a later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superseded_nonce: Option<u64>,
 }
 
 pub fn read_payroll_file(
@@ -77,7 +82,7 @@ pub fn read_payroll_file(
 
 impl Payroll {
     pub fn new(name: Option<String>, entries: Vec<PayrollEntry>) -> Self {
-        Self { name, entries, instance_id: Some(rand::random()), ..Self::default() }
+        Self { name, entries, ..Self::default() }
     }
 
     pub fn is_file(&self) -> bool {
@@ -188,9 +193,25 @@ impl Payroll {
             && self.has_user_name()
     }
 
-    /// Returns the reference of the transfer with which `cancel` ends this stored payroll.
+    /// Returns the reference of the transfer with which `cancel` ends this payroll in every directory.
     pub fn format_cancellation(&self) -> Option<String> {
-        self.instance_id.filter(|_| self.is_keyed).map(|id| format!("cancels payroll {id:016x}"))
+        let key = self.get_key().ok().filter(|_| self.is_keyed)?;
+        Some(format!("cancels payroll {}", key.0))
+    }
+
+    /// Returns the reference of the transfer that ends every version of this payroll but this one.
+    pub fn format_replacement(&self) -> Option<String> {
+        let digest = sha256::Hash::hash(&encode(&self.list_terms()));
+        Some(format!("{} except version {digest}", self.format_cancellation()?))
+    }
+
+    /// A file's superseded rows are compared with the history here and not in the SDK, which knows
+    /// neither `--from-nonce` nor this directory's other payments.
+    pub fn collect_superseded_nonces(&mut self) {
+        if self.name.is_some() {
+            let nonces = self.entries.iter_mut().filter_map(|entry| entry.superseded_nonce.take());
+            self.superseded_nonce = nonces.chain(self.superseded_nonce).min();
+        }
     }
 
     pub fn needs_revocation(&self) -> bool {
@@ -217,7 +238,7 @@ impl Payroll {
         for (index, entry) in self.entries.iter().enumerate().rev() {
             row_indexes.entry((get_row(entry), entry.reference.clone())).or_default().push(index);
         }
-        for sent in earlier.entries.iter().filter(|entry| entry.nonce.is_some()) {
+        for sent in earlier.entries.iter().filter(|it| it.nonce.or(it.superseded_nonce).is_some()) {
             match row_indexes.get_mut(&(get_row(sent), sent.reference.clone())).and_then(Vec::pop) {
                 Some(index) => self.entries[index] = sent.clone(),
                 None => match &self.name {

@@ -3,17 +3,19 @@
 //! Three records are compared with the rows: the stored payrolls, the payments under the payroll's
 //! key, and the account's other payments. The last two are read again before each signature.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context as _, bail, ensure};
 use tovana_client::api::{Account, ApiError, ErrorCode};
 use tovana_client::{Client, ClientError, PayrollEntry, SentAction};
 use tovana_protocol::Digest;
 
+use super::cancel::load_revocations;
+use super::history::describe_action;
 use super::nonces::{NonceSet, read_own_account};
 use super::payroll::Payroll;
 use super::payroll_store::{list_copies, list_unfinished_payrolls};
-use super::repeats::{Row, RowKind, Search};
+use super::repeats::{Cancellation, Row, RowKind, Search};
 use super::session::Session;
 use super::store::{PAYROLLS, Store};
 
@@ -103,13 +105,14 @@ fn continue_payroll(payroll: &mut Payroll, earlier: &Payroll) -> anyhow::Result<
     }
     payroll.merge_progress(earlier)?;
     payroll.is_keyed = earlier.is_keyed;
+    payroll.superseded_nonce = earlier.superseded_nonce.filter(|_| earlier.is_unfinished());
     if earlier.is_keyed && earlier.is_unfinished() {
-        payroll.instance_id = earlier.instance_id;
         payroll.has_removed_rows = earlier.has_removed_rows || !earlier.is_subset(payroll);
         payroll.is_divergent = !earlier.has_removed_rows && !payroll.is_subset(earlier);
     }
     if has_same_terms && earlier.is_unfinished() {
         payroll.from_nonce = payroll.from_nonce.or(earlier.from_nonce);
+        payroll.version_nonce = earlier.version_nonce;
     }
     // Only the user's key makes a search for the new rows unnecessary.
     if has_same_terms || (earlier.is_keyed && earlier.has_user_name()) {
@@ -176,12 +179,62 @@ pub async fn match_network_record(
     if payroll.name.is_none() || !payroll.has_unsigned_rows() {
         return Ok(());
     }
+    if payroll.version_nonce.is_none() {
+        let stored = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())?;
+        // An older wallet stored no `version_nonce`.
+        let stored = stored.filter(|it| it.is_unfinished() && it.has_same_terms(payroll));
+        payroll.version_nonce =
+            Some(stored.map_or(account.nonce, |it| it.start_nonce.unwrap_or(0)));
+    }
     if let Some(search) = build_search(client, store, account, payroll, searched_nonce)? {
         let matches = search.match_rows(&list_unsigned_rows(payroll)).await?;
-        adopt_payments(payroll, matches.into_iter().flatten().collect());
+        let unassigned = adopt_payments(payroll, matches.into_iter().flatten().collect());
+        if let Some(SentAction { action, .. }) = unassigned.first() {
+            bail!(
+                "nothing was sent: nonce {} is the {}, but the file's equal row has another \
+                 reference; remove the row, and if it is a further payment, send it by itself",
+                action.nonce,
+                describe_action(action, None)
+            );
+        }
     }
     payroll.start_nonce = payroll.from_nonce.or(payroll.start_nonce).or(Some(account.nonce));
     Ok(())
+}
+
+/// Fails if another directory may have ended a row of `payroll` since it was signed without a key.
+/// A row whose nonce is still free counts too, because that directory may have used an earlier one.
+pub async fn check_signed_rows(
+    client: &Client,
+    store: &Store,
+    account: &Account,
+    payroll: &Payroll,
+) -> anyhow::Result<()> {
+    let signed_nonces = payroll.list_unpaid().filter_map(|entry| entry.nonce);
+    let first_nonce = signed_nonces.chain(payroll.superseded_nonce).min();
+    let is_due = |entry: &&PayrollEntry| entry.nonce.is_none_or(|nonce| nonce >= account.nonce);
+    let payees: HashSet<_> =
+        payroll.list_unpaid().filter(is_due).map(|it| it.recipient.0).collect();
+    if payroll.name.is_none() || payees.is_empty() || first_nonce.is_none() {
+        return Ok(());
+    }
+    let (mut excluded, mut revocations) = (NonceSet::load(store)?, load_revocations(store)?);
+    revocations.remove(&payroll.get_file_name());
+    excluded.insert_all(revocations.into_values().flat_map(NonceSet::into_nonces));
+    let get_payment = |it: &PayrollEntry| Some((it.nonce?, (it.recipient.0, it.amount)));
+    let search = Search {
+        client,
+        account,
+        from_nonce: payroll.from_nonce,
+        first_nonce: first_nonce.max(payroll.from_nonce),
+        excluded,
+        kind: RowKind::Transfer,
+        key: None,
+        name: payroll.name.clone(),
+        cancellation: None,
+    };
+    let own_payments = payroll.entries.iter().filter_map(get_payment).collect();
+    search.refuse_foreign_transfers(&payees, &own_payments).await
 }
 
 /// Like [`match_network_record`], for a payroll that pays no further row. Each equal payment since
@@ -199,7 +252,12 @@ pub async fn adopt_equal_payments(
             RowKind::Transfer if payroll.from_nonce.is_none() => RowKind::UnnamedTransfer,
             kind => kind,
         };
-        let search = Search { kind, cancellation: None, ..search };
+        let mut search = Search { kind, cancellation: None, ..search };
+        // Keys tell this directory's other payrolls from its payments without a name.
+        if payroll.is_keyed {
+            search.excluded = NonceSet::default();
+            search.excluded.insert_all(payroll.list_paid_nonces());
+        }
         let payments = search.list_equal_payments(&list_unsigned_rows(payroll)).await?;
         adopt_payments(payroll, payments);
     }
@@ -215,33 +273,30 @@ fn build_search<'a>(
 ) -> anyhow::Result<Option<Search<'a>>> {
     let stored = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())?;
     let unfinished = stored.as_ref().filter(|stored| stored.is_unfinished());
-    // An older wallet did not store where it began, and its key may have expired since.
+    // An older wallet did not store where it began.
     if unfinished.is_some_and(|stored| stored.is_keyed && stored.start_nonce.is_none()) {
         payroll.start_nonce.get_or_insert(0);
     }
-    let mut first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
+    let first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
     let Some(kind) = select_row_kind(client, payroll, searched_nonce.is_some()) else {
         return Ok(None);
     };
-    // The ledger has forgotten the key if it shows fewer paid rows than the stored payroll.
-    let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
-    let has_expired =
-        stored.as_ref().is_some_and(|stored| count_paid(stored) > count_paid(payroll));
-    if has_expired && searched_nonce.is_none() {
-        // Another device may have paid rows before this directory began.
-        first_nonce = stored.iter().flat_map(Payroll::list_paid_nonces).chain(first_nonce).min();
-    }
     // A name tells this payroll from the directory's other payments, but not from unknown ones.
     // `from_nonce` counts every payment, as it does on another device.
-    let mut excluded =
-        match payroll.has_generated_name() || has_expired || payroll.from_nonce.is_some() {
-            true => NonceSet::default(),
-            false => NonceSet::load(store)?,
-        };
+    let mut excluded = match payroll.has_generated_name() || payroll.from_nonce.is_some() {
+        true => NonceSet::default(),
+        false => NonceSet::load(store)?,
+    };
     excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
     let key = payroll.is_keyed.then(|| payroll.get_key()).transpose()?;
     let (from_nonce, name) = (payroll.from_nonce, stored.and_then(|stored| stored.name));
-    let cancellation = payroll.format_cancellation();
+    let build_cancellation = || {
+        let first_nonce = payroll.version_nonce.filter(|nonce| *nonce < account.nonce)?;
+        let (prefix, own_reference) =
+            (payroll.format_cancellation()?, payroll.format_replacement()?);
+        Some(Cancellation { first_nonce, prefix, own_reference })
+    };
+    let cancellation = build_cancellation();
     Ok(Some(Search {
         client,
         account,
@@ -261,35 +316,38 @@ fn list_unsigned_rows(payroll: &Payroll) -> Vec<Row> {
 }
 
 /// Gives each of `payments` to an unsigned row with its recipient and amount, if one is left.
-fn adopt_payments(payroll: &mut Payroll, payments: Vec<SentAction>) {
+/// Returns the others.
+fn adopt_payments(payroll: &mut Payroll, mut payments: Vec<SentAction>) -> Vec<SentAction> {
     let unsigned: Vec<_> = payroll.entries.iter_mut().filter(|it| it.nonce.is_none()).collect();
-    let matches = match_references(&unsigned, payments);
+    let matches = match_references(&unsigned, &mut payments);
     for (entry, sent) in unsigned.into_iter().zip(matches) {
         entry.is_outside_key = payroll.is_keyed && sent.is_some();
         (entry.nonce, entry.id) = sent.map(|sent| (sent.action.nonce, sent.id)).unzip();
     }
+    payments
 }
 
-/// Among rows with one recipient and amount, moves each payment to a row with its reference.
+/// Among rows with one recipient and amount, moves each payment to a row with its reference. A payment
+/// and a row whose references differ match only if one of them has none.
 fn match_references(
     entries: &[&mut PayrollEntry],
-    mut remaining: Vec<SentAction>,
+    remaining: &mut Vec<SentAction>,
 ) -> Vec<Option<SentAction>> {
     let mut assigned = vec![None; entries.len()];
-    for compares_references in [true, false] {
+    // Whether each pass ignores the reference of the row, and that of the payment.
+    for (ignores_row, ignores_payment) in [(false, false), (false, true), (true, false)] {
         let mut indexes = HashMap::<_, Vec<_>>::new();
         for (index, entry) in entries.iter().enumerate().rev().filter(|it| assigned[it.0].is_none())
         {
-            let reference = compares_references.then(|| entry.reference.clone());
-            indexes
-                .entry((Some((entry.recipient, entry.amount)), reference))
-                .or_default()
-                .push(index);
+            let reference = if ignores_row { "" } else { &entry.reference };
+            let terms = (Some((entry.recipient, entry.amount)), reference.to_owned());
+            indexes.entry(terms).or_default().push(index);
         }
-        for sent in std::mem::take(&mut remaining) {
+        for sent in std::mem::take(remaining) {
             let action = &sent.action.action;
-            let reference = compares_references.then(|| action.get_reference().to_owned());
-            match indexes.get_mut(&(action.get_transfer(), reference)).and_then(Vec::pop) {
+            let reference = if ignores_payment { "" } else { action.get_reference() };
+            match indexes.get_mut(&(action.get_transfer(), reference.to_owned())).and_then(Vec::pop)
+            {
                 Some(index) => assigned[index] = Some(sent),
                 None => remaining.push(sent),
             }

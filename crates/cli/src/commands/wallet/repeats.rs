@@ -12,7 +12,7 @@ use anyhow::{Context as _, bail, ensure};
 use tovana_client::api::{Account, StatementEntry};
 use tovana_client::{Client, IdempotencyKey, PaymentLabel, SentAction, WithdrawalRow, format_time};
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Action, Amount};
+use tovana_protocol::{Action, Amount, SignedAction};
 
 use super::history::describe_action;
 use super::nonces::NonceSet;
@@ -36,12 +36,29 @@ pub struct Search<'a> {
     /// Nonces that are known to belong to other payments, or to other rows.
     pub excluded: NonceSet,
     pub kind: RowKind,
-    /// The file's own key. A payment under it is a row, even if the ledger has forgotten the key.
+    /// The file's own key. A payment under it is a row, even if a stale read of the key's record lacks it.
     pub key: Option<IdempotencyKey>,
     /// The name of the stored payroll, which an advised command must continue.
     pub name: Option<String>,
-    /// A payment with this reference shows that the stored payroll was cancelled.
-    pub cancellation: Option<String>,
+    pub cancellation: Option<Cancellation>,
+}
+
+/// Recognizes the transfer that has cancelled a stored payroll, or replaced it with fewer rows.
+pub struct Cancellation {
+    pub first_nonce: u64,
+    /// The start of its reference.
+    pub prefix: String,
+    /// The reference with which the stored rows have replaced others.
+    pub own_reference: String,
+}
+
+impl Cancellation {
+    fn matches_action(&self, signed: &SignedAction) -> bool {
+        let reference = signed.action.get_reference();
+        signed.nonce >= self.first_nonce
+            && reference.starts_with(&self.prefix)
+            && reference != self.own_reference
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,6 +97,37 @@ impl Search<'_> {
         Ok(payments)
     }
 
+    /// In era 1, no operation names its payroll. So this fails for any transfer to the account itself or
+    /// to one of `payees`, unless `own_payments` has its nonce and row.
+    pub async fn refuse_foreign_transfers(
+        &self,
+        payees: &HashSet<[u8; 32]>,
+        own_payments: &HashSet<(u64, Row)>,
+    ) -> anyhow::Result<()> {
+        let (own_address, mut first) = (self.account.address.0, None);
+        let visit = |row @ (payee, _): Row, sent: &SentAction| {
+            let has_key = PaymentLabel::from_action(&sent.action.action).key.is_some();
+            if ((payee == own_address && !has_key) || payees.contains(&payee))
+                && !own_payments.contains(&(sent.action.nonce, row))
+            {
+                first = Some((payee, sent.action.clone()));
+            }
+        };
+        self.visit_payments(visit).await?;
+        let Some((payee, action)) = first else { return Ok(()) };
+        let reason = match payee == own_address {
+            true => "with which a copy of this directory may have cancelled these payments",
+            false => "which may be a corrected version of a row, or its payment",
+        };
+        let name = self.name.as_deref().unwrap_or_default();
+        bail!(
+            "nothing more was sent: nonce {} is the {}, {reason}. Run `tovana wallet cancel {name:?}`, \
+             and then send only the rows that are still due",
+            action.nonce,
+            describe_action(&action, None)
+        )
+    }
+
     /// Like [`Self::match_rows`], and fails if a forced exit may have paid one of `rows`.
     /// `keyed_rows` are the file's other rows, which their keys show as withdrawn.
     pub async fn match_withdrawals(
@@ -114,12 +162,15 @@ impl Search<'_> {
         );
         let payees: HashSet<_> = rows.iter().map(|(payee, _)| *payee).collect();
         let (mut matches, mut other_payments) = (vec![None; rows.len()], HashMap::new());
-        let mut has_surplus = false;
+        let (mut has_surplus, mut later_payment) = (false, None);
         let visit = |row: Row, sent: &SentAction| match unmatched.get_mut(&row).map(Vec::pop) {
             Some(Some(index)) => matches[index] = Some(sent.clone()),
             indexes if payees.contains(&row.0) => {
                 has_surplus |= indexes.is_some();
                 other_payments.insert(row.0, sent.clone());
+                if self.may_be_correction(&sent.action.action) {
+                    later_payment = Some(sent.clone());
+                }
             }
             _ => {}
         };
@@ -128,7 +179,7 @@ impl Search<'_> {
             let mut unpaid = rows.iter().zip(&matches).filter(|(_, paid)| paid.is_none());
             has_surplus |= unpaid.any(|((payee, _), _)| other_payments.contains_key(payee));
             self.refuse_any_match(&matches, has_surplus)?;
-            self.refuse_later_files(other_payments.values())?;
+            self.refuse_later_files(later_payment)?;
             return Ok((matches, gaps));
         }
         for ((payee, amount), _) in rows.iter().zip(&matches).filter(|(_, paid)| paid.is_none()) {
@@ -184,18 +235,16 @@ impl Search<'_> {
         )
     }
 
-    /// An unnamed file that has paid a payee of a stored payroll since may be its corrected version.
-    fn refuse_later_files<'a>(
-        &self,
-        payments: impl Iterator<Item = &'a SentAction>,
-    ) -> anyhow::Result<()> {
-        let (Some(name), Some(_)) = (&self.name, self.first_nonce) else { return Ok(()) };
-        let is_of_other_file = |sent: &&SentAction| {
-            let key = PaymentLabel::from_action(&sent.action.action).key;
-            key.is_some_and(IdempotencyKey::is_generated) && key != self.key
-        };
-        let Some(sent) = payments.filter(is_of_other_file).min_by_key(|sent| sent.action.nonce)
-        else {
+    /// Only two names from the user tell a corrected version of a file from another file.
+    fn may_be_correction(&self, action: &Action) -> bool {
+        let Some(key) = PaymentLabel::from_action(action).key else { return false };
+        Some(key) != self.key
+            && (key.is_generated() || self.key.is_some_and(IdempotencyKey::is_generated))
+    }
+
+    /// `payment` is the first to a payee of the stored payroll that may be a correction.
+    fn refuse_later_files(&self, payment: Option<SentAction>) -> anyhow::Result<()> {
+        let (Some(name), Some(_), Some(sent)) = (&self.name, self.first_nonce, payment) else {
             return Ok(());
         };
         bail!(
@@ -292,9 +341,9 @@ impl Search<'_> {
                     return Ok(Gaps { start_ms: sent.timestamp_ms, ..gaps });
                 }
                 ensure!(
-                    self.cancellation.as_deref() != Some(sent.action.action.get_reference()),
+                    !self.cancellation.as_ref().is_some_and(|it| it.matches_action(&sent.action)),
                     "nothing was sent: this directory or a copy of it has cancelled these payments, \
-                     with nonce {end}; run `tovana wallet cancel {:?}`",
+                     or removed rows, with nonce {end}; run `tovana wallet cancel {:?}`",
                     self.name.as_deref().unwrap_or_default()
                 );
                 if !self.excluded.contains(end) {

@@ -18,7 +18,7 @@ use super::keyed_send::{pay_keyed_payroll, report_keyed_payroll};
 use super::label::LabelOptions;
 use super::nonces::{NonceSet, read_own_account, wait_for_free_nonce};
 use super::payroll::{Payroll, read_payroll_file};
-use super::payroll_identity::{check_superseded_rows, identify_payroll};
+use super::payroll_identity::{check_signed_rows, check_superseded_rows, identify_payroll};
 use super::payroll_store::{has_unfinished_record, list_unfinished_payrolls, save_payroll};
 use super::receipts::save_receipt;
 use super::refused_transfers::{check_refused_transfers, record_refusal};
@@ -55,8 +55,29 @@ pub struct Arguments {
 
 pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::Result<()> {
     session.load_key_file()?;
-    let (client, is_file) = (session.get_client()?, arguments.file.is_some());
-    let (mut payroll, store) = (arguments.build_payroll(&client)?, session.open_store(&client));
+    let client = session.get_client()?;
+    let (payroll, store) = (arguments.build_payroll(&client)?, session.open_store(&client));
+    let result = send_payroll(session, &arguments, store.clone(), payroll.clone()).await;
+    if result.is_err()
+        && payroll.is_file()
+        && let Ok(Some(stored)) = store.load::<Payroll>(PAYROLLS, &payroll.get_file_name())
+        && stored.is_unfinished()
+        && !stored.has_same_terms(&payroll)
+    {
+        return result.context(format!(
+            "this file has not replaced the earlier rows of the {stored}, which `resume` would pay"
+        ));
+    }
+    result
+}
+
+async fn send_payroll(
+    session: &Session,
+    arguments: &Arguments,
+    store: Store,
+    mut payroll: Payroll,
+) -> anyhow::Result<()> {
+    let is_file = arguments.file.is_some();
     let is_repeat = arguments.is_unkeyed_transfer() && is_interrupted_transfer(&store, &payroll)?;
     let _lock = session.lock_store(&store).await?;
     let is_stored = store.get_path(PAYROLLS, &payroll.get_file_name()).exists();
@@ -70,6 +91,11 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
         is_new_transfer.then(|| store.lock_origin(PAYROLLS, TRANSFER_LOCK_NAME)).transpose()?;
     let is_unnamed_file = is_file && payroll.name.is_none();
     let checked_nonce = identify_payroll(session, &store, &mut payroll, is_unnamed_file).await?;
+    ensure!(
+        is_repeat || is_new_transfer || !arguments.is_unkeyed_transfer(),
+        "nothing was sent: the transfer of another command is unfinished; run `tovana wallet \
+         resume` first"
+    );
     if arguments.dry_run {
         let (mut quote, text, _) = build_quote(session, &payroll, is_file).await?;
         let describe_row =
@@ -134,15 +160,11 @@ pub async fn resume_transfers(
         let first_nonce = payroll.list_unpaid().filter_map(|entry| entry.nonce).min();
         (payroll.has_unsigned_rows(), first_nonce.unwrap_or(u64::MAX))
     });
-    let mut last_error = None;
+    let mut results = Vec::new();
     for payroll in payrolls {
-        if let Err(error) = resume_payroll(session, wallet.clone(), store, payroll).await
-            && let Some(earlier_error) = last_error.replace(error)
-        {
-            session.console.print_warning(format_args!("{earlier_error:#}"));
-        }
+        results.push(resume_payroll(session, wallet.clone(), store, payroll).await);
     }
-    last_error.map_or(Ok(()), Err)
+    session.console.merge_results(results)
 }
 
 async fn resume_payroll(
@@ -263,9 +285,11 @@ async fn pay_payroll(
     let (console, first_nonce) = (&session.console, account.nonce);
     let receipt = match submit_rows(session, wallet, store, account, &mut payroll).await? {
         Ok(receipt) => receipt,
-        Err(error @ (ClientError::Refused(_) | ClientError::InsufficientBalance { .. }))
-            if name.is_none() =>
-        {
+        Err(
+            error @ (ClientError::Refused(_)
+            | ClientError::InsufficientBalance { .. }
+            | ClientError::PossibleRepeat { .. }),
+        ) if name.is_none() => {
             record_refusal(store, &payroll)?;
             return Err(error.into());
         }
@@ -305,9 +329,11 @@ async fn submit_rows(
 ) -> anyhow::Result<Result<Option<Receipt>, ClientError>> {
     let mut saved = payroll.clone();
     loop {
+        check_signed_rows(wallet.get_client(), store, &account, payroll).await?;
         let mut is_superseded = false;
         let save = |entries: &[PayrollEntry]| {
             saved.entries = entries.to_vec();
+            saved.collect_superseded_nonces();
             print_payroll_progress(session, entries.len() - saved.count_unpaid(), entries.len());
             // Once all is paid, a failed write must not hide that, so the caller does the last one.
             if saved.count_unpaid() > 0 {
@@ -321,6 +347,7 @@ async fn submit_rows(
         if !is_superseded {
             return Ok(result);
         }
+        payroll.collect_superseded_nonces();
         account = read_payer_account(session, store, payroll).await?;
         check_superseded_rows(wallet.get_client(), store, &account, payroll).await?;
     }

@@ -75,7 +75,8 @@ struct Order<'a> {
     request: Request,
     /// Not split, and without keys. For the whole balance, one row whose amount is not yet known.
     rows: Vec<WithdrawalRow>,
-    fee: Amount,
+    /// `None` stands for the quote. Only a row that is due needs one, so congestion stops no repeat.
+    fee: Option<Amount>,
     is_forced: bool,
     /// The nonces with which earlier commands have withdrawn rows.
     earlier_nonces: RefCell<HashSet<u64>>,
@@ -103,9 +104,7 @@ pub async fn start_withdrawal(
     let build_row =
         |amount| vec![WithdrawalRow { destination: terms.get_destination(&wallet), amount, label }];
     let rows = file_rows.or(amount.map(build_row)).context("expected AMOUNT or --file")?;
-    let parts = client.split_withdrawals(&rows)?;
-    let fee = client.select_withdrawal_fee(terms.fee, &parts).await.map_err(explain_fee_error)?;
-    let (is_forced, earlier_nonces) = (false, RefCell::default());
+    let (fee, is_forced, earlier_nonces) = (terms.fee, false, RefCell::default());
     Order { session, wallet, store, request, rows, fee, is_forced, earlier_nonces }.execute().await
 }
 
@@ -118,7 +117,7 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
         client.offer_certificate(&receipt.certified_header).await;
     }
     let destination = arguments.terms.get_destination(&wallet);
-    let fee = arguments.terms.fee.unwrap_or(client.get_parameters().min_withdrawal_fee);
+    let fee = arguments.terms.fee.or(Some(client.get_parameters().min_withdrawal_fee));
     let label = arguments.terms.label.build_label(&client)?;
     let request = match arguments.amount {
         Some(_) => label.key.map_or(Request::Single, |key| Request::Keyed { key, is_file: false }),
@@ -189,16 +188,16 @@ impl Order<'_> {
         if self.earlier_nonces.borrow().is_empty() {
             return Ok(None);
         }
-        let mut unpaid = self.recover_untracked().await?;
+        let mut unpaid = self.recover_untracked(&self.wallet).await?;
         unpaid.retain(|pending| self.earlier_nonces.borrow().contains(&pending.nonce));
         unpaid.iter_mut().for_each(|pending| pending.is_forced = self.is_forced);
         Ok(Run::from_network(unpaid).map(Run::mark_as_repeat))
     }
 
-    async fn recover_untracked(&self) -> anyhow::Result<Vec<PendingWithdrawal>> {
+    async fn recover_untracked(&self, wallet: &Wallet) -> anyhow::Result<Vec<PendingWithdrawal>> {
         match self.is_forced {
-            true => recover_exits(&self.wallet, &self.store).await,
-            false => recover_withdrawals(&self.wallet, &self.store).await,
+            true => recover_exits(wallet, &self.store).await,
+            false => recover_withdrawals(wallet, &self.store).await,
         }
     }
 
@@ -207,37 +206,60 @@ impl Order<'_> {
     async fn prepare_run(&self) -> anyhow::Result<Option<Run>> {
         let Self { session, store, .. } = self;
         let (mut spare, mut connectors) = (None::<SpareConnector>, Vec::new());
+        let mut selected_fee = self.fee;
         loop {
             let lock = session.lock_store(store).await?;
             if let Some(run) = self.find_interrupted_run()? {
                 return Ok(Some(run));
             }
-            let (client, mut locks) = (self.wallet.get_client(), WithdrawalLocks::default());
-            // A file's rows are compared with the history after their locks are read.
-            if matches!(self.request, Request::File { .. }) && !connectors.is_empty() {
-                let parts = client.split_withdrawals(&self.rows)?;
-                locks = client.select_row_locks(self.wallet.get_address(), &parts, &[]).await?;
-            }
+            let (wallet, mut locks) = match connectors.is_empty() {
+                true => (self.wallet.clone(), WithdrawalLocks::default()),
+                false => self.select_row_locks().await.context("nothing was sent")?,
+            };
+            let client = wallet.get_client();
             let account = wait_for_free_nonce(session, client, store).await?;
-            let rows = self.list_due_rows(&account, &mut locks).await?;
+            let rows = self.list_due_rows(&wallet, &account, &mut locks).await?;
             if rows.is_empty() {
                 return Ok(None);
             }
-            let total = self.wallet.check_withdrawals(&account, &rows, self.fee).await?;
+            let fee = client.select_withdrawal_fee(selected_fee, &rows).await;
+            let fee = *selected_fee.insert(fee.map_err(explain_fee_error)?);
+            let total = self.wallet.check_withdrawals(&account, &rows, fee).await?;
             if connectors.is_empty() {
-                self.confirm_rows(&rows, total)?;
+                self.confirm_rows(&rows, fee, total)?;
                 spare = take_spare(store, account.nonce)?;
             } else if spare.take().is_none_or(|spare| spare.is_usable_at(account.nonce)) {
-                if matches!(self.request, Request::Single | Request::WholeBalance) {
+                if self.request == Request::WholeBalance {
                     let concurrent = list_withdrawals(store)?;
                     locks = client.select_row_locks(account.address, &rows, &concurrent).await?;
                 }
-                return self.sign_run(&rows, account.nonce, connectors, locks).await.map(Some);
+                return self.sign_run(&rows, fee, account.nonce, connectors, locks).await.map(Some);
             }
             drop(lock);
-            let obtained = self.obtain_connectors(spare, account.nonce, &rows).await;
+            let obtained = self.obtain_connectors(spare, account.nonce, &rows, fee).await;
             connectors = obtained.context("the withdrawal was not made, and no money has moved")?;
         }
+    }
+
+    /// Returns the locks of a request without a key, and the wallet with which to compare its rows with
+    /// earlier withdrawals afterwards. A silent watcher stops only rows that the ledger could pay twice.
+    async fn select_row_locks(&self) -> anyhow::Result<(Wallet, WithdrawalLocks)> {
+        let (client, sender) = (self.wallet.get_client(), self.wallet.get_address());
+        let concurrent = match self.request {
+            Request::Single => list_withdrawals(&self.store)?,
+            Request::File { .. } => Vec::new(),
+            Request::Keyed { .. } | Request::WholeBalance => {
+                return Ok((self.wallet.clone(), WithdrawalLocks::default()));
+            }
+        };
+        let parts = client.split_withdrawals(&self.rows)?;
+        let locks = client.select_row_locks(sender, &parts, &concurrent).await?;
+        if client.has_payment_identities() && locks.has_first_row_locks() {
+            return Ok((self.wallet.clone(), locks));
+        }
+        let wallet = self.wallet.clone().require_every_watcher();
+        let locks = wallet.get_client().select_row_locks(sender, &parts, &concurrent).await?;
+        Ok((wallet, locks))
     }
 
     /// Repeating an interrupted command finishes it.
@@ -259,10 +281,11 @@ impl Order<'_> {
     /// Returns the parts that are not withdrawn yet, with their keys. A keyed request sets `locks`.
     async fn list_due_rows(
         &self,
+        wallet: &Wallet,
         account: &Account,
         locks: &mut WithdrawalLocks,
     ) -> anyhow::Result<Vec<WithdrawalRow>> {
-        let (client, mut rows) = (self.wallet.get_client(), self.rows.clone());
+        let (client, mut rows) = (wallet.get_client(), self.rows.clone());
         match self.request {
             Request::Keyed { key, .. } => {
                 let assign = client.assign_withdrawal_keys(account.address, key, &mut rows);
@@ -288,25 +311,29 @@ impl Order<'_> {
                      the AMOUNT",
                     account.balance
                 );
+                let fee = client.select_withdrawal_fee(self.fee, &rows).await?;
                 rows[0].amount =
-                    client.compute_withdrawable_amount(account.balance, self.fee).max(Amount(1));
+                    client.compute_withdrawable_amount(account.balance, fee).max(Amount(1));
                 Ok(client.split_withdrawals(&rows)?)
             }
             Request::Single => {
                 let parts = client.split_withdrawals(&rows)?;
-                let untracked = self.recover_untracked().await?;
+                let untracked = self.recover_untracked(wallet).await?;
                 check_untracked_rows(&self.wallet, &parts, &untracked).map(|()| parts)
             }
-            Request::File { from_nonce } => self.list_due_file_rows(account, from_nonce).await,
+            Request::File { from_nonce } => {
+                self.list_due_file_rows(wallet, account, from_nonce).await
+            }
         }
     }
 
     async fn list_due_file_rows(
         &self,
+        wallet: &Wallet,
         account: &Account,
         from_nonce: Option<u64>,
     ) -> anyhow::Result<Vec<WithdrawalRow>> {
-        let (client, mut rows) = (self.wallet.get_client(), self.rows.clone());
+        let (client, mut rows) = (wallet.get_client(), self.rows.clone());
         // A withdrawal of era 2 outlives its nonce, so only a key stops devices that start at once.
         if client.has_payment_identities() {
             let key = from_nonce
@@ -396,9 +423,14 @@ impl Order<'_> {
         Ok(state.await? == WithdrawalState::Refunded)
     }
 
-    fn confirm_rows(&self, rows: &[WithdrawalRow], total: Amount) -> anyhow::Result<()> {
+    fn confirm_rows(
+        &self,
+        rows: &[WithdrawalRow],
+        fee: Amount,
+        total: Amount,
+    ) -> anyhow::Result<()> {
         let (console, row_count) = (&self.session.console, rows.len());
-        let fee = self.wallet.get_client().compute_withdrawal_fee(self.fee, &rows[0].label);
+        let fee = self.wallet.get_client().compute_withdrawal_fee(fee, &rows[0].label);
         let &[WithdrawalRow { destination, amount, .. }] = rows else {
             return console.confirm_payment(
                 &json!({ "row_count": row_count, "fee": fee, "total": total }),
@@ -417,6 +449,7 @@ impl Order<'_> {
         spare: Option<SpareConnector>,
         nonce: u64,
         rows: &[WithdrawalRow],
+        fee: Amount,
     ) -> anyhow::Result<Vec<FinalConnector>> {
         let (mut spares, count) = (Vec::from_iter(spare), rows.len());
         spares.resize_with(count, || SpareConnector::generate(nonce));
@@ -424,12 +457,13 @@ impl Order<'_> {
             let text = "Waiting up to 6 base blocks for the withdrawal connector to be final.";
             self.session.console.print_progress(&json!({ "event": "requesting_connector" }), text);
         }
-        Ok(self.wallet.obtain_connectors(&spares, rows, self.fee).await?)
+        Ok(self.wallet.obtain_connectors(&spares, rows, fee).await?)
     }
 
     async fn sign_run(
         &self,
         rows: &[WithdrawalRow],
+        fee: Amount,
         mut first_nonce: u64,
         connectors: Vec<FinalConnector>,
         locks: WithdrawalLocks,
@@ -444,8 +478,7 @@ impl Order<'_> {
                 .map(|it| it.nonce + 1)
                 .fold(first_nonce, u64::max);
         }
-        let mut withdrawals =
-            self.wallet.sign_rows(rows, connectors, self.fee, first_nonce).await?;
+        let mut withdrawals = self.wallet.sign_rows(rows, connectors, fee, first_nonce).await?;
         withdrawals.iter_mut().for_each(|pending| pending.is_forced = self.is_forced);
         locks.assign_locks(&mut withdrawals);
         let run = Run::create(&self.store, withdrawals, self.request.get_identity())?;
