@@ -1,10 +1,13 @@
 //! The guest computes what native settlement computes, at every step.
 
-use tovana_ledger::Queries;
 use tovana_ledger::schedule::get_era_start;
+use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_ledger::{Account, Queries};
 use tovana_protocol::base::FinalizedBlock;
 use tovana_protocol::game::wrap_state;
-use tovana_protocol::{BaseHeight, Era, Signature};
+use tovana_protocol::{
+    Action, Amount, BaseHeight, Era, Operation, Segment, Signature, SignedAction, encode,
+};
 use tovana_prover::Archive;
 
 use crate::boundary_values::generate_network;
@@ -64,6 +67,47 @@ fn guest_agrees_on_the_netting_of_deferred_transfers() {
     fixture.check_steps(BaseHeight(0), 1);
     let settled = fixture.settle_to(fixture.tip).settlement;
     assert_eq!(settled.ledger.get_account(&sender), network.state.get_account(&sender));
+}
+
+#[test]
+fn guest_agrees_on_skipped_actions() {
+    let mut network = start_network(Era::Two, 5, 1);
+    network.fund_genesis();
+    run_takeover_story(&mut network, 5);
+    let (start, network_id) = (BaseHeight(network.get_height().0 - 1), network.config.network_id);
+    let build_transfer =
+        |amount| Action::Transfer { recipient: HONEST.get_address(), amount: Amount(amount) };
+    let mut build_exit = |user, amount| {
+        TestNetwork::build_exit(&network.build_withdrawal(Actor::User(user), Amount(amount)).0)
+    };
+    // The sender, the signed nonce, the action, and the account's nonce afterwards.
+    let cases = [
+        (0, 0, build_transfer(1 << 60), 1),
+        (1, 0, build_exit(1, 0), 1),
+        (2, 0, build_transfer(1), 0),
+        (3, 0, build_exit(3, 5_000), 0),
+        (4, 1, build_transfer(1 << 60), 0),
+        (99, 0, build_transfer(1), 0),
+    ];
+    let (mut operations, mut expected_accounts) = (Vec::new(), Vec::new());
+    for (user, signed_nonce, action, nonce) in cases {
+        let key = Actor::User(user).derive_key();
+        let signed = SignedAction::sign(&network_id, &key, signed_nonce, action);
+        let account = Account { nonce, ..network.state.get_account(&signed.sender) };
+        expected_accounts.push((signed.sender, account));
+        operations.push(encode(&Operation::SkipAction(signed.into())));
+    }
+    network.log_segment(Segment::Operations(operations));
+    network.settle_log();
+    network.settle_log();
+
+    let fixture = Fixture::new(&network);
+    fixture.check_steps(start, 1);
+    let settled = fixture.settle_to(fixture.tip).settlement;
+    for (address, expected) in expected_accounts {
+        assert_eq!(settled.ledger.get_account(&address), expected);
+        assert_eq!(network.state.get_account(&address), expected);
+    }
 }
 
 #[test]

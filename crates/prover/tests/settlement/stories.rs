@@ -6,8 +6,8 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::{Tag, Transaction, TxOut, WatcherDemand};
 use tovana_protocol::{
-    Action, Amount, DepositConflict, DepositPurpose, Digest, Era, Operation, Parameters, Payment,
-    PaymentIdentity, PaymentKind, Proposal, Segment, SignedAction, Vault, Vote, encode,
+    Action, Amount, DepositConflict, DepositPurpose, Digest, Era, Header, Operation, Parameters,
+    Payment, PaymentIdentity, PaymentKind, Proposal, Segment, SignedAction, Vault, Vote, encode,
 };
 
 pub const HONEST: Actor = Actor::Operator(0);
@@ -184,6 +184,29 @@ pub fn run_netting_story(network: &mut TestNetwork) -> Actor {
     network.settle_log();
     network.settle_log();
     first
+}
+
+/// A forced epoch boundary unseats the last of `operator_count` operators, and the others take over.
+pub fn run_takeover_story(network: &mut TestNetwork, operator_count: u32) {
+    let mut quorum = network.quorum.clone();
+    network.post_checkpoint();
+    let leave = network.sign_action(Actor::Operator(operator_count - 1), Action::Leave);
+    let posted = network.build_posted(&[leave]);
+    network.mine_block(vec![posted]);
+    network.mine_blocks(network.config.parameters.epoch_length.max(INCLUSION_TIMEOUT) + 2);
+
+    let mut takeover = schedule::draft_takeover(&network.state, &network.state).unwrap();
+    let mut keys: Vec<_> =
+        (0..operator_count - 1).map(|it| Actor::Operator(it).derive_key()).collect();
+    keys.sort_by_key(|key| key.get_address());
+    let message = takeover.build_vote_message(&network.config.network_id);
+    takeover.certified_header.certificate.votes =
+        (0..).zip(keys.iter().map(|key| key.sign_message(&message))).collect();
+    quorum.replace_keys(keys);
+    let header = takeover.certified_header.header.clone();
+    quorum.header = Header { epoch: header.epoch + 1, view: 0, parent_view: 0, ..header };
+    network.mine_tag(&Tag::Takeover(takeover.into()));
+    network.quorum = quorum;
 }
 
 /// Seeded mutations of every operation and tag that the network has seen, certified by the quorum.
