@@ -42,9 +42,13 @@ fn depends_on_order(result: &Result<(), LedgerError>) -> bool {
     )
 }
 
+fn count_posted_tasks(signed: &SignedAction) -> u32 {
+    1 + compute_posted_cost(&encode(&Operation::from(signed.clone()))).div_ceil(ITEM_COST) as u32
+}
+
 impl<S: Store, H: Host> Ledger<'_, S, H> {
-    /// Queues a posted `operation` if it is an exit, and the overtaken log can change its `result` or
-    /// reach its nonce.
+    /// Queues a posted `operation` if it is an action, and the overtaken log can change its `result` or
+    /// reach its nonce. The retries treat every posted action as an exit.
     pub(crate) fn defer_exit(
         &mut self,
         position: TransactionPosition,
@@ -52,14 +56,14 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         result: &Result<(), LedgerError>,
     ) {
         let Operation::Signed(signed) = operation else { return };
-        let Some(withdrawal) = signed.action.get_withdrawal() else { return };
         if !self.config.rules.tolerates_outages() || FORCED_IMPORT_COUNT.get(self.store) == 0 {
             return;
         }
         let id = WithdrawalId { sender: signed.sender, nonce: signed.nonce };
         // Retries do not expire, so this is the last check of its deadline.
         if depends_on_order(result)
-            && self.check_withdrawal(&id, withdrawal, Route::BaseTransaction).is_ok()
+            && (signed.action.get_withdrawal())
+                .is_none_or(|it| self.check_withdrawal(&id, it, Route::BaseTransaction).is_ok())
         {
             self.record_forced_exit(Route::BaseTransaction, signed, NonceUse::Ignored);
             self.queue_action(DeferredList::Exits, signed, DeferredStep::ExecuteExit(position));
@@ -165,7 +169,10 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         let batch_length = match list {
             DeferredList::Payments if task_count + MAX_BATCH_TASKS > MAX_DUE_TASKS => return None,
             DeferredList::Payments => MAX_BATCH_PAYMENTS,
-            DeferredList::Exits => 1,
+            DeferredList::Exits => {
+                let added_count = count_posted_tasks(&self.get_deferred_action(first_index).signed);
+                (task_count + added_count <= MAX_DUE_TASKS).then_some(1)?
+            }
         };
         let mut remaining =
             DEFERRED_ACTION_LISTS.iterate_from(self.store, (period, list), Some(first_index));
@@ -222,7 +229,7 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
     fn retry_exit(&mut self, origin: Origin, queue: &mut RetryQueue, index: u64) -> u32 {
         let DeferredAction { signed, step } = self.get_deferred_action(index);
         let operation = Box::new(Operation::from(signed.clone()));
-        let task_count = 1 + compute_posted_cost(&encode(&operation)).div_ceil(ITEM_COST) as u32;
+        let task_count = count_posted_tasks(&signed);
         if let DeferredStep::ExecuteExit(position) = step {
             let result = self.dispatch_logged(origin, Route::BaseTransaction, &operation);
             if result.is_err() {

@@ -20,7 +20,7 @@ pub(crate) enum NonceUse {
     Ignored,
     /// A logged action whose nonce a forced exit has used.
     Shared,
-    /// A deferred `Withdraw` whose nonce a logged action has skipped.
+    /// A deferred posted action whose nonce a logged action has skipped.
     Skipped,
 }
 
@@ -83,7 +83,8 @@ impl<S: Store, H: Host> Ledger<'_, S, H> {
         if nonce_use == NonceUse::Shared {
             FORCED_EXITS.remove(self.store, &key);
         } else if route == Route::BaseTransaction
-            && signed.action.get_withdrawal().is_some()
+            // Only a connector identifies a logged copy, so no other action shares its nonce.
+            && (signed.action.get_withdrawal().is_some() || !has_used_nonce)
             && FORCED_IMPORT_COUNT.get(self.store) > 0
         {
             let logged_height = self.store.get_logged_height();

@@ -43,6 +43,10 @@ impl RetryQueue {
     }
 }
 
+fn count_posted_tasks(signed: &SignedAction) -> u64 {
+    2 + (encode(&Operation::from(signed.clone())).len() as u64).div_ceil(ITEM_COST)
+}
+
 impl Model<'_> {
     pub(super) fn execute_exit(&mut self, signed: SignedAction) -> RuleResult {
         let result = self.execute_action(signed.clone());
@@ -51,7 +55,7 @@ impl Model<'_> {
             return result;
         }
         if result.is_err_and(|code| RETRIED_CODES.contains(&code))
-            && signed.action.get_withdrawal().is_some_and(is_valid)
+            && signed.action.get_withdrawal().is_none_or(is_valid)
         {
             self.forced_exits.entry((signed.sender, signed.nonce)).or_default();
             self.queue_action(signed, DeferredStep::ExecuteExit);
@@ -123,8 +127,12 @@ impl Model<'_> {
             if is_logged && next.is_none() && (is_expired || !queue.has_creditor) {
                 return;
             }
-            let has_quota = task_count + MAX_BATCH_TASKS <= MAX_DUE_TASKS;
-            let Some(order @ (is_exit, _)) = next.filter(|(is_exit, _)| *is_exit || has_quota)
+            let count_tasks = |order: &RetryOrder| match order {
+                (true, _) => count_posted_tasks(&queue.actions[order].0),
+                (false, _) => MAX_BATCH_TASKS,
+            };
+            let Some(order @ (is_exit, _)) =
+                next.filter(|it| task_count + count_tasks(it) <= MAX_DUE_TASKS)
             else {
                 break;
             };
@@ -152,7 +160,7 @@ impl Model<'_> {
 
     fn retry_exit(&mut self, queue: &mut RetryQueue, order: RetryOrder) -> u64 {
         let (signed, step) = queue.actions[&order].clone();
-        let byte_count = encode(&Operation::from(signed.clone())).len() as u64;
+        let task_count = count_posted_tasks(&signed);
         let SignedAction { sender, nonce, .. } = signed;
         self.route = Route::Posted;
         let result = match step {
@@ -183,7 +191,7 @@ impl Model<'_> {
         {
             self.skipped_nonce_ranges.insert((sender, nonce + 1), end);
         }
-        2 + byte_count.div_ceil(ITEM_COST)
+        task_count
     }
 
     fn retry_payments(&mut self, queue: &mut RetryQueue, batch: &[RetryOrder]) -> u64 {

@@ -340,9 +340,7 @@ impl<'a> Model<'a> {
                     "invalid_signature",
                 )?;
                 match route {
-                    Route::Posted if signed.action.get_withdrawal().is_some() => {
-                        self.execute_exit(signed)
-                    }
+                    Route::Posted => self.execute_exit(signed),
                     Route::Logged if self.logged_height < self.height => {
                         self.execute_overtaken(signed, self.log_position)
                     }

@@ -54,7 +54,7 @@ fn start_outage(balance: u64) -> TestNetwork {
 }
 
 /// Executes transfers, withdrawals and exits in order, each for most of its sender's balance.
-fn run_random_history(network: &mut TestNetwork, seed: u64) {
+fn run_random_history(network: &mut TestNetwork, seed: u64, has_posted_transfers: bool) {
     let (mut random, mut chain_ends) = (ChaCha8Rng::seed_from_u64(seed), [Digest::ZERO; 4]);
     for _ in 0..40 {
         let (index, recipient) = (random.random_range(0..4), ACTORS[random.random_range(0..4)]);
@@ -62,6 +62,11 @@ fn run_random_history(network: &mut TestNetwork, seed: u64) {
         let Some(limit @ 2..) = network.get_balance(sender).0.checked_sub(FEE) else { continue };
         let amount = random.random_range(limit / 2..=limit);
         match random.random_range(0..10) {
+            0 if has_posted_transfers => {
+                let transfer = network.sign_action(sender, build_transfer(recipient, 1));
+                let post = network.build_posted(&[transfer]);
+                network.mine_block(vec![post]);
+            }
             0..4 => network.execute_action(sender, build_transfer(recipient, amount)).unwrap(),
             4..8 => {
                 let payment = build_keyed_transfer(recipient, amount, chain_ends[index]);
@@ -86,9 +91,9 @@ fn run_random_history(network: &mut TestNetwork, seed: u64) {
 #[test]
 fn outage_changes_no_account_of_a_history_with_no_overdraft() {
     let initial = start_network(Era::Two, 4);
-    for seed in 0..200 {
+    for seed in 0..260 {
         let (mut replica, mut settled) = (initial.clone(), initial.clone());
-        run_random_history(&mut replica, seed);
+        run_random_history(&mut replica, seed, seed >= 200);
         for block in &replica.chain.blocks[initial.chain.blocks.len()..] {
             force_import(&mut settled, block[1..].to_vec());
         }
@@ -185,7 +190,7 @@ fn retries_end_one_pass_after_inclusion_timeout_although_each_pass_executes_an_e
         network.mine_blocks(1);
         network.state.get_expiry_height() == network.get_height()
     });
-    assert_eq!(import_count, Some(9), "two passes take 9 imports");
+    assert_eq!(import_count, Some(10), "two passes take 10 imports");
 }
 
 #[test]
@@ -374,6 +379,48 @@ fn posted_withdraw_executes_once_if_its_nonce_was_skipped_and_never_if_it_was_us
     let is_listed = |nonce| network.state.get_withdrawal(&WithdrawalId { sender, nonce }).is_some();
     assert_eq!([0, 1, 2].map(is_listed), [true, true, false]);
     assert_eq!(network.state.get_account(&sender).nonce, 3);
+}
+
+#[test]
+fn posted_transfer_executes_once_between_logged_ones_whether_or_not_the_log_has_a_copy() {
+    for (posted_nonce, has_logged_copy) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut network = start_outage(10_000);
+        let (network_id, key) = (network.config.network_id, User(0).derive_key());
+        let transfers = [(0, 1), (1, 20), (2, 300)].map(|(nonce, amount)| {
+            let action = build_transfer(Operator(0), amount);
+            Operation::from(SignedAction::sign(&network_id, &key, nonce, action))
+        });
+        let post = network.build_posted(&vec![transfers[posted_nonce].clone(); 2]);
+        force_import(&mut network, vec![post]);
+        let logged_nonces = (0..3).filter(|nonce| has_logged_copy || *nonce != posted_nonce);
+        let operations = logged_nonces.map(|nonce| encode(&transfers[nonce])).collect();
+        network.log_segment(Segment::Operations(operations));
+        network.mine_blocks(2);
+        assert_eq!(network.get_balance(Operator(0)), Amount(321));
+        assert_eq!(network.state.get_account(&User(0).get_address()).nonce, 3);
+        assert_eq!(network.state.get_expiry_height(), network.get_height());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the key paid twice")]
+fn key_pays_once_if_an_exit_overtakes_its_fronted_withdrawal() {
+    let mut network = start_network(Era::Two, 4);
+    let [(logged, first_payout), (exit, second_payout)] = [(); 2].map(|()| {
+        let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
+        let kind = PaymentKind::Withdraw(withdrawal.clone().into());
+        let identity = PaymentIdentity::from_key(Digest([1; 32]));
+        let payment = Payment { identity, reference: String::new(), kind };
+        (Action::Pay(payment.into()), network.build_payout(Operator(0), &[withdrawal]))
+    });
+    let post = network.build_posted(&[network.sign_action(User(0), exit)]);
+    force_import(&mut network, vec![first_payout, post]);
+    if network.state.list_pending_withdrawals().next().is_some() {
+        force_import(&mut network, vec![second_payout]);
+    }
+    log_action(&mut network, User(0), logged);
+    network.mine_blocks(1);
+    assert_eq!(STARTING_BALANCE.0 - network.get_balance(User(0)).0, 6_100, "the key paid twice");
 }
 
 #[test]
