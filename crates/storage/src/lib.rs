@@ -7,6 +7,7 @@
 mod database;
 pub mod disk;
 mod file;
+mod manifest;
 mod output;
 #[cfg(feature = "database")]
 mod store;
@@ -20,6 +21,7 @@ pub use file::{
     FileAccess, create_atomically, create_file_atomically, list_directory, remove_partial_files,
     write_file_atomically,
 };
+pub use manifest::verify_manifests;
 pub use output::{
     ExistingFile, check_output_file, match_prefix, open_output_file, write_output_file,
 };

@@ -32,6 +32,7 @@ impl Index {
         if !marker_path.try_exists()? && path.try_exists()? {
             std::fs::remove_dir_all(&path)?;
         }
+        tovana_storage::verify_manifests(&path)?;
         let database = Database::builder(path).cache_size(CACHE_BYTES).worker_threads(1).open()?;
         // A whole filter of a large table would not fit the cache.
         let options = KeyspaceCreateOptions::default()

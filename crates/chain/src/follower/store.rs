@@ -15,7 +15,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, Pers
 use parking_lot::Mutex;
 use tovana_protocol::base::{self, FinalizedBlock, TransactionPosition};
 use tovana_protocol::{BaseHeight, FormatVersion, encode};
-use tovana_storage::create_atomically;
+use tovana_storage::{create_atomically, verify_manifests};
 
 use super::index::RecentIndex;
 use super::{BaseBlock, Confirmation, FinalBlock};
@@ -56,6 +56,7 @@ impl Store {
         create_atomically(directory, |path| {
             Database::builder(path).worker_threads(1).open().map(drop)
         })?;
+        verify_manifests(directory).map_err(fjall::Error::Io)?;
         let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
         let database = builder.max_journaling_size(JOURNAL_BYTES).open()?;
         let build_blob_options = || {

@@ -14,7 +14,7 @@ use borsh::BorshDeserialize;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions};
 use tovana_protocol::decode;
-use tovana_storage::create_atomically;
+use tovana_storage::{create_atomically, verify_manifests};
 
 pub use self::batch::{Commit, LogBatch};
 pub use self::index::{Direction, Index};
@@ -29,6 +29,7 @@ fn open_database(directory: &Path) -> Result<Database, StoreError> {
     create_atomically(directory, |path| {
         Database::builder(path).worker_threads(1).open().map(drop)
     })?;
+    verify_manifests(directory).map_err(fjall::Error::Io)?;
     let open = || {
         Database::builder(directory)
             .cache_size(8 * MIB)
@@ -69,6 +70,36 @@ fn decode_entry<T: BorshDeserialize>(entry: Guard) -> Result<T, StoreError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flipped_bit_in_a_manifest_is_reported_as_corruption() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("database");
+        let database = open_database(&path).unwrap();
+        let values = database.keyspace("values", build_keyspace_options).unwrap();
+        let mut ingestion = values.start_ingestion().unwrap();
+        ingestion.write([1], [1]).unwrap();
+        ingestion.finish().unwrap();
+        let keyspace_directory = values.path().to_owned();
+        drop((values, database));
+
+        let version = std::fs::read(keyspace_directory.join("current")).unwrap()[0];
+        // The last byte of `current` is unused.
+        for name in ["current", &format!("v{version}")] {
+            let file = keyspace_directory.join(name);
+            let mut bytes = std::fs::read(&file).unwrap();
+            for index in 0..bytes.len() - usize::from(name == "current") {
+                bytes[index] ^= 1;
+                std::fs::write(&file, &bytes).unwrap();
+                let is_corrupt = open_database(&path).is_err_and(|error| error.is_corruption());
+                assert!(is_corrupt, "byte {index} of {name}");
+                bytes[index] ^= 1;
+            }
+            std::fs::write(&file, &bytes).unwrap();
+        }
+        let database = open_database(&path).unwrap();
+        assert_eq!(database.keyspace("values", build_keyspace_options).unwrap().len().unwrap(), 1);
+    }
 
     #[test]
     fn a_torn_page_of_the_journal_loses_only_the_writes_from_there_on() {
