@@ -1,14 +1,18 @@
 //! The owner's commands pay once, keep the node's reserve, and replace no key file.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tovana_chain::wallet::sum_coins;
+use tovana_chain::{ToBitcoin as _, fund_transaction};
 use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_keys::{Keys, format_base_address};
 use tovana_node::treasury::PaymentRequest;
 use tovana_protocol::Amount;
+use tovana_protocol::base::TxOut;
 
 use crate::dispute_steps::{BLOCK_INTERVAL, TIMEOUT, build_config};
 use crate::membership::run_member;
@@ -111,6 +115,38 @@ async fn repeat_payments_after_disk_loss(devnet: &Devnet, owner: &Keys) -> Resul
     Ok(())
 }
 
+/// A payment that the node has lost is in the mempool, and another transaction takes its coin.
+async fn repeat_replaced_payment(devnet: &Devnet) -> Result<()> {
+    let [payer, payee] = [8, 9].map(|byte| Keys::from_seed([byte; 32]).payout);
+    let payment = TxOut::to_key(payee.get_output_key(), AMOUNT).to_bitcoin();
+    let funding = TxOut::to_key(payer.get_output_key(), Amount(2 * AMOUNT.0)).to_bitcoin();
+    devnet.base_admin.request_coins(vec![funding.clone()]).await?;
+    let coin = wait_for("the coin has confirmed", TIMEOUT, async || {
+        let coins = devnet.base.list_coins(&funding.script_pubkey).await?;
+        Ok(coins.into_iter().find(|coin| coin.height.is_some()))
+    });
+    let coins = [coin.await?];
+    let spend_coin =
+        |outputs, fee| fund_transaction(&payer, &coins, outputs, bitcoin::Amount::from_sat(fee));
+    let mut lost = spend_coin(vec![payment], 10_000)?.transaction;
+    lost.output[1].script_pubkey = devnet.config.derive_keys(NODE).payout.build_script();
+    payer.sign_input(&mut lost, 0, &[funding]);
+
+    devnet.base_admin.set_block_interval(None).await?;
+    devnet.base.broadcast(&lost).await?;
+    let command = format!("send-base {} {AMOUNT}", format_base_address(payee.get_output_key()));
+    let replace_payment = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        devnet.base.broadcast(&spend_coin(Vec::new(), 100_000)?.transaction).await?;
+        anyhow::Ok(devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?)
+    };
+    let send_payment =
+        async { tokio::time::timeout(TIMEOUT, run_payment(devnet, &command)).await? };
+    tokio::try_join!(send_payment, replace_payment)?;
+    assert_eq!(sum_coins(&devnet.base.list_coins(&payee.build_script()).await?).to_sat(), AMOUNT.0);
+    Ok(())
+}
+
 async fn repeat_payment_of_whole_balance(devnet: &Devnet, owner: &Keys) -> Result<()> {
     let (admin, recipient) = (devnet.connect_admin(NODE), owner.get_address());
     let fee = Client::new(devnet.network.clone())?.get_rules().get_fees().transfer_fee;
@@ -149,6 +185,7 @@ async fn repeated_commands_of_the_owner_pay_once_and_keep_the_reserve() -> Resul
     repeat_side_payment(&devnet, &owner).await?;
     repeat_base_payment(&devnet, &owner).await?;
     repeat_payments_after_disk_loss(&devnet, &owner).await?;
+    repeat_replaced_payment(&devnet).await?;
     repeat_payment_of_whole_balance(&devnet, &owner).await?;
     send_all_without_quorum(&devnet, &owner).await
 }
