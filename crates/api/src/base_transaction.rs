@@ -55,4 +55,6 @@ pub enum ClaimState {
     Repaid,
     /// It took a vault that the claimant was not owed.
     Stolen,
+    /// An upgrade or a renewal has swept its vault.
+    Closed,
 }

@@ -17,6 +17,7 @@ const HEADINGS = ["Vault", "Claimant", "Verdict", "Base block", "Claim timeout"]
 const OUTCOMES = /** @type {const} */ ({
   open: ["warning", "not judged yet"],
   rejected: ["muted", "rejected"],
+  closed: ["muted", "closed, because its vault was swept"],
   unjudged: ["warning", "took its vault, and is not judged yet"],
   repaid: ["good", "repaid"],
   stolen: ["bad", "stole its vault"],

@@ -78,6 +78,9 @@ fn read_claim(
     let Some(claimant) = ledger.find_claimant(&tree.root) else { return Ok(None) };
     let spender = find_spender(base, OutPoint { txid, vout: CLAIM_CONNECTOR_VOUT })?;
     let state = match ledger.get_vault(vault_index) {
+        Some(record) if spender.is_none() && record.status == VaultStatus::Swept => {
+            ClaimState::Closed
+        }
         _ if spender.is_none() => ClaimState::Open,
         Some(record) if find_spender(base, record.vault.outpoint)? == spender => {
             match record.status {

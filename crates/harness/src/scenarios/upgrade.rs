@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
-use tovana_client::api::{VaultState, route};
+use tovana_client::api::{ClaimState, VaultState, route};
 use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, Vault, VaultIndex};
@@ -51,10 +51,11 @@ pub async fn run_with_installer(
     config.misbehaviours.insert(CHEATER, "false-claims".into());
     let mut measurements = Vec::new();
     let mut report = Run::execute(options, config, async |run| {
-        open_true_claim(run).await?;
+        let old_claims = open_true_claim(run).await?;
         install_release(run).await?;
         let first_index = upgrade_under_load(run, &mut measurements).await?;
-        resolve_claims(run, first_index).await
+        resolve_claims(run, first_index).await?;
+        check_old_claims(run, &old_claims).await
     })
     .await?;
     measurements.into_iter().for_each(|(name, value)| report.add_measurement(name, value));
@@ -79,7 +80,7 @@ pub async fn run_with_installer(
     Ok(report)
 }
 
-async fn open_true_claim(run: &Run) -> anyhow::Result<()> {
+async fn open_true_claim(run: &Run) -> anyhow::Result<Vec<Claim>> {
     run.set_block_interval(DEPOSIT_INTERVAL_MS).await?;
     let vault_count = run.options.scale_count(VAULT_COUNT).max(MIN_VAULT_COUNT);
     let mut deposits = std::iter::once((PAYER_INDEX, MAX_MERGED_AMOUNT))
@@ -89,11 +90,34 @@ async fn open_true_claim(run: &Run) -> anyhow::Result<()> {
     let vault = vaults.concat().pop().context("the deposits have no vault")?;
     run.set_block_interval(WAITING_INTERVAL_MS).await?;
     redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
+    let mut claims = Vec::new();
     // Era 2 repays with a Release instead.
     if run.options.era_2.is_none() {
-        wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
+        claims =
+            wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
     }
-    run.set_block_interval(UPGRADE_INTERVAL_MS).await
+    run.set_block_interval(UPGRADE_INTERVAL_MS).await?;
+    Ok(claims)
+}
+
+/// Each of `claims` was true and open before the upgrade.
+async fn check_old_claims(run: &Run, claims: &[Claim]) -> anyhow::Result<()> {
+    let watcher = run.devnet.connect_node(WATCHER)?;
+    for Claim { txid, .. } in claims {
+        let read_claim = async || {
+            Ok(watcher
+                .call(&route::GET_BASE_TRANSACTION, &[txid], &Default::default())
+                .await?
+                .claim)
+        };
+        let state =
+            wait_for("the watcher describes a Claim", QUERY_TIMEOUT, read_claim).await?.state;
+        ensure!(
+            matches!(state, ClaimState::Closed | ClaimState::Repaid),
+            "the state of Claim {txid} is {state:?}; expected Closed or Repaid"
+        );
+    }
+    Ok(())
 }
 
 /// Returns the index of the first new vault.
