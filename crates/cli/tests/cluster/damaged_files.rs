@@ -55,7 +55,7 @@ fn list_targets(directory: &Path) -> Vec<PathBuf> {
     kinds.into_values().collect()
 }
 
-fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
+pub fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
     fs::remove_dir_all(destination).ok();
     let status = Command::new("cp").arg("-a").args([source, destination]).status()?;
     ensure!(status.success(), "cannot copy {}: {status}", source.display());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use futures::future::try_join_all;
 use tokio::process::Command;
-use tovana_chain::ToBitcoin;
+use tovana_chain::{BaseKey, ToBitcoin};
 use tovana_client::api::{VaultState, route};
 use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
@@ -14,9 +14,11 @@ use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_2_parameters;
 use tovana_node::membership::MembershipChange;
-use tovana_protocol::base::TxOut;
+use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
 use tovana_protocol::{Amount, DepositPurpose, EraParameters, VaultIndex};
 
+use crate::membership::wait_for_output;
+use crate::settlement_replay::wait_until_tip_settles;
 use crate::support::{EXECUTABLE, Fixture};
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient};
 
@@ -34,7 +36,7 @@ fn build_config(fixture: &Fixture, era_2: Option<EraParameters>) -> DevnetConfig
 }
 
 /// Returns what `tovana upgrade` printed, or its error.
-async fn run_upgrade(devnet: &Devnet, node: NodeId, arguments: &[&str]) -> Result<String> {
+pub async fn run_upgrade(devnet: &Devnet, node: NodeId, arguments: &[&str]) -> Result<String> {
     let mut command = Command::new(EXECUTABLE);
     command.args(["upgrade", "--admin", &devnet.get_listen_addresses(node).admin.to_string()]);
     let output = tokio::time::timeout(TIMEOUT, command.args(arguments).kill_on_drop(true).output())
@@ -275,4 +277,117 @@ async fn vaults_of_an_absent_former_member_roll_over_on_command() -> Result<()> 
     wait_for("its vaults are spent", 5 * TIMEOUT, check).await?;
     devnet.base_admin.set_block_interval(devnet.config.block_interval).await?;
     devnet.upgrade_network(build_era_2_parameters()).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_renew_command_consents_to_no_second_renewal() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let devnet = Devnet::start(build_config(&fixture, Some(build_era_2_parameters()))).await?;
+    let members = devnet.config.list_members();
+    let renew_era = async |options: &[&str]| {
+        try_join_all(members.iter().map(|&node| run_upgrade(&devnet, node, options))).await?;
+        anyhow::Ok(devnet.fetch_genesis().await?.get_era_height())
+    };
+    let height = renew_era(&["--renew"]).await?;
+    let error = run_upgrade(&devnet, WATCHER, &["--renew"]).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("--after {height}")), "{error}");
+    let check = async || run_upgrade(&devnet, WATCHER, &["--renew", "--check"]).await.map(Some);
+    let missing = wait_for("every member answers", TIMEOUT, check).await?;
+    assert_eq!(missing.matches("has not run `tovana upgrade`").count(), 5, "{missing}");
+
+    let options = ["--renew", "--after", &height.to_string()];
+    let next_height = renew_era(&options).await?;
+    let error = run_upgrade(&devnet, WATCHER, &options).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("--after {next_height}")), "{error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn conflicted_deposit_that_the_coordinator_did_not_sign_needs_no_former_signer() -> Result<()>
+{
+    let fixture = Fixture::acquire_era_1().await;
+    let mut config = build_config(&fixture, None);
+    (config.watcher_count, config.spare_operator_count, config.account_count) = (2, 1, 2);
+    (config.starting_balance, config.parameters.epoch_length) =
+        (config.parameters.operator_stake, 20);
+    let devnet = Devnet::start(DevnetConfig { operator_count: 5, ..config }).await?;
+    // This vacates a seat for the leaver, which then signs no funded vault.
+    wait_for_output(&devnet, NodeId::Operator(0), "leave", "left at base height").await;
+    let leaver = NodeId::Operator(5);
+    let mut watchers = [0, 1].map(NodeId::Watcher);
+    watchers.sort_by_key(|node| devnet.get_address(*node));
+    let coordinator = watchers[0];
+    devnet.kill_nodes(&[coordinator]);
+
+    let client = Client::new(devnet.network.clone())?.with_timeout(TIMEOUT);
+    let [sponsor, depositor] =
+        [0, 1].map(|it| devnet.config.get_accounts().derive_account_keys(it));
+    let stake = client.get_parameters().operator_stake;
+    Wallet::new(client.clone(), sponsor).transfer(devnet.get_address(leaver), stake).await?;
+    devnet.start_node(leaver)?;
+    let (url, p2p_address) = (devnet.get_api_url(leaver), devnet.get_listen_addresses(leaver).p2p);
+    wait_for_output(
+        &devnet,
+        leaver,
+        &format!("join --url {url} --p2p-address {p2p_address}"),
+        "seated",
+    )
+    .await;
+
+    let coin = TxOut::to_key(depositor.payout.get_output_key(), Amount(10 * DEPOSIT_AMOUNT));
+    devnet.base_admin.request_coins(vec![coin.to_bitcoin()]).await?;
+    let wallet = Wallet::new(client.clone(), depositor.clone());
+    let deposit = wait_for("the leaver signs a vault after the lease's end", TIMEOUT, async || {
+        let (coins, fee) = (wallet.list_coins().await?, client.quote_base_fee().await?);
+        let (amount, purpose) = (Amount(DEPOSIT_AMOUNT), DepositPurpose::Balance);
+        let deposit = wallet.certify_deposit(amount, fee, purpose, &coins).await?;
+        let signatures = &deposit.response.certificates[0].signatures;
+        Ok(signatures.iter().any(|it| it.0 == devnet.get_address(leaver)).then_some(deposit))
+    })
+    .await?;
+    let inputs = vec![TxIn::new(deposit.terms.inputs[0], SEQUENCE_FINAL)];
+    let mut conflict = Transaction::new(inputs, vec![coin.clone()]).to_bitcoin();
+    depositor.payout.sign_input(&mut conflict, 0, &[coin.to_bitcoin()]);
+    client.broadcast_transaction(&conflict).await?;
+
+    wait_for_output(&devnet, leaver, "leave", "left at base height").await;
+    devnet.kill_nodes(&[leaver]);
+    devnet.start_node(coordinator)?;
+    wait_until("the coordinator has renewed its lease", TIMEOUT, async || {
+        let status = devnet.connect_admin(coordinator).get_membership().await?;
+        let settled =
+            devnet.connect_node(coordinator)?.call(&route::GET_SETTLEMENT, &[], &()).await?;
+        Ok(status.member.is_some_and(|it| it.last_seen > settled.imported_height))
+    })
+    .await?;
+    wait_until_tip_settles(&devnet, coordinator).await?;
+    let upgrade = devnet.upgrade_network(build_era_2_parameters());
+    tokio::time::timeout(TIMEOUT, upgrade).await?.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_spends_the_input_of_the_commit_after_a_lost_disk() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let secret = devnet.config.derive_keys(ABSENT).derive_secret("upgrade coin", &[]);
+    let (script, admin) =
+        (BaseKey::from_secret(&secret).build_script(), devnet.connect_admin(ABSENT));
+    admin.set_upgrade_consent(Some(build_era_2_parameters())).await?;
+    wait_until("the member can sign a commit", TIMEOUT, async || {
+        let status = admin.get_upgrade_status(build_era_2_parameters()).await?;
+        let reasons = [status.obstacles, status.waiting_for].concat().concat();
+        Ok(!status.is_era_stale && !reasons.contains(&devnet.get_address(ABSENT).to_string()))
+    })
+    .await?;
+    run_upgrade(&devnet, ABSENT, &["--cancel"]).await?;
+    assert_eq!(devnet.base.list_coins(&script).await?.len(), 1, "this process signed no commit");
+
+    devnet.kill_nodes(&[ABSENT]);
+    devnet.erase_data(ABSENT)?;
+    devnet.start_node(ABSENT)?;
+    wait_for("the node has started", TIMEOUT, async || admin.get_node_status().await.map(Some))
+        .await?;
+    run_upgrade(&devnet, ABSENT, &["--cancel"]).await?;
+    assert_eq!(devnet.base.list_coins(&script).await?.len(), 0, "a commit can still confirm");
+    Ok(())
 }

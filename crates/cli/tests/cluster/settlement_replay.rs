@@ -1,4 +1,4 @@
-//! A node that replays settlement must not spend coins on what an old settled ledger shows.
+//! A node that replays settlement must not act on what an old settled ledger shows.
 
 use anyhow::{Context as _, Result, bail};
 use tovana_chain::{ScriptHistory, ToBitcoin as _};
@@ -7,12 +7,15 @@ use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
+use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::Tag;
 use tovana_protocol::registry::{Marker, RegistryTag};
 use tovana_protocol::{Amount, VaultIndex};
 
+use crate::damaged_files::replace_directory;
 use crate::dispute_adversary::file_claims;
 use crate::dispute_steps::{BLOCK_INTERVAL, CHEATER, TIMEOUT, build_config, wait_for_spares};
+use crate::eras::run_upgrade;
 use crate::membership::wait_for_output;
 use crate::support::Fixture;
 use crate::watcher_disk_loss::{settle_checkpoint, wait_for_watcher_status};
@@ -58,10 +61,10 @@ async fn restored_watcher_funds_channel_roots_only_after_its_replay() -> Result<
     wait_for_spares(&devnet, NodeId::Operator(1)).await
 }
 
-/// Returns the height and the burned amount of the newest confirmed renewal of `STANDING`.
-async fn fetch_last_renewal(devnet: &Devnet) -> Result<(u32, u64)> {
+/// Returns the height and the burned amount of the newest confirmed renewal of `node`.
+async fn fetch_last_renewal(devnet: &Devnet, node: NodeId) -> Result<(u32, u64)> {
     let network_id = devnet.network.genesis.compute_network_id();
-    let marker = Marker::Renewals(devnet.get_address(STANDING)).to_output(&network_id).to_bitcoin();
+    let marker = Marker::Renewals(devnet.get_address(node)).to_output(&network_id).to_bitcoin();
     let entry = ScriptHistory::new(&marker.script_pubkey, None).read_entry(&devnet.base).await?;
     let output = entry.and_then(|mut entry| entry.outputs.pop()).context("no renewal")?;
     match Tag::from_script(output.script_pubkey.as_bytes()) {
@@ -73,14 +76,14 @@ async fn fetch_last_renewal(devnet: &Devnet) -> Result<(u32, u64)> {
     }
 }
 
-/// Mines a block whenever `STANDING` has read the last one, until it has a lease above `height`.
-async fn mine_renewal(devnet: &Devnet, height: u32) -> Result<(u32, u64)> {
-    let admin = devnet.connect_admin(STANDING);
-    wait_for("the standing watcher renews its lease", TIMEOUT, async || {
+/// Mines a block whenever `node` has read the last one, until it has a lease above `height`.
+async fn mine_renewal(devnet: &Devnet, node: NodeId, height: u32) -> Result<(u32, u64)> {
+    let admin = devnet.connect_admin(node);
+    wait_for(&format!("{node} renews its lease"), TIMEOUT, async || {
         if admin.get_node_status().await?.base_tip_height == devnet.base.get_tip_height().await? {
             devnet.base_admin.mine_blocks(1).await?;
         }
-        Ok(Some(fetch_last_renewal(devnet).await?).filter(|renewal| renewal.0 > height))
+        Ok(Some(fetch_last_renewal(devnet, node).await?).filter(|renewal| renewal.0 > height))
     })
     .await
 }
@@ -106,12 +109,12 @@ async fn standing_watcher_pays_for_each_block_once_during_a_replay() -> Result<(
     let tip = devnet.base_admin.mine_blocks(2 * confirmations).await?;
 
     devnet.start_node(STANDING)?;
-    let (mut last_height, _) = mine_renewal(&devnet, tip - 1).await?;
+    let (mut last_height, _) = mine_renewal(&devnet, STANDING, tip - 1).await?;
     for is_restarted in [false, true] {
         if is_restarted {
             devnet.restart_nodes(&[STANDING])?;
         }
-        let (height, burned) = mine_renewal(&devnet, last_height).await?;
+        let (height, burned) = mine_renewal(&devnet, STANDING, last_height).await?;
         let expected = u64::from(height - last_height) * STANDING_FEE_PER_BLOCK;
         assert_eq!(burned, expected, "is_restarted: {is_restarted}");
         last_height = height;
@@ -120,10 +123,76 @@ async fn standing_watcher_pays_for_each_block_once_during_a_replay() -> Result<(
 }
 
 /// Waits until `node` has settled the segment that imports the current tip.
-async fn wait_until_tip_settles(devnet: &Devnet, node: NodeId) -> Result<()> {
+pub async fn wait_until_tip_settles(devnet: &Devnet, node: NodeId) -> Result<()> {
     let (client, tip) = (devnet.connect_node(node)?, devnet.base.get_tip_height().await?);
     wait_until(&format!("{node} settles the import of {tip}"), TIMEOUT, async || {
         Ok(client.call(&route::GET_SETTLEMENT, &[], &()).await?.imported_height >= tip)
+    })
+    .await
+}
+
+/// The network file is of era 1, and no node serves the data that precedes the commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_watcher_does_not_take_an_upgraded_network_for_era_1() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture)).await?;
+    let upgraded = devnet.upgrade_network(build_era_2_parameters()).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    mine_renewal(&devnet, WATCHER, 0).await?;
+    devnet.kill_nodes(&devnet.config.list_members());
+    devnet.erase_data(WATCHER)?;
+    let tip = devnet.base_admin.mine_blocks(1).await?;
+
+    devnet.start_node(WATCHER)?;
+    let (client, admin) = (devnet.connect_node(WATCHER)?, devnet.connect_admin(WATCHER));
+    wait_until("the guard answers on the public port", TIMEOUT, async || {
+        Ok(client.call(&route::GET_BASE_STATUS, &[], &()).await?.tip.0 == tip)
+    })
+    .await?;
+    let errors = [
+        client.call(&route::GET_ERA, &[], &()).await.unwrap_err().into(),
+        admin.get_network().await.unwrap_err(),
+        run_upgrade(&devnet, WATCHER, &["--check"]).await.unwrap_err(),
+    ];
+    for error in errors.map(|error| format!("{error:#}")) {
+        assert!(error.contains("the network's era"), "{error}");
+    }
+    let (_, burned) = mine_renewal(&devnet, WATCHER, tip - 1).await?;
+    assert_eq!(burned, 0);
+
+    devnet.list_operators().into_iter().try_for_each(|node| devnet.start_node(node))?;
+    devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
+    let output = run_upgrade(&devnet, WATCHER, &[]).await?;
+    assert!(output.contains("already runs"), "{output}");
+    let fetch_era = async || Ok(Some(client.call(&route::GET_ERA, &[], &()).await?));
+    let start = wait_for("the watcher names the era", TIMEOUT, fetch_era).await?;
+    assert_eq!(start.as_ref(), upgraded.get_era_start());
+    Ok(())
+}
+
+/// Only the renewals on the base ledger show that the backup is stale.
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_with_a_disk_of_era_1_replays_the_upgrade_before_it_signs() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let mut devnet = Devnet::start(build_config(&fixture)).await?;
+    let directory = devnet.config.get_data_directory(WATCHER);
+    let backup = directory.with_added_extension("backup");
+    devnet.kill_nodes(&[WATCHER]);
+    replace_directory(&directory, &backup)?;
+    devnet.start_node(WATCHER)?;
+    devnet.upgrade_network(build_era_2_parameters()).await?;
+    devnet.base_admin.set_block_interval(None).await?;
+    mine_renewal(&devnet, WATCHER, 0).await?;
+    devnet.kill_nodes(&devnet.config.list_members());
+    devnet.erase_data(WATCHER)?;
+    std::fs::rename(backup, directory)?;
+    let log_file = devnet.config.get_log_file(WATCHER);
+    std::fs::remove_file(&log_file)?;
+
+    devnet.config.misbehaviours.insert(WATCHER, "without:settlement".to_owned());
+    devnet.start_node(WATCHER)?;
+    wait_until("the watcher finds its disk stale", TIMEOUT, async || {
+        Ok(std::fs::read_to_string(&log_file)?.contains("the disk is empty or stale"))
     })
     .await
 }
