@@ -3,10 +3,12 @@
 use anyhow::ensure;
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
+use tovana_ledger::Queries as _;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, MAX_REDEEM_VAULTS, VaultIndex, encode};
 
 use super::Criteria;
+use super::own_transfers::sum_unsettled_debits;
 use super::redeemer::Redeemer;
 use crate::health::Duty;
 use crate::{Guard, NodeKind};
@@ -23,6 +25,9 @@ pub(super) async fn redeem_vaults(guard: Guard) -> anyhow::Result<()> {
         guard.base.wait_until_synced().await;
         let view = guard.settlement.wait_for_height(guard.base.get_finalized_height()).await;
         let next_height = view.height.next();
+        let nonce = view.ledger.get_account(&guard.keys.get_address()).nonce;
+        redeemer
+            .set_reserved_amount(block_in_place(|| sum_unsettled_debits(&guard.database, nonce))?);
         let operations = block_in_place(|| {
             redeemer.set_drain_plan(guard.get_drain_plan());
             let post =

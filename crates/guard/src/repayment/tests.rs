@@ -7,10 +7,13 @@ use tovana_ledger::schedule::{Mode, Progress};
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Queries, VaultStatus};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, DepositPurpose, Operation, Parameters, SignedAction, VaultIndex,
+    Action, Amount, BaseHeight, DepositPurpose, Era, Operation, Parameters, SignedAction,
+    VaultIndex,
 };
 use tovana_state::{Key, ReadStore, Tree};
+use tovana_storage::Database;
 
+use super::own_transfers::{record_transfer_debit, sum_unsettled_debits};
 use super::redeemer::{Redeem, RedeemPost, Redeemer};
 use super::{Criteria, FreeVault, FreeVaults, IncomingRepayments};
 
@@ -356,4 +359,34 @@ fn grace_period_restarts_when_the_account_uses_a_nonce() {
         network.mine_blocks(1);
         assert_eq!(plan_redeems(&mut redeemer, &network, Mode::Normal).len(), expected_count);
     }
+}
+
+#[test]
+fn posted_redeem_leaves_the_funds_of_an_unsettled_transfer() {
+    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    network.fund_genesis();
+    deposit_equal_vaults(&mut network, WATCHER, 3);
+    let directory = tempfile::tempdir().unwrap();
+    let open_database = || Database::open(&directory.path().join("node.redb")).unwrap();
+    for debit in [15_110, 200] {
+        record_transfer_debit(&open_database(), 0, Amount(debit)).unwrap();
+    }
+
+    let mut redeemer = Redeemer::new(WATCHER.get_address(), 0);
+    redeemer.set_reserved_amount(sum_unsettled_debits(&open_database(), 0).unwrap());
+    let parameters = network.config.parameters.clone();
+    let post = redeemer.process_ledger(
+        &network.state,
+        Progress::default(),
+        &build_criteria(&parameters, 0),
+    );
+    let operations = post.unwrap().sign(&network.config.network_id, &WATCHER.derive_key());
+    let transaction = network.build_posted(&operations);
+    network.mine_block(vec![transaction]);
+
+    let transfer =
+        Action::Transfer { recipient: Actor::User(9).get_address(), amount: Amount(15_000) };
+    network.execute_action(WATCHER, transfer).expect("the Redeem has taken the transfer's funds");
+    assert_eq!(network.get_member(WATCHER).assignment_count, 1);
+    assert_eq!(sum_unsettled_debits(&open_database(), 1).unwrap(), Amount::ZERO);
 }

@@ -14,7 +14,9 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 use tovana_broadcaster::{Broadcast, Class, Outcome};
 use tovana_chain::{FundedTransaction, FundingError, ToBitcoin, ToProtocol};
+use tovana_guard::repayment::record_transfer_debit;
 use tovana_keys::check_recipient;
+use tovana_ledger::Rules;
 use tovana_protocol::base::{OutputKey, TxOut};
 use tovana_protocol::{Action, Address, Amount, Operation, SignedAction};
 use tovana_storage::Table;
@@ -186,6 +188,9 @@ async fn send_balance(
     if stored_nonce.is_none() {
         let check = LedgerCheck::Transfer(sign_transfer(next_nonce));
         context.replica.call(&CheckHead { check }).await?.context("nothing was sent")?;
+        let fees = Rules::from_genesis(&context.genesis).get_fees();
+        let debit = amount.saturating_add(fees.transfer_fee).saturating_add(fees.record_fee);
+        block_in_place(|| record_transfer_debit(&context.database, next_nonce, debit))?;
         record_id(context, sign_transfer(next_nonce).compute_id())?;
         block_in_place(|| context.database.put(SIDE_PAYMENTS, &request, &(amount, next_nonce)))?;
     }

@@ -61,16 +61,29 @@ pub(crate) struct Redeemer {
     vaults: FreeVaults,
     phase: Phase,
     nonce_count: usize,
+    /// The part of the settled balance that the node's unsettled transfers spend.
+    reserved_amount: Amount,
 }
 
 impl Redeemer {
     pub fn new(address: Address, grace_blocks: u32) -> Self {
         let vaults = FreeVaults::new(address);
-        Self { address, grace_blocks, vaults, phase: Phase::Idle, nonce_count: MAX_NONCE_COUNT }
+        Self {
+            address,
+            grace_blocks,
+            vaults,
+            phase: Phase::Idle,
+            nonce_count: MAX_NONCE_COUNT,
+            reserved_amount: Amount::ZERO,
+        }
     }
 
     pub fn set_drain_plan(&mut self, drain_plan: DrainPlan) {
         self.vaults.set_drain_plan(drain_plan);
+    }
+
+    pub fn set_reserved_amount(&mut self, amount: Amount) {
+        self.reserved_amount = amount;
     }
 
     /// After a post, it returns none until `ledger` has imported the height of [`Self::record_post`].
@@ -106,7 +119,8 @@ impl Redeemer {
             (true, false) => self.nonce_count * MAX_REDEEM_VAULTS,
             (true, true) => MAX_NONCE_COUNT * MAX_AMOUNT_REDEEM_VAULTS,
         };
-        let selected = self.vaults.select_vaults(ledger, criteria, account.balance, max_count);
+        let balance = account.balance.saturating_sub(self.reserved_amount);
+        let selected = self.vaults.select_vaults(ledger, criteria, balance, max_count);
         if selected.is_empty() {
             self.phase = Phase::Idle;
             return None;
@@ -120,10 +134,7 @@ impl Redeemer {
             let (counter, min_amount) =
                 (ledger.get_redeem_counter(&self.address), criteria.get_min_vault_amount());
             return Some(RedeemPost::Amounts(plan_amount_redeems(
-                &selected,
-                counter,
-                account.balance,
-                min_amount,
+                &selected, counter, balance, min_amount,
             )));
         }
         let redeems = plan_alternatives(
