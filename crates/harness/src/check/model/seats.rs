@@ -20,7 +20,7 @@ pub(super) struct Seats {
 
 #[derive(Clone)]
 pub(super) struct Roster {
-    quorum: usize,
+    pub quorum: usize,
     pub operators: Vec<Address>,
     pub watchers: Vec<Address>,
     pub live_watchers: Vec<Address>,

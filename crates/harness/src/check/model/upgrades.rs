@@ -53,8 +53,11 @@ impl Model<'_> {
         let oldest = entry.height.0.saturating_sub(self.schedule.parameters.certificate_lifetime);
         let later_roster = self.seats.rosters.get(oldest.min(settled_height.0) as usize);
         let has_later_members = self.schedule.era > Era::One
-            && later_roster
-                .is_some_and(|it| it.operators.iter().chain(&it.watchers).all(has_signed));
+            && later_roster.is_some_and(|it| {
+                it.watchers.iter().all(has_signed)
+                    && it.operators.iter().filter(|&operator| has_signed(operator)).count()
+                        >= it.quorum
+            });
         let is_usable = terms.roster_height <= settled_height
             && !is_superseded
             && (oldest <= terms.roster_height.0 || has_later_members)
