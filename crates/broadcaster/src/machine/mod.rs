@@ -24,7 +24,7 @@ use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use tovana_chain::{BaseKey, FundedTransaction, FundingError, StoreError, fund_transaction};
 use tovana_protocol::BaseHeight;
 
-pub use self::budget::compute_fixed_reserve;
+pub use self::budget::{compute_bid_reserve, compute_fixed_reserve};
 pub use self::event::{Action, ChainView, Event, Package, PackageId, PostId, Reply, Tip};
 use self::market::Market;
 use self::offer::Offer;

@@ -1,13 +1,14 @@
 //! Scripted attacks on slots and fees, each at the size at which it matters.
 
 use bitcoin::Amount;
-use tovana_broadcaster::machine::Event;
+use tovana_broadcaster::machine::{Event, compute_bid_reserve};
 use tovana_broadcaster::testing::chain::{Chain, build_open_output};
 use tovana_broadcaster::testing::node::{MIN_RESERVE, Node};
 use tovana_broadcaster::{Class, Post};
 
 use crate::world::{CAPITAL, MOVE_TIMEOUT_BLOCKS, World};
 
+const MAX_VAULT_AMOUNT: u64 = 10_000_000_000;
 const TRAFFIC_RATE: u64 = 1_000;
 const REJECT_WINDOW_BLOCKS: u32 = 960;
 
@@ -239,12 +240,11 @@ fn nodes_that_offer_two_blocks_of_posts_still_pay_the_outside_rate() {
     assert!(measure_posting_fee(15, 30) <= TRAFFIC_RATE * 5 / 4);
 }
 
-/// A known fault: exits may take all coins but the reserve, which lowers the highest bid of a move.
-#[test]
-#[should_panic(expected = "outbidding the move costs only")]
-fn keeping_a_move_out_after_exits_costs_more_than_a_hundred_vaults() {
+/// Exits take all liquidity but the bid reserve of a watcher with `capital`.
+fn check_outbidding_cost_after_exits(capital: u64) {
     let mut world = World::new(16, 0);
-    let payout = world.build_payout(world.node.machine.get_status().liquidity.to_sat());
+    let liquidity = world.node.machine.get_status().liquidity.to_sat();
+    let payout = world.build_payout(liquidity - compute_bid_reserve(capital, MAX_VAULT_AMOUNT));
     world.node.submit_post(payout);
     world.run_blocks(2);
     world.submit_move();
@@ -257,4 +257,15 @@ fn keeping_a_move_out_after_exits_costs_more_than_a_hundred_vaults() {
         cost += 300 * rate;
     }
     assert!(cost > 100 * 10_000_000_000, "outbidding the move costs only {cost}");
+}
+
+#[test]
+fn keeping_a_move_out_after_exits_costs_more_than_a_hundred_vaults() {
+    check_outbidding_cost_after_exits(CAPITAL);
+}
+
+#[test]
+#[should_panic(expected = "outbidding the move costs only")]
+fn keeping_a_move_out_costs_more_than_a_hundred_vaults_with_the_minimum_capital() {
+    check_outbidding_cost_after_exits(2 * MAX_VAULT_AMOUNT);
 }

@@ -6,9 +6,10 @@ use anyhow::ensure;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::block_in_place;
 use tovana_broadcaster::PostHandle;
+use tovana_broadcaster::machine::compute_bid_reserve;
 use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
 use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries, Rules};
-use tovana_protocol::{Amount, BaseHeight};
+use tovana_protocol::{Amount, BaseHeight, Era};
 use tovana_storage::Table;
 
 use super::offers::Call;
@@ -274,7 +275,18 @@ impl Driver {
             NodeKind::Operator => Amount::ZERO,
         };
         let (available, base_fee) = (status.liquidity.to_protocol(), Amount(status.fee_rate));
-        Liquidity { available, incoming, base_fee }
+        // A withdrawal of era 1 has no upper limit, and may need all of the capital.
+        let bid_reserve = match (guard.kind, self.payer.settled_era) {
+            (NodeKind::Watcher, Era::Two) => {
+                let credit = self
+                    .incoming
+                    .get_small_credit(&view.ledger, self.payer.sum_unsettled_payouts());
+                let capital = available.saturating_add(incoming).saturating_add(credit);
+                compute_bid_reserve(capital.0, guard.genesis.parameters.max_vault_amount.0)
+            }
+            _ => 0,
+        };
+        Liquidity { available, incoming, base_fee }.subtract_reserve(Amount(bid_reserve))
     }
 
     fn post_payout(&mut self, payout: &Payout, tip: BaseHeight) {
@@ -286,6 +298,14 @@ impl Driver {
             None => post,
         };
         self.handles.insert(payout.id, self.guard.broadcaster.post(post));
+    }
+}
+
+impl Liquidity {
+    /// Repayments first refill the part of `reserve` that the coins lack.
+    fn subtract_reserve(self, reserve: Amount) -> Self {
+        let incoming = self.incoming.saturating_sub(reserve.saturating_sub(self.available));
+        Self { available: self.available.saturating_sub(reserve), incoming, ..self }
     }
 }
 

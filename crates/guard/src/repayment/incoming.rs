@@ -34,4 +34,10 @@ impl IncomingRepayments {
         };
         self.assigned.get_total().saturating_add(if is_redeemable { credit } else { Amount::ZERO })
     }
+
+    /// Returns the credit that [`Self::compute_total`] omits because it is below `max_vault_amount`.
+    pub fn get_small_credit(&self, ledger: &impl Queries, unsettled_credit: Amount) -> Amount {
+        let credit = ledger.get_account(&self.claimant).balance.saturating_add(unsettled_credit);
+        if credit < ledger.get_config().parameters.max_vault_amount { credit } else { Amount::ZERO }
+    }
 }

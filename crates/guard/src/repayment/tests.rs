@@ -363,12 +363,22 @@ fn grace_period_restarts_when_the_account_uses_a_nonce() {
 
 #[test]
 fn posted_redeem_leaves_the_funds_of_an_unsettled_transfer() {
+    check_redeem_before_transfer(&[15_110, 200]);
+}
+
+#[test]
+#[should_panic(expected = "the Redeem has taken the transfer's funds")]
+fn posted_redeem_leaves_the_funds_of_a_transfer_whose_record_is_lost() {
+    check_redeem_before_transfer(&[]);
+}
+
+fn check_redeem_before_transfer(recorded_debits: &[u64]) {
     let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
     network.fund_genesis();
     deposit_equal_vaults(&mut network, WATCHER, 3);
     let directory = tempfile::tempdir().unwrap();
     let open_database = || Database::open(&directory.path().join("node.redb")).unwrap();
-    for debit in [15_110, 200] {
+    for &debit in recorded_debits {
         record_transfer_debit(&open_database(), 0, Amount(debit)).unwrap();
     }
 
