@@ -12,6 +12,7 @@ pub struct Status {
     /// The last finalized side block.
     pub height: SideHeight,
     pub epoch: u64,
+    /// Of the last block that no takeover can drop.
     pub timestamp_ms: u64,
     /// The last imported base block.
     pub base_height: BaseHeight,

@@ -64,6 +64,11 @@ pub enum StoreError {
     IndexDamaged,
     #[error("the headers before a takeover are being downloaded")]
     HeadersMissing,
+    #[error(
+        "a takeover may drop the log from segment {first_index} on; retry once this node has \
+         settled the base blocks that decide it"
+    )]
+    Revocable { first_index: u64 },
     #[error("side chain database has lost writes to keyspace {keyspace}")]
     LostWrites { keyspace: String },
     #[error("base chain store: {0}")]

@@ -172,15 +172,12 @@ impl Chain {
         })
     }
 
-    /// No verifier accepts a receipt under a takeover, so that yields the header before it.
-    fn get_receipt_header(&self) -> Result<CertifiedHeader, StoreError> {
-        let head = self.get_view().certified.clone().ok_or_else(|| report_missing(Position(0)))?;
-        if !head.is_takeover() {
-            return Ok(head);
-        }
-        let record = self.log.list_headers(head.header.segment_count.saturating_sub(1)).next();
-        let certified = record.transpose()?.map(|record| record.certified);
-        certified.filter(|it| !it.is_takeover()).ok_or(StoreError::HeadersMissing)
+    /// Returns the header for receipts up to `position`.
+    fn get_receipt_header(&self, position: Position) -> Result<CertifiedHeader, StoreError> {
+        let (view, index) = (self.get_view(), position.get_segment_index());
+        let certified = self.find_irrevocable_header(&view)?;
+        self.check_irrevocable(&view, index + 1)?;
+        certified.filter(|it| it.header.segment_count > index).ok_or(StoreError::HeadersMissing)
     }
 
     /// Returns a receipt under the newest certified header.
@@ -190,7 +187,7 @@ impl Chain {
     ) -> Result<Receipt, StoreError> {
         let chain = Arc::clone(self);
         run_blocking(move || {
-            let certified_header = chain.get_receipt_header()?;
+            let certified_header = chain.get_receipt_header(position)?;
             Ok(Receipt {
                 version: FormatVersion::V1,
                 operation: chain.read_operation(position)?,
@@ -203,6 +200,9 @@ impl Chain {
 
     /// Returns the receipts of ascending `positions`, and hashes each of their segments once.
     pub fn build_receipts(&self, positions: &[Position]) -> Result<Vec<Receipt>, StoreError> {
+        if positions.is_empty() {
+            return Ok(Vec::new());
+        }
         let BlockReceipts { certified_header, segments } =
             self.build_block_receipts((0..).zip(positions.iter().copied()).collect())?;
         let proofs = segments.into_iter().flat_map(|segment| {
@@ -225,9 +225,10 @@ impl Chain {
         &self,
         mut included: Vec<(u32, Position)>,
     ) -> Result<BlockReceipts, StoreError> {
-        let certified_header = self.get_receipt_header()?;
-        let segment_count = certified_header.header.segment_count;
         included.sort_unstable_by_key(|(_, position)| *position);
+        let last_position = included.last().map_or(Position(0), |(_, position)| *position);
+        let certified_header = self.get_receipt_header(last_position)?;
+        let segment_count = certified_header.header.segment_count;
         let build_segment = |group: &[(u32, Position)]| {
             let segment_index = group[0].1.get_segment_index();
             let hashed = self.log.read_hashed_segment(segment_index)?;

@@ -13,7 +13,7 @@ use tovana_chain::Follower;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
 use tovana_protocol::{
-    Address, Committee, Equivocation, Operation, OperationId, Receipt, Segment, encode,
+    Address, BaseHeight, Committee, Equivocation, Operation, OperationId, Receipt, Segment, encode,
 };
 
 use crate::api::CertificateSenders;
@@ -118,6 +118,18 @@ impl Replica {
     /// Names the takeovers that settlement has admitted. The replica continues from each in turn.
     pub fn set_takeovers(&self, takeovers: Vec<TakeoverRecord>) {
         self.chain.takeovers.send_replace(takeovers);
+    }
+
+    /// States that base blocks below `height` hold no takeover but those of [`Self::set_takeovers`].
+    /// From that height on, a head that cannot rule out forced progress is served only as far as it
+    /// has settled.
+    pub fn set_min_takeover_height(&self, height: BaseHeight) {
+        self.chain.min_takeover_height.store(height.0, Ordering::Release);
+    }
+
+    /// Whether no takeover can drop a segment of `view`.
+    pub fn is_irrevocable(&self, view: &View) -> bool {
+        self.chain.check_view_irrevocable(view).is_ok()
     }
 
     /// Names the end of the settled log. A replica that has followed a fork of it rolls back.

@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use futures::future::try_join_all;
 use tovana_client::Client;
-use tovana_client::api::{SettlementStatus, route};
+use tovana_client::api::{
+    CURSORS_PER_SEGMENT, HeaderQuery, SettlementStatus, StatementQuery, route,
+};
 use tovana_harness::devnet::{Devnet, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::{Tag, WatcherDemand};
-use tovana_protocol::{Action, Amount, BaseHeight, Receipt, SignedAction};
+use tovana_protocol::{Action, Amount, BaseHeight, Header, Receipt, SignedAction};
 
 use crate::late_checkpoint::broadcast_tag;
 use crate::support::Fixture;
@@ -48,9 +50,7 @@ async fn execute_transfer(devnet: &Devnet, client: &Client, nonce: u64) -> Resul
         .await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn four_of_seven_operators_resume_and_keep_the_last_receipt() -> Result<()> {
-    let mut fixture = Fixture::acquire().await;
+async fn start_seven_operators(fixture: &mut Fixture) -> Result<Devnet> {
     let (options, era_2) = (&mut fixture.options, build_era_2_parameters());
     (options.operator_count, options.era_2) = (7, Some(era_2));
     let parameters = &mut options.parameters;
@@ -58,7 +58,75 @@ async fn four_of_seven_operators_resume_and_keep_the_last_receipt() -> Result<()
         (240, 200, 60);
     let mut config = options.build_bridge_config();
     (config.block_interval, config.has_challenging_operators) = (None, false);
-    let devnet = Devnet::start(config).await?;
+    Devnet::start(config).await
+}
+
+/// Mines until a base block has a takeover, which is not final yet. Returns its header.
+async fn mine_takeover(devnet: &Devnet) -> Result<Header> {
+    let mut height = devnet.base.get_tip_height().await?;
+    loop {
+        ensure!(height.0 < MAX_BLOCK_COUNT, "no block up to height {height} has a takeover");
+        height = BaseHeight(devnet.base_admin.mine_blocks(1).await?);
+        mine_until(devnet, |_| true).await?;
+        let block = devnet.base.get_block(height).await?.context("the mined block is missing")?;
+        // Votes from before an epoch boundary are void after it.
+        let epoch_length = devnet.network.genesis.parameters.epoch_length;
+        let boundary = BaseHeight((height.0 - 1) / epoch_length * epoch_length);
+        for output in block.txdata.iter().filter_map(|transaction| transaction.output.last()) {
+            if let Some(Tag::Takeover(takeover)) = Tag::from_script(output.script_pubkey.as_bytes())
+                && takeover.certified_header.header.base_height == boundary
+            {
+                return Ok(takeover.certified_header.header);
+            }
+        }
+    }
+}
+
+fn count_rollovers(devnet: &Devnet) -> Result<usize> {
+    let count = |node| {
+        let log = std::fs::read_to_string(devnet.config.get_log_file(node))?;
+        Ok(log.matches("depositing to roll vaults over").count())
+    };
+    devnet.config.list_members().into_iter().map(count).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_of_a_quorum_that_returns_during_a_takeover_are_not_served() -> Result<()> {
+    let mut fixture = Fixture::acquire().await;
+    let devnet = start_seven_operators(&mut fixture).await?;
+    let (client, operators) = (Client::new(devnet.network.clone())?, devnet.list_operators());
+    execute_transfer(&devnet, &client, 0).await?;
+    devnet.kill_nodes(&operators[..3]);
+    mine_until(&devnet, |status| status.is_forced).await?;
+    let takeover = mine_takeover(&devnet).await?;
+
+    devnet.restart_nodes(&operators[..3])?;
+    let depth = devnet.network.genesis.parameters.get_finality_depth();
+    let final_height = BaseHeight(devnet.base.get_tip_height().await?.0 - depth);
+    let end = Some((takeover.segment_count + 1) * CURSORS_PER_SEGMENT);
+    let query = StatementQuery { end, ..Default::default() };
+    for id in devnet.config.list_members() {
+        let node = devnet.connect_node(id)?;
+        wait_until("the old committee has imported every final block", TIMEOUT, async || {
+            Ok(node.call(&route::GET_STATUS, &[], &()).await?.base_height == final_height)
+        })
+        .await?;
+        let header = node.call(&route::FIND_HEADER, &[], &HeaderQuery { before_ms: None }).await;
+        ensure!(header.is_err(), "{id} serves a header that the takeover drops");
+        let page = node.call(&route::LIST_STATEMENT_ENTRIES, &[], &query).await;
+        ensure!(page.is_err(), "{id} serves a statement page that the takeover drops");
+    }
+
+    mine_until(&devnet, |status| !status.is_forced).await?;
+    let header = execute_transfer(&devnet, &client, 1).await?.certified_header.header;
+    ensure!(header.epoch > takeover.epoch, "the takeover had no effect");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_of_seven_operators_resume_and_keep_the_last_receipt() -> Result<()> {
+    let mut fixture = Fixture::acquire().await;
+    let devnet = start_seven_operators(&mut fixture).await?;
     let client = Client::new(devnet.network.clone())?;
     let first = execute_transfer(&devnet, &client, 0).await?;
     let (watcher, id) = (devnet.connect_node(WATCHER)?, first.operation.compute_id());

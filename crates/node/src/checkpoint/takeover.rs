@@ -176,6 +176,15 @@ fn get_vote_delay_blocks(context: &Context) -> u32 {
     2 * get_round_blocks(&context.genesis.parameters)
 }
 
+/// Returns a lower bound on the height of the next takeover. The other half of the vote delay is
+/// left for the checkpoint of a block that was served below that height.
+pub(crate) fn get_min_takeover_height(context: &Context, view: &SettledView) -> BaseHeight {
+    match schedule::draft_takeover(&view.records, &view.ledger) {
+        Some(_) => BaseHeight(0),
+        None => view.height.add_blocks(get_vote_delay_blocks(context) / 2),
+    }
+}
+
 async fn wait_for_current_view(context: &Context) -> Arc<SettledView> {
     context.base.wait_until_synced().await;
     context.settlement.wait_for_height(context.base.get_finalized_height()).await

@@ -65,6 +65,7 @@ fn may_front(context: &ReplicaContext, view: &View, tip: BaseHeight) -> bool {
         && tip.count_blocks_since(view.state.get_imported_height())
             <= parameters.availability_window
         && view.check_receipts_allowed().is_ok()
+        && context.replica.is_irrevocable(view)
         && view.state.get_member(&context.address).is_some_and(|it| it.has_seat())
 }
 

@@ -136,6 +136,8 @@ pub(crate) struct GuardStatus {
     /// The length of the longest log that a pending checkpoint names, or 0 if none is pending.
     pub pending_segment_count: u64,
     pub takeovers: Vec<TakeoverRecord>,
+    /// No base block below it holds another takeover.
+    pub min_takeover_height: BaseHeight,
     pub precedence: SettledPrecedence,
     pub peers: Vec<Peer>,
     pub base_fee: Amount,

@@ -25,7 +25,7 @@ use super::messages::{
     ReadSettledSegments, ReleaseStake, SETTLED_LEDGER_PATH, SettledPrecedence,
 };
 use crate::Context;
-use crate::checkpoint::takeover::has_admissible_backlog;
+use crate::checkpoint::takeover::{get_min_takeover_height, has_admissible_backlog};
 
 /// For the parts of the status that signal no change.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -95,6 +95,7 @@ fn read_status(context: &Context) -> GuardStatus {
             .fold(0, u64::max),
         settled_position: get_settled_position(&settled.records),
         takeovers: list_takeovers(&settled.records).collect(),
+        min_takeover_height: get_min_takeover_height(context, &settled),
         precedence: match settled.progress.mode {
             _ if !is_current => SettledPrecedence::Never,
             Mode::Normal if has_settled_all => SettledPrecedence::UntilSynced,

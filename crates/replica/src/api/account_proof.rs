@@ -51,6 +51,7 @@ async fn prove_value(
         replica.wait_for_view(covers_head).await
     };
     let view = timeout(NEXT_BLOCK_TIMEOUT, find_view).await.ok();
+    view.iter().try_for_each(|view| replica.chain.check_view_irrevocable(view))?;
     let proof = view.and_then(|view| build_proof(&view, key));
     proof.map(Json).ok_or_else(|| refuse("no certified root covers the account's newest state yet"))
 }

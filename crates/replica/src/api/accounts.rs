@@ -1,5 +1,7 @@
 //! Balances, history and incoming payments.
 
+use std::time::Duration;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -13,7 +15,7 @@ use tovana_api::{
 };
 use tovana_http_server::BodyOverhead;
 use tovana_ledger::Queries;
-use tovana_protocol::{Address, Digest, Operation, Receipt};
+use tovana_protocol::{Address, Digest, MAX_SEGMENT_OPERATIONS, Operation, Receipt};
 
 use super::LedgerSource;
 use crate::chain::Chain;
@@ -26,6 +28,8 @@ const STREAM_PAGE_ENTRIES: usize = 32;
 /// The size of such a page. The server's byte budget thus limits the streams, and closes those of
 /// the source that has the most. A limit on their number would let one client take all.
 const STREAM_OVERHEAD: BodyOverhead = BodyOverhead(256 * 1024);
+/// A segment becomes irrevocable with no new view.
+const REVOCABLE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn get_account(
     State(source): State<LedgerSource>,
@@ -97,6 +101,7 @@ pub async fn list_history(
     let read = move |chain: &Chain, index: &Index, view: &View| {
         chain.check_headers()?;
         let end = view.get_end_position().0.min(query.before.unwrap_or(u64::MAX));
+        chain.check_irrevocable(view, end.div_ceil(MAX_SEGMENT_OPERATIONS as u64))?;
         read_history(chain, index, &address, end, limit)
     };
     Ok(Json(replica.chain.read_index(read).await?))
@@ -177,9 +182,15 @@ async fn read_payments(
     address: Address,
     start: u64,
 ) -> Result<(Vec<Result<Event, ApiError>>, u64), StoreError> {
-    replica.wait_for_view(|view| view.get_end_position().0 > start).await;
+    let get_end = |chain: &Chain, view: &View| {
+        chain.count_irrevocable_segments(view).map(|count| Position::new(count, 0).0)
+    };
+    let has_start = |view: &View| view.get_end_position().0 > start;
+    while get_end(&replica.chain, &*replica.wait_for_view(has_start).await)? <= start {
+        tokio::time::sleep(REVOCABLE_POLL_INTERVAL).await;
+    }
     let read_page = move |chain: &Chain, index: &Index, view: &View| {
-        let end = view.get_end_position().0;
+        let end = get_end(chain, view)?.max(start);
         let positions = index.list_positions(&address, Direction::Received, start..end);
         let positions: Vec<_> = positions.take(STREAM_PAGE_ENTRIES).collect::<Result<_, _>>()?;
         let next_start =

@@ -29,6 +29,7 @@ impl From<StoreError> for ApiError {
         match error {
             StoreError::IndexBehind { .. }
             | StoreError::IndexDamaged
+            | StoreError::Revocable { .. }
             | StoreError::HeadersMissing => Self::new(ErrorCode::Unavailable, error),
             _ if error.is_corrupt_table() => Self::new(ErrorCode::Unavailable, error),
             _ => Self::new(ErrorCode::Internal, error),
@@ -57,11 +58,13 @@ impl Replica {
     /// A node that is catching up gives no answer that a client cannot verify.
     pub fn get_synced_view(&self) -> Result<Arc<View>, ApiError> {
         let view = self.get_view();
+        self.chain.check_view_irrevocable(&view)?;
         self.chain.is_synced(&view).then_some(view).ok_or_else(|| SubmitError::NotSynced.into())
     }
 
     /// Nor does a node whose head is old say that something is absent, or that a list is complete.
     pub async fn wait_for_recent_view(&self) -> Result<Arc<View>, ApiError> {
+        self.chain.check_view_irrevocable(&self.get_view())?;
         self.chain.wait_for_recent_view().await.ok_or_else(|| SubmitError::NotSynced.into())
     }
 

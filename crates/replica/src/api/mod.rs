@@ -57,12 +57,14 @@ pub fn build_router(replica: Replica) -> Router {
 
 async fn get_status(State(replica): State<Replica>) -> Json<Status> {
     let view = replica.get_view();
+    // An exit reads a stopped log up to this time, so it must not be that of a revocable block.
+    let served = replica.chain.find_irrevocable_header(&view).ok().flatten();
     Json(Status {
         network_id: replica.chain.network_id,
         is_synced: replica.is_current(),
         height: view.header.height,
         epoch: view.epoch,
-        timestamp_ms: view.header.timestamp_ms,
+        timestamp_ms: served.map_or(view.header.timestamp_ms, |it| it.header.timestamp_ms),
         base_height: view.header.base_height,
         operation_count: view.log.operation_count,
         mempool_operation_count: replica.chain.mempool.count_operations() as u64,
@@ -78,10 +80,15 @@ async fn list_committee_changes(
     Query(query): Query<CommitteeQuery>,
 ) -> ApiResult<Vec<CommitteeChange>> {
     replica.chain.check_headers()?;
+    let segment_count = replica.chain.count_irrevocable_segments(&replica.get_view())?;
     Ok(Json(replica.chain.read_committee_changes(|changes| {
         let start = changes
             .partition_point(|change| change.certified_header.header.height < query.from_height);
-        changes[start..].iter().take(MAX_COMMITTEE_CHANGES).cloned().collect()
+        (changes[start..].iter())
+            .take_while(|it| it.certified_header.header.segment_count <= segment_count)
+            .take(MAX_COMMITTEE_CHANGES)
+            .cloned()
+            .collect()
     })))
 }
 

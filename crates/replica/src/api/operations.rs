@@ -129,10 +129,13 @@ pub async fn get_state_proof(
     Path(id): Path<OperationId>,
 ) -> ApiResult<StateProof> {
     let position = find_operation(&replica, id).await?;
+    // The position would be that of another operation after a takeover.
+    replica.chain.check_view_irrevocable(&replica.get_view())?;
     let covered = replica.wait_for_view(|view| {
         let state = view.parent_state.as_ref();
         state.is_some_and(|state| state.segment_count > position.get_segment_index())
             && view.certified.as_ref().is_some_and(|head| !head.is_takeover())
+            && replica.is_irrevocable(view)
     });
     let record = timeout(RECEIPT_TIMEOUT, covered).await.ok().and_then(|view| view.get_record());
     let message = format!("no certified state root covers operation {id} yet");

@@ -82,7 +82,10 @@ async fn find_header(
         ApiError::new(ErrorCode::Unavailable, message)
     })?;
     let read = move |chain: &Chain, _: &Index, view: &View| {
-        statements::find_header(chain, view, before_ms)
+        let found = statements::find_header(chain, view, before_ms)?;
+        // The answer depends on the time of the next block too.
+        let segment_count = found.as_ref().map_or(0, |it| it.header.segment_count);
+        chain.check_irrevocable(view, segment_count + 1).map(|()| found)
     };
     read_at_cursor(&replica.chain, 0, read).await
 }
@@ -114,6 +117,7 @@ async fn read_at_cursor<T: Send + 'static>(
         // The read keeps its permit even if the client cancels the request.
         let _permit = permit;
         chain.check_headers()?;
+        chain.check_irrevocable(&view, segment_count)?;
         // The index may have been replaced meanwhile.
         chain.statements.check_count(view.header.segment_count)?;
         read(chain, index, &view)

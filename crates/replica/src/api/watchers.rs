@@ -24,6 +24,8 @@ struct WatcherActions {
     /// For each watcher, the first position that has not been read.
     cursors: BTreeMap<Address, u64>,
     actions: BTreeMap<Position, SignedAction>,
+    /// Positions repeat after a rollback.
+    rollback_count: u64,
 }
 
 pub fn build_route() -> MethodRouter<Replica> {
@@ -49,10 +51,15 @@ impl WatcherActions {
         index: &Index,
         view: &View,
     ) -> Result<(), StoreError> {
+        let rollback_count = chain.metrics.rollbacks.get();
+        if rollback_count != self.rollback_count {
+            *self = Self { rollback_count, ..Self::default() };
+        }
+        let end = Position::new(chain.count_irrevocable_segments(view)?, 0);
         let members = view.state.list_members().map(|record| record.member);
         for watcher in members.filter(|member| member.role == Role::CosigningWatcher) {
             let cursor = self.cursors.entry(watcher.address).or_default();
-            let unread = *cursor..view.get_end_position().0.max(*cursor);
+            let unread = *cursor..end.0.max(*cursor);
             for position in index.list_positions(&watcher.address, Direction::Sent, unread) {
                 let position = position?;
                 if let Operation::Signed(signed) = chain.read_operation(position)?

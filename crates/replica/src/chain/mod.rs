@@ -4,11 +4,12 @@
 //! in the mempool, so a client that holds a receipt reads its effect.
 
 mod recovery;
+mod revocable;
 mod snapshots;
 mod takeover;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -78,6 +79,8 @@ pub struct Chain {
     pub load_genesis_state: GenesisLoader,
     /// Those that settlement has admitted, oldest first.
     pub takeovers: watch::Sender<Vec<TakeoverRecord>>,
+    /// Settlement rules out any other takeover below this base height.
+    pub min_takeover_height: AtomicU32,
     /// Verified certificates of blocks after the head, from checkpoints on the base ledger.
     pub posted_certificates: broadcast::Sender<CertifiedHeader>,
     /// The highest epoch and segment count of a valid certificate that a client has submitted.
@@ -144,6 +147,7 @@ impl Chain {
             sync_request: Notify::new(),
             settled_position: watch::Sender::default(),
             takeovers: watch::Sender::default(),
+            min_takeover_height: AtomicU32::new(0),
             posted_certificates: broadcast::Sender::new(MAX_QUEUED_CERTIFICATES),
             submitted_log_end: Mutex::default(),
             settled_segments: SetOnce::new(),
@@ -192,7 +196,10 @@ impl Chain {
     /// Whether the chain can have grown only for a few seconds since `view`. A node that is cut off
     /// cannot tell that from a stopped chain, so only a recent view shows that something is absent.
     pub fn is_recent(&self, view: &View) -> bool {
-        self.is_synced(view) && view.get_age() <= MAX_VIEW_AGE && !self.is_forked()
+        self.is_synced(view)
+            && view.get_age() <= MAX_VIEW_AGE
+            && !self.is_forked()
+            && self.check_view_irrevocable(view).is_ok()
     }
 
     /// Returns the head if it is recent. Waits out a short stall, but no outage or catch-up.

@@ -191,6 +191,7 @@ fn check_availability(chain: &Chain, view: &View) -> Result<(), SubmitError> {
     if chain.is_forked() {
         return Err(SubmitError::ReceiptsSuspended("another log has settled".to_owned()));
     }
+    chain.check_view_irrevocable(view)?;
     view.check_receipts_allowed()
         .map_err(|suspension| SubmitError::ReceiptsSuspended(suspension.to_string()))
 }

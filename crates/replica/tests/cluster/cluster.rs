@@ -153,6 +153,7 @@ impl Cluster {
             tuning: self.tuning.clone(),
         };
         let (base_url, api_address) = (self.base_url.clone(), node.api_address);
+        let is_base_reachable = base_url == self.base.get_url();
         let genesis_hash = self.base_config.genesis.block_hash();
         let finality_key = OutputKey(self.base_config.finality_key.get_public_key().serialize());
         let runtime =
@@ -161,7 +162,10 @@ impl Cluster {
         let replica = runtime.spawn(async move {
             let client = BaseClient::new(&base_url);
             let base = Follower::start_with(client, genesis_hash, finality_key, &directory).await;
-            let replica = Replica::start(config, base.unwrap()).await.unwrap();
+            let base = base.unwrap();
+            // A replica serves only the settled log until it knows the base height.
+            wait_until(|| !is_base_reachable || base.estimate_missing_blocks().is_some()).await;
+            let replica = Replica::start(config, base).await.unwrap();
             let listener = tokio::net::TcpListener::bind(api_address).await.unwrap();
             let listener = axum::serve::ListenerExt::tap_io(listener, |stream| {
                 stream.set_nodelay(true).ok();
