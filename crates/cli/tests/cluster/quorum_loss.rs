@@ -99,6 +99,9 @@ async fn blocks_of_a_quorum_that_returns_during_a_takeover_are_not_served() -> R
     devnet.kill_nodes(&operators[..3]);
     mine_until(&devnet, |status| status.is_forced).await?;
     let takeover = mine_takeover(&devnet).await?;
+    for survivor in &operators[3..] {
+        devnet.connect_admin(*survivor).set_full_rollover(true).await?;
+    }
 
     devnet.restart_nodes(&operators[..3])?;
     let depth = devnet.network.genesis.parameters.get_finality_depth();
@@ -116,11 +119,12 @@ async fn blocks_of_a_quorum_that_returns_during_a_takeover_are_not_served() -> R
         let page = node.call(&route::LIST_STATEMENT_ENTRIES, &[], &query).await;
         ensure!(page.is_err(), "{id} serves a statement page that the takeover drops");
     }
+    ensure!(count_rollovers(&devnet)? == 0, "a node presigns a rollover that it cannot register");
 
     mine_until(&devnet, |status| !status.is_forced).await?;
     let header = execute_transfer(&devnet, &client, 1).await?.certified_header.header;
     ensure!(header.epoch > takeover.epoch, "the takeover had no effect");
-    Ok(())
+    mine_until(&devnet, |_| count_rollovers(&devnet).is_ok_and(|count| count > 0)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
