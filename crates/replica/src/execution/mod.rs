@@ -66,7 +66,7 @@ pub struct Execution {
 pub struct Executor {
     pub network_id: NetworkId,
     pub base: Follower,
-    pub settled_ledger: SetOnce<SettledLedger>,
+    pub settled_ledger: Arc<SetOnce<SettledLedger>>,
     /// Settlement starts only after the replay of the log, so that replay cannot wait for it.
     pub has_replayed_log: AtomicBool,
     pub failed_operations: Counter,

@@ -6,13 +6,14 @@
 
 use std::fs::File;
 use std::io::{BufReader, ErrorKind};
+use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use futures::FutureExt as _;
-use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, SetOnce, oneshot};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, Progress, get_progress};
 use tovana_protocol::{BaseHeight, Segment};
@@ -22,25 +23,19 @@ use tovana_storage::{FileAccess, write_file_atomically};
 use super::{ChainState, Execution, Executor, OnViolation, load_accounts};
 use crate::chain::Chain;
 use crate::segment::{CheckedSegment, HashedSegment};
-use crate::{StoreError, View, run_blocking, runtime};
+use crate::{SettledLedger, StoreError, View, run_blocking, runtime};
 
 const SEGMENTS_PER_READ: u64 = 256;
 const FILE_PREFIX: &str = "resumption-";
 
-type LedgerRequest = Shared<BoxFuture<'static, Tree>>;
-
 /// Lets concurrent loads of one settled ledger share the work and the memory.
 #[derive(Default)]
-pub(super) struct SharedLedger {
-    cell: Mutex<(BaseHeight, Weak<OnceCell<Tree>>)>,
-    /// Outlives a cancelled load, so that the next load continues it.
-    request: Mutex<Option<(BaseHeight, LedgerRequest)>>,
-}
+pub(super) struct SharedLedger(Mutex<(BaseHeight, Weak<OnceCell<Tree>>)>);
 
 impl SharedLedger {
     /// A cell for another height is not shared while the current one is in use.
     fn get_cell(&self, height: BaseHeight) -> Arc<OnceCell<Tree>> {
-        let (mut shared, cell) = (self.cell.lock(), Arc::default());
+        let (mut shared, cell) = (self.0.lock(), Arc::default());
         match shared.1.upgrade() {
             Some(current) if shared.0 == height => return current,
             Some(_) => {}
@@ -156,47 +151,51 @@ impl Executor {
         Ok(())
     }
 
+    /// The load completes even if the caller is cancelled. Dropping it would lose its progress at
+    /// each view's timeout, and suspending it would block settlement's other reads.
     pub async fn load_settled_ledger(
         &self,
         height: BaseHeight,
         segment_count: u64,
     ) -> Result<Tree, StoreError> {
         let cell = self.shared_ledger.get_cell(height);
-        let result = cell.get_or_try_init(|| self.read_settled_ledger(height, segment_count)).await;
-        self.shared_ledger.request.lock().take_if(|request| request.0 == height);
-        result.cloned()
-    }
-
-    /// Keeps a copy on disk, because a restart replays the log before settlement is running.
-    async fn read_settled_ledger(
-        &self,
-        height: BaseHeight,
-        segment_count: u64,
-    ) -> Result<Tree, StoreError> {
         let path = self.directory.join(format!("{FILE_PREFIX}{height}"));
-        match File::open(&path) {
-            Ok(file) => match run_blocking(|| Tree::read_snapshot(BufReader::new(file))).await {
-                Ok(tree) => return Ok(tree),
-                Err(error) => {
-                    tracing::warn!(%height, %error, "ignoring an unreadable settled state")
-                }
-            },
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return Err(error.into()),
-        }
-        if !self.has_replayed_log.load(Ordering::Acquire) {
-            return Err(StoreError::MissingResumption { segment_count, height });
-        }
-        let request_ledger = self.settled_ledger.wait().await;
-        let request = match &mut *self.shared_ledger.request.lock() {
-            Some((requested_height, request)) if *requested_height == height => request.clone(),
-            other => other.insert((height, request_ledger(height).shared())).1.clone(),
+        let source = match self.has_replayed_log.load(Ordering::Acquire) {
+            true => Ok(Arc::clone(&self.settled_ledger)),
+            false => Err(StoreError::MissingResumption { segment_count, height }),
         };
-        let tree = request.await;
-        run_blocking(move || {
-            write_file_atomically(&path, FileAccess::Public, |file| tree.write_snapshot(file))?;
-            Ok(tree)
-        })
-        .await
+        let (sender, receiver) = oneshot::channel();
+        runtime::spawn(async move {
+            let load = cell.get_or_try_init(|| read_settled_ledger(path, height, source));
+            let result = AssertUnwindSafe(load).catch_unwind().await;
+            sender.send(result.map(|loaded| loaded.cloned())).ok();
+        });
+        match receiver.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            // The caller's runtime is shutting down, which is no failure of the replica.
+            Err(_) => std::future::pending().await,
+        }
     }
+}
+
+/// Keeps a copy at `path`, because a restart replays the log before settlement is running.
+async fn read_settled_ledger(
+    path: PathBuf,
+    height: BaseHeight,
+    source: Result<Arc<SetOnce<SettledLedger>>, StoreError>,
+) -> Result<Tree, StoreError> {
+    match File::open(&path) {
+        Ok(file) => match run_blocking(|| Tree::read_snapshot(BufReader::new(file))).await {
+            Ok(tree) => return Ok(tree),
+            Err(error) => tracing::warn!(%height, %error, "ignoring an unreadable settled state"),
+        },
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(error) => return Err(error.into()),
+    }
+    let tree = source?.wait().await(height).await;
+    run_blocking(move || {
+        write_file_atomically(&path, FileAccess::Public, |file| tree.write_snapshot(file))?;
+        Ok(tree)
+    })
+    .await
 }

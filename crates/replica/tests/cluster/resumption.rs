@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::BoxFuture;
+use tokio::sync::Semaphore;
 use tovana_chain::{BaseClient, BaseKey, Coin, ToBitcoin, fund_transaction};
 use tovana_client::StatementFilter;
 use tovana_ledger::testkit::Actor;
@@ -13,7 +14,7 @@ use tovana_protocol::base::{Checkpoint, Tag, TxOut};
 use tovana_protocol::{Action, Amount, BaseHeight, Parameters, Segment, merkle};
 use tovana_replica::{Block, Interceptor};
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::mock_peer::{MockPeer, certify_log};
 use crate::statements::read_statement;
 
@@ -184,4 +185,26 @@ async fn an_operator_loads_the_settled_ledger_once_although_its_views_time_out()
     }));
     wait_for(replica.wait_for_view(|view| view.header.base_height == RESUMPTION_HEIGHT)).await;
     assert_eq!(load_count.load(Ordering::Relaxed), 1);
+}
+
+/// Settlement serves one read at a time, so a suspended one would block those of a takeover.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancelled_load_of_the_settled_ledger_ends_its_request() {
+    let mut cluster = configure_resumption().await;
+    cluster.start_node(0).await;
+    let (permits, responses) = (Arc::new(Semaphore::new(1)), Arc::new(Semaphore::new(0)));
+    let shared = (cluster.ledger.state.clone(), Arc::clone(&permits), Arc::clone(&responses));
+    cluster.get_replica(0).set_settled_ledger(Arc::new(move |_| {
+        let (state, permits, responses) = shared.clone();
+        Box::pin(async move {
+            let _permit = permits.acquire().await.unwrap();
+            let _response = responses.acquire().await.unwrap();
+            state
+        })
+    }));
+    wait_until(|| permits.available_permits() == 0).await;
+    // A takeover cancels the same tasks.
+    wait_for(cluster.get_replica(0).stop()).await;
+    responses.add_permits(1);
+    wait_until(|| permits.available_permits() == 1).await;
 }
