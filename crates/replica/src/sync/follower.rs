@@ -73,12 +73,8 @@ pub async fn commit_proposals(
     }
     let segment_count = view.header.segment_count;
     let assemble = move || {
-        verify_certificates([&certified], &reader.network_id, &committee).map(|()| {
-            let mut log_end = reader.submitted_log_end.lock();
-            *log_end = (certified.header.epoch, certified.header.segment_count).max(*log_end);
-            drop(log_end);
-            reader.proposals.assemble_commit(certified, &committee, segment_count)
-        })
+        verify_certificates([&certified], &reader.network_id, &committee)
+            .map(|()| reader.proposals.assemble_commit(certified, &committee, segment_count))
     };
     let Some((record, segments)) = run_blocking(assemble).await? else { return Ok(()) };
     commit_encoded(chain, &view, EncodedCommit { record, segments }).await
