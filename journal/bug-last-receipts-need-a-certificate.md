@@ -12,3 +12,5 @@
   certificate if its client posts none.
 - **Tests.** `a_client_gives_the_certificate_of_its_receipt_to_the_watcher`, `a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds`,
   `a_watcher_syncs_a_block_before_it_confirms_the_certificate`, `test_certificate_reaches_a_watcher_although_others_fail`.
+  Expected to fail: `a_receipt_survives_the_loss_of_all_operators_while_the_watcher_is_unreachable`,
+  `a_receipt_whose_certificate_vanished_survives_a_conflicting_takeover`.

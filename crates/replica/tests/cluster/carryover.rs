@@ -13,7 +13,7 @@ use tovana_protocol::{
     Action, Amount, Era, Header, Operation, Segment, SideHeight, encode, merkle,
 };
 
-use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
 use crate::damage::assert_unavailable;
 use crate::outage::stall_transfer;
 
@@ -166,4 +166,45 @@ async fn a_carried_action_that_fails_voids_no_later_receipt() {
     };
     let error = wait_for(replica.execute(Operation::SkipAction(failing.into()))).await.unwrap_err();
     assert!(error.to_string().contains("only a leader proposes it"), "{error}");
+}
+
+/// Waiting for the watcher would let it stop all receipts.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no surviving node has the block of the receipt")]
+async fn a_receipt_survives_the_loss_of_all_operators_while_the_watcher_is_unreachable() {
+    let mut cluster = Cluster::configure(Default::default(), 1).await;
+    cluster.start_all().await;
+    cluster.stop_node(1).await;
+    let transfer = cluster.sign_transfer(0, 1);
+    let Ok(receipt) = cluster.build_client([0, 1]).submit(&transfer).await else { return };
+    cluster.stop_node(0).await;
+    cluster.start_node(1).await;
+    let watcher = cluster.build_client([1]).get_nodes()[0].clone();
+    if watcher.call(&route::SUBMIT_CERTIFICATE, &[], &receipt.certified_header).await.is_err() {
+        fail_as_expected("no surviving node has the block of the receipt");
+    }
+}
+
+/// Operators 2 and 3 could have issued the receipt. The settled transfer stands in for a forced exit.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the takeover voided the receipt")]
+async fn a_receipt_whose_certificate_vanished_survives_a_conflicting_takeover() {
+    let (mut cluster, _) = stall_transfer().await;
+    for index in 0..5 {
+        cluster.stop_node(index).await;
+        cluster.nodes[index].interceptor = None;
+    }
+    let settled_log = [Segment::Operations(vec![encode(&cluster.sign_transfer(0, 2))])];
+    for index in 0..4 {
+        if index >= 2 {
+            fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+        }
+        cluster.start_node(index).await;
+        apply_takeover(&cluster, index, &settled_log).await;
+    }
+    cluster.execute_transfers(0, 1).await;
+    let id = cluster.sign_transfer(0, 1).compute_id();
+    if cluster.get_replica(0).get_receipt(id).await.unwrap().is_none() {
+        fail_as_expected("the takeover voided the receipt");
+    }
 }
