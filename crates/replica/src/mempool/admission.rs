@@ -10,6 +10,7 @@ use tovana_protocol::{Address, Operation, OperationId, SignedAction};
 use tovana_signatures::verify_actions;
 use tovana_state::Overlay;
 
+use super::eviction::recheck_operation;
 use super::{Outcome, Pending, Waiter};
 use crate::chain::Chain;
 use crate::runtime::Instant;
@@ -120,7 +121,7 @@ pub fn admit_forwarded<'a>(
     let mut decoded = operations.filter_map(decode).collect();
     let view = chain.get_view();
     // A transfer costs less to execute than to verify.
-    chain.mempool.screen_forwarded(&mut decoded, |operation| {
+    let conflicts = chain.mempool.screen_forwarded(&mut decoded, |operation| {
         is_transfer(operation) && check_operation(chain, &view, operation).is_err()
     });
     let operations = decoded.iter().map(|(_, pending)| &pending.operation);
@@ -130,12 +131,36 @@ pub fn admit_forwarded<'a>(
         if !is_valid {
             chain.mempool.budgets.record_forgery(peer, arrival);
         }
-        (is_valid && may_execute(chain, &view, peer, &pending)).then(|| (peer, Arc::new(pending)))
+        let is_admitted = is_valid && may_execute(chain, &view, peer, &pending);
+        if is_admitted && let Some(occupant) = conflicts.get(&pending.id) {
+            resolve_conflict(chain, &view, peer, occupant, arrival);
+        }
+        is_admitted.then(|| (peer, Arc::new(pending)))
     };
     let admitted = decoded.into_iter().zip(verdicts).filter_map(admit).collect();
     chain
         .mempool
         .insert_forwarded(admitted, |sender| chain.get_view().state.get_account(sender).nonce);
+}
+
+/// Frees the slot of `occupant` if that fails. The owners of the sender's other operation with its
+/// nonce would otherwise object to this leader. A check that frees nothing costs `peer` its budget.
+fn resolve_conflict(
+    chain: &Chain,
+    view: &View,
+    peer: Address,
+    occupant: &Arc<Pending>,
+    arrival: Instant,
+) {
+    let (budgets, is_cheap) = (&chain.mempool.budgets, is_transfer(&occupant.operation));
+    if !is_cheap && !budgets.allows_failure(&peer, arrival) {
+        return;
+    }
+    match recheck_operation(chain, view, occupant) {
+        Some(error) => chain.mempool.evict(occupant, error),
+        None if is_cheap => {}
+        None => budgets.record_failure(peer, occupant.get_weight(), arrival),
+    }
 }
 
 fn is_transfer(operation: &Operation) -> bool {

@@ -76,7 +76,11 @@ fn continues_payment(pending: &Pending, earlier: &Pending) -> bool {
             if previous == earlier_payment.compute_chain_digest())
 }
 
-fn recheck_operation(chain: &Chain, view: &View, pending: &Pending) -> Option<SubmitError> {
+pub(super) fn recheck_operation(
+    chain: &Chain,
+    view: &View,
+    pending: &Pending,
+) -> Option<SubmitError> {
     match check_operation(chain, view, &pending.operation).err()? {
         error @ SubmitError::Rejected(LedgerError::NonceUsed { .. }) => Some(error),
         SubmitError::Rejected(error) => Some(SubmitError::Evicted(error)),
@@ -125,7 +129,7 @@ impl Mempool {
         }
     }
 
-    fn evict(&self, pending: &Arc<Pending>, error: SubmitError) {
+    pub(super) fn evict(&self, pending: &Arc<Pending>, error: SubmitError) {
         let slot = pending.get_slot();
         let mut queues = self.stripes.lock_stripe(slot);
         if queues.get_mut(slot).is_some_and(|entry| Arc::ptr_eq(&entry.pending, pending))

@@ -1,8 +1,9 @@
 //! Gives operations room in the mempool: once before they are verified, and once after.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use tovana_protocol::{Address, Operation};
+use tovana_protocol::{Address, Operation, OperationId};
 
 use super::admission::{Candidate, Readiness};
 use super::congestion::{Congestion, Limit};
@@ -101,12 +102,13 @@ impl Mempool {
     }
 
     /// Keeps only the operations that are new and have room, and renews the copies of the others.
+    /// Returns the entries whose slots the kept ones need, by the ID of the kept one.
     pub(super) fn screen_forwarded(
         &self,
         operations: &mut Vec<(Address, Pending)>,
         is_failing: impl Fn(&Operation) -> bool,
-    ) {
-        let total_weight = self.count_operations();
+    ) -> HashMap<OperationId, Arc<Pending>> {
+        let (total_weight, mut conflicts) = (self.count_operations(), HashMap::new());
         operations.retain(|(peer, pending)| {
             let mut queues = self.stripes.lock_stripe(pending.get_slot());
             let is_reserved = has_reserved_room(&queues, *peer);
@@ -115,7 +117,8 @@ impl Mempool {
                     entry.refreshed = pending.arrival;
                     false
                 }
-                Some(_) => false,
+                Some(entry) if entry.pending.id == pending.id => false,
+                Some(entry) => conflicts.insert(pending.id, Arc::clone(&entry.pending)).is_none(),
                 None if is_reserved => true,
                 None => {
                     drop(queues);
@@ -123,6 +126,7 @@ impl Mempool {
                 }
             }
         });
+        conflicts
     }
 
     /// Concurrent calls may each pass the shared limit by their own operations.

@@ -161,7 +161,6 @@ fn an_operation_that_failed_in_a_block_is_no_candidate_until_its_gap_closes() {
 
 /// The owners of the forwarded operation object to a leader that leaves it out.
 #[test]
-#[should_panic(expected = "the leader dropped an executable operation")]
 fn a_failing_operation_keeps_no_forwarded_one_from_the_leader() {
     let (mempool, now) = (Mempool::new(1_000), Instant::now());
     submit(&mempool, 1, 0..1, now);

@@ -13,6 +13,7 @@ use futures::SinkExt as _;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tovana_api::route;
+use tovana_ledger::Queries as _;
 use tovana_ledger::testkit::Actor;
 use tovana_protocol::base::LeaseRenewal;
 use tovana_protocol::{
@@ -24,6 +25,7 @@ use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
 use crate::mock_operator::spawn_mock_operator;
 
 const FAULTY_INDEX: usize = 3;
+const OPERATIONS_CHANNEL: usize = 5;
 
 /// Appends these segments to each proposal.
 struct PaddingLeader(Vec<Segment>);
@@ -88,7 +90,6 @@ async fn a_current_watcher_leaves_a_slow_peer_before_the_timeout_of_a_page() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn failing_transfers_of_one_peer_take_only_its_reserved_room() {
-    const OPERATIONS_CHANNEL: usize = 5;
     const TRANSFER_COUNT: u32 = 20_000;
     let mut cluster = Cluster::configure(Parameters::default(), 4).await;
     // With no quorum, no leader removes them.
@@ -118,6 +119,28 @@ async fn failing_transfers_of_one_peer_take_only_its_reserved_room() {
     .await;
     // Concurrent verification jobs may each find the reserved room free.
     assert!((1..u64::from(TRANSFER_COUNT) / 2).contains(&max_count), "{max_count} were admitted");
+}
+
+/// A leader removes the failing transfer when it tries it, and the next message restores it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forwarded_transfer_replaces_a_failing_one_with_its_nonce() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    for index in 0..FAULTY_INDEX {
+        cluster.start_node(index).await;
+    }
+    let transfers = [1 << 60, 1].map(|amount| encode(&cluster.sign_transfer(0, amount)));
+    let message = encode(&(false, transfers.to_vec()));
+    let (sender, receiver) = watch::channel(());
+    let operator = spawn_mock_operator(&cluster, FAULTY_INDEX, async move |mut channels| {
+        while !sender.is_closed() {
+            channels[OPERATIONS_CHANNEL].0.send(Recipients::All, message.clone(), false);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
+    let (replica, payer) = (cluster.get_replica(0), Actor::User(0).get_address());
+    wait_for(replica.wait_for_view(|view| view.state.get_account(&payer).nonce == 1)).await;
+    drop(receiver);
+    operator.await.unwrap();
 }
 
 /// Proposes `operation` under the header of a block that follows 256 MiB of unfinalized ones.
