@@ -81,7 +81,7 @@ pub struct Chain {
     pub takeovers: watch::Sender<Vec<TakeoverRecord>>,
     /// Settlement rules out any other takeover below this base height.
     pub min_takeover_height: AtomicU32,
-    /// Verified certificates of blocks after the head, from checkpoints on the base ledger.
+    /// Verified certificates of blocks after the head, from clients and from checkpoints.
     pub posted_certificates: broadcast::Sender<CertifiedHeader>,
     pub settled_segments: SetOnce<SettledSegments>,
     /// Each write shares it, because a write outlives the cancellation of its task.

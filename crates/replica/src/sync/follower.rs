@@ -60,7 +60,8 @@ pub async fn follow_peers(
     }
 }
 
-/// Commits the stored proposals up to the block of `certified`, if the node has all of them.
+/// Commits the stored proposals up to the block of `certified`, if the node has all of them. A
+/// watcher has them as shards. An operator has them in its journal, and commits them afterwards.
 pub async fn commit_proposals(
     chain: &Arc<Chain>,
     certified: CertifiedHeader,
@@ -73,8 +74,10 @@ pub async fn commit_proposals(
     }
     let segment_count = view.header.segment_count;
     let assemble = move || {
-        verify_certificates([&certified], &reader.network_id, &committee)
-            .map(|()| reader.proposals.assemble_commit(certified, &committee, segment_count))
+        verify_certificates([&certified], &reader.network_id, &committee).map(|()| {
+            reader.posted_certificates.send(certified.clone()).ok();
+            reader.proposals.assemble_commit(certified, &committee, segment_count)
+        })
     };
     let Some((record, segments)) = run_blocking(assemble).await? else { return Ok(()) };
     commit_encoded(chain, &view, EncodedCommit { record, segments }).await

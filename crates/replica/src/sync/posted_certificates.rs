@@ -66,12 +66,10 @@ async fn scan_base_blocks(chain: &Arc<Chain>) -> Result<(), StoreError> {
     }
 }
 
-/// An operator has the blocks in its consensus journal, and a watcher as shards.
 async fn offer_certificate(
     chain: &Arc<Chain>,
     certified: &CertifiedHeader,
 ) -> Result<(), StoreError> {
-    chain.posted_certificates.send(certified.clone()).ok();
     match commit_proposals(chain, certified.clone()).await {
         Err(SyncError::Store(error)) => Err(error),
         _ => Ok(()),

@@ -90,6 +90,24 @@ async fn survivors_commit_a_block_whose_certificate_is_only_in_a_checkpoint() {
     wait_for(cluster.get_replica(0).wait_for_view(|view| view.header == header)).await;
 }
 
+/// The watcher may have been unreachable, so only the operators' journals hold the block.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_surviving_operator_commits_a_block_whose_certificate_a_client_posts() {
+    let (mut cluster, header) = stall_transfer().await;
+    for index in 2..5 {
+        cluster.stop_node(index).await;
+    }
+    let mut quorum = cluster.ledger.quorum.clone();
+    quorum.header = header.clone();
+    let certified = quorum.certify_header(header.view, header.parent_view);
+    let node = cluster.build_client([0]).get_nodes()[0].clone();
+    wait_for(async {
+        while node.call(&route::SUBMIT_CERTIFICATE, &[], &certified).await.is_err() {}
+    })
+    .await;
+    assert_eq!(cluster.get_replica(0).get_view().header, header);
+}
+
 /// Forced exits may have taken the balances that these operators still see.
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_that_restart_without_the_base_ledger_issue_no_receipt() {
