@@ -230,19 +230,6 @@ impl Application {
                 && self.count_unfinalized_bytes(&block.header) <= MAX_UNFINALIZED_BYTES)
     }
 
-    /// Returns whether `block` is within this operator's own limit, so that a faulty leader cannot
-    /// make it execute more than an honest one. The limit is local, so it decides no certification.
-    pub fn check_operation_count(&self, block: &Block) -> bool {
-        let count: usize = block.segments.iter().map(|hashed| hashed.operation_ids.len()).sum();
-        let is_allowed = count <= self.chain.tuning.max_block_operations;
-        if !is_allowed {
-            let Header { leader, view, .. } = block.header;
-            tracing::warn!(%leader, view, count, "refusing a proposal above max_block_operations");
-            self.chain.metrics.refused_blocks.inc();
-        }
-        is_allowed
-    }
-
     /// Returns `None` to abstain, because a verdict is permanent and must be the same everywhere.
     pub async fn judge_block(&self, id: BlockId) -> Result<Option<bool>, StoreError> {
         let block = self.speculation.blocks.fetch_block(id).await;

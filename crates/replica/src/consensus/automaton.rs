@@ -85,7 +85,7 @@ impl Automaton {
     async fn check_proposal(self, context: ConsensusContext, id: BlockId) -> Option<bool> {
         let block = self.blocks.receive_block(id).await;
         wait_for_timestamp(&block).await;
-        if !self.application.is_fresh(&block) || !self.application.check_operation_count(&block) {
+        if !self.application.is_fresh(&block) {
             return None;
         }
         let is_valid = block.get_context() == context;
