@@ -232,6 +232,12 @@ impl Replica {
         self.chain.build_receipt(position).await.map(Some)
     }
 
+    /// Returns the length of the longest log of the current epoch that a submitted certificate proves.
+    pub fn count_certified_segments(&self) -> u64 {
+        let (epoch, segment_count) = *self.chain.submitted_log_end.lock();
+        if epoch == self.get_view().epoch { segment_count } else { 0 }
+    }
+
     /// Returns the length of the log at its last sync.
     pub fn count_durable_segments(&self) -> u64 {
         self.chain.durable_header.borrow().as_ref().map_or(0, |header| header.segment_count)

@@ -133,6 +133,8 @@ pub(crate) struct GuardStatus {
     /// The length of the longest checkpointed log whose data the guard has. `None` while the guard
     /// is behind the base ledger.
     pub stored_segment_count: Option<u64>,
+    /// The length of the longest log that a pending checkpoint names, or 0 if none is pending.
+    pub pending_segment_count: u64,
     pub takeovers: Vec<TakeoverRecord>,
     /// No base block below it holds another takeover.
     pub min_takeover_height: BaseHeight,

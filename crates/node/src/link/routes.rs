@@ -90,6 +90,9 @@ fn read_status(context: &Context) -> GuardStatus {
     GuardStatus {
         stored_segment_count: is_current
             .then(|| stored_counts.fold(settled.progress.segment_count, u64::max)),
+        pending_segment_count: (settled.list_pending_checkpoints())
+            .map(|checkpoint| checkpoint.segment_count)
+            .fold(0, u64::max),
         settled_position: get_settled_position(&settled.records),
         takeovers: list_takeovers(&settled.records).collect(),
         min_takeover_height: get_min_takeover_height(context, &settled),

@@ -37,10 +37,9 @@ async fn forward_without_quorum(
     next: Next,
 ) -> Result<Response, ApiError> {
     let is_payment_query = query::PAYMENT_PATHS.contains(&path.as_str());
-    // A node that is cut off cannot tell that from a stopped chain, unless receipts are suspended.
     if is_payment_query
         && !request.headers().contains_key(ACCEPT_STALE_HEADER)
-        && !is_progress_forced(&context)
+        && lacks_certified_segments(&context)
     {
         context.replica.wait_for_recent_view().await?;
     }
@@ -53,15 +52,21 @@ async fn forward_without_quorum(
         }
         return Ok(context.guard.forward_request(request).await.into_response());
     }
-    // With that header a watcher answers from an old head, which exits need while no quorum is up.
+    // A watcher answers from an old head too, because exits need that while no quorum is up.
     if is_payment_query && (context.kind == NodeKind::Operator || is_guard_behind(&context)) {
         context.replica.wait_for_recent_view().await?;
     }
     Ok(next.run(request).await)
 }
 
-fn is_progress_forced(context: &ReplicaContext) -> bool {
-    matches!(context.guard_status.borrow().precedence, SettledPrecedence::UntilImported(_))
+/// Whether a certificate or a checkpoint proves a longer log than the head and the settled ledger
+/// have. Forced progress ignores that log.
+fn lacks_certified_segments(context: &ReplicaContext) -> bool {
+    let (replica, status) = (&context.replica, context.guard_status.borrow());
+    let head_count = replica.get_view().header.segment_count;
+    let own_count = head_count.max(status.settled_position.log.get_leaf_count());
+    !matches!(status.precedence, SettledPrecedence::UntilImported(_))
+        && own_count < replica.count_certified_segments().max(status.pending_segment_count)
 }
 
 fn has_no_quorum(context: &ReplicaContext) -> bool {

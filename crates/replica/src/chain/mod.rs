@@ -83,6 +83,8 @@ pub struct Chain {
     pub min_takeover_height: AtomicU32,
     /// Verified certificates of blocks after the head, from clients and from checkpoints.
     pub posted_certificates: broadcast::Sender<CertifiedHeader>,
+    /// The highest epoch and segment count of a valid certificate that a client has submitted.
+    pub submitted_log_end: Mutex<(u64, u64)>,
     pub settled_segments: SetOnce<SettledSegments>,
     /// Each write shares it, because a write outlives the cancellation of its task.
     writes: Arc<tokio::sync::RwLock<()>>,
@@ -147,6 +149,7 @@ impl Chain {
             takeovers: watch::Sender::default(),
             min_takeover_height: AtomicU32::new(0),
             posted_certificates: broadcast::Sender::new(MAX_QUEUED_CERTIFICATES),
+            submitted_log_end: Mutex::default(),
             settled_segments: SetOnce::new(),
             load_genesis_state,
             writes: Arc::default(),

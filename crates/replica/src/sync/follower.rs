@@ -76,6 +76,9 @@ pub async fn commit_proposals(
     let assemble = move || {
         verify_certificates([&certified], &reader.network_id, &committee).map(|()| {
             reader.posted_certificates.send(certified.clone()).ok();
+            let mut log_end = reader.submitted_log_end.lock();
+            *log_end = (certified.header.epoch, certified.header.segment_count).max(*log_end);
+            drop(log_end);
             reader.proposals.assemble_commit(certified, &committee, segment_count)
         })
     };

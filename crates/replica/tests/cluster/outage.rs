@@ -17,7 +17,7 @@ use tovana_protocol::base::Checkpoint;
 use tovana_protocol::{Header, Operation, Parameters, Receipt, encode};
 use tovana_replica::{Block, Interceptor, Peer, View};
 
-use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
+use crate::cluster::{Cluster, wait_for, wait_until};
 use crate::damage::assert_unavailable;
 use crate::resumption::broadcast_checkpoint;
 
@@ -362,21 +362,4 @@ async fn watcher_commits_a_checkpointed_block_whose_shards_arrive_after_its_scan
     );
     cluster.peers.send_modify(|peers| peers[0].url = url);
     wait_for(cluster.get_replica(1).wait_for_view(|view| view.header == header)).await;
-}
-
-/// Both are on one side of a partition, which looks like an outage of all operators.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the client reports an old nonce")]
-async fn a_client_that_reaches_only_a_cut_off_watcher_reports_no_old_account() {
-    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
-    cluster.start_all().await;
-    cluster.stop_node(0).await;
-    cluster.peers.send_replace(Vec::new());
-    wait_until(|| cluster.get_replica(1).is_stalled(Duration::from_secs(6))).await;
-    cluster.start_node(0).await;
-    cluster.execute_transfers(0, 1).await;
-    let result = cluster.build_client([1]).read_account(Actor::User(0).get_address()).await;
-    if result.is_ok_and(|read| read.account.nonce == 0) {
-        fail_as_expected("the client reports an old nonce");
-    }
 }
