@@ -9,5 +9,6 @@
 - **Cost.** While a quorum withholds a certified block, a wallet of an earlier release cannot read the account for its exit.
 - **Remains.** With neither proof, the watcher receives exactly what it would if all operators had stopped, and must then answer. No fix keeps
   both properties. A certificate of a later committee is no proof, because the watcher cannot verify it.
+- **Undone.** Refusing at every old head passed the last test below. But released wallets send no header, so they could not exit with all operators down.
 - **Tests.** `a_cut_off_watcher_reports_no_account_from_before_a_posted_certificate`, `a_cut_off_watcher_reports_no_account_from_before_a_checkpoint`.
   Expected to fail: `a_cut_off_watcher_that_gets_no_certificate_reports_no_old_account`.

@@ -14,7 +14,6 @@ A model that did not write the code found these by reading. None was shown on se
 | The base ledger built a script's whole coin list under its lock. | It streams 4,096 outputs at a time. A longer list is no snapshot. | `a_long_coin_list_is_streamed_and_has_each_coin_once_although_a_block_is_mined` |
 | Strangers could hold all 64 snapshot downloads. | A download is charged to the port's byte budget. | `one_source_cannot_hold_every_snapshot_download` |
 | A faulty leader's manifests and shards expanded to blocks that the byte limit did not count. | The cache keeps 128 MiB of blocks, those of the current view first, and rebuilds four at a time. | `blocks_of_other_views_are_bounded_and_evict_none_of_the_current_view` |
-| Only a leader limited a block's operations, so a faulty one could fill 8 MiB. | A voter notarizes no block above its own `max_block_operations`, so operators must set it alike. Costly operations are bounded only by that count and the ledger's limits. | `a_faulty_leader_causes_no_more_execution_than_an_honest_one` |
 | A leader dropped a forwarded operation whose nonce a failing one held, so its owners objected to that leader. | A verified operation evicts one of its nonce that fails on the finalized state. One that still waits for an earlier nonce stays. | `a_forwarded_transfer_replaces_a_failing_one_with_its_nonce`, `a_failing_operation_keeps_no_forwarded_one_from_the_leader` |
 
 These remain. Each test is marked as expected to fail.
@@ -22,5 +21,6 @@ These remain. Each test is marked as expected to fail.
 | Fault | Why it is open | Test |
 |---|---|---|
 | A faulty quorum's commit above 256 MiB cannot be downloaded. | A commit is executed and stored whole. With paging alone, that quorum could make a watcher buffer 48 GB. Storing pages early would race with the commits of consensus, and the quorum could still withhold them. | `a_watcher_downloads_a_commit_of_over_256_mib` |
+| Only a leader limits a block's execution time. | A verdict must be the same everywhere, so the limit needs a cost for each operation, as a rule of the ledger. Refusing to notarize above the voter's own `max_block_operations` passed the test, but would refuse honest leaders with a higher setting. | `a_faulty_leader_causes_no_more_execution_than_an_honest_one` |
 | If the base ledger's spill file fails, an evicted package can miss its block. | No eviction order is safe, because bids can be withdrawn. | `every_evicted_package_confirms_if_the_spill_file_fails` |
 | A wallet downloads a script's whole coin list. | A truncated list would let strangers hide a connector or a claim root, and pages would take as long. | `a_coin_list_stays_small_however_many_outputs_strangers_create` |

@@ -38,7 +38,7 @@ pub use settlement::*;
 pub use statement::*;
 pub use status::*;
 
-/// A request with this header gets an account even if the node has no recent block.
+/// A request with this header gets a watcher's account even if that watcher knows of later blocks.
 pub const ACCEPT_STALE_HEADER: &str = "tovana-accept-stale";
 /// The largest JSON request body.
 pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
