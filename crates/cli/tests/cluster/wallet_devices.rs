@@ -14,7 +14,7 @@ use tovana_harness::wait::wait_until;
 use tovana_protocol::Role;
 
 use crate::support::Fixture;
-use crate::wallet_recovery::{start_server, write_network};
+use crate::wallet_recovery::{start_congestion, start_server, write_network};
 use crate::wallet_repeats::{Case, run_cases, start_devnet, write_proxied_network};
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User};
 
@@ -91,6 +91,19 @@ async fn different_commands_for_one_row_pay_it_once() {
         check_partly_executed_version,
         check_expired_first_version,
     );
+    check_repeat_in_congestion(Case::create(&devnet, 15).await).await;
+}
+
+/// The fee for a new withdrawal would exceed the amount, and a repeat pays no fee.
+async fn check_repeat_in_congestion(case: Case<'_>) {
+    let [paid, stored, new] = ["--idempotency-key=a", "--idempotency-key=b", "--idempotency-key=c"]
+        .map(|key| ["withdraw", "5000", key]);
+    case.first.run_wallet(&paid).await;
+    case.first.store_command(&stored).await;
+    start_congestion(case.devnet).await;
+    case.second.expect_error(&new, "is congested").await;
+    assert_eq!(case.second.run_wallet(&paid).await["is_repeat"], true);
+    case.first.kill_at_event(&stored, "resuming").await;
 }
 
 async fn check_withdrawal_held_by_relay(case: Case<'_>) {
@@ -133,7 +146,7 @@ async fn check_partly_executed_version(case: Case<'_>) {
     assert_eq!(case.list_base_payments(0).await, [3_000, 5_000, 9_000]);
 }
 
-/// The nodes answer that the first version has no records, as they do after 91 days.
+/// The nodes answer that the first version has no records.
 async fn check_expired_first_version(case: Case<'_>) {
     let pending = case.store_version(&[3_000]).await.pop().unwrap();
     case.withdraw_version(&[3_000]).await;

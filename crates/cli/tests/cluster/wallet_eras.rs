@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::{MethodFilter, get};
+use tovana_client::api::route;
+use tovana_client::api::server::Json;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::Amount;
+use tovana_protocol::{Amount, Role};
 
 use crate::support::Fixture;
-use crate::wallet_repeats::Case;
+use crate::wallet_recovery::write_network;
+use crate::wallet_repeats::{Case, start_proxy, write_proxied_network};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn large_withdrawal_of_era_1_is_paid_once_and_an_exit_blocks_no_payroll() {
@@ -30,4 +36,21 @@ async fn large_withdrawal_of_era_1_is_paid_once_and_an_exit_blocks_no_payroll() 
     case.first.run_wallet(&["exit", "5000"]).await;
     let payroll = ["send", &case.write_rows("recipient", &[(0, 700), (1, 700)]), "--name=may"];
     assert_eq!(case.first.run_wallet(&payroll).await["paid_count"], 2);
+    check_unknown_era(&case, &payroll).await;
+}
+
+/// The second device has the network file of era 1, and repeats a `payroll` that was paid in era 2.
+async fn check_unknown_era(case: &Case<'_>, payroll: &[&str]) {
+    case.wait_for_nodes().await;
+    let router = Router::new().route(route::GET_ERA.path, get(StatusCode::BAD_GATEWAY));
+    let network = write_proxied_network(&case.second, router).await;
+    let arguments = [payroll, &[&network, "--timeout=3s"]].concat();
+    case.second.expect_error(&arguments, "cannot tell whether the network has upgraded").await;
+
+    let mut network = case.devnet.network.clone();
+    let watcher = network.nodes.iter_mut().find(|node| node.role != Role::Operator).unwrap();
+    let router = Router::new().route(route::GET_ERA.path, get(async || Json(None::<()>)));
+    watcher.api_url = start_proxy(watcher.api_url.clone(), router, MethodFilter::GET).await;
+    let network = write_network(&case.second, &network);
+    assert_eq!(case.second.run_wallet(&[payroll, &[&network]].concat()).await["is_repeat"], true);
 }

@@ -347,15 +347,7 @@ async fn default_fee_never_exceeds_the_amount() {
     let devnet = start_devnet(&fixture).await;
     let (user, payee) = (User::restore_funded(&devnet, "user").await, derive_payee(1).to_string());
     request_coin(&devnet, 900_000).await;
-    let congestion = Congestion {
-        initial_fee_rate: 20_000,
-        fee_rate_increase_per_block: 0,
-        max_fee_rate: 20_000,
-    };
-    // The mempool is refilled only after each block, so a quote during mining could be low.
-    devnet.base_admin.set_block_interval(None).await.unwrap();
-    devnet.base_admin.set_congestion(Some(congestion)).await.unwrap();
-    devnet.base_admin.mine_blocks(1).await.unwrap();
+    start_congestion(&devnet).await;
     let amount = get_fees(&devnet).min_vault_amount.to_string();
     for command in [&["send-base", &payee][..], &["deposit"], &["withdraw"]] {
         user.expect_error(&[command, &[&amount]].concat(), "pass --fee").await;
@@ -398,4 +390,17 @@ async fn interrupted_payroll_without_a_name_is_finished_by_its_rows() {
     let fees = sum_transfer_fees(&devnet, 2, 3);
     user.wait_for_balance("balance", STARTING_BALANCE - 12 - fees).await;
     user.expect_error(&["send", "--file", &file], "again, pass --from-nonce 2").await;
+}
+
+/// Raises the base fee to 20,000, and stops mining.
+pub async fn start_congestion(devnet: &Devnet) {
+    let congestion = Congestion {
+        initial_fee_rate: 20_000,
+        fee_rate_increase_per_block: 0,
+        max_fee_rate: 20_000,
+    };
+    // The mempool is refilled only after each block, so a quote during mining could be low.
+    devnet.base_admin.set_block_interval(None).await.unwrap();
+    devnet.base_admin.set_congestion(Some(congestion)).await.unwrap();
+    devnet.base_admin.mine_blocks(1).await.unwrap();
 }

@@ -3,8 +3,9 @@
 //! Each case has its own account and payees, so the cases of a test share one devnet.
 
 use axum::Router;
-use axum::http::{StatusCode, Uri};
-use axum::routing::get;
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::routing::{MethodFilter, get, on};
 use bitcoin::hashes::{Hash as _, sha256};
 use futures::FutureExt as _;
 use futures::future::join_all;
@@ -115,7 +116,7 @@ impl<'a> Case<'a> {
         amounts
     }
 
-    async fn list_unfinished(&self) -> Value {
+    pub async fn list_unfinished(&self) -> Value {
         self.first.run_wallet(&["balance"]).await["unfinished"].take()
     }
 
@@ -208,13 +209,8 @@ async fn check_partly_adopted_payroll(case: Case<'_>) {
 /// The stored work is restored from a backup after it has ended.
 async fn check_copied_directory(case: Case<'_>) {
     let [recipient, other] = [0, 1].map(|index| case.derive_recipient(index).to_string());
-    let create_backup = |name: &str| {
-        let path = case.first.find_store_directory().join(format!("payrolls/{name}.json"));
-        let bytes = std::fs::read(&path).unwrap();
-        move || std::fs::write(path, bytes).unwrap()
-    };
     case.first.store_command(&["send", &recipient, "10"]).await;
-    let restore_backup = create_backup("transfer");
+    let restore_backup = case.create_backup(None);
     case.second.run_wallet(&["send", &other, "20"]).await;
     let id = case.first.run_wallet(&["resume"]).await["id"].take();
     restore_backup();
@@ -222,7 +218,7 @@ async fn check_copied_directory(case: Case<'_>) {
 
     let payroll = ["send", &case.write_rows("recipient", &[(2, 30)]), "--name=may"];
     case.first.store_command(&payroll).await;
-    let restore_backup = create_backup(&sha256::Hash::hash(b"may").to_string());
+    let restore_backup = case.create_backup(Some("may"));
     case.first.run_wallet(&["cancel", "may"]).await;
     restore_backup();
     case.first.expect_error(&["resume"], "has cancelled these payments").await;
@@ -234,6 +230,18 @@ async fn check_copied_directory(case: Case<'_>) {
 async fn check_required_amount(case: Case<'_>) {
     let arguments = ["send", &case.derive_recipient(0).to_string(), "2000000"];
     case.first.expect_error(&arguments, "below the required 2000110").await;
+
+    // The balance covers the unpaid row and two records, but not the fee of the name's marker.
+    case.first.run_wallet(&[arguments[0], arguments[1], "10"]).await;
+    case.wait_for_nodes().await;
+    let balance = STARTING_BALANCE - 120;
+    let [unfunded, funded] =
+        [210, 220].map(|fee| case.write_rows("recipient", &[(0, 10), (1, balance - fee)]));
+    let build_arguments = |file| ["send", file, "--name=may", "--from-nonce=0"];
+    let expected = format!("balance {balance} is below the required {}", balance + 10);
+    case.first.expect_error(&build_arguments(&unfunded), &expected).await;
+    case.first.run_wallet(&build_arguments(&funded)).await;
+    case.first.wait_for_balance("balance", 0).await;
 }
 
 async fn check_corrected_payroll(case: Case<'_>) {
@@ -370,7 +378,7 @@ async fn check_concurrent_reports(case: Case<'_>) {
     assert_eq!(case.first.run_wallet(&arguments).await["is_repeat"], true);
 }
 
-/// The nodes answer that the key has no record, as they do 91 days after its last payment.
+/// The nodes answer that the key has no record, although the history has its payments.
 async fn check_expired_key(case: Case<'_>) {
     let (file, recipient) = (case.write_rows("recipient", &[(0, 10)]), case.derive_recipient(1));
     let transfer = ["send", &recipient.to_string(), "20", "--idempotency-key=7"];
@@ -399,16 +407,21 @@ async fn start_network_without_keys(user: &User) -> String {
 pub async fn write_proxied_network(user: &User, router: Router) -> String {
     let mut network = Network::load(&user.directory.join("network.toml")).unwrap();
     for node in &mut network.nodes {
-        let target = node.api_url.clone();
-        let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let forward = async move |uri: Uri| {
-            let path = uri.path_and_query().unwrap();
-            let response = http_client.get(format!("{target}{path}")).send().await.unwrap();
-            (response.status(), response.bytes().await.unwrap())
-        };
-        node.api_url = start_server(router.clone().fallback(get(forward))).await;
+        node.api_url = start_proxy(node.api_url.clone(), router.clone(), MethodFilter::GET).await;
     }
     write_network(user, &network)
+}
+
+/// Returns the URL of a server that forwards each request with one of `methods` that `router` lacks.
+pub async fn start_proxy(target: String, router: Router, methods: MethodFilter) -> String {
+    let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let forward = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let path = uri.path_and_query().unwrap();
+        let request = http_client.request(method, format!("{target}{path}"));
+        let response = request.headers(headers).body(body).send().await.unwrap();
+        (response.status(), response.bytes().await.unwrap())
+    };
+    start_server(router.fallback(on(methods, forward))).await
 }
 
 /// Such a wallet named a file after its rows, and used that name as the key.

@@ -221,12 +221,12 @@ impl Schedule<'_> {
     }
 }
 
-async fn run_command(device: &User, arguments: &[&str]) -> Output {
+pub async fn run_command(device: &User, arguments: &[&str]) -> Output {
     let output = device.build_command(arguments).output();
     tokio::time::timeout(TIMEOUT, output).await.unwrap().unwrap()
 }
 
-fn describe_output(output: &Output) -> String {
+pub fn describe_output(output: &Output) -> String {
     let errors = String::from_utf8_lossy(&output.stderr);
     let last_error = errors.lines().last().filter(|_| !output.status.success());
     last_error.unwrap_or("succeeded").to_owned()

@@ -146,14 +146,20 @@ pub struct RunningCommand {
 
 impl RunningCommand {
     /// Returns whether the command fails for an equal payment before it quotes a new one.
-    pub async fn wait_for_refusal(mut self) -> bool {
+    pub async fn wait_for_refusal(self) -> bool {
+        let line = self.wait_for_any_event(&["error", "quote"]).await;
+        line.contains("nothing was sent") && line.contains("an equal")
+    }
+
+    /// Returns the first line that reports one of `events`, or an empty one if the command ends first.
+    pub async fn wait_for_any_event(mut self, events: &[&str]) -> String {
         let read_events = async {
             while let Some(line) = self.lines.next_line().await.unwrap() {
-                if line.contains(r#""event":"error""#) || line.contains(r#""event":"quote""#) {
-                    return line.contains("nothing was sent") && line.contains("an equal");
+                if events.iter().any(|event| line.contains(&format!(r#""event":"{event}""#))) {
+                    return line;
                 }
             }
-            false
+            String::new()
         };
         tokio::time::timeout(TIMEOUT, read_events).await.unwrap()
     }
