@@ -27,11 +27,14 @@ async fn row_that_cannot_be_compared_or_revoked_stays_unfinished_and_unpaid() {
     let (replaced, idle) = (Case::create(&devnet, 2).await, Case::create(&devnet, 3).await);
     let arguments = ["withdraw", "5000", "--idempotency-key=a"];
     tokio::join!(replaced.first.store_command(&arguments), idle.first.store_command(&arguments));
+    let forced = Case::create(&devnet, 4).await;
+    forced.first.store_command(&arguments).await;
     check_revocation_without_funds(Case::create(&devnet, 1).await).await;
 
     // Both have expired. A copy of the first may have failed, after which it was made under a new key.
     replaced.second.run_wallet(&["withdraw", "5000", "--idempotency-key=b"]).await;
     replaced.first.expect_error(&["resume"], "expired unexecuted").await;
+    forced.first.expect_error(&["exit"], "expired unexecuted").await;
     assert_eq!(idle.first.run_wallet(&["resume"]).await["amount"], 5_000);
 }
 

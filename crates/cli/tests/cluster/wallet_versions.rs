@@ -26,7 +26,11 @@ async fn resume_pays_no_replaced_row_and_reports_every_failure() {
         check_named_correction,
         check_queued_equal_transfer,
         check_two_failures,
+        check_backup_of_adopted_correction,
+        check_older_payment_with_same_reference,
+        check_withdrawal_with_other_reference,
     );
+    check_overlapping_withdrawals(Case::create(&devnet, 15).await).await;
 }
 
 async fn check_unfunded_correction(case: Case<'_>) {
@@ -126,4 +130,46 @@ async fn check_two_failures(case: Case<'_>) {
     }
     let errors = String::from_utf8(run_command(&case.first, &["resume"]).await.stderr).unwrap();
     assert!(errors.contains("was dropped") && errors.contains("a corrected version"), "{errors}");
+}
+
+async fn check_backup_of_adopted_correction(case: Case<'_>) {
+    let [original, corrected] = [10, 15].map(|it| case.write_rows("recipient", &[(0, it)]));
+    case.first.store_command(&["send", &original, "--name=may"]).await;
+    let restore_backup = case.create_backup(Some("may"));
+    case.first.run_wallet(&["send", &case.derive_recipient(0).to_string(), "15"]).await;
+    case.first.run_wallet(&["send", &corrected, "--name=may", "--from-nonce=0"]).await;
+    restore_backup();
+    case.first.expect_error(&["resume"], "or removed rows").await;
+}
+
+async fn check_older_payment_with_same_reference(case: Case<'_>) {
+    for option in ["--reference=a", "--reference=b"] {
+        case.first.run_wallet(&["send", &case.derive_recipient(0).to_string(), "10", option]).await;
+    }
+    let file = case.write_rows("recipient", &[(0, 10)]);
+    let result = case.first.run_wallet(&["send", &file, "--reference=a", "--from-nonce=0"]).await;
+    assert_eq!(result["rows"][0]["nonce"], 0);
+}
+
+async fn check_withdrawal_with_other_reference(case: Case<'_>) {
+    let destination = case.derive_destination(0);
+    case.first.run_wallet(&["withdraw", "5000", "--to", &destination, "--reference=b"]).await;
+    case.wait_for_nodes().await;
+    let file = case.write_rows("destination", &[(0, 5_000)]);
+    let arguments = ["withdraw", &file, "--reference=a", "--from-nonce=0"];
+    case.first.expect_error(&arguments, "but their references are").await;
+}
+
+/// An equal withdrawal is interrupted while a new one waits for its connector.
+async fn check_overlapping_withdrawals(case: Case<'_>) {
+    let (admin, arguments) = (&case.devnet.base_admin, ["withdraw", "5000"]);
+    case.second.store_command(&arguments).await;
+    admin.set_block_interval(None).await.unwrap();
+    let [source, target] = [&case.second, &case.first].map(|it| it.find_store_directory());
+    std::fs::remove_dir_all(target.join("account")).unwrap();
+    let mut command = case.first.start_command(&arguments);
+    command.wait_for_event("requesting_connector").await;
+    std::fs::rename(source.join("withdrawals"), target.join("withdrawals")).unwrap();
+    admin.set_block_interval(case.devnet.config.block_interval).await.unwrap();
+    assert!(command.wait_for_refusal().await);
 }

@@ -317,17 +317,26 @@ impl Wallet {
         let ends = join_all(withdrawals.iter().map(|it| self.may_have_ended(it))).await;
         let rows = withdrawals.iter().zip(ends);
         // A copy of an expired withdrawal may have been reported as failed, and then made again.
-        // That takes another operation of the account.
+        // That takes another debit. An exit's nonce may be ahead of the account's, so it shows none.
         let is_final = match rows.clone().filter(|row| row.1).map(|row| row.0.nonce).min() {
-            Some(nonce) => {
-                !self.client.get_account(self.get_address()).await.is_ok_and(|it| it.nonce <= nonce)
-            }
+            Some(nonce) => self.has_debit_since(nonce).await.unwrap_or(true),
             None => false,
         };
         let renewals = Vec::from_iter(rows.map(|(pending, has_ended)| async move {
-            if has_ended && is_final { pending.clone() } else { self.renew_deadline(pending).await }
+            if has_ended && (is_final || pending.is_forced) {
+                pending.clone()
+            } else {
+                self.renew_deadline(pending).await
+            }
         }));
         join_all(renewals).await
+    }
+
+    /// Whether the account has used `nonce`, or has made an exit since, which needs no nonce.
+    async fn has_debit_since(&self, nonce: u64) -> Result<bool, ClientError> {
+        Ok(!self.client.list_posted_exits(self.get_address()).await?.is_empty()
+            || self.client.get_account(self.get_address()).await?.nonce > nonce
+            || !self.list_executed_withdrawals(nonce).await?.is_empty())
     }
 
     /// Whether the log of era 2 may have passed the deadline of `pending` without executing it.

@@ -283,7 +283,7 @@ impl Wallet {
     }
 
     /// Lists the withdrawals and exits that were signed with `first_nonce` or more.
-    async fn list_executed_withdrawals(
+    pub(super) async fn list_executed_withdrawals(
         &self,
         first_nonce: u64,
     ) -> Result<ExecutedWithdrawals, ClientError> {

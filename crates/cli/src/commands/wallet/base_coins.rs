@@ -4,7 +4,7 @@ use std::fs::File;
 
 use anyhow::{Context as _, ensure};
 use bitcoin::{Address, Network, OutPoint, Transaction, TxOut};
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tovana_client::{ClientError, PendingDeposit, Wallet};
@@ -67,7 +67,7 @@ pub async fn resume_payments(
     drop(lock);
     let results =
         payments.iter().map(|(payment, _)| finish_payment(session, wallet, store, payment));
-    session.console.merge_results(join_all(results).await)
+    session.console.merge_results(FuturesUnordered::from_iter(results)).await
 }
 
 /// Lists the inputs of unfinished deposits and payments, which no other transaction may spend.

@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 use std::io::{self, Write as _};
+use std::pin::pin;
 
+use futures::{Stream, StreamExt as _};
 use serde::Serialize;
 use serde_json::json;
 use tovana_client::ClientError;
@@ -33,15 +35,22 @@ impl Console {
         result.inspect_err(|error| self.print_warning(format_args!("Warning: {error:#}"))).ok()
     }
 
-    /// Returns the last error, and prints the others. Their work may have ended, so no later command would.
-    pub fn merge_results(
+    /// Returns the last error of `results`, which has an exact size. Any but the last result is printed
+    /// at once if it is an error: its work may have ended, and the command may be interrupted.
+    pub async fn merge_results(
         &self,
-        results: impl IntoIterator<Item = anyhow::Result<()>>,
+        results: impl Stream<Item = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
-        let mut errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
-        let last_error = errors.pop();
-        errors.iter().for_each(|error| self.print_warning(format_args!("{error:#}")));
-        last_error.map_or(Ok(()), Err)
+        let (mut results, mut merged) = (pin!(results), Ok(()));
+        while let Some(result) = results.next().await {
+            if let Err(error) = &result
+                && results.size_hint().0 > 0
+            {
+                self.print_warning(format_args!("{error:#}"));
+            }
+            merged = result.and(merged);
+        }
+        merged
     }
 
     /// Shows what is about to be paid. At a terminal, fails unless the user agrees.

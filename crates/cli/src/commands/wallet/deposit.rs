@@ -1,7 +1,7 @@
 //! `deposit` and `faucet`.
 
 use anyhow::{Context as _, ensure};
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde_json::json;
 use tokio::sync::Notify;
 use tovana_base::AdminClient;
@@ -131,10 +131,10 @@ pub async fn resume_deposits(
     for deposit in &mut deposits {
         deposit.max_fee = limits.max_fee.or(deposit.max_fee);
     }
-    let results = join_all(
+    let results = FuturesUnordered::from_iter(
         deposits.iter().map(|deposit| finish_deposit(session, wallet, store, deposit, || {})),
     );
-    session.console.merge_results(results.await)
+    session.console.merge_results(results).await
 }
 
 async fn finish_deposit(

@@ -36,6 +36,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context as _;
+use futures::FutureExt as _;
+use futures::stream::FuturesUnordered;
 use tovana_protocol::Digest;
 
 use self::session::Session;
@@ -199,11 +201,11 @@ async fn resume_work(session: &Session, limits: &deposit::Limits) -> anyhow::Res
         return session.console.print_result(&serde_json::json!({}), "Nothing to resume.");
     }
     let (wallet, store) = session.open_wallet()?;
-    let (transfers, payments, deposits, withdrawals) = tokio::join!(
-        send::resume_transfers(session, wallet.clone(), &store),
-        base_coins::resume_payments(session, &wallet, &store),
-        deposit::resume_deposits(session, &wallet, &store, limits),
-        payout::resume_withdrawals(session, &wallet, &store, untracked, posted),
-    );
-    session.console.merge_results([withdrawals, deposits, payments, transfers])
+    let results = FuturesUnordered::from_iter([
+        send::resume_transfers(session, wallet.clone(), &store).boxed_local(),
+        base_coins::resume_payments(session, &wallet, &store).boxed_local(),
+        deposit::resume_deposits(session, &wallet, &store, limits).boxed_local(),
+        payout::resume_withdrawals(session, &wallet, &store, untracked, posted).boxed_local(),
+    ]);
+    session.console.merge_results(results).await
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Context as _;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde_json::json;
 use tovana_client::api::{UnpaidWithdrawal, WithdrawalState};
 use tovana_client::{
@@ -64,8 +64,10 @@ pub async fn finish_runs(
     store: &Store,
     runs: Vec<Run>,
 ) -> anyhow::Result<()> {
-    let results = join_all(runs.into_iter().map(|run| finish_run(session, wallet, store, run)));
-    session.console.merge_results(results.await)
+    let results = FuturesUnordered::from_iter(
+        runs.into_iter().map(|run| finish_run(session, wallet, store, run)),
+    );
+    session.console.merge_results(results).await
 }
 
 async fn finish_run(

@@ -214,8 +214,9 @@ impl Payroll {
         }
     }
 
+    /// With `from_nonce`, the new rows may be adopted, and then the hash chain does not diverge.
     pub fn needs_revocation(&self) -> bool {
-        self.has_removed_rows && !self.is_divergent
+        self.has_removed_rows && (!self.is_divergent || self.from_nonce.is_some())
     }
 
     fn list_terms(&self) -> Vec<((Address, Amount), &str)> {

@@ -188,7 +188,17 @@ pub async fn match_network_record(
     }
     if let Some(search) = build_search(client, store, account, payroll, searched_nonce)? {
         let matches = search.match_rows(&list_unsigned_rows(payroll)).await?;
-        let unassigned = adopt_payments(payroll, matches.into_iter().flatten().collect());
+        let mut unassigned = match payroll.list_unpaid().all(|entry| entry.reference.is_empty()) {
+            false if matches.iter().any(Option::is_some) => {
+                // The payment with a row's reference need not be the newest equal one.
+                search.list_equal_payments(&list_unsigned_rows(payroll)).await?
+            }
+            _ => matches.into_iter().flatten().collect(),
+        };
+        unassigned = adopt_payments(payroll, unassigned);
+        let unsigned = payroll.entries.iter().filter(|entry| entry.nonce.is_none());
+        let rows: HashSet<_> = unsigned.map(|it| Some((it.recipient, it.amount))).collect();
+        unassigned.retain(|sent| rows.contains(&sent.action.action.get_transfer()));
         if let Some(SentAction { action, .. }) = unassigned.first() {
             bail!(
                 "nothing was sent: nonce {} is the {}, but the file's equal row has another \

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, bail, ensure};
 use futures::future::OptionFuture;
+use futures::{StreamExt as _, stream};
 use serde_json::json;
 use tovana_client::api::Account;
 use tovana_client::{Client, ClientError, PayrollEntry, TransferQuote, Wallet};
@@ -160,11 +161,8 @@ pub async fn resume_transfers(
         let first_nonce = payroll.list_unpaid().filter_map(|entry| entry.nonce).min();
         (payroll.has_unsigned_rows(), first_nonce.unwrap_or(u64::MAX))
     });
-    let mut results = Vec::new();
-    for payroll in payrolls {
-        results.push(resume_payroll(session, wallet.clone(), store, payroll).await);
-    }
-    session.console.merge_results(results)
+    let resume = |payroll| resume_payroll(session, wallet.clone(), store, payroll);
+    session.console.merge_results(stream::iter(payrolls).then(resume)).await
 }
 
 async fn resume_payroll(

@@ -209,7 +209,7 @@ impl Order<'_> {
         let mut selected_fee = self.fee;
         loop {
             let lock = session.lock_store(store).await?;
-            if let Some(run) = self.find_interrupted_run()? {
+            if let Some(run) = self.find_interrupted_run(!connectors.is_empty())? {
                 return Ok(Some(run));
             }
             let (wallet, mut locks) = match connectors.is_empty() {
@@ -262,12 +262,17 @@ impl Order<'_> {
         Ok((wallet, locks))
     }
 
-    /// Repeating an interrupted command finishes it.
-    fn find_interrupted_run(&self) -> anyhow::Result<Option<Run>> {
+    /// Repeating an interrupted command finishes it. `is_quoted` says that this one began as a new payment.
+    fn find_interrupted_run(&self, is_quoted: bool) -> anyhow::Result<Option<Run>> {
         let Self { session, wallet, store, .. } = self;
         let Some(mut run) = self.request.find_repeated_run(wallet, store, &self.rows)? else {
             return Ok(None);
         };
+        ensure!(
+            !(is_quoted && self.request == Request::Single),
+            "nothing was sent: another command with an equal withdrawal has been interrupted; run \
+             `tovana wallet resume` first"
+        );
         session.console.print_progress(
             &json!({ "event": "resuming", "nonce": run.withdrawals[0].nonce }),
             "An interrupted command signed the same. Finishing it, and paying it once.",
@@ -365,6 +370,14 @@ impl Order<'_> {
         for (part, sent) in parts.iter().zip(matches) {
             match sent {
                 Some(sent) if !self.is_refunded(sent.action.nonce).await? => {
+                    let references = [sent.action.action.get_reference(), &part.label.reference];
+                    ensure!(
+                        references[0] == references[1] || references.contains(&""),
+                        "nothing was sent: the withdrawal with nonce {} equals a row, but their \
+                         references are {references:?}; withdraw only the rows that `tovana wallet \
+                         statement` lacks, under a new --idempotency-key",
+                        sent.action.nonce
+                    );
                     self.earlier_nonces.borrow_mut().insert(sent.action.nonce);
                 }
                 _ => due_rows.push(part.clone()),
