@@ -287,16 +287,24 @@ fn build_search<'a>(
     if unfinished.is_some_and(|stored| stored.is_keyed && stored.start_nonce.is_none()) {
         payroll.start_nonce.get_or_insert(0);
     }
-    let first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
+    let mut first_nonce = searched_nonce.or(payroll.from_nonce).or(payroll.start_nonce);
     let Some(kind) = select_row_kind(client, payroll, searched_nonce.is_some()) else {
         return Ok(None);
     };
+    // The read of the key's record is stale if it shows fewer paid rows than the stored payroll.
+    let count_paid = |payroll: &Payroll| payroll.list_paid_nonces().count();
+    let is_stale = stored.as_ref().is_some_and(|stored| count_paid(stored) > count_paid(payroll));
+    if is_stale && searched_nonce.is_none() {
+        // Another device may have paid rows before this directory began.
+        first_nonce = stored.iter().flat_map(Payroll::list_paid_nonces).chain(first_nonce).min();
+    }
     // A name tells this payroll from the directory's other payments, but not from unknown ones.
     // `from_nonce` counts every payment, as it does on another device.
-    let mut excluded = match payroll.has_generated_name() || payroll.from_nonce.is_some() {
-        true => NonceSet::default(),
-        false => NonceSet::load(store)?,
-    };
+    let mut excluded =
+        match payroll.has_generated_name() || is_stale || payroll.from_nonce.is_some() {
+            true => NonceSet::default(),
+            false => NonceSet::load(store)?,
+        };
     excluded.insert_all(payroll.entries.iter().filter_map(|entry| entry.nonce));
     let key = payroll.is_keyed.then(|| payroll.get_key()).transpose()?;
     let (from_nonce, name) = (payroll.from_nonce, stored.and_then(|stored| stored.name));
