@@ -596,6 +596,7 @@ async fn check_repeat_during_resume(case: Case<'_>) {
     case.first.store_command(&withdraw).await;
     admin.set_block_interval(None).await.unwrap();
     case.first.kill_at_event(&send_base, "confirmed").await;
+    check_queued_base_payment(&case, &send_base).await;
     let mut resume = case.first.start_command(&["resume"]);
     let events = resume.wait_for_event("acknowledged").await;
     if !events.contains(&"confirmed".to_owned()) {
@@ -607,6 +608,20 @@ async fn check_repeat_during_resume(case: Case<'_>) {
     admin.set_block_interval(case.devnet.config.block_interval).await.unwrap();
     assert!(resume.child.wait().await.unwrap().success());
     assert_eq!(case.list_base_payments(0).await, [5_000, 7_000]);
+}
+
+/// The interrupted payment's record appears while an equal command waits for the store's lock.
+async fn check_queued_base_payment(case: &Case<'_>, arguments: &[&str]) {
+    let [lock_path, records, hidden] =
+        ["lock", "base-payments", "hidden"].map(|it| case.first.find_store_directory().join(it));
+    let lock = std::fs::File::open(lock_path).unwrap();
+    lock.lock().unwrap();
+    std::fs::rename(&records, &hidden).unwrap();
+    let mut command = case.first.start_command(arguments);
+    command.wait_for_event("waiting_for_lock").await;
+    std::fs::rename(&hidden, &records).unwrap();
+    drop(lock);
+    assert!(command.wait_for_refusal().await);
 }
 
 /// No ledger shows the exit, because the operators are gone and forced progress has not started.

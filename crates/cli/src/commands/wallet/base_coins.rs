@@ -104,11 +104,19 @@ async fn prepare_payment(
 ) -> anyhow::Result<(BasePayment, Vec<File>)> {
     let (client, address, amount) =
         (wallet.get_client(), arguments.address.to_string(), arguments.amount);
+    // This command repeats only a payment whose own command had ended before the wait for the lock.
+    let mut ended_names = store.list_names(BASE_PAYMENTS)?;
+    ended_names.retain(|name| matches!(store.try_share_origin(BASE_PAYMENTS, name), Ok(Some(_))));
     let _lock = session.lock_store(store).await?;
     let is_repeated = |record: &LoadedRecord<BasePayment>| {
         record.is_interrupted && record.value.address == address && record.value.amount == amount
     };
     if let Some(record) = store.lock_records(BASE_PAYMENTS)?.into_iter().find(is_repeated) {
+        ensure!(
+            ended_names.contains(&record.name),
+            "nothing was sent: another command with an equal payment has been interrupted; run \
+             `tovana wallet resume` first"
+        );
         let (payment, lock) = (record.value, record.lock);
         let lock = lock.context(
             "nothing was sent: another process is finishing an equal interrupted payment; wait for \
