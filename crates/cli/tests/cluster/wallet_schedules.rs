@@ -95,7 +95,7 @@ impl Schedule<'_> {
     fn get_row(&self, payee: u8) -> (u8, u64) {
         let index = self.intents.iter().position(|it| it.payees.contains(&payee)).unwrap();
         match self.command {
-            "send" => (payee, 2_000),
+            "send" => (payee, 2_000 - u64::from(payee / 2)),
             _ => (2 * index as u8 + payee % 2, 2_000 - u64::from(payee / 2)),
         }
     }
