@@ -15,6 +15,7 @@ pub struct Metrics {
     imported_height: Gauge,
     operation_count: Gauge,
     mempool_operation_count: Gauge,
+    pub cached_block_count: Gauge,
     pub is_voting: Gauge,
     pub is_forked: Gauge,
     pub journal_sync_seconds: DurationHistogram,
@@ -69,6 +70,7 @@ impl Metrics {
             ("imported_height", "Last imported base block", &self.imported_height),
             ("log_operations", "Operations in the log", &self.operation_count),
             ("mempool_operations", "Operations in the mempool", &self.mempool_operation_count),
+            ("cached_blocks", "Blocks that consensus holds or awaits", &self.cached_block_count),
             ("is_voting", "1 while this node takes part in consensus", &self.is_voting),
             ("is_forked", "1 while the log conflicts with the settled one", &self.is_forked),
         ] {

@@ -148,6 +148,7 @@ impl Reporter for ActivityRecorder {
                 tracing::debug!(view = value.view().get(), "finalized a block");
                 self.check_signers(&value.proposal, &value.certificate.signers);
                 let has_own_vote = self.has_own_vote(&value.certificate.signers);
+                self.blocks.record_finalization(value.view().get());
                 self.finalizations.submit(value.view().get(), has_own_vote, value.clone());
                 self.publish_certificate(Certificate::Finalization(value));
             }

@@ -4,12 +4,13 @@
 //! recent ones, so an operator that is further behind relies on the HTTP follower.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{DecodeExt, Encode, EncodeSize};
 use commonware_consensus::types::View;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
@@ -25,6 +26,7 @@ use super::broadcast::Broadcaster;
 use super::inbox::Inbox;
 use super::journal::{Journal, Record, RecordKind};
 use super::network::Sender;
+use crate::chain::Chain;
 use crate::run_blocking;
 use crate::runtime::{self, Instant};
 
@@ -32,6 +34,10 @@ use crate::runtime::{self, Instant};
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(40);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(320);
 const PEERS_PER_REQUEST: usize = 2;
+/// The backlog is the stored blocks between the head and the last finalization. A quorum does not
+/// wait for a slow operator, which would otherwise keep every block, and a state for each.
+const MAX_BACKLOG_BLOCKS: usize = 64;
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
 /// A proposal as consensus names it. A faulty leader may name a block of another view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -57,6 +63,8 @@ struct Entry {
 }
 
 pub struct BlockStore {
+    chain: Arc<Chain>,
+    finalized_view: AtomicU64,
     journal: Arc<Journal>,
     broadcaster: Broadcaster,
     sender: SubSender<Sender>,
@@ -84,12 +92,18 @@ impl Entry {
 
 impl BlockStore {
     pub fn new(
+        chain: Arc<Chain>,
         journal: Arc<Journal>,
         broadcaster: Broadcaster,
         sender: SubSender<Sender>,
         peers: Vec<PublicKey>,
     ) -> Self {
-        Self { journal, broadcaster, sender, peers, entries: Mutex::default() }
+        let (finalized_view, entries) = Default::default();
+        Self { chain, finalized_view, journal, broadcaster, sender, peers, entries }
+    }
+
+    pub fn record_finalization(&self, view: u64) {
+        self.finalized_view.fetch_max(view, Ordering::Relaxed);
     }
 
     /// Takes back the blocks among the journal's `records`. Blocks the thread.
@@ -125,11 +139,14 @@ impl BlockStore {
     }
 
     pub fn remove_below(&self, view: u64) {
-        self.entries.lock().retain(|id, _| id.view >= view);
+        let mut entries = self.entries.lock();
+        entries.retain(|id, _| id.view >= view);
+        self.chain.metrics.cached_block_count.set(entries.len() as i64);
     }
 
     /// Waits for a block without requesting it, because its leader may have sent it to nobody.
     pub async fn receive_block(&self, id: BlockId) -> Arc<Block> {
+        self.wait_for_capacity(id).await;
         let entry = self.get_entry(id);
         runtime::select! {
             biased;
@@ -143,6 +160,7 @@ impl BlockStore {
 
     /// Waits for a block that some honest operator is known to hold.
     pub async fn fetch_block(&self, id: BlockId) -> Arc<Block> {
+        self.wait_for_capacity(id).await;
         runtime::select! {
             biased;
             block = self.receive_block(id) => block,
@@ -172,6 +190,24 @@ impl BlockStore {
         }
     }
 
+    /// Delays a block above the last finalization while the backlog is full. The commits that
+    /// empty the backlog need no such block.
+    async fn wait_for_capacity(&self, id: BlockId) {
+        if id.view > self.finalized_view.load(Ordering::Relaxed) {
+            self.chain.wait_for_view(|head| !self.is_backlog_full(head)).await;
+        }
+    }
+
+    fn is_backlog_full(&self, head: &crate::View) -> bool {
+        let head_view = head.get_head_in_epoch().map_or(0, |it| it.header.view);
+        let views = head_view.saturating_add(1)..=self.finalized_view.load(Ordering::Relaxed);
+        let entries = self.entries.lock();
+        let backlog = (entries.iter().filter(|(id, _)| views.contains(&id.view)))
+            .filter_map(|(_, entry)| entry.block.get());
+        backlog.clone().count() >= MAX_BACKLOG_BLOCKS
+            || backlog.map(|block| block.encode_size()).sum::<usize>() >= MAX_BACKLOG_BYTES
+    }
+
     async fn send_requests(&self, id: BlockId) -> ! {
         let entry = self.get_entry(id);
         let _requester = entry.requester.lock().await;
@@ -192,7 +228,10 @@ impl BlockStore {
     }
 
     fn get_entry(&self, id: BlockId) -> Arc<Entry> {
-        Arc::clone(self.entries.lock().entry(id).or_default())
+        let mut entries = self.entries.lock();
+        let entry = Arc::clone(entries.entry(id).or_default());
+        self.chain.metrics.cached_block_count.set(entries.len() as i64);
+        entry
     }
 }
 

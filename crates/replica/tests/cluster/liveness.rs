@@ -1,5 +1,6 @@
 //! One faulty operator can neither halt the chain nor exhaust its peers.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,8 @@ use commonware_codec::DecodeExt as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender as _};
 use futures::future::BoxFuture;
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor;
@@ -185,4 +188,58 @@ async fn a_sole_operator_abandons_the_descendants_of_an_uncertified_block() {
     cluster.nodes[0].interceptor = Some(Arc::new(StalledVerdict));
     cluster.start_node(0).await;
     wait_for(cluster.get_replica(0).wait_for_view(|view| view.header.view > 3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lagging_operator_caches_a_bounded_number_of_blocks_and_votes_again() {
+    let mut cluster = Cluster::configure(Parameters::default(), 4).await;
+    (cluster.tuning.block_interval_ms, cluster.tuning.idle_interval_ms) = (5, 10);
+    cluster.tuning.proposal_timeout_ms = 200;
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    let (is_paused, pauses) = watch::channel(false);
+    cluster.base_url = start_pausable_proxy(&cluster.base_url, pauses).await;
+    cluster.start_node(3).await;
+    let replicas = [0, 3].map(|index| cluster.get_replica(index).clone());
+    let get_height = |index: usize| replicas[index].get_view().header.height.0;
+    wait_until(|| replicas[1].is_voting()).await;
+
+    // The next import stops the execution of operator 3.
+    is_paused.send_replace(true);
+    cluster.base.get_admin().mine_blocks(10).await.unwrap();
+    for lag in (50..=400).step_by(50) {
+        wait_until(|| get_height(0) > get_height(1) + lag).await;
+    }
+    let block_count = cluster.read_metric(3, "cached_blocks");
+    assert!(block_count < 250, "the operator caches {block_count} blocks");
+
+    is_paused.send_replace(false);
+    cluster.stop_node(1).await;
+    let expected_height = get_height(0) + 20;
+    wait_until(|| get_height(1) >= expected_height).await;
+}
+
+/// Returns the URL of a TCP proxy to `url`, which delays responses while `pauses` holds `true`.
+async fn start_pausable_proxy(url: &str, pauses: watch::Receiver<bool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    let address: SocketAddr = url.trim_start_matches("http://").parse().unwrap();
+    let forward_connection = move |client: TcpStream, mut pauses: watch::Receiver<bool>| async move {
+        let (mut responses, mut server) = TcpStream::connect(address).await?.into_split();
+        let (mut requests, mut client) = client.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut server).await });
+        let mut buffer = [0; 4_096];
+        while let length @ 1.. = responses.read(&mut buffer).await? {
+            pauses.wait_for(|is_paused| !is_paused).await.ok();
+            client.write_all(&buffer[..length]).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(client, pauses.clone()));
+        }
+    });
+    proxy_url
 }
