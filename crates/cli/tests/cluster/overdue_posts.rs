@@ -8,8 +8,9 @@ use tovana_guard::health::Duty;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_until;
-use tovana_protocol::Amount;
+use tovana_protocol::{Amount, Receipt};
 
+use crate::payout_network::Network;
 use crate::support::Fixture;
 use crate::wallet_user::TIMEOUT;
 
@@ -30,8 +31,34 @@ async fn redeem_that_is_priced_out_fails_a_duty_until_it_confirms() -> Result<()
     let client = Client::new(devnet.network.clone())?.with_timeout(TIMEOUT);
     let mut wallet = Wallet::new(client, devnet.config.get_accounts().derive_account_keys(0));
     let receipt = wallet.transfer(devnet.get_address(WATCHER), parameters.max_vault_amount).await?;
+    check_duty_under_congestion(&devnet, &receipt, Duty::Redeem, fee_rate).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connector_proof_that_is_priced_out_fails_a_duty_until_it_confirms() -> Result<()> {
+    // Only in era 1 does an unpaid withdrawal need a proof.
+    let fixture = Fixture::acquire_era_1().await;
+    let mut config = fixture.options.build_devnet_config();
+    let fee_rate = 5 * config.parameters.challenge_reward.0;
+    config.capital = [(WATCHER, Amount(config.parameters.watcher_stake.0 + fee_rate))].into();
+    let members = config.list_members().into_iter();
+    config.misbehaviours =
+        members.map(|node| (node, "without:payer,connector-proofs".into())).collect();
+    let network = Network::start(config).await?;
+    let request = network.sign_request(0, 5_000).await?;
+    let receipt = network.client.submit(&request.signed.into()).await?;
+    check_duty_under_congestion(&network.devnet, &receipt, Duty::Proofs, fee_rate).await
+}
+
+/// Fills the blocks at `fee_rate` from the checkpoint of `receipt` until `duty` fails.
+async fn check_duty_under_congestion(
+    devnet: &Devnet,
+    receipt: &Receipt,
+    duty: Duty,
+    fee_rate: u64,
+) -> Result<()> {
     let watcher = devnet.connect_node(WATCHER)?;
-    wait_until("a checkpoint has the transfer", TIMEOUT, async || {
+    wait_until("a checkpoint has the operation", TIMEOUT, async || {
         devnet.base_admin.mine_blocks(1).await?;
         let pending = watcher.call(&route::GET_SETTLEMENT, &[], &()).await?.pending_checkpoints;
         Ok(pending.iter().any(|it| it.segment_count > receipt.proof.segment_proof.leaf_index))
@@ -48,7 +75,7 @@ async fn redeem_that_is_priced_out_fails_a_duty_until_it_confirms() -> Result<()
         wait_until(&format!("the duty's failure is {is_failure_expected}"), TIMEOUT, async || {
             devnet.base_admin.mine_blocks(1).await?;
             let duties = devnet.connect_admin(WATCHER).get_node_status().await?.failing_duties;
-            Ok(duties.contains_key(&Duty::Redeem) == is_failure_expected)
+            Ok(duties.contains_key(&duty) == is_failure_expected)
         })
         .await?;
     }

@@ -12,11 +12,14 @@ use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::Amount;
 
+use crate::payout_network::Network;
 use crate::support::{Fixture, assert_passed};
 use crate::wallet_user::TIMEOUT;
 
 const OPERATOR: NodeId = NodeId::Operator(1);
 const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+const CLAIM_MESSAGE: &str = "claiming vaults";
+const RESTART_MESSAGE: &str = "restarting the guard in the new era";
 
 fn get_pids(devnet: &Devnet, node: NodeId) -> Result<(Pid, Pid)> {
     let (guard, replica) = devnet.find_pids(node).with_context(|| format!("{node} has exited"))?;
@@ -84,6 +87,86 @@ async fn open_claim_is_closed_by_its_sweep_and_its_claimant_is_repaid_once() -> 
             Ok(true)
         })
         .await
+    })
+    .await?;
+    assert_eq!(assert_passed(report).false_claim_count, Some(0));
+    Ok(())
+}
+
+async fn has_left_first_era(devnet: &Devnet, node: NodeId) -> Result<bool> {
+    let genesis = devnet.connect_admin(node).get_network().await?.genesis;
+    Ok(genesis.get_era_height() > devnet.network.genesis.get_era_height())
+}
+
+/// Mining stops at the watcher's restart, so the operators' guards follow at intervals of 2 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn guard_reports_its_turn_to_restart_and_then_gets_its_offers_again() -> Result<()> {
+    let fixture = Fixture::acquire().await;
+    let network = Network::start(fixture.options.build_devnet_config()).await?;
+    let (devnet, request) = (&network.devnet, network.sign_request(0, 5_000).await?);
+    let era_parameters = devnet.network.genesis.era_2.context("the devnet is in era 1")?;
+    for node in devnet.config.list_members() {
+        devnet.connect_admin(node).set_upgrade_consent(Some(era_parameters)).await?;
+    }
+    wait_until("the watcher restarts in the new era", TIMEOUT, async || {
+        devnet.base_admin.mine_blocks(1).await?;
+        tokio::time::sleep(3 * BLOCK_INTERVAL).await;
+        Ok(std::fs::read_to_string(devnet.config.get_log_file(WATCHER))?.contains(RESTART_MESSAGE))
+    })
+    .await?;
+    let wait_for_report = wait_until("a guard reports its turn", TIMEOUT, async || {
+        for node in devnet.list_operators() {
+            let status = devnet.connect_admin(node).get_upgrade_status(era_parameters).await;
+            let expected = ["this guard's turn to restart in the new era"];
+            if status.is_ok_and(|it| it.obstacles.is_empty() && it.waiting_for == expected) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    });
+    let submit_request = async {
+        network.client.submit(&request.signed.clone().into()).await?;
+        network.wait_for_payout(&request, None).await
+    };
+    tokio::try_join!(wait_for_report, submit_request)?;
+
+    for node in devnet.list_operators() {
+        let has_restarted = async || has_left_first_era(devnet, node).await;
+        wait_until("an operator restarts in the new era", TIMEOUT, has_restarted).await?;
+    }
+    // One block neither renews an offer nor starts the turn of another operator.
+    devnet.base_admin.drop_transactions(None).await?;
+    devnet.base_admin.mine_blocks(1).await?;
+    network.wait_for_payout(&request, None).await.map(drop)
+}
+
+/// The replay starts under the rules of era 1, and passes an assignment that the sweep has ended.
+#[tokio::test(flavor = "multi_thread")]
+async fn operator_that_lost_its_era_claims_no_vault_during_its_replay() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let config = fixture.options.build_devnet_config();
+    let report = Run::execute(&fixture.options, config, async |run| {
+        run.devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
+        let plan_deposits = |_| vec![(0, Amount(5_000_000))];
+        let vaults = deposit_signed_vaults(run, &[OPERATOR], 1, plan_deposits).await?;
+        redeem_vault(run, 0, OPERATOR, &vaults[0][0]).await?;
+        let log_path = run.devnet.config.get_log_file(OPERATOR);
+        let read_log = || std::fs::read_to_string(&log_path);
+        let has_claimed = async || Ok(read_log()?.contains(CLAIM_MESSAGE));
+        wait_until("the operator claims the vault", TIMEOUT, has_claimed).await?;
+        run.upgrade_network(build_era_2_parameters()).await?;
+
+        run.devnet.base_admin.set_block_interval(None).await?;
+        run.devnet.kill_nodes(&[OPERATOR]);
+        std::fs::remove_file(run.devnet.config.get_data_directory(OPERATOR).join("node.redb"))?;
+        let log_offset = read_log()?.len();
+        run.devnet.start_node(OPERATOR)?;
+        let has_restarted = async || has_left_first_era(&run.devnet, OPERATOR).await;
+        wait_until("the operator learns its era", TIMEOUT, has_restarted).await?;
+        let log = read_log()?.split_off(log_offset);
+        let (replay_log, _) = log.split_once(RESTART_MESSAGE).context("no restart is logged")?;
+        ensure!(!replay_log.contains(CLAIM_MESSAGE), "the operator claimed during its replay");
+        Ok(run.devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?)
     })
     .await?;
     assert_eq!(assert_passed(report).false_claim_count, Some(0));

@@ -191,6 +191,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::GET_SETTLEMENT.path, get(get_settlement))
         .route(route::GET_TOTALS.path, get(get_totals))
         .route(route::GET_WITHDRAWAL.path, get(get_withdrawal))
+        .route(route::LIST_WITHDRAWALS.path, get(list_no_withdrawals))
         .route(route::GET_CONNECTOR_USE.path, get(async || Json(None::<ConnectorUse>)))
         .route(route::RELAY_EXIT.path, post(relay_exit))
         .route_layer(middleware::from_fn_with_state(node.clone(), replace_response))
@@ -488,6 +489,11 @@ async fn get_settlement() -> Json<SettlementStatus> {
         is_forced,
         pending_checkpoints,
     })
+}
+
+async fn list_no_withdrawals(State(node): State<Node>) -> ApiResult<Vec<()>> {
+    node.admit_request().await?;
+    Ok(Json(Vec::new()))
 }
 
 async fn get_totals(State(node): State<Node>) -> Json<Totals> {

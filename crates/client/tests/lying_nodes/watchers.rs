@@ -156,3 +156,12 @@ async fn liar_selects_no_balance_while_the_silent_watcher_has_a_lease() {
         );
     }
 }
+
+/// Each withdrawal starts with this query.
+#[tokio::test]
+async fn empty_list_of_unpaid_withdrawals_needs_no_silent_watcher() {
+    let fixture = start_with_liar(Honest).await;
+    let client = fixture.client.clone().with_timeout(Duration::from_secs(4));
+    fixture.chain.lock().behaviours[..=usize::from(WATCHER)].fill(Unavailable);
+    assert!(client.list_unpaid_withdrawals(RECIPIENT, 2).await.unwrap().is_empty());
+}

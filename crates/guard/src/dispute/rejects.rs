@@ -10,12 +10,14 @@ use tokio::task::spawn_blocking;
 use tovana_dispute::verify_reject_signature;
 use tovana_protocol::graph::{ClaimTree, FanOutTree};
 use tovana_protocol::{Signature, VaultIndex};
+use tovana_storage::Store;
 
 use super::fair_queue::build_blocking_route;
 use super::messages::CALL_TIMEOUT;
 use super::monitor::NodeState;
 use super::prefetcher::{get_prefetched_signature, may_be_prefetched};
 use crate::Guard;
+use crate::cosign::GraphStore;
 use crate::peer::PeerRequest;
 
 const MAX_FETCHED_SIGNATURES: usize = 1_024;
@@ -41,13 +43,22 @@ pub fn build_routes(guard: &Guard) -> Router {
             count <= MAX_FETCHED_SIGNATURES,
             "{count} indexes exceed the limit of {MAX_FETCHED_SIGNATURES}"
         );
-        // Anyone can name absent records, and each would cost a read of the mirror.
-        let read_signature = |index| match may_be_prefetched(&guard.store, &trees.1, index) {
-            true => find_signature(guard, trees, index),
-            false => find_graph_signature(guard, trees, index),
-        };
+        let read_signature = |index| serve_signature(&guard.store, &guard.graphs, trees, index);
         Ok(indexes.into_iter().map(read_signature).collect())
     })
+}
+
+/// Anyone can name absent records, and each would cost a read of the mirror.
+fn serve_signature(
+    store: &Store,
+    graphs: &GraphStore,
+    trees: (ClaimTree, FanOutTree),
+    index: VaultIndex,
+) -> Option<Signature> {
+    (may_be_prefetched(store, &trees.1, index))
+        .then(|| find_prefetched_signature(store, trees, index))
+        .flatten()
+        .or_else(|| find_graph_signature(graphs, trees, index))
 }
 
 /// Returns a valid signature from any source that is readable.
@@ -56,18 +67,26 @@ pub fn find_signature(
     trees: (ClaimTree, FanOutTree),
     index: VaultIndex,
 ) -> Option<Signature> {
-    get_prefetched_signature(node.get_store(), &trees.1, index)
+    find_prefetched_signature(node.get_store(), trees, index)
+        .or_else(|| find_graph_signature(node.get_graphs(), trees, index))
+}
+
+fn find_prefetched_signature(
+    store: &Store,
+    trees: (ClaimTree, FanOutTree),
+    index: VaultIndex,
+) -> Option<Signature> {
+    get_prefetched_signature(store, &trees.1, index)
         .unwrap_or_else(|error| log_read_error(index, error))
         .filter(|signature| verify_reject_signature(trees, index, signature))
-        .or_else(|| find_graph_signature(node, trees, index))
 }
 
 fn find_graph_signature(
-    node: &impl NodeState,
+    graphs: &GraphStore,
     trees @ (claim_tree, reject_tree): (ClaimTree, FanOutTree),
     index: VaultIndex,
 ) -> Option<Signature> {
-    let graph = node.get_graphs().get_graph(index);
+    let graph = graphs.get_graph(index);
     let graph = graph.unwrap_or_else(|error| log_read_error(index, error.into()))?;
     // Signing matched the channel by claim tree, whatever address the signer had.
     (graph.proposal.signers.iter().filter(|signer| signer.get_claim_tree() == claim_tree))
@@ -120,4 +139,40 @@ pub async fn fetch_signatures(
         tracing::warn!(claim_count, "claims wait: no node has their Reject signatures");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tovana_protocol::base::{OutPoint, OutputKey, Txid};
+    use tovana_protocol::{Address, NetworkId};
+    use tovana_storage::{MemoryDisk, MirrorConfig, Scrubber};
+
+    use super::*;
+    use crate::dispute::prefetcher::SINGLES;
+
+    /// Only the mirror has the record, and it is corrupt, so a read of it records a fault.
+    #[test]
+    fn request_for_an_absent_signature_does_not_read_the_mirror() {
+        let (primary, mirror) = (MemoryDisk::new(0), MemoryDisk::new(1));
+        let owner = (NetworkId([1; 32]), Address([2; 32]));
+        let config = MirrorConfig { disk: Arc::new(mirror.clone()), owner, is_mountable: true };
+        let store = Store::open(Arc::new(primary.clone()), Some(config));
+        let directory = tempfile::tempdir().unwrap();
+        let graphs = GraphStore::open(directory.path(), &store).unwrap();
+        let mut scrubber = Scrubber::new(store.clone(), 0);
+        (0..31).for_each(|_| scrubber.run_tick().unwrap());
+        let (root, index) = (OutPoint { txid: Txid([3; 32]), vout: 0 }, VaultIndex(0));
+        let tree = FanOutTree { root, key: OutputKey([4; 32]) };
+        store.insert(SINGLES, &(root, index), &Signature([0; 64])).unwrap();
+        primary.erase();
+        let path = mirror.list_files().into_iter().find(|it| it.starts_with("reject-singles"));
+        mirror.corrupt_file(&path.unwrap()).unwrap();
+
+        assert_eq!(serve_signature(&store, &graphs, (tree, tree), index), None);
+        store.check_redundancy().expect("the request has read the mirror");
+        assert_eq!(find_prefetched_signature(&store, (tree, tree), index), None);
+        store.check_redundancy().expect_err("the node's own lookup has not read the mirror");
+    }
 }
