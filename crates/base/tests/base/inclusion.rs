@@ -100,16 +100,23 @@ fn bids_with_a_common_ancestor_evict_no_independent_package() {
 }
 
 /// For each of 24 packages: replaces it, submits twice the capacity, and withdraws the replacement.
-fn count_confirmations_after_overflow(configure_ledger: fn(&mut Ledger)) -> usize {
+/// `early_count` of those 880 submissions precede the package.
+fn count_confirmations_after_overflow(
+    configure_ledger: fn(&mut Ledger),
+    early_count: u32,
+) -> usize {
     let (mut ledger, coins) = start_anchor_ledger(3 * 24);
     configure_ledger(&mut ledger);
     ledger.set_max_mempool_bytes(SMALL_MEMPOOL_BYTES);
     let mut confirmed_count = 0;
     for [target, released, filler] in coins.as_chunks().0 {
+        for nonce in 0..early_count {
+            let _ = ledger.submit_transaction(spend_anchors(&[filler], 101, nonce));
+        }
         let expected = build_package(&[target], 100);
         ledger.submit_package(expected.clone()).unwrap();
         ledger.submit_transaction(spend_anchors(&[target, released], 101, 0)).unwrap();
-        for nonce in 0..880 {
+        for nonce in early_count..880 {
             let _ = ledger.submit_transaction(spend_anchors(&[filler], 101, nonce));
         }
         ledger.submit_transaction(spend_anchors(&[released], 102, 0)).unwrap();
@@ -120,20 +127,20 @@ fn count_confirmations_after_overflow(configure_ledger: fn(&mut Ledger)) -> usiz
 
 #[test]
 fn evicted_package_confirms_after_its_conflict_is_withdrawn() {
-    assert_eq!(count_confirmations_after_overflow(|_| {}), 24);
+    assert_eq!([0, 440].map(|count| count_confirmations_after_overflow(|_| {}, count)), [24; 2]);
 }
 
 #[test]
 fn package_with_a_withdrawn_conflict_often_confirms_if_the_spill_file_fails() {
-    let confirmed_count = count_confirmations_after_overflow(disable_spill);
+    let confirmed_count = count_confirmations_after_overflow(disable_spill, 0);
     assert!((5..24).contains(&confirmed_count), "{confirmed_count} of 24 packages confirmed");
 }
 
 #[test]
 #[should_panic(expected = "an evicted package missed its block")]
 fn every_evicted_package_confirms_if_the_spill_file_fails() {
-    let confirmed_count = count_confirmations_after_overflow(disable_spill);
-    assert_eq!(confirmed_count, 24, "an evicted package missed its block");
+    let counts = [0, 440].map(|count| count_confirmations_after_overflow(disable_spill, count));
+    assert_eq!(counts, [24; 2], "an evicted package missed its block");
 }
 
 #[test]

@@ -104,18 +104,24 @@ impl DepositQueue {
 mod tests {
     use super::*;
 
-    /// The strangers have ten aged coins of 10^10, and fund no deposit. The user's coin is aged too.
-    #[test]
-    #[should_panic(expected = "the small deposit is refused in every block of a day")]
-    fn strangers_with_aged_coins_keep_no_small_deposit_out() {
+    /// The strangers have 10^11 in `coin_count` aged coins, and fund no deposit. The user's coin is
+    /// aged too.
+    fn is_admitted_within_a_day(coin_count: u64) -> bool {
         let mut queue = BudgetedQueue::new(PERMIT_BURST.into(), PERMITS_PER_BLOCK.into());
-        let is_admitted = (0..1_440).map(BaseHeight).any(|tip| {
+        let coin_amount = 100_000_000_000 / coin_count;
+        (0..1_440).map(BaseHeight).any(|tip| {
             while queue.pop_if(|()| true).is_some() {}
             let mut push_request =
                 |coin, amount| queue.push((), 1, &[(coin, Amount(amount))], tip).is_ok();
-            while (1..=10).filter(|&coin| push_request(coin, 10_000_000_000)).count() > 0 {}
+            while (1..=coin_count).filter(|&coin| push_request(coin, coin_amount)).count() > 0 {}
             push_request(0, 1_000_000)
-        });
-        assert!(is_admitted, "the small deposit is refused in every block of a day");
+        })
+    }
+
+    #[test]
+    #[should_panic(expected = "the small deposit is refused in every block of a day")]
+    fn strangers_with_aged_coins_keep_no_small_deposit_out() {
+        let results = [10, 1_000].map(is_admitted_within_a_day);
+        assert_eq!(results, [true; 2], "the small deposit is refused in every block of a day");
     }
 }
