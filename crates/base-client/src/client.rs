@@ -55,6 +55,30 @@ pub struct Spend {
     pub height: Option<BaseHeight>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CoinSummary {
+    /// The sum of all coins, including those that `coins` omits.
+    pub balance: Amount,
+    /// The 2,000 largest confirmed coins, the 2,000 largest unconfirmed ones, the oldest confirmed
+    /// one, and the oldest confirmed one of value 0.
+    pub coins: Vec<Coin>,
+}
+
+#[derive(Deserialize)]
+struct CoinRow {
+    txid: Txid,
+    vout: u32,
+    value: u64,
+    status: Status,
+}
+
+impl From<CoinRow> for Coin {
+    fn from(CoinRow { txid, vout, value, status }: CoinRow) -> Self {
+        let (outpoint, amount) = (OutPoint { txid, vout }, Amount::from_sat(value));
+        Self { outpoint, amount, height: status.block_height }
+    }
+}
+
 #[derive(Default, Deserialize)]
 struct Status {
     block_height: Option<BaseHeight>,
@@ -130,23 +154,32 @@ impl BaseClient {
     }
 
     /// Returns the outputs under `script` that would be unspent if the whole mempool confirmed.
+    /// Anyone can add to them, so prefer [`Self::summarize_coins`].
     pub async fn list_coins(&self, script: &Script) -> Result<Vec<Coin>, ClientError> {
+        let script_hash = sha256::Hash::hash(script.as_bytes());
+        let rows: Vec<CoinRow> =
+            self.fetch_json(self.get(&format!("/scripthash/{script_hash}/utxo"))).await?;
+        Ok(rows.into_iter().map(Coin::from).collect())
+    }
+
+    /// Like [`Self::list_coins`], with a response of bounded size.
+    pub async fn summarize_coins(&self, script: &Script) -> Result<CoinSummary, ClientError> {
         #[derive(Deserialize)]
-        struct Row {
-            txid: Txid,
-            vout: u32,
-            value: u64,
-            status: Status,
+        struct Reply {
+            balance: u64,
+            coins: Vec<CoinRow>,
         }
         let script_hash = sha256::Hash::hash(script.as_bytes());
-        let rows: Vec<Row> =
-            self.fetch_json(self.get(&format!("/scripthash/{script_hash}/utxo"))).await?;
-        let to_coin = |row: Row| Coin {
-            outpoint: OutPoint { txid: row.txid, vout: row.vout },
-            amount: Amount::from_sat(row.value),
-            height: row.status.block_height,
+        let request = self.get(&format!("/tovana/coins/{script_hash}"));
+        let Some(body) = self.fetch_optional(request).await? else {
+            // An older base ledger lacks the route.
+            let coins = self.list_coins(script).await?;
+            let balance = coins.iter().map(|it| it.amount.to_sat()).fold(0, u64::saturating_add);
+            return Ok(CoinSummary { balance: Amount::from_sat(balance), coins });
         };
-        Ok(rows.into_iter().map(to_coin).collect())
+        let Reply { balance, coins } = decode_json(&body)?;
+        let coins = coins.into_iter().map(Coin::from).collect();
+        Ok(CoinSummary { balance: Amount::from_sat(balance), coins })
     }
 
     pub async fn get_fee_market(&self) -> Result<FeeMarket, ClientError> {

@@ -13,7 +13,7 @@ pub mod stream;
 pub mod wallet;
 
 #[cfg(feature = "client")]
-pub use client::{BaseClient, BlockStream, ClientError, Spend};
+pub use client::{BaseClient, BlockStream, ClientError, CoinSummary, Spend};
 pub use fee_market::{FeeBand, FeeMarket};
 pub use finality::FinalityRecord;
 #[cfg(feature = "client")]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
-use tovana_base_client::{BaseClient, ClientError as BaseError, Coin, Spend};
+use tovana_base_client::{BaseClient, ClientError as BaseError, Coin, CoinSummary, Spend};
 use tovana_keys::key_path::build_script;
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, BaseHeight};
@@ -92,6 +92,12 @@ impl Client {
     pub async fn list_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
         let (script, _permit) = (build_script(key), self.base.poll_permits.acquire().await);
         self.retry_base_request(|| self.base.client.list_coins(&script)).await
+    }
+
+    /// Like [`Self::list_coins`], with a response of bounded size.
+    pub(crate) async fn summarize_coins(&self, key: OutputKey) -> Result<CoinSummary, ClientError> {
+        let (script, _permit) = (build_script(key), self.base.poll_permits.acquire().await);
+        self.retry_base_request(|| self.base.client.summarize_coins(&script)).await
     }
 
     pub(crate) async fn get_spend(

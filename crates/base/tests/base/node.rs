@@ -103,13 +103,24 @@ async fn block_above_four_megabytes_is_served() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the coin list has no limit")]
 async fn a_coin_list_stays_small_however_many_outputs_strangers_create() {
     let script_hash = sha256::Hash::hash(build_output(1).script_pubkey.as_bytes());
     let node = BaseNode::start(BaseConfig::for_test(vec![build_output(1); 20_000])).await.unwrap();
-    let body =
-        fetch(&node, &format!("/scripthash/{script_hash}/utxo")).await.bytes().await.unwrap();
+    let admin = node.get_admin();
+    // A root, a coin, and then strangers' outputs. The last stay in the mempool.
+    for (value, count) in [(0, 1), (9, 1), (0, 5_000), (2, 5_000), (10, 5_000)] {
+        admin.mine_blocks(1).await.unwrap();
+        admin.request_coins(vec![build_output(value); count]).await.unwrap();
+    }
+    let body = fetch(&node, &format!("/tovana/coins/{script_hash}")).await.bytes().await.unwrap();
     assert!(body.len() <= 1 << 20, "the coin list has no limit");
+    let summary: serde_json::Value = serde_json::from_slice(&body).unwrap();
+    assert_eq!(summary["balance"], 20_000 + 9 + 10_000 + 50_000);
+    let coins = summary["coins"].as_array().unwrap();
+    let count_coins = |value| coins.iter().filter(|coin| coin["value"] == value).count();
+    assert_eq!([0, 1, 2, 9, 10].map(count_coins), [1, 1, 1_999, 1, 2_000]);
+    let root = coins.iter().find(|coin| coin["value"] == 0).unwrap();
+    assert_eq!(root["status"]["block_height"], admin.mine_blocks(1).await.unwrap() - 4);
 }
 
 #[tokio::test]

@@ -49,16 +49,21 @@ impl Wallet {
         self.client.list_coins(self.base_key.get_output_key()).await
     }
 
-    /// Like [`Self::list_coins`], without the `reserved` ones.
+    /// Like [`Self::list_coins`], without the `reserved` ones. It may omit all but the largest 2,000.
     pub async fn list_free_coins(&self, reserved: &[OutPoint]) -> Result<Vec<Coin>, ClientError> {
-        let mut coins = self.list_coins().await?;
+        let mut coins = self.client.summarize_coins(self.base_key.get_output_key()).await?.coins;
         coins.retain(|coin| !reserved.contains(&coin.outpoint));
         Ok(coins)
     }
 
     /// Sums the coins under both keys, those in the mempool included.
     pub async fn get_base_balance(&self) -> Result<Amount, ClientError> {
-        Ok(sum_coins(&self.list_owned_coins().await?))
+        let mut balance = Amount::ZERO;
+        for key in self.list_base_keys() {
+            let summary = self.client.summarize_coins(key.get_output_key()).await?;
+            balance = balance.saturating_add(summary.balance.to_protocol());
+        }
+        Ok(balance)
     }
 
     /// A deposit spends at most 64 coins, under one key. Returns the wallet with such a key. If
@@ -113,7 +118,7 @@ impl Wallet {
     pub(super) async fn list_owned_coins(&self) -> Result<Vec<OwnedCoin>, ClientError> {
         let mut owned = Vec::new();
         for key in self.list_base_keys() {
-            let coins = self.client.list_coins(key.get_output_key()).await?.into_iter();
+            let coins = self.client.summarize_coins(key.get_output_key()).await?.coins.into_iter();
             // A zero-value output is a connector or a root, never a coin.
             let coins = coins.filter(|coin| coin.amount > bitcoin::Amount::ZERO);
             owned.extend(coins.map(|coin| OwnedCoin { coin, key }));

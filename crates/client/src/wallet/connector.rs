@@ -61,7 +61,7 @@ impl Wallet {
     /// blocks later. If the node does nothing, the withdrawal asks again, and waits.
     pub async fn request_spare_connector(&self, spare: &SpareConnector) -> Result<(), ClientError> {
         let request = SpareConnectorRequest { key: self.derive_key(spare).get_output_key() };
-        if !self.client.list_coins(request.key).await?.is_empty() {
+        if !self.client.summarize_coins(request.key).await?.coins.is_empty() {
             return Ok(());
         }
         let ask = |node: NodeClient| async move {
@@ -115,7 +115,7 @@ impl Wallet {
         let mut next_request_height = self.client.get_base_tip().await?.add_blocks(SUPPLIER_BLOCKS);
         let mut funding = None;
         // Operators that censor this account refuse too.
-        if self.client.list_coins(request.key).await?.is_empty()
+        if self.client.summarize_coins(request.key).await?.coins.is_empty()
             && let Err(error) = request_connector(&self.client, &request).await
             && self.ask_watchers(&request).await.is_err()
         {
@@ -162,7 +162,7 @@ impl Wallet {
     async fn find_connector(&self, key: OutputKey) -> Result<ConnectorState, ClientError> {
         // In this order, a reorg in between cannot overstate the confirmations.
         let tip = self.client.get_base_tip().await?;
-        let coins = self.client.list_coins(key).await?;
+        let coins = self.client.summarize_coins(key).await?.coins;
         let confirmed = coins.iter().filter_map(|coin| Some((coin.height?, coin)));
         let Some((height, coin)) = confirmed.min_by_key(|(height, _)| *height) else {
             return Ok(ConnectorState::Unconfirmed { tip });

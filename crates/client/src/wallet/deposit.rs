@@ -106,7 +106,7 @@ impl Wallet {
         amount: Amount,
         on_progress: impl FnMut(DepositProgress),
     ) -> Result<PendingDeposit, ClientError> {
-        let (coins, fee) = (self.list_coins().await?, self.client.quote_base_fee().await?);
+        let (coins, fee) = (self.list_free_coins(&[]).await?, self.client.quote_base_fee().await?);
         let deposit = self.certify_deposit(amount, fee, DepositPurpose::Balance, &coins).await?;
         self.complete_deposit(&deposit, on_progress).await?;
         Ok(deposit)

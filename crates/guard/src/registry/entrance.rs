@@ -154,8 +154,8 @@ async fn finalize_tag(
     fee: Amount,
 ) -> anyhow::Result<BaseHeight> {
     try_tag(guard, view, &tag, fee).context("the watcher registry would refuse this node")?;
-    let coins = guard.base.get_client().list_coins(&guard.keys.payout.build_script()).await?;
-    let balance = Amount(coins.iter().map(|coin| coin.amount.to_sat()).sum());
+    let script = guard.keys.payout.build_script();
+    let balance = Amount(guard.base.get_client().summarize_coins(&script).await?.balance.to_sat());
     let min_reserve = guard.genesis.parameters.challenge_reward;
     let reserve = Amount(compute_fixed_reserve(min_reserve.0, balance.0));
     ensure!(

@@ -37,7 +37,7 @@ pub(super) async fn maintain_coin(
     if let Some(Ok(Some(confirmation))) = post.as_ref().map(PostHandle::get_progress) {
         *guard.upgrader.created_coin_txid.lock() = Some(confirmation.txid.to_protocol());
     }
-    let mut coins = guard.base.get_client().list_coins(&key.build_script()).await?;
+    let mut coins = guard.base.get_client().summarize_coins(&key.build_script()).await?.coins;
     coins.retain(|coin| coin.amount == bitcoin::Amount::ZERO);
     let final_coins = coins.iter().filter(|it| it.height.is_some_and(|it| it <= finalized_height));
     let oldest = final_coins.min_by_key(|coin| (coin.height, coin.outpoint));

@@ -242,7 +242,7 @@ async fn build_member(context: &Context) -> anyhow::Result<Member> {
         None => {
             let script = context.keys.payout.build_script();
             ensure!(
-                !context.base.get_client().list_coins(&script).await?.is_empty(),
+                !context.base.get_client().summarize_coins(&script).await?.coins.is_empty(),
                 "the node has no base coins for the fee of its claim tree root; send some to the \
                  base address that `tovana key show` prints"
             );
@@ -259,7 +259,8 @@ async fn build_member(context: &Context) -> anyhow::Result<Member> {
 
 /// The oldest final one, so that every call gives the same answer.
 async fn find_claim_root(context: &Context) -> anyhow::Result<Option<OutPoint>> {
-    let coins = context.base.get_client().list_coins(&context.keys.claim.build_script()).await?;
+    let coins =
+        context.base.get_client().summarize_coins(&context.keys.claim.build_script()).await?.coins;
     let finalized_height = context.base.get_finalized_height();
     let roots =
         (coins.iter().filter(|coin| coin.amount == bitcoin::Amount::ZERO)).filter_map(|coin| {

@@ -24,16 +24,55 @@ const CHUNK_COIN_COUNT: usize = 4_096;
 const COIN_BYTES: usize = 128;
 
 /// Reads the outputs that existed at its start, without those that are spent before their chunk.
-struct CoinCursor {
+struct CoinCursor<E> {
     script_hash: ScriptHash,
     /// The confirmed outputs below this height and outpoint remain.
     last_key: Option<(u32, OutPoint)>,
     unconfirmed: std::vec::IntoIter<(OutPoint, Coin)>,
+    encoder: E,
+}
+
+/// Writes a JSON value in parts.
+pub trait CoinEncoder: Default + Send + 'static {
+    const PREFIX: &str;
+
+    fn append_coin(&mut self, ledger: &Ledger, outpoint: OutPoint, coin: &Coin, chunk: &mut String);
+    fn encode_suffix(self) -> String;
+}
+
+/// Esplora's array of every coin.
+#[derive(Default)]
+pub struct ListEncoder {
     has_elements: bool,
 }
 
-impl CoinCursor {
-    /// Appends the next part of a JSON array to `chunk`. Returns no cursor after the last.
+impl CoinEncoder for ListEncoder {
+    const PREFIX: &str = "[";
+
+    fn append_coin(
+        &mut self,
+        ledger: &Ledger,
+        outpoint: OutPoint,
+        coin: &Coin,
+        chunk: &mut String,
+    ) {
+        let element = json!({
+            "txid": outpoint.txid,
+            "vout": outpoint.vout,
+            "value": coin.output.value.to_sat(),
+            "status": describe_status(ledger, &outpoint.txid),
+        });
+        chunk.extend(std::mem::replace(&mut self.has_elements, true).then_some(','));
+        chunk.push_str(&element.to_string());
+    }
+
+    fn encode_suffix(self) -> String {
+        "]".to_owned()
+    }
+}
+
+impl<E: CoinEncoder> CoinCursor<E> {
+    /// Appends the next part of the JSON value to `chunk`. Returns no cursor after the last.
     fn encode_chunk(mut self, ledger: &Ledger, mut chunk: String) -> (String, Option<Self>) {
         let confirmed = ledger.chain.list_coins_before(self.script_hash, self.last_key);
         let confirmed = confirmed.inspect(|(outpoint, coin)| {
@@ -44,21 +83,18 @@ impl CoinCursor {
             let is_spent = ledger.mempool.get_spender(outpoint).is_some()
                 || (coin.height.is_none() && ledger.get_spender(outpoint).is_some());
             if !is_spent {
-                let element = json!({
-                    "txid": outpoint.txid,
-                    "vout": outpoint.vout,
-                    "value": coin.output.value.to_sat(),
-                    "status": describe_status(ledger, &outpoint.txid),
-                });
-                chunk.extend(std::mem::replace(&mut self.has_elements, true).then_some(','));
-                chunk.push_str(&element.to_string());
+                self.encoder.append_coin(ledger, *outpoint, coin, &mut chunk);
             }
         }
-        if coins.len() < CHUNK_COIN_COUNT { (chunk + "]", None) } else { (chunk, Some(self)) }
+        match coins.len() < CHUNK_COIN_COUNT {
+            true => (chunk + &self.encoder.encode_suffix(), None),
+            // An empty chunk would not reset the client's idle timeout.
+            false => (chunk + " ", Some(self)),
+        }
     }
 }
 
-pub async fn stream_coins(
+pub async fn stream_coins<E: CoinEncoder>(
     state: State,
     connection: Connection,
     Path(path): Path<ScriptPath>,
@@ -68,8 +104,8 @@ pub async fn stream_coins(
     let overhead = BodyOverhead(COIN_BYTES * unconfirmed.len());
     // An output that confirms from here on is among the unconfirmed ones, or is left out.
     let last_key = Some((ledger.chain.get_next_height(), OutPoint::new(Txid::all_zeros(), 0)));
-    let cursor = CoinCursor { script_hash, last_key, unconfirmed, has_elements: false };
-    let (first_chunk, cursor) = cursor.encode_chunk(&ledger, "[".to_owned());
+    let cursor = CoinCursor { script_hash, last_key, unconfirmed, encoder: E::default() };
+    let (first_chunk, cursor) = cursor.encode_chunk(&ledger, E::PREFIX.to_owned());
     drop(ledger);
     let later_chunks = stream::try_unfold(cursor, move |cursor| {
         let (state, source) = (state.clone(), connection.source);

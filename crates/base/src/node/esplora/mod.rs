@@ -1,6 +1,7 @@
 //! The Esplora HTTP API, so that existing Bitcoin wallets and tools work unmodified.
 
 mod blocks;
+mod coin_summary;
 mod coins;
 mod mempool;
 mod scripts;
@@ -20,7 +21,7 @@ const PAGE_LENGTH: usize = 25;
 pub(super) fn build_router() -> Router<PublicState> {
     let script_routes = Router::new()
         .route("/", get(scripts::get_statistics))
-        .route("/utxo", get(coins::stream_coins))
+        .route("/utxo", get(coins::stream_coins::<coins::ListEncoder>))
         .route("/txs", get(scripts::list_history))
         .route("/txs/mempool", get(scripts::list_mempool_history))
         .route("/txs/chain", get(scripts::list_chain_history))
@@ -28,6 +29,10 @@ pub(super) fn build_router() -> Router<PublicState> {
     Router::new()
         .nest("/address/{address}", script_routes.clone())
         .nest("/scripthash/{script_hash}", script_routes)
+        .route(
+            "/tovana/coins/{script_hash}",
+            get(coins::stream_coins::<coin_summary::SummaryEncoder>),
+        )
         .route("/blocks", get(blocks::list_blocks))
         .route("/blocks/{height}", get(blocks::list_blocks))
         .route("/blocks/tip/height", get(blocks::get_tip_height))

@@ -122,9 +122,8 @@ pub fn resolve_address(session: &Session, address: Option<Address>) -> anyhow::R
 async fn read_base_balance(client: &Client, key_file: &KeyFile) -> anyhow::Result<Amount> {
     let mut balance = Amount::ZERO;
     for key in key_file.list_base_keys() {
-        for coin in client.get_base_client().list_coins(&build_script(key)).await? {
-            balance = balance.saturating_add(coin.amount.to_protocol());
-        }
+        let summary = client.get_base_client().summarize_coins(&build_script(key)).await?;
+        balance = balance.saturating_add(summary.balance.to_protocol());
     }
     Ok(balance)
 }
