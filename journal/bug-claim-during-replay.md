@@ -6,4 +6,4 @@ Found by a model that did not write the code.
 - **Cause:** the node learns its era again by executing settlement, and the claimant acted on each assignment that this replay passed.
 - **Fix:** the claimant starts once settlement has caught up, and stops if that reveals a new era.
 - **Cost:** Claims wait for the replay after a start.
-- **Test:** none in the repository. A script on real processes showed the fault, and passes now.
+- **Test:** `operator_that_lost_its_era_claims_no_vault_during_its_replay`.

@@ -32,3 +32,23 @@ One release run each, of 4 operators with the same accounts and rate. One replic
 | After | 216 to 296 | at most 295 | 143 |
 
 The loads differ, and neither run repeated the growth in threads or past 1 GiB, so another cause may remain.
+
+## The blocks of an operator that lags
+
+- **Showed as:** an operator whose execution was 400 blocks behind held 442 blocks. A model that did not write the code found it by reading.
+- **Cause:** it stored each proposal, and removed only those below its own head. Executing them keeps a state for each too.
+- **Fix:** while it holds 64 final blocks or 64 MiB that it has not committed, it takes no block above the last finalization.
+  Blocks that are not final do not count, because every operator may need a long chain of them.
+- **Cost:** such an operator casts no notarize vote, and downloads the missed blocks afterwards.
+- **Test:** `lagging_operator_caches_a_bounded_number_of_blocks_and_votes_again`.
+
+## Slow growth
+
+One release devnet of `56b20a6`, with 4 operators and 100 transfers a second. The anonymous memory of the first operator, in MiB:
+
+| Minute | 1 | 4 | 8 | 13 |
+|---|---|---|---|---|
+| Guard | 53 | 69 | 80 | 85 |
+| Replica | 58 | 85 | 107 | 110 |
+
+The growth slows, as it would while bounded caches and memtables fill. The run is too short to exclude a leak.

@@ -23,4 +23,3 @@ These remain. Each test is marked as expected to fail.
 | A faulty quorum's commit above 256 MiB cannot be downloaded. | A commit is executed and stored whole. With paging alone, that quorum could make a watcher buffer 48 GB. Storing pages early would race with the commits of consensus, and the quorum could still withhold them. | `a_watcher_downloads_a_commit_of_over_256_mib` |
 | Only a leader limits a block's execution time. | A verdict must be the same everywhere, so the limit needs a cost for each operation, as a rule of the ledger. Refusing to notarize above the voter's own `max_block_operations` passed the test, but would refuse honest leaders with a higher setting. | `a_faulty_leader_causes_no_more_execution_than_an_honest_one` |
 | If the base ledger's spill file fails, an evicted package can miss its block. | No eviction order is safe, because bids can be withdrawn. | `every_evicted_package_confirms_if_the_spill_file_fails` |
-| A wallet downloads a script's whole coin list. | A truncated list would let strangers hide a connector or a claim root, and pages would take as long. | `a_coin_list_stays_small_however_many_outputs_strangers_create` |

@@ -8,4 +8,4 @@ Found by a model that did not write the code, by reading.
 - **Fix:** the duties `redeem` and `proofs` fail once a post has waited half of `challenge_window`. An error of the proof service
   fails `proofs` too.
 - **Cost:** none.
-- **Test:** `redeem_that_is_priced_out_fails_a_duty_until_it_confirms`. Proofs use the same wait, and have no test of their own.
+- **Test:** `redeem_that_is_priced_out_fails_a_duty_until_it_confirms`, `connector_proof_that_is_priced_out_fails_a_duty_until_it_confirms`.
