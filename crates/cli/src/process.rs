@@ -3,6 +3,7 @@
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,11 +35,17 @@ impl Arguments {
     }
 }
 
+static LOG: LazyLock<OutputQueue> = LazyLock::new(|| OutputQueue::start(io::stderr()));
+
+pub fn flush_log() {
+    LOG.flush_lines();
+}
+
 pub fn run_command(
     arguments: &Arguments,
     command: impl Future<Output = anyhow::Result<()>>,
 ) -> ExitCode {
-    let log = OutputQueue::start(io::stderr());
+    let log = LOG.clone();
     start_logging(arguments.log_json, log.clone());
     install_panic_hook(log.clone());
     let result = block_on_command(arguments, command);

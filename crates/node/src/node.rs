@@ -94,7 +94,12 @@ impl Node {
     ///
     /// When a new era begins, the process replaces itself with a fresh one, which keeps its pid.
     /// The replica process keeps running, so receipts do not pause.
-    pub async fn run(self, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+    /// Calls `flush_log` before it replaces the process, which discards every queued line.
+    pub async fn run(
+        self,
+        flush_log: fn(),
+        shutdown: impl Future<Output = ()>,
+    ) -> anyhow::Result<()> {
         let context = self.context;
         let mut tasks = JoinSet::new();
         let mut api_router = Router::new();
@@ -140,6 +145,7 @@ impl Node {
             let mut command = build_own_command()?;
             supervisor.transfer_process(&mut command, socket_name).await;
             tracing::info!("restarting the guard in the new era");
+            flush_log();
             let error = command.args(std::env::args_os().skip(1)).exec();
             return Err(error).context("cannot restart in the new era");
         }

@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
     let (output, mut printed_count) = (OutputQueue::start(std::io::stdout()), 0);
     let report = |event| print_event(&output, event, &mut printed_count);
     let mut result = None;
-    let node_result = node.run(async {
+    let node_result = node.run(crate::process::flush_log, async {
         tokio::select! {
             finished = challenge_claim(&context, arguments.claim_txid, arguments.lender, report) => {
                 result = Some(finished);

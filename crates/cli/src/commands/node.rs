@@ -105,7 +105,7 @@ pub async fn run(
         None => Node::open(config).await?,
         Some(name) => tovana_harness::misbehaviour::open_node(name, config).await?,
     };
-    node.run(wait_for_shutdown()).await
+    node.run(crate::process::flush_log, wait_for_shutdown()).await
 }
 
 pub async fn run_replica(arguments: ReplicaArguments) -> anyhow::Result<()> {
