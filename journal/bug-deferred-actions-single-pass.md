@@ -7,7 +7,7 @@ Found by a model that did not write the code, on real processes.
 - **Cause:** the log's first import made one pass over the queue, so it dropped each action that a later entry funded. The same kind, by reading:
   no order executes a payment and its refund once an exit has taken the first funds; a retry expired a withdrawal that had a receipt;
   and strangers' unfunded or expired exits delayed every payment's retry without limit.
-- **Fix (era 2):** passes repeat until one completes nothing, for at most `inclusion_timeout`. Payments go first, and transfers are netted.
+- **Fix (era 2):** passes repeat until one completes nothing, for `inclusion_timeout` and [one more pass](bug-deferred-exit-forgotten.md). Payments go first, and transfers are netted.
   An expired exit is not queued, and a queued action does not expire. `forced_import_count` covers the retries, so no wallet reports an expiry before they end.
   A paid withdrawal executes even if an exit has taken its idempotency key or lock. Its destination has both payments by then.
 - **Rejected:** overdrafts, which let a quorum log a second spend of every exit. Partial payments, which take one round for each unit that a cycle has left.
@@ -28,11 +28,13 @@ A watcher that holds the block refuses to report such an account, so an honest w
 
 ## What a rule could still fix
 
-By reading, an account that never overdrew still loses an action in these cases.
+An account that never overdrew still loses an action in these cases. Each test is expected to fail.
 
-- Its cycle spans two batches of 64 deferred payments, or passes through the credit of a withdrawal's payer.
-- Its retry takes more than one import, and a new operation spends the funds first. So does an exit in the block of the first retry.
-- Reordering moves a new account's `record_fee` to a sender that has nothing left. It can also save a sender that fee, which one of the tester's cases shows.
-- It is the posted `Withdraw` of a wallet of era 1, and its sender's next operation skipped its nonce.
-- It is a posted exit with no Payout yet, and only a later refund funds it. The balance stays intact. A model that did not write the code showed this on real
-  processes: `unpaid_exit_of_a_refund_executes_after_the_proof_of_its_connector`.
+| Case | Test | Why it is open |
+|---|---|---|
+| Its cycle spans two batches of 64 deferred payments | `netting_executes_a_cycle_that_spans_two_batches` | Netting must be atomic, and a step is bounded. A longer batch only moves the limit. |
+| Its cycle passes through the credit of a withdrawal's payer | `netting_executes_a_cycle_through_the_payer_of_a_withdrawal` | Not attempted. |
+| Its own new operation spends the funds before the retry | `new_transfer_cannot_spend_the_refund_that_funds_a_deferred_one` | Not attempted. A hold needs a lookup at every debit, and must not block an overdrawn account's exit. |
+| Its own exit in the block of the first retry does so | `exit_in_the_block_of_the_first_retry_cannot_spend_the_funds_of_a_deferred_transfer` | The same. |
+
+Reordering can also save a sender the `record_fee` of an account that a forced import has created.

@@ -15,4 +15,6 @@ Found by a model that did not write the code, by reading.
 - **Open:** a roster in which a watcher's lease had lapsed does the same for `certificate_lifetime`, if every other cosigning watcher colludes.
   The same pause after each lapse would stop that, and save no money: during the lapse the coalition can register vaults of its own, spend them, and keep
   the credit. A lapse takes 540 blocks, and the promises allow an absence of 480. `roster_with_a_lapsed_lease_cannot_redirect_a_later_deposit` is expected to fail.
+  So is `credit_from_a_lapse_cannot_redeem_a_later_vault_and_keep_its_own`, which uses no certificate after the return, so no expiry of rosters prevents the theft.
+  Only requiring a lapsed watcher's signature would. A dead watcher would then stop deposits for 3,900 blocks, not 540.
 - **Tests:** the ledger's `eras/old_rosters.rs`, and `new_watcher_signs_permits_exactly_when_the_old_roster_registers_no_vault`.

@@ -118,3 +118,30 @@ fn roster_with_a_lapsed_lease_cannot_redirect_a_later_deposit() {
     network.mine_block(block);
     assert_eq!(network.get_balance(RECIPIENT), AMOUNT, "the old roster has taken the deposit");
 }
+
+/// The same coalition needs no certificate after the return of watcher 1.
+#[test]
+#[should_panic(expected = "the coalition has taken the vault")]
+fn credit_from_a_lapse_cannot_redeem_a_later_vault_and_keep_its_own() {
+    let mut network = TestNetwork::from_era(Era::Two, Default::default(), 4, 2);
+    network.fund_genesis();
+    network.mine_blocks(network.config.parameters.cosigner_lease);
+    network.mine_renewal(Watcher(0));
+    let mut coalition = network.list_seated_actors();
+    coalition.retain(|signer| *signer != Watcher(1));
+    let (own_vault, own_deposit) = build_deposit(&mut network, Operator(0));
+    let registration = network.certify_vault(&own_vault, &coalition, network.get_height());
+    network.execute_operation(&registration).unwrap();
+    network.mine_block(vec![own_deposit]);
+    network.mine_renewal(Watcher(1));
+    let vault = network.deposit(RECIPIENT, AMOUNT);
+    let redeem = Action::Redeem { vault_indexes: vec![vault.index] };
+    network.execute_action(Operator(0), redeem).unwrap();
+    network.settle_log();
+    assert!(crate::claims::mine_claim(&mut network, Operator(0), vault.index));
+    let repay = network.build_repay(Operator(0), &vault);
+    let own_spend = network.build_spend(&[own_vault.outpoint], Vec::new());
+    network.mine_block(vec![repay, own_spend]);
+    let lost_amount = network.state.get_totals().lost_vaults;
+    assert_eq!(lost_amount, Amount::ZERO, "the coalition has taken the vault");
+}
