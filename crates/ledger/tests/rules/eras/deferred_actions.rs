@@ -213,6 +213,18 @@ fn netting_executes_a_cycle_that_spans_two_batches() {
 }
 
 #[test]
+#[should_panic(expected = "the cycle is void")]
+fn netting_executes_a_cycle_with_a_posted_transfer() {
+    let mut network = start_outage(10);
+    let transfer = network.sign_action(User(0), build_transfer(User(1), 5_000));
+    let post = network.build_posted(&[transfer]);
+    force_import(&mut network, vec![post]);
+    log_action(&mut network, User(1), build_transfer(User(0), 5_000));
+    network.mine_blocks(1);
+    assert_eq!(network.get_balance(User(1)), Amount::ZERO, "the cycle is void");
+}
+
+#[test]
 fn overtaken_withdrawal_that_lost_its_key_or_lock_to_an_exit_executes_only_if_it_was_paid() {
     let build_identities: [fn(u8) -> PaymentIdentity; 2] = [
         |_| PaymentIdentity::from_key(Digest([1; 32])),
