@@ -215,13 +215,22 @@ fn netting_executes_a_cycle_that_spans_two_batches() {
 #[test]
 #[should_panic(expected = "the cycle is void")]
 fn netting_executes_a_cycle_with_a_posted_transfer() {
-    let mut network = start_outage(10);
-    let transfer = network.sign_action(User(0), build_transfer(User(1), 5_000));
-    let post = network.build_posted(&[transfer]);
+    let (mut network, unit) = (start_network(Era::Two, 4), STARTING_BALANCE.0 / 100);
+    let [first, posted, refund, last] = [
+        (User(0), 0, User(1), 1),
+        (User(0), 1, Operator(0), 90 * unit),
+        (Operator(0), 0, User(0), 50 * unit),
+        (User(0), 2, User(1), 55 * unit),
+    ]
+    .map(|(sender, nonce, payee, amount)| {
+        let (key, action) = (sender.derive_key(), build_transfer(payee, amount));
+        Operation::from(SignedAction::sign(&network.config.network_id, &key, nonce, action))
+    });
+    let post = network.build_posted(&[posted]);
     force_import(&mut network, vec![post]);
-    log_action(&mut network, User(1), build_transfer(User(0), 5_000));
-    network.mine_blocks(1);
-    assert_eq!(network.get_balance(User(1)), Amount::ZERO, "the cycle is void");
+    network.log_segment(Segment::Operations([first, refund, last].iter().map(encode).collect()));
+    network.mine_blocks(2);
+    assert!(network.get_balance(Operator(0)).0 > 39 * unit, "the cycle is void");
 }
 
 #[test]
