@@ -5,5 +5,5 @@
 - **Cause:** The client asked no operator if the watchers answered. The wallet also went on in era 1 if no node answered.
 - **Fix:** Every node is asked, and one authenticated commit decides. Era 1 needs `f + 1` nodes, or every watcher with a live lease.
   `withdraw`, `cancel` and any `send` but a plain transfer fail while the era is unknown.
-- **Cost:** With a network file of era 1, such a command connects to every node, and waits up to 2 s for a silent one.
+- **Cost:** With a network file of era 1, such a command connects to every node. It waits up to 2 s until every watcher and `f + 1` operators have answered.
 - **Test:** `check_unknown_era` in `large_withdrawal_of_era_1_is_paid_once_and_an_exit_blocks_no_payroll`.

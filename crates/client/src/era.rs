@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::StreamExt as _;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tovana_keys::ToProtocol as _;
 use tovana_protocol::base::{Tag, Transaction};
 use tovana_protocol::registry::RegistryOrigin;
@@ -12,7 +14,7 @@ use tovana_protocol::{Address, BaseHeight, EraStart, UpgradeTerms};
 
 use crate::api::route;
 use crate::watchers::Watchers;
-use crate::{Client, ClientError, Network, NodeClient};
+use crate::{Client, ClientError, Network, NodeClient, NodeError};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -29,16 +31,31 @@ impl Client {
         let last_error = &Mutex::new("too few nodes say which era the network is in".to_owned());
         let ask = |node: NodeClient| async move {
             let start = node.call(&route::GET_ERA, &[], &()).await;
-            Ok((
+            Ok::<_, NodeError>((
                 node.get_entry().address,
                 start.inspect_err(|it| *last_error.lock() = it.to_string())?,
             ))
         };
         let (watchers, start_time) = (self.restrict_to_watchers()?, Instant::now());
+        let has_every_watcher = |responders: &[Address]| {
+            watchers.get_nodes().iter().all(|node| responders.contains(&node.get_entry().address))
+        };
         loop {
-            let answers = self.ask_all(NODE_TIMEOUT, ask).await;
-            let responders = Vec::from_iter(answers.iter().map(|(address, _)| *address));
-            for origin in answers.into_iter().filter_map(|(_, start)| start?.registry_origin) {
+            let requests = self.get_nodes().iter().map(|it| timeout(NODE_TIMEOUT, ask(it.clone())));
+            let mut requests = FuturesUnordered::from_iter(requests);
+            let (mut responders, mut origins) = (Vec::new(), Vec::new());
+            // These include an honest operator, so a hung one delays no command.
+            while (responders.len() < watchers.get_nodes().len() + self.get_honest_threshold()
+                || !has_every_watcher(&responders))
+                && let Some(answer) = requests.next().await
+            {
+                if let Ok(Ok((address, start))) = answer {
+                    responders.push(address);
+                    origins.extend(start.and_then(|start| start.registry_origin));
+                }
+            }
+            drop(requests);
+            for origin in origins {
                 if let Some(start) = self.find_commit(origin.height, origin.watchers).await? {
                     let genesis = network.genesis.to_upgraded(start);
                     return Ok(Some(Network { genesis, ..network.clone() }));
@@ -46,9 +63,7 @@ impl Client {
             }
             let elapsed = start_time.elapsed();
             let has_answered = |node: &NodeClient| responders.contains(&node.get_entry().address);
-            if responders.len() >= self.get_honest_threshold()
-                || watchers.get_nodes().iter().all(has_answered)
-            {
+            if responders.len() >= self.get_honest_threshold() || has_every_watcher(&responders) {
                 return Ok(None);
             } else if watchers.get_nodes().iter().any(has_answered) {
                 let result = self.check_responders(&responders, elapsed).await;
