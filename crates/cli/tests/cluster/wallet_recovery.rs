@@ -246,8 +246,16 @@ async fn unfunded_row_of_a_file_does_not_lock_the_wallet() {
         wait_for_final_import(&devnet).await.unwrap();
     }
     wait_for_final_import(&devnet).await.unwrap();
-    user.expect_error(&["resume"], "insufficient_balance").await;
-    assert_eq!(user.run_wallet(&["balance"]).await["unfinished"], json!([]));
+    let expected_balance = user.run_wallet(&["balance"]).await["balance"].take();
+    let output = user.build_command(&["resume"]).output().await.unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    // The operators' refusal races the watcher's report of the expiry. Both are true and final.
+    let has_reason = message.contains("insufficient_balance")
+        || message.matches("expired unexecuted").count() == 3;
+    assert!(!output.status.success() && has_reason, "{message}");
+    serde_json::from_str::<serde_json::Value>(message.lines().last().unwrap()).unwrap();
+    let account = user.run_wallet(&["balance"]).await;
+    assert_eq!((&account["unfinished"], &account["balance"]), (&json!([]), &expected_balance));
 }
 
 #[tokio::test(flavor = "multi_thread")]
