@@ -85,6 +85,8 @@ impl Supervisor {
             let (start, report) = (Instant::now(), Arc::new(OnceLock::new()));
             let error = self.run_process(&report).await.unwrap_or_else(|error| error);
             self.context.replica.mark_absent();
+            // A process that dies before its link connects would remain a zombie.
+            self.reap_process().await;
             let error = match report.get() {
                 Some(report) if report.is_duplicate_operator => {
                     return anyhow!(report.reason.clone());
