@@ -9,4 +9,6 @@ Found by a model that did not write the code, on processes.
 - **Rejected:** taking the balance from the replica, with which a quorum could keep a watcher from redeeming.
 - **Cost:** the debit of a transfer that never executes stays unredeemed until the account's next action settles.
 - **Open:** the record is lost with `node.redb`. And a transfer can follow a Redeem that is posted and not yet imported, if the outage starts in those few blocks.
-- **Test:** `posted_redeem_leaves_the_funds_of_an_unsettled_transfer`.
+  A deferred transfer has used its nonce, so its reservation ends while it still waits for a credit.
+- **Tests:** `posted_redeem_leaves_the_funds_of_an_unsettled_transfer`. `posted_redeem_leaves_the_funds_of_a_transfer_whose_record_is_lost`
+  and `posted_redeem_leaves_the_funds_of_a_deferred_transfer` are expected to fail.

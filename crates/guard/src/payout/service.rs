@@ -6,10 +6,9 @@ use anyhow::ensure;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::block_in_place;
 use tovana_broadcaster::PostHandle;
-use tovana_broadcaster::machine::compute_bid_reserve;
 use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
 use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries, Rules};
-use tovana_protocol::{Amount, BaseHeight, Era};
+use tovana_protocol::{Amount, BaseHeight};
 use tovana_storage::Table;
 
 use super::offers::Call;
@@ -265,28 +264,20 @@ impl Driver {
     async fn fetch_liquidity(&mut self, view: &SettledView) -> Liquidity {
         let guard = &self.guard;
         let status = guard.broadcaster.fetch_status().await;
-        let incoming = match guard.kind {
+        let (available, base_fee) = (status.liquidity.to_protocol(), Amount(status.fee_rate));
+        match guard.kind {
             NodeKind::Watcher => block_in_place(|| {
                 let (criteria, credit) =
                     (build_criteria(guard), self.payer.sum_unsettled_payouts());
-                self.incoming.compute_total(&view.ledger, view.progress, &criteria, credit)
+                let incoming =
+                    self.incoming.compute_total(&view.ledger, view.progress, &criteria, credit);
+                let small_credit = self.incoming.get_small_credit(&view.ledger, credit);
+                self.payer
+                    .subtract_bid_reserve(Liquidity { available, incoming, base_fee }, small_credit)
             }),
             // One large withdrawal would otherwise stop all fronting for a repayment cycle.
-            NodeKind::Operator => Amount::ZERO,
-        };
-        let (available, base_fee) = (status.liquidity.to_protocol(), Amount(status.fee_rate));
-        // A withdrawal of era 1 has no upper limit, and may need all of the capital.
-        let bid_reserve = match (guard.kind, self.payer.settled_era) {
-            (NodeKind::Watcher, Era::Two) => {
-                let credit = self
-                    .incoming
-                    .get_small_credit(&view.ledger, self.payer.sum_unsettled_payouts());
-                let capital = available.saturating_add(incoming).saturating_add(credit);
-                compute_bid_reserve(capital.0, guard.genesis.parameters.max_vault_amount.0)
-            }
-            _ => 0,
-        };
-        Liquidity { available, incoming, base_fee }.subtract_reserve(Amount(bid_reserve))
+            NodeKind::Operator => Liquidity { available, incoming: Amount::ZERO, base_fee },
+        }
     }
 
     fn post_payout(&mut self, payout: &Payout, tip: BaseHeight) {
@@ -298,14 +289,6 @@ impl Driver {
             None => post,
         };
         self.handles.insert(payout.id, self.guard.broadcaster.post(post));
-    }
-}
-
-impl Liquidity {
-    /// Repayments first refill the part of `reserve` that the coins lack.
-    fn subtract_reserve(self, reserve: Amount) -> Self {
-        let incoming = self.incoming.saturating_sub(reserve.saturating_sub(self.available));
-        Self { available: self.available.saturating_sub(reserve), incoming, ..self }
     }
 }
 

@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use tovana_ledger::schedule::{Mode, Progress};
 use tovana_ledger::testkit::{Actor, TestNetwork};
-use tovana_ledger::{Queries, VaultStatus};
+use tovana_ledger::{Ledger, Origin, Queries, VaultStatus};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, DepositPurpose, Era, Operation, Parameters, SignedAction,
-    VaultIndex,
+    Action, Amount, BaseHeight, DepositPurpose, Era, Operation, Parameters, Segment, SignedAction,
+    VaultIndex, encode,
 };
 use tovana_state::{Key, ReadStore, Tree};
 use tovana_storage::Database;
@@ -399,4 +399,43 @@ fn check_redeem_before_transfer(recorded_debits: &[u64]) {
     network.execute_action(WATCHER, transfer).expect("the Redeem has taken the transfer's funds");
     assert_eq!(network.get_member(WATCHER).assignment_count, 1);
     assert_eq!(sum_unsettled_debits(&open_database(), 1).unwrap(), Amount::ZERO);
+}
+
+/// A deferred transfer has used its nonce, and waits for a credit that the outage has delayed.
+#[test]
+#[should_panic(expected = "the receipt is void with settled_nonce 1")]
+fn posted_redeem_leaves_the_funds_of_a_deferred_transfer() {
+    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    network.fund_genesis();
+    deposit_equal_vaults(&mut network, WATCHER, 3);
+    let directory = tempfile::tempdir().unwrap();
+    let database = Database::open(&directory.path().join("node.redb")).unwrap();
+    record_transfer_debit(&database, 0, Amount(35_110)).unwrap();
+    let height = network.chain.append_block(Vec::new());
+    let mut ledger = Ledger::new(&network.config, &mut network.state, &mut network.chain);
+    ledger.import_block(Origin::ForcedImport(height), height).unwrap();
+    let (payee, amount) = (Actor::User(9), Amount(35_000));
+    let expected = network.get_balance(payee).saturating_add(amount);
+    let transfer = Action::Transfer { recipient: payee.get_address(), amount };
+    network.log_segment(Segment::Operations(vec![encode(&network.sign_action(WATCHER, transfer))]));
+    network.mine_blocks(1);
+
+    // With nonce 0 the reservation lasts, and the transfer executes.
+    for settled_nonce in [0, network.state.get_account(&WATCHER.get_address()).nonce] {
+        let (mut network, parameters) = (network.clone(), network.config.parameters.clone());
+        let mut redeemer = Redeemer::new(WATCHER.get_address(), 0);
+        redeemer.set_reserved_amount(sum_unsettled_debits(&database, settled_nonce).unwrap());
+        let criteria = build_criteria(&parameters, 0);
+        if let Some(post) = redeemer.process_ledger(&network.state, Progress::default(), &criteria)
+        {
+            let operations = post.sign(&network.config.network_id, &WATCHER.derive_key());
+            let transaction = network.build_posted(&operations);
+            network.mine_block(vec![transaction]);
+        }
+        let credit = Action::Transfer { recipient: WATCHER.get_address(), amount: Amount(6_000) };
+        network.execute_action(Actor::User(0), credit).unwrap();
+        network.mine_blocks(1);
+        let balance = network.get_balance(payee);
+        assert_eq!(balance, expected, "the receipt is void with settled_nonce {settled_nonce}");
+    }
 }

@@ -11,6 +11,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
+use tovana_broadcaster::machine::compute_bid_reserve;
 use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Amount, BaseHeight, Era, Parameters, Withdrawal};
@@ -291,6 +292,26 @@ impl Payer {
 
     pub fn sum_unsettled_payouts(&self) -> Amount {
         sum_amounts(self.list_unsettled_payouts(BaseHeight(0)).map(|(_, total)| total))
+    }
+
+    /// Returns the part of a watcher's `liquidity` that exits may take. `small_credit` is the credit
+    /// that `liquidity.incoming` omits.
+    pub fn subtract_bid_reserve(&self, liquidity: Liquidity, small_credit: Amount) -> Liquidity {
+        let Liquidity { available, incoming, base_fee } = liquidity;
+        let capital = available.saturating_add(incoming).saturating_add(small_credit);
+        let max_vault_amount = self.parameters.max_vault_amount;
+        // A withdrawal of era 1 has no upper limit, and may need all of the capital. It can still be
+        // pending after the upgrade.
+        let may_need_reserve = |candidate: &Candidate| {
+            candidate.withdrawal.amount > max_vault_amount && candidate.withdrawal.amount <= capital
+        };
+        if self.settled_era == Era::One || self.queue.values().any(may_need_reserve) {
+            return liquidity;
+        }
+        let reserve = Amount(compute_bid_reserve(capital.0, max_vault_amount.0));
+        // Repayments first refill the part of `reserve` that the coins lack.
+        let incoming = incoming.saturating_sub(reserve.saturating_sub(available));
+        Liquidity { available: available.saturating_sub(reserve), incoming, base_fee }
     }
 
     /// Selects the affordable withdrawals, in order of rank. One that incoming repayments will

@@ -433,3 +433,36 @@ fn operator_is_credited_for_a_withdrawal_that_only_a_fork_holds() {
     let fronted = Amount(list_amounts(&payouts).iter().sum());
     assert!(settled.get_balance(operator) >= fronted, "the operator has lost what it fronted");
 }
+
+/// Returns the settled `amounts` that a watcher with three vaults of coins pays.
+fn list_watcher_payments(settled_era: Era, amounts: &[u64]) -> Vec<u64> {
+    let mut payer = build_payer(Source::Settled, amounts);
+    payer.settled_era = settled_era;
+    let liquidity = payer.subtract_bid_reserve(build_liquidity(3 * VAULT, 0, 0), Amount::ZERO);
+    list_amounts(&run_round(&mut payer, liquidity, TIP).1)
+}
+
+#[test]
+fn exits_leave_the_bid_reserve_only_in_era_2() {
+    // The first exceeds the capital, so the reserve would not help to pay it.
+    let amounts = [3 * VAULT + 1, VAULT, VAULT, VAULT - VAULT / 3, 1];
+    assert_eq!(list_watcher_payments(Era::One, &amounts), amounts[1..]);
+    assert_eq!(list_watcher_payments(Era::Two, &amounts), amounts[1..4]);
+}
+
+#[test]
+fn exit_of_era_1_can_take_the_bid_reserve_after_the_upgrade() {
+    assert_eq!(list_watcher_payments(Era::Two, &[3 * VAULT]), [3 * VAULT]);
+}
+
+#[test]
+#[should_panic(expected = "the fronting cap was reset")]
+fn fronting_cap_survives_the_loss_of_the_stored_payouts() {
+    let mut available = 8 * VAULT;
+    for _ in 0..2 {
+        let mut payer = build_offers(&[(VAULT, FEE); 8]);
+        let (_, payouts) = run_round(&mut payer, build_liquidity(available, 0, 0), TIP);
+        available -= list_amounts(&payouts).iter().sum::<u64>();
+    }
+    assert_eq!(available, 4 * VAULT, "the fronting cap was reset");
+}
