@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use bitcoin::{OutPoint, Txid};
-use tovana_chain::ToProtocol;
+use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_protocol::base::{self, MAX_BLOCK_TRANSACTIONS, Tag};
 use tovana_protocol::graph::CLAIM_CONNECTOR_VOUT;
 use tovana_protocol::{Amount, BaseHeight, VaultIndex};
@@ -42,6 +42,9 @@ pub struct VaultPayment {
     pub amount: Amount,
     pub is_release: bool,
 }
+
+/// The vaults of the history's deposits.
+type VaultOutpoints = HashMap<VaultIndex, Vec<OutPoint>>;
 
 struct VaultOutput {
     amount: Amount,
@@ -104,19 +107,40 @@ pub(super) fn check_claims(
     let is_repaid = |claim: &&Claim| matches!(claim.outcome, ClaimOutcome::Repaid { .. });
     report.true_claim_count = Some(true_claims.len());
     report.true_claims_repaid = Some(true_claims.iter().filter(is_repaid).count());
-    // A Claim on an index with no vault can release nothing, so it needs no Reject. That of an
-    // honest member still counts, because it costs the member's stake.
+    let claim_timeout = run.get_parameters().claim_timeout;
+    let mut vault_outpoints = VaultOutpoints::new();
+    for vault in run.evidence.deposits.iter().flat_map(|deposit| &deposit.vaults) {
+        vault_outpoints.entry(vault.index).or_default().push(vault.outpoint.to_bitcoin());
+    }
+    // A Claim on an index with no vault, or with one that was spent before the Claim's timeout, can
+    // release nothing, so it needs no Reject. That of an honest member still counts, because it
+    // costs the member's stake.
     let members = run.ledger.members.iter();
     let honest_members = members.filter(|it| !run.ledger.faulty_members.contains(&it.address));
     let honest_roots: HashSet<_> = honest_members.map(|member| member.claim_root).collect();
     let (vaultless, others): (Vec<Claim>, Vec<Claim>) = false_claims.iter().partition(|claim| {
         claim.outcome == ClaimOutcome::Open
-            && !vault_indexes.contains(&claim.vault_index)
+            && !has_exposed_vault(run.chain, claim, claim_timeout, vault_indexes, &vault_outpoints)
             && !honest_roots.contains(&claim.claim_root)
     });
     report.add_measurement("vaultless_claim_count", vaultless.len());
-    measure_false_claims(run.chain, &others, run.get_parameters().claim_timeout, report);
+    measure_false_claims(run.chain, &others, claim_timeout, report);
     false_claims
+}
+
+/// Whether a Repay of `claim` could spend a vault once `claim_timeout` has passed. A registered
+/// index that is missing from `vault_outpoints` counts as unspent. Other checks validate the spend.
+fn has_exposed_vault(
+    chain: &Chain,
+    claim: &Claim,
+    claim_timeout: u32,
+    vault_indexes: &HashSet<VaultIndex>,
+    vault_outpoints: &VaultOutpoints,
+) -> bool {
+    let repay_height = claim.height.add_blocks(claim_timeout);
+    let is_exposed = |vault| chain.get_spender(vault).is_none_or(|it| it.height >= repay_height);
+    vault_indexes.contains(&claim.vault_index)
+        && vault_outpoints.get(&claim.vault_index).is_none_or(|it| it.iter().any(is_exposed))
 }
 
 /// Every output that the tag of a deposit or a sweep marks as a vault.
@@ -234,5 +258,50 @@ fn measure_false_claims(chain: &Chain, claims: &[Claim], claim_timeout: u32, rep
             .count();
         report.full_block_fraction =
             Some(full_count as f64 / f64::from(last.next().count_blocks_since(first.height)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash as _;
+    use bitcoin::{Transaction, TxIn, absolute, transaction};
+
+    use super::*;
+
+    #[test]
+    fn vault_is_exposed_unless_it_was_spent_before_the_claim_timeout() {
+        let (txid, vault_index, claim_timeout) = (Txid::all_zeros(), VaultIndex(73), 1_000);
+        let claim = Claim {
+            txid,
+            height: BaseHeight(90),
+            claim_root: OutPoint::null().to_protocol(),
+            vault_index,
+            outcome: ClaimOutcome::Open,
+        };
+        let (spent, unspent) = (OutPoint::new(txid, 0), OutPoint::new(txid, 1));
+        for (spend_height, outpoints, expected) in [
+            (309, Some(vec![spent]), false),
+            (1_089, Some(vec![spent]), false),
+            (1_090, Some(vec![spent]), true),
+            (309, Some(vec![unspent]), true),
+            (309, Some(vec![spent, unspent]), true),
+            (309, None, true),
+        ] {
+            let spender = Transaction {
+                version: transaction::Version::TWO,
+                lock_time: absolute::LockTime::ZERO,
+                input: vec![TxIn { previous_output: spent, ..TxIn::default() }],
+                output: Vec::new(),
+            };
+            let mut chain = Chain::default();
+            chain.append_transaction(BaseHeight(spend_height), spender);
+            let indexes = HashSet::from([vault_index]);
+            let outpoints = VaultOutpoints::from_iter(outpoints.map(|it| (vault_index, it)));
+            assert_eq!(
+                has_exposed_vault(&chain, &claim, claim_timeout, &indexes, &outpoints),
+                expected,
+                "spend_height {spend_height}, outpoints {outpoints:?}"
+            );
+        }
     }
 }

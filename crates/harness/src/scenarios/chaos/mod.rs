@@ -78,7 +78,11 @@ async fn run_plan(options: &Options, plan: Plan) -> anyhow::Result<Report> {
     let mut report = Run::execute(options, config, async |run| {
         // The load does not use the last account.
         let depositors = std::iter::repeat(options.account_count - 1);
-        let vault = deposit_signed_vault(run, CHEATER, depositors, Amount(5_000_000)).await?;
+        // A Claim on a released vault needs no Reject, so the disputed vault must exceed the credit
+        // that any payer can earn from the load.
+        let max_amount = run.get_parameters().max_vault_amount;
+        let amount = if plan.has_dispute { max_amount } else { Amount(5_000_000) };
+        let vault = deposit_signed_vault(run, CHEATER, depositors, amount).await?;
         let twin = byzantine.contains(&EQUIVOCATOR).then(|| Twin::new(EQUIVOCATOR)).transpose()?;
         let mut load = start_load(run, plan.round_count).await?;
         run.wait_for_blocks(run.get_parameters().confirmations + 1).await?;
