@@ -8,5 +8,5 @@
   the log is admissible. A log that can never settle blocks nothing. An operator answers only once it has recovered its journal.
   A replica that starts without a pending checkpoint answers for no account until that settles: a model that reviewed the fix repeated the fault with a deleted replica.
 - **Cost.** That account's exit waits for up to `availability_window`.
-- **Remains.** A recipient's settled balance lacks its unsettled credits.
+- **Remains.** A recipient's settled balance [can lack its unsettled credits](bug-settled-balance-omits-credits.md).
 - **Test.** `forced_progress_reports_no_balance_that_the_unsettled_log_has_spent`.

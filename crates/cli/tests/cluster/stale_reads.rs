@@ -108,6 +108,7 @@ async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -
     let read_idle_account = async || read_account(&devnet, IDLE_USER).await;
     wait_for("the settled ledger answers", TIMEOUT, read_idle_account).await?;
     assert_eq!(read_account(&devnet, PAYER).await?, None);
+    assert_eq!(read_account(&devnet, SIDE_PAYEE).await?, None);
     let addresses = [IDLE_USER, PAYER].map(|index| get_address(&devnet, index)).to_vec();
     devnet.connect_node(WATCHER)?.call(&route::LIST_ACCOUNTS, &[], &addresses).await.unwrap_err();
 
@@ -116,6 +117,7 @@ async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -
     })
     .await?;
     assert_eq!(read_account(&devnet, PAYER).await?, None);
+    assert_eq!(read_account(&devnet, SIDE_PAYEE).await?, None);
 
     // Only the guard then has the transfer, as the data of the pending checkpoint.
     kill_node(&devnet, WATCHER).await?;
@@ -126,7 +128,10 @@ async fn forced_progress_reports_no_balance_that_the_unsettled_log_has_spent() -
     wait_for("the settled ledger answers", TIMEOUT, read_totals).await?;
     assert_eq!(read_account(&devnet, PAYER).await?, None);
     mine_until(&devnet, WATCHER, |status| status.pending_checkpoints.is_empty()).await?;
-    wait_for_payer_nonce(&devnet, Some(1)).await
+    wait_for_payer_nonce(&devnet, Some(1)).await?;
+    let read_payee = async || read_account(&devnet, SIDE_PAYEE).await;
+    assert_eq!(wait_for("the watcher answers", TIMEOUT, read_payee).await?.balance, Amount(400));
+    Ok(())
 }
 
 /// Returns a devnet whose synced watcher reaches every other process through the links.

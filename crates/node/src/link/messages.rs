@@ -13,7 +13,7 @@ use tovana_guard::repayment::DrainPlan;
 use tovana_guard::settlement::ProvedSegment;
 use tovana_guard::side_chain::{HeadVaults, LedgerSummary, LogId};
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
-use tovana_ledger::{Rules, WithdrawalId};
+use tovana_ledger::{Account, Rules, WithdrawalId};
 use tovana_protocol::base::{Checkpoint, OutputKey};
 use tovana_protocol::{
     Address, Amount, BaseHeight, Equivocation, Operation, Receipt, Segment, SideHeight, VaultIndex,
@@ -88,8 +88,8 @@ define_requests! {
     ReleaseStake {} -> (), timeout_seconds: 90;
     /// Returns one stored page at most.
     ReadSettledSegments { log: LogId, start: u64 } -> Vec<Segment>;
-    /// Takes the head's nonces, and returns an account whose last action is yet to settle.
-    FindUnsettledSender { nonces: Vec<(Address, u64)> } -> Option<Address>;
+    /// Takes the head's accounts, and returns one whose last action or credit is yet to settle.
+    FindUnsettledAccount { accounts: Vec<(Address, Account)>, includes_credits: bool } -> Option<Address>;
     /// Says why the replica process is about to exit.
     ReportFailure { reason: String, is_duplicate_operator: bool } -> ();
 }

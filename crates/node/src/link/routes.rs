@@ -12,8 +12,8 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use tokio::sync::{Semaphore, mpsc};
 use tovana_guard::repayment::{accept_redeem_offer, has_repay};
-use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, get_settled_position, list_takeovers};
+use tovana_ledger::{Account, Queries};
 use tovana_protocol::{
     Action, Address, Amount, BaseHeight, MAX_REDEEM_VAULTS, Segment, VaultIndex, decode,
 };
@@ -21,7 +21,7 @@ use tovana_transport::link::route;
 use tovana_transport::run_blocking;
 
 use super::messages::{
-    FindUnsettledSender, GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals,
+    FindUnsettledAccount, GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals,
     ReadSettledSegments, ReleaseStake, SETTLED_LEDGER_PATH, SettledPrecedence,
 };
 use crate::Context;
@@ -56,7 +56,7 @@ pub(super) fn build_routes(context: &Context) -> Router {
         .with_state(context.clone())
         .merge(route(context, wait_for_status))
         .merge(route(context, read_settled_segments))
-        .merge(route(context, find_unsettled_sender))
+        .merge(route(context, find_unsettled_account))
         .merge(route(context, accept_withdrawals))
         .merge(route(context, accept_vaults))
         .merge(route(context, release_stake))
@@ -111,19 +111,31 @@ fn read_status(context: &Context) -> GuardStatus {
 }
 
 /// A log that can never settle does not count, or its senders could never exit.
-async fn find_unsettled_sender(
+async fn find_unsettled_account(
     context: Context,
-    FindUnsettledSender { nonces }: FindUnsettledSender,
+    FindUnsettledAccount { accounts, includes_credits }: FindUnsettledAccount,
 ) -> anyhow::Result<Option<Address>> {
     let view = context.settlement.get_view();
-    let is_ahead =
-        |(sender, nonce): &(Address, u64)| *nonce > view.ledger.get_account(sender).nonce;
-    let Some((sender, _)) = nonces.into_iter().find(is_ahead) else { return Ok(None) };
+    // Anyone can credit an account, so with no limit a faulty quorum could block its exit for good.
+    // A running node checkpoints every receipt before forced progress.
+    let settlement_delay = view.ledger.get_config().parameters.get_settlement_delay();
+    let includes_credits = includes_credits
+        && START_HEIGHT.get().is_none_or(|start| view.height <= start.add_blocks(settlement_delay));
+    let is_ahead = |&(address, head): &(Address, Account)| {
+        let settled = view.ledger.get_account(&address);
+        head.nonce > settled.nonce || (includes_credits && has_unsettled_credit(head, settled))
+    };
+    let Some((address, _)) = accounts.into_iter().find(is_ahead) else { return Ok(None) };
     if view.list_pending_checkpoints().next().is_some() {
-        return Ok(Some(sender));
+        return Ok(Some(address));
     }
     let _permit = BACKLOG_CHECK_PERMIT.acquire().await?;
-    Ok(has_admissible_backlog(&context, &view).await?.then_some(sender))
+    Ok(has_admissible_backlog(&context, &view).await?.then_some(address))
+}
+
+/// A forced exit also leaves the `settled` balance below that of the `head`, but raises its nonce.
+fn has_unsettled_credit(head: Account, settled: Account) -> bool {
+    head.nonce == settled.nonce && head.balance > settled.balance
 }
 
 async fn accept_vaults(context: Context, offer: OfferVaults) -> anyhow::Result<Vec<VaultIndex>> {
@@ -188,5 +200,30 @@ impl Write for ChunkWriter {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Applies a logged credit and a forced exit to an account. An amount of 0 stands for none.
+    fn detect_credit(credit_amount: u64, exit_amount: u64) -> bool {
+        has_unsettled_credit(
+            Account { balance: Amount(9_000 + credit_amount), nonce: 0 },
+            Account { balance: Amount(9_000 - exit_amount), nonce: (exit_amount > 0).into() },
+        )
+    }
+
+    #[test]
+    fn forced_exit_is_no_unsettled_credit() {
+        let results = [(400, 0), (0, 0), (0, 5_000)].map(|it| detect_credit(it.0, it.1));
+        assert_eq!(results, [true, false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the settled balance omits a credit")]
+    fn unsettled_credit_is_detected_after_a_forced_exit() {
+        assert!(detect_credit(400, 5_000), "the settled balance omits a credit");
     }
 }

@@ -8,14 +8,14 @@ use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use tovana_api::{ACCEPT_STALE_HEADER, ApiError, ErrorCode, MAX_REQUEST_BYTES};
+use tovana_api::{ACCEPT_STALE_HEADER, ApiError, ErrorCode, MAX_REQUEST_BYTES, route};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{Mode, get_progress};
 use tovana_protocol::Address;
 use tovana_replica::LedgerSource;
 
 use super::ReplicaContext;
-use crate::link::messages::{FindUnsettledSender, SettledPrecedence};
+use crate::link::messages::{FindUnsettledAccount, SettledPrecedence};
 use crate::{NodeKind, query};
 
 /// A replica that starts gets a block within this time, unless it reaches no quorum.
@@ -48,7 +48,7 @@ async fn forward_without_quorum(
         && !(is_payment_query && context.replica.has_dropped_operations())
     {
         if is_payment_query && let Ok(parameters) = parameters {
-            request = check_accounts_settled(&context, &parameters, request).await?;
+            request = check_accounts_settled(&context, path.as_str(), &parameters, request).await?;
         }
         return Ok(context.guard.forward_request(request).await.into_response());
     }
@@ -112,9 +112,11 @@ fn lacks_pending_checkpoint(context: &ReplicaContext) -> bool {
 }
 
 /// Fails if an account in the path or the body may have a logged action that is going to settle. An
-/// exit of its settled balance would take the funds of that action's receipt.
+/// exit of its settled balance would take the funds of that action's receipt. A query for a
+/// balance also fails if a logged credit is going to settle.
 async fn check_accounts_settled(
     context: &ReplicaContext,
+    path: &str,
     parameters: &RawPathParams,
     request: Request,
 ) -> Result<Request, ApiError> {
@@ -129,12 +131,17 @@ async fn check_accounts_settled(
     let mut addresses: Vec<Address> = serde_json::from_slice(&body).unwrap_or_default();
     addresses.extend(parameters.iter().filter_map(|(_, value)| value.parse::<Address>().ok()));
     let view = context.replica.get_view();
-    let nonces = addresses.into_iter().map(|it| (it, view.state.get_account(&it).nonce)).collect();
+    let accounts = addresses.into_iter().map(|it| (it, view.state.get_account(&it))).collect();
     drop(view);
-    let message = match context.guard.call(&FindUnsettledSender { nonces }).await {
+    let includes_credits = [route::GET_ACCOUNT.path, route::LIST_ACCOUNTS.path].contains(&path);
+    let message = match context
+        .guard
+        .call(&FindUnsettledAccount { accounts, includes_credits })
+        .await
+    {
         Ok(None) => return Ok(Request::from_parts(parts, Body::from(body))),
-        Ok(Some(sender)) => format!(
-            "{sender} has operations with receipts that have not settled; retry once the last checkpoint has"
+        Ok(Some(address)) => format!(
+            "{address} has operations with receipts that have not settled; retry once the last checkpoint has"
         ),
         Err(error) => format!("{error:#}"),
     };
