@@ -12,6 +12,7 @@ mod deposit;
 mod deposit_funding;
 mod deposit_tracker;
 mod identity;
+mod keyed_exit;
 mod keyed_payroll;
 mod payroll;
 mod posted_exits;

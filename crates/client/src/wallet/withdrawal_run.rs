@@ -57,7 +57,7 @@ pub enum RowOutcome {
 }
 
 #[derive(Clone, Copy)]
-struct Repeat {
+pub(super) struct Repeat {
     /// The nonce of the other command's withdrawal.
     nonce: u64,
     /// Whether the keys show that both are one payment.
@@ -74,6 +74,7 @@ impl Wallet {
     ) -> Result<Vec<RowOutcome>, ClientError> {
         let (mut outcomes, mut needs_check) =
             (HashMap::new(), run.is_resumed || !run.dropped_rows.is_empty());
+        needs_check |= self.submit_keyed_exit(run).await;
         let mut results = loop {
             if needs_check {
                 let (mut repeats, read_error) = match self.find_repeats(run).await {
@@ -185,7 +186,7 @@ impl Wallet {
     }
 
     /// Maps the index of each unexecuted row that another command has withdrawn or corrected.
-    async fn find_repeats(
+    pub(super) async fn find_repeats(
         &self,
         run: &WithdrawalRun<'_>,
     ) -> Result<HashMap<usize, Repeat>, ClientError> {
