@@ -14,3 +14,4 @@
   assumes one block a minute, so it underestimates a faster devnet.
 - **Tests:** `blocks_of_a_quorum_that_returns_during_a_takeover_are_not_served`, `no_route_serves_a_block_that_a_takeover_may_drop`,
   `a_payment_stream_pauses_until_settlement_rules_a_takeover_out`, `a_node_that_returns_after_a_long_outage_serves_no_unsettled_receipt_before_settlement`.
+  `a_client_accepts_no_revocable_receipt_from_a_faulty_node` is expected to fail.

@@ -9,3 +9,4 @@ Found by a model that did not write the code, by reading.
 - **Cost:** with over 2,000 coins under one key, the error for a payment that is too large counts only the largest 2,000. A transaction has at most 1,000 inputs.
 - **Open:** the base ledger still scans every output, 4,096 at a time. Avoiding that needs an index by value, and a stored sum for each script.
 - **Test:** `a_coin_list_stays_small_however_many_outputs_strangers_create`, `wallet_downloads_few_outputs_of_strangers_and_reports_its_whole_balance`.
+  `a_coin_summary_scans_no_more_outputs_as_strangers_create_them` is expected to fail.

@@ -124,6 +124,21 @@ async fn a_coin_list_stays_small_however_many_outputs_strangers_create() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the scan grows with the outputs")]
+async fn a_coin_summary_scans_no_more_outputs_as_strangers_create_them() {
+    let script_hash = sha256::Hash::hash(build_output(1).script_pubkey.as_bytes());
+    let count_scanned_chunks = async |output_count| {
+        let config = BaseConfig::for_test(vec![build_output(1); output_count]);
+        let node = BaseNode::start(config).await.unwrap();
+        let response = fetch(&node, &format!("/tovana/coins/{script_hash}")).await;
+        // The body starts with one space for each full chunk of outputs that the node has read.
+        response.bytes().await.unwrap().iter().take_while(|byte| **byte == b' ').count()
+    };
+    let counts = [count_scanned_chunks(10_000).await, count_scanned_chunks(20_000).await];
+    assert_eq!(counts[0], counts[1], "the scan grows with the outputs");
+}
+
+#[tokio::test]
 async fn a_long_coin_list_is_streamed_and_has_each_coin_once_although_a_block_is_mined() {
     const CONFIRMED_COUNT: usize = 100_000;
     let script_hash = sha256::Hash::hash(build_output(1).script_pubkey.as_bytes());

@@ -14,7 +14,7 @@ use tovana_protocol::{
 };
 use tovana_replica::View;
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::{Cluster, fail_as_expected, wait_for};
 use crate::damage::assert_unavailable;
 
 /// Returns an operator in forced progress, the receipt of a settled transfer, and an unsettled one.
@@ -128,4 +128,17 @@ async fn a_node_that_returns_after_a_long_outage_serves_no_unsettled_receipt_bef
     assert!(watcher.get_receipt(id).await.is_err(), "a takeover may have dropped the receipt");
     watcher.set_min_takeover_height(BaseHeight(1_000));
     assert!(watcher.get_receipt(id).await.unwrap().is_some());
+}
+
+/// The node is faulty in that it ignores that a takeover is due.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the client accepts a receipt that a takeover may drop")]
+async fn a_client_accepts_no_revocable_receipt_from_a_faulty_node() {
+    let (cluster, _, unsettled) = start_forced_progress().await;
+    let (replica, sender) = (cluster.get_replica(0), Actor::User(0).get_address());
+    replica.get_receipt(unsettled.operation.compute_id()).await.unwrap_err();
+    replica.set_min_takeover_height(BaseHeight(1_000));
+    if let Ok(Some(_)) = cluster.build_client([0]).get_receipt_by_nonce(sender, 1).await {
+        fail_as_expected("the client accepts a receipt that a takeover may drop");
+    }
 }

@@ -492,3 +492,34 @@ fn exit_in_the_block_of_the_first_retry_cannot_spend_the_funds_of_a_deferred_tra
     network.mine_block(vec![post]);
     assert_eq!(network.get_balance(Operator(0)), Amount(4_000), "the receipt is void");
 }
+
+/// Returns the credit of the payer of a deferred exit, whose sender posts another exit of the same
+/// funds after the log has resumed. `post_count` posts of 30 kB are deferred before both.
+fn compute_payer_credit_after_large_posts(post_count: usize) -> Amount {
+    let mut network = start_outage(0);
+    let reference = "x".repeat(14_700);
+    let payment = Payment { reference, ..build_keyed_transfer(User(3), 1, Digest::ZERO) };
+    let (key, action) = (User(77).derive_key(), Action::Pay(payment.into()));
+    let unfunded = Operation::from(SignedAction::sign(&network.config.network_id, &key, 9, action));
+    let operations = [unfunded.clone(), unfunded];
+    let posts = (0..post_count).map(|_| network.build_posted(&operations)).collect();
+    force_import(&mut network, posts);
+    let payout = force_unpaid_exit(&mut network);
+    force_import(&mut network, vec![payout]);
+    log_action(&mut network, User(2), build_transfer(User(0), 4_000));
+    network.mine_blocks(1);
+    let (exit, _) = network.build_withdrawal(User(0), Amount(4_000 - FEE));
+    let exit = network.sign_action(User(0), TestNetwork::build_exit(&exit));
+    let post = network.build_posted(&[exit]);
+    network.mine_block(vec![post]);
+    network.mine_blocks(5);
+    network.get_balance(Operator(0))
+}
+
+#[test]
+#[should_panic(expected = "the payer is not credited")]
+fn large_unfunded_posts_delay_no_debit_of_a_paid_exit() {
+    let credits = [3, 4].map(compute_payer_credit_after_large_posts);
+    assert_eq!(credits[0], Amount(4_000));
+    assert_eq!(credits[1], Amount(4_000), "the payer is not credited");
+}
