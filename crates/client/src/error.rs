@@ -102,6 +102,11 @@ pub enum ClientError {
     )]
     DeadlinePassed { deadline: BaseHeight },
     #[error(
+        "the withdrawal with nonce {nonce} has expired or lost its nonce, but it may have executed \
+         before: a watcher with a live lease does not answer, and the other watchers may lie"
+    )]
+    UnconfirmedFailure { nonce: u64 },
+    #[error(
         "the withdrawal with nonce {nonce} may have replaced this row, whose signature is not \
          revoked yet, and expires at base height {deadline}: {reason}"
     )]
@@ -160,7 +165,9 @@ impl ClientError {
             Self::Unavailable { .. }
             | Self::MissingRecord { .. }
             | Self::UnfinishedVersion { .. } => Some(ErrorCode::Unavailable),
-            Self::Unacknowledged { .. } | Self::DeadlinePassed { .. } => Some(ErrorCode::Timeout),
+            Self::Unacknowledged { .. }
+            | Self::DeadlinePassed { .. }
+            | Self::UnconfirmedFailure { .. } => Some(ErrorCode::Timeout),
             Self::Superseded { .. } => Some(ErrorCode::NonceUsed),
             Self::InsufficientBalance { .. }
             | Self::Unfunded { .. }

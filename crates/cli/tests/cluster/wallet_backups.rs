@@ -43,7 +43,16 @@ async fn backup_repeats_no_ended_work_of_era_1() {
         check_cancellation_of_other_payroll,
         check_corrected_payroll,
         check_row_paid_with_earlier_nonce,
+        check_exit_paid_by_other_directory,
     );
+}
+
+async fn check_exit_paid_by_other_directory(case: Case<'_>) {
+    let destination = case.derive_destination(0);
+    case.first.store_command(&["withdraw", "5000", "--to", &destination]).await;
+    case.second.run_wallet(&["exit", "5000", "--to", &destination]).await;
+    case.first.expect_error(&["exit"], "a paid withdrawal, which may be the same payment").await;
+    assert_eq!(case.list_base_payments(0).await, [5_000]);
 }
 
 async fn check_transfer_paid_with_later_nonce(case: Case<'_>) {

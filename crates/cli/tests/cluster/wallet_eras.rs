@@ -46,6 +46,8 @@ async fn check_unknown_era(case: &Case<'_>, payroll: &[&str]) {
     let network = write_proxied_network(&case.second, router).await;
     let arguments = [payroll, &[&network, "--timeout=3s"]].concat();
     case.second.expect_error(&arguments, "cannot tell whether the network has upgraded").await;
+    let exit = ["exit", "5000", "--idempotency-key=a", &network, "--timeout=1s"];
+    case.second.expect_error(&exit, "cannot tell whether the network has upgraded").await;
 
     let mut network = case.devnet.network.clone();
     let watcher = network.nodes.iter_mut().find(|node| node.role != Role::Operator).unwrap();

@@ -2,10 +2,11 @@
 
 use std::fmt::Arguments;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use tovana_keys::{ToBitcoin as _, ToProtocol as _, format_base_address};
-use tovana_protocol::BaseHeight;
 use tovana_protocol::base::Txid;
+use tovana_protocol::{BaseHeight, Operation};
 
 use super::Wallet;
 use super::posting::Posting;
@@ -152,7 +153,7 @@ impl<'a> WithdrawalTracker<'a> {
         let input = payout.input.iter().find(|input| input.previous_output == connector);
         let signature = input.and_then(|input| input.witness.nth(0)).unwrap_or_default();
         if !signature.starts_with(&withdrawal.connector_signature.0) {
-            return Err(self.report_superseded());
+            return Err(self.report_other_payout());
         }
         Ok(Some(txid))
     }
@@ -167,6 +168,16 @@ impl<'a> WithdrawalTracker<'a> {
             ErrorCode::NonceUsed,
             format_args!("another operation has used nonce {nonce}"),
         )
+    }
+
+    /// The paid withdrawal may be the same command's, from before a restore. A retry would pay twice.
+    fn report_other_payout(&self) -> ClientError {
+        let nonce = self.pending.nonce;
+        let message = format_args!(
+            "another operation has used nonce {nonce}: a paid withdrawal, which may be the same \
+             payment from another directory; check the destination's coins before repeating this one"
+        );
+        build_refusal(ErrorCode::NonceUsed, message)
     }
 
     async fn force_exit(&mut self, tip: BaseHeight) -> Result<(), ClientError> {
@@ -207,10 +218,32 @@ impl<'a> WithdrawalTracker<'a> {
         }
         let result = results.into_iter().reduce(Result::or).unwrap_or(Ok(()));
         self.failed_check_count = if result.is_err() { self.failed_check_count + 1 } else { 0 };
-        let is_decided = report.is_complete
-            || (self.failed_check_count >= MAX_INCOMPLETE_CHECKS
-                && self.wallet.has_honest_answer(&report).await);
-        if is_decided { result } else { Ok(()) }
+        if !report.is_complete && self.failed_check_count < MAX_INCOMPLETE_CHECKS {
+            Ok(())
+        } else if self.wallet.has_honest_answer(&report).await {
+            result
+        } else if tip >= deadline || self.has_lost_nonce().await {
+            // No further post can execute, so waiting would only block the account's other exits.
+            Err(ClientError::UnconfirmedFailure { nonce: self.pending.nonce })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether a receipt of era 1 shows that the account has signed the nonce into another operation.
+    async fn has_lost_nonce(&self) -> bool {
+        if !self.depends_on_nonce() {
+            return false;
+        }
+        let client = self.wallet.client.clone().with_timeout(Duration::ZERO);
+        let read = client.get_receipt_by_nonce(self.wallet.get_address(), self.pending.nonce);
+        let Some(Operation::Signed(signed)) = read.await.ok().flatten().map(|it| it.operation)
+        else {
+            return false;
+        };
+        let connector = signed.action.get_withdrawal().map(|withdrawal| &withdrawal.connector);
+        connector != Some(&self.pending.withdrawal.connector)
+            && signed.verify_signature(client.get_network_id())
     }
 
     async fn apply_answer(
@@ -234,7 +267,7 @@ impl<'a> WithdrawalTracker<'a> {
             Validity::Paid => {
                 let connector = withdrawal.connector.outpoint.to_bitcoin();
                 let spend = self.wallet.client.get_spend(connector).await?;
-                spend.map(drop).ok_or_else(|| self.report_superseded())
+                spend.map(drop).ok_or_else(|| self.report_other_payout())
             }
             Validity::Closed => {
                 let connector = withdrawal.connector.outpoint.to_bitcoin();

@@ -149,7 +149,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Send(_) | Withdraw(_) | Cancel(_) => {
             era::follow_upgrade(&session).await.map_err(|it| session.console.report_error(it))?
         }
-        // An exit must not depend on a node's answer.
+        Exit(arguments) if arguments.needs_era_2() => {
+            era::follow_upgrade(&session).await.map_err(|it| session.console.report_error(it))?
+        }
+        // Any other exit must not depend on a node's answer.
         Refresh | Deposit(_) | Exit(_) | Resume(_) => drop(era::follow_upgrade(&session).await),
         _ => {}
     }

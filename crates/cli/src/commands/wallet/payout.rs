@@ -149,7 +149,13 @@ async fn finish_run(
         matches!(error, ClientError::Refused(_) | ClientError::Refunded { .. })
     };
     let is_suspended = |error: &ClientError| {
-        matches!(error, ClientError::Unrevoked { .. } | ClientError::Uncompared { .. })
+        matches!(
+            error,
+            ClientError::Unrevoked { .. }
+                | ClientError::Uncompared { .. }
+                | ClientError::DeadlinePassed { .. }
+                | ClientError::UnconfirmedFailure { .. }
+        )
     };
     if errors.iter().any(is_suspended) || run.revocations.are_other_rows_finished {
         revocations.are_other_rows_finished =
@@ -161,6 +167,12 @@ async fn finish_run(
     errors.iter().for_each(|error| session.console.print_warning(error));
     match last_error {
         Some(error) if !is_final(&error) => {
+            if run.revocations.are_other_rows_finished && run.is_locked() {
+                session.console.print_warning(
+                    "The next `tovana wallet exit` without an AMOUNT skips this withdrawal, and \
+                     takes the whole balance.",
+                );
+            }
             Err(error).context("the withdrawal is unfinished; run `tovana wallet resume`")
         }
         Some(error) => run.remove(store).and(Err(error.into())),

@@ -124,7 +124,8 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
         None => {
             ensure!(label.key.is_none(), "--idempotency-key needs an AMOUNT");
             let mut runs = load_runs(session, &store).await?;
-            // A revocation needs a quorum and a comparison the history. An exit must need neither.
+            // A revocation needs a quorum, a comparison the history, and a final failure every live
+            // watcher. An exit must need none of them.
             runs.retain(|run| !run.revocations.are_other_rows_finished);
             let untracked = recover_exits(&wallet, &store).await;
             let untracked =
@@ -151,6 +152,13 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
 async fn recover_exits(wallet: &Wallet, store: &Store) -> anyhow::Result<Vec<PendingWithdrawal>> {
     let posted = wallet.get_client().list_posted_exits(wallet.get_address()).await?;
     merge_untracked(store, posted, wallet.recover_from_watchers().await?)
+}
+
+impl ExitArguments {
+    pub fn needs_era_2(&self) -> bool {
+        let LabelOptions { reference, idempotency_key } = &self.terms.label;
+        idempotency_key.is_some() || reference.as_ref().is_some_and(|text| !text.is_empty())
+    }
 }
 
 impl Terms {
@@ -230,7 +238,10 @@ impl Order<'_> {
                 spare = take_spare(store, account.nonce)?;
             } else if spare.take().is_none_or(|spare| spare.is_usable_at(account.nonce)) {
                 if self.request == Request::WholeBalance {
-                    let concurrent = list_withdrawals(store)?;
+                    // This may repeat an expired exit whose execution is hidden, so both share a lock.
+                    let (mut concurrent, tip) =
+                        (list_withdrawals(store)?, client.get_base_tip().await?);
+                    concurrent.retain(|pending| pending.withdrawal.connector_deadline > tip);
                     locks = client.select_row_locks(account.address, &rows, &concurrent).await?;
                 }
                 return self.sign_run(&rows, fee, account.nonce, connectors, locks).await.map(Some);

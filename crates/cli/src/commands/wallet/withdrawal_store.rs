@@ -33,7 +33,8 @@ pub struct Run {
 pub struct Revocations {
     /// Each row's index, and the nonce of the withdrawal that has replaced it.
     pub rows: Vec<(usize, u64)>,
-    /// Whether each unfinished row waits for its revocation, or for a readable history.
+    /// Whether each unfinished row waits for its revocation, a readable history, or the confirmation
+    /// of its failure.
     pub are_other_rows_finished: bool,
 }
 
