@@ -274,7 +274,7 @@ impl Search<'_> {
         }
         let start_ms = gaps.start_ms.saturating_sub(TIME_MARGIN_MS);
         let entries = self.client.list_executed_exits(address, first_nonce, start_ms).await?;
-        let start_ms = self.compute_start_ms()?;
+        let start_ms = self.compute_start_ms().await?;
         for StatementEntry { timestamp_ms, change, cause, .. } in entries {
             let Some((nonce, destination)) = cause.nonce.zip(cause.destination) else { continue };
             gaps.nonces.remove(&nonce);
@@ -322,7 +322,8 @@ impl Search<'_> {
         &self,
         mut visit: impl FnMut(Row, &SentAction),
     ) -> anyhow::Result<Gaps> {
-        let (first_nonce, start_ms) = (self.first_nonce.unwrap_or(0), self.compute_start_ms()?);
+        let (first_nonce, start_ms) =
+            (self.first_nonce.unwrap_or(0), self.compute_start_ms().await?);
         let mut gaps = Gaps::default();
         // The time of one older action bounds the search for exits.
         let is_needed = |nonce: &u64| *nonce >= first_nonce || self.kind == RowKind::Withdrawal;
@@ -379,8 +380,11 @@ impl Search<'_> {
         parts.iter().map(|part| (destination.0, part.amount)).collect()
     }
 
-    fn compute_start_ms(&self) -> anyhow::Result<u64> {
-        if self.first_nonce.is_some() {
+    /// A fast local clock would hide recent payments. Only a proved read shows that it is correct.
+    async fn compute_start_ms(&self) -> anyhow::Result<u64> {
+        if self.first_nonce.is_some()
+            || !self.client.read_account(self.account.address).await?.is_proved
+        {
             return Ok(0);
         }
         Ok(UNIX_EPOCH.elapsed()?.saturating_sub(SEARCH_PERIOD).as_millis().try_into()?)
