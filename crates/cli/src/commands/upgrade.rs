@@ -12,6 +12,8 @@ use tovana_protocol::{BaseHeight, EraParameters};
 use crate::output::{print_progress, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Covers a restart of the guard, at one retry in each [`POLL_INTERVAL`].
+const MAX_ABORT_RETRIES: u32 = 30;
 /// 62 days, as for a repeated `member send`.
 const REPEAT_WINDOW_BLOCKS: u32 = 89_280;
 
@@ -53,8 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             print_progress("This node has signed the commit. Waiting until its abort is final.");
             wait_for_abort(&client, era_height).await?;
         } else {
-            print_progress("Waiting until no commit that an earlier process signed can confirm.");
-            client.abort_unrecorded_commit().await?;
+            abort_unrecorded_commit(&client).await?;
         }
         return print_result("This node no longer consents to an upgrade.");
     }
@@ -130,6 +131,42 @@ fn check_not_repeated(status: &UpgradeStatus, after: Option<BaseHeight>) -> anyh
          to renew that era too, pass --after {height}"
     );
     Ok(())
+}
+
+/// Fails for a commit that was not final at the start. A replay also finds the earlier ones.
+async fn abort_unrecorded_commit(client: &NodeAdminClient) -> anyhow::Result<()> {
+    let final_height = client.fetch_final_height().await?;
+    print_progress("Waiting until no commit that an earlier process signed can confirm.");
+    let mut retry_count = 0;
+    let era_height = loop {
+        match fetch_era_height_after_abort(client).await {
+            // The node restarts if it finds a commit.
+            Err(_) if retry_count < MAX_ABORT_RETRIES => retry_count += 1,
+            result => break result?,
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    ensure!(
+        era_height <= final_height,
+        "too late: the commit confirmed in base block {era_height}"
+    );
+    if era_height > BaseHeight(0) {
+        print_progress(format!(
+            "The upgrade in base block {era_height} was final before this command, and stays in effect."
+        ));
+    }
+    Ok(())
+}
+
+async fn fetch_era_height_after_abort(client: &NodeAdminClient) -> anyhow::Result<BaseHeight> {
+    client.abort_unrecorded_commit().await?;
+    loop {
+        let status = client.get_upgrade_status(build_era_2_parameters()).await?;
+        if !status.is_era_stale {
+            return Ok(status.era_height);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// The abort races the commit, and can lose.

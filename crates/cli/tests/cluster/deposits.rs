@@ -180,6 +180,19 @@ async fn a_signer_with_only_its_seed_recovers_its_graphs_and_repeats_no_index() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restored_watcher_posts_permits_before_the_next_block() -> anyhow::Result<()> {
+    let (cluster, watcher) = (Cluster::start().await?, NodeId::Watcher(0));
+    let script = cluster.devnet.config.derive_keys(watcher).claim.build_script();
+    let count_permits = async || anyhow::Ok(cluster.devnet.base.list_coins(&script).await?.len());
+    let initial_count = count_permits().await?;
+    cluster.restart_with_empty_disk(watcher)?;
+    wait_until("the watcher has posted permits", TIMEOUT, async || {
+        Ok(count_permits().await? >= initial_count + 4_096)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_bad_request_gets_a_specific_error() -> anyhow::Result<()> {
     let cluster = Cluster::start().await?;
     let (user, stranger) = (cluster.create_user(0).await?, Keys::from_seed([9; 32]));

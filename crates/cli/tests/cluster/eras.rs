@@ -391,3 +391,23 @@ async fn cancel_spends_the_input_of_the_commit_after_a_lost_disk() -> Result<()>
     assert_eq!(devnet.base.list_coins(&script).await?.len(), 0, "a commit can still confirm");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancel_during_a_replay_does_not_fail_for_an_earlier_commit() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let height = devnet.upgrade_network(build_era_2_parameters()).await?.get_era_height();
+    devnet.kill_nodes(&[ABSENT]);
+    devnet.erase_data(ABSENT)?;
+    devnet.start_node(ABSENT)?;
+    let result = wait_for("the command reaches the node", TIMEOUT, async || {
+        match run_upgrade(&devnet, ABSENT, &["--cancel"]).await {
+            Err(error) if !error.to_string().contains("Waiting until no commit") => Err(error),
+            result => Ok(Some(result)),
+        }
+    });
+    result.await??;
+    let network = devnet.connect_admin(ABSENT).get_network().await?;
+    assert_eq!(network.genesis.get_era_height(), height, "the command ended during the replay");
+    Ok(())
+}

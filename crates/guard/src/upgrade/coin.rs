@@ -1,6 +1,5 @@
 //! The node's input of the commit, which it spends to abort.
 
-use anyhow::bail;
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Broadcast, Class, Post, PostHandle};
 use tovana_chain::ScriptHistory;
@@ -50,7 +49,7 @@ pub(super) async fn maintain_coin(
 }
 
 /// Spends each coin with which an earlier process may have signed a commit whose record is lost.
-/// Returns once those spends have settled, and fails if a commit has won.
+/// Returns once those spends have settled. The settled era then shows whether a commit has won.
 pub async fn abort_unrecorded_commit(guard: &Guard) -> anyhow::Result<()> {
     let mut coins = fetch_earlier_coins(guard).await?;
     let remove_settled = |coins: &mut Vec<OutPoint>| {
@@ -77,10 +76,7 @@ pub async fn abort_unrecorded_commit(guard: &Guard) -> anyhow::Result<()> {
         views.changed().await?;
         remove_settled(&mut coins);
     }
-    match guard.find_new_era() {
-        Some(start) => bail!("too late: the commit confirmed in base block {}", start.height),
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 /// Lists the confirmed coins, spent or not, that this process has not created, oldest first.

@@ -239,7 +239,10 @@ impl Guard {
             // The eras before the current one may have programs that this binary lacks.
             self.base.wait_until_synced().await;
             let height = self.base.get_finalized_height();
-            check_era_start(&self.genesis, &self.settlement.wait_for_height(height).await.records)?;
+            let tip = self.base.get_tip_height().max(self.base.estimate_server_tip());
+            let view = self.settlement.wait_for_height(height).await;
+            check_era_start(&self.genesis, &view.records, tip)?;
+            drop(view);
             if let Some(start) = self.find_new_era() {
                 tracing::info!(commit = %start.commit_txid, height = %start.height, "a new era has begun");
                 let era_height = start.height;
@@ -315,13 +318,20 @@ impl Guard {
 }
 
 /// The network identifier does not cover the upgrade in a network file, so settlement verifies it.
-fn check_era_start(genesis: &Genesis, records: &impl ReadStore) -> anyhow::Result<()> {
+fn check_era_start(
+    genesis: &Genesis,
+    records: &impl ReadStore,
+    tip: BaseHeight,
+) -> anyhow::Result<()> {
     let (height, settled) = (genesis.get_era_height(), schedule::get_era_start(records));
-    let get_fields = |it: &EraStart| (it.terms, it.commit_txid, it.height, it.program_height);
+    ensure!(
+        height <= tip,
+        "the upgrade in the network file has height {height}, above the base tip {tip}; {EXPORT_REMEDY}"
+    );
     ensure!(
         schedule::get_progress(records).height < height
             || settled.as_ref().is_some_and(|start| start.height > height)
-            || settled.as_ref().map(get_fields) == genesis.get_era_start().map(get_fields),
+            || settled.as_ref() == genesis.get_era_start(),
         "the upgrade in the network file is not that of base block {height}; {EXPORT_REMEDY}"
     );
     Ok(())
@@ -455,22 +465,26 @@ mod tests {
         network.mine_blocks(1);
         let upgraded =
             network.genesis.to_upgraded(schedule::get_era_start(&network.state).unwrap());
-        check_era_start(&upgraded, &replayed_state).unwrap();
-        check_era_start(&network.genesis, &network.state).unwrap();
-        let alterations: [fn(&mut Genesis); 5] = [
+        let tip = network.get_height();
+        check_era_start(&upgraded, &replayed_state, tip).unwrap();
+        check_era_start(&network.genesis, &network.state, tip).unwrap();
+        let alterations: [fn(&mut Genesis); 8] = [
             |_| {},
             |it| it.parameters.claim_timeout += 1,
             |it| it.era_2.as_mut().unwrap().fees.transfer_fee.0 += 1,
             |it| it.upgrade.as_mut().unwrap().start.terms.first_vault_index.0 += 1,
             |it| it.upgrade.as_mut().unwrap().start.height.0 += 1,
+            |it| it.upgrade.as_mut().unwrap().start.height.0 += 1_000,
+            |it| it.upgrade.as_mut().unwrap().start.registry_origin = None,
+            |it| it.upgrade.as_mut().unwrap().start.registry_origin.as_mut().unwrap().height.0 += 1,
         ];
         let are_accepted = alterations.map(|alter_genesis| {
             let mut genesis = upgraded.clone();
             alter_genesis(&mut genesis);
             check_upgraded_parameters(&genesis).is_ok()
-                && check_era_start(&genesis, &network.state).is_ok()
+                && check_era_start(&genesis, &network.state, tip).is_ok()
         });
-        assert_eq!(are_accepted, [true, false, false, false, false]);
+        assert_eq!(are_accepted, [true, false, false, false, false, false, false, false]);
     }
 
     #[test]

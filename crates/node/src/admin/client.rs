@@ -106,6 +106,11 @@ impl NodeAdminClient {
         self.send_command(upgrade::ABORT_PATH, &()).await
     }
 
+    /// Returns the height of the base ledger's last final block, even while the node catches up.
+    pub async fn fetch_final_height(&self) -> anyhow::Result<tovana_protocol::BaseHeight> {
+        self.send_command(upgrade::FINAL_HEIGHT_PATH, &()).await
+    }
+
     /// Makes the node roll over every vault of a former member, until it restarts.
     pub async fn set_full_rollover(&self, is_enabled: bool) -> anyhow::Result<()> {
         self.send_command(upgrade::ROLLOVER_PATH, &is_enabled).await

@@ -80,8 +80,9 @@ pub(super) fn restore_permits(guard: &Guard, deposit: &Transaction) -> anyhow::R
 }
 
 async fn issue_permits(guard: &Guard) -> anyhow::Result<()> {
-    let address = guard.keys.get_address();
+    let (address, start_height) = (guard.keys.get_address(), guard.base.get_finalized_height());
     loop {
+        let is_replaying = guard.settlement.get_view().height < start_height;
         let tip = guard.base.get_tip_height();
         // The head shows a new member first, so its permits are final before its seat has settled.
         let records = guard.list_ledgers().map(|ledger| ledger.get_member(&address));
@@ -93,7 +94,11 @@ async fn issue_permits(guard: &Guard) -> anyhow::Result<()> {
             guard.health.report(Duty::Permits, result.as_ref().map(drop));
             result?;
         }
-        guard.base.wait_for_tip(tip.next()).await;
+        tokio::select! {
+            () = guard.base.wait_for_tip(tip.next()) => {}
+            // A view from before the end of the replay can lack the seat or the coordinators.
+            _ = guard.settlement.wait_for_height(start_height), if is_replaying => {}
+        }
     }
 }
 
