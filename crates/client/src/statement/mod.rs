@@ -58,7 +58,10 @@ impl Client {
     ) -> Result<Statement, ClientError> {
         if let Some(start_ms) = filter.start_ms {
             // Blocks before a future `start_ms` are yet to come, so its cursor is not final.
-            filter.start_ms = filter.start_ms.filter(|_| start_ms > get_unix_time_ms());
+            // The newest header also decides, because this device's clock may be slow.
+            let is_future = start_ms > get_unix_time_ms()
+                && self.find_header(None).await?.is_none_or(|it| it.timestamp_ms < start_ms);
+            filter.start_ms = is_future.then_some(start_ms);
             filter.cursor = filter.cursor.max(self.find_cursor(Some(start_ms)).await?);
         }
         let end_cursor = match filter.start_ms {

@@ -1,10 +1,13 @@
 //! A node that hides entries, shortens the statement or invents the opening balance.
 
+use std::time::UNIX_EPOCH;
+
 use axum::routing::get;
 use axum::{Json, Router};
-use tovana_client::api::{BalanceChange, Cause, EntryKind, StatementEntry, StatementPage, route};
+use tovana_client::api::server::Query;
+use tovana_client::api::{BalanceChange, Cause, EntryKind, HeaderQuery, StatementEntry, StatementPage, route};
 use tovana_client::{Client, StatementFilter, Wallet};
-use tovana_protocol::{Amount, CertifiedHeader};
+use tovana_protocol::{Amount, CertifiedHeader, Header, SideHeight};
 
 use crate::mock::{Behaviour, derive_keys, start_network};
 
@@ -12,8 +15,11 @@ use crate::mock::{Behaviour, derive_keys, start_network};
 async fn start_node(header: &CertifiedHeader, page: &StatementPage, is_honest: bool) -> String {
     let (header, digest) = (is_honest.then(|| header.clone()), page.compute_digest());
     let (page, balance) = if is_honest { (page.clone(), 0) } else { (StatementPage::default(), 9) };
+    let find_header = async |Query(query): Query<HeaderQuery>| {
+        Json(header.filter(|it| it.header.timestamp_ms < query.before_ms.unwrap_or(u64::MAX)))
+    };
     let router = Router::new()
-        .route(route::FIND_HEADER.path, get(async || Json(header)))
+        .route(route::FIND_HEADER.path, get(find_header))
         .route(route::GET_PAST_BALANCE.path, get(async move || Json(balance)))
         .route(route::GET_STATEMENT_DIGEST.path, get(async || Json(digest)))
         .route(route::LIST_STATEMENT_ENTRIES.path, get(async || Json(page)));
@@ -45,4 +51,27 @@ async fn one_liar_cannot_change_a_statement() {
     let mut statement = client.open_statement(filter).await.unwrap();
     assert_eq!(statement.read_page().await.unwrap(), Some(page.entries));
     assert_eq!(statement.get_balance(), Some(Amount(5)));
+}
+
+#[tokio::test]
+async fn slow_clock_hides_no_entry_of_a_statement() {
+    let (client, chain) = start_network(&[Behaviour::Honest; 5]).await;
+    let timestamp_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 86_400_000;
+    let mut network = client.get_network().clone();
+    let header = Header {
+        height: SideHeight(1),
+        segment_count: 1,
+        timestamp_ms,
+        ..Header::from_genesis(&network.genesis)
+    };
+    let header = chain.lock().sign_header(header);
+    let change = BalanceChange::new(derive_keys(51).get_address(), EntryKind::Transfer, Amount(5));
+    let entry = StatementEntry { cursor: 1, timestamp_ms, change, cause: Cause::default() };
+    let page = StatementPage { entries: vec![entry], next_start: None };
+    for node in &mut network.nodes {
+        node.api_url = start_node(&header, &page, true).await;
+    }
+    let filter = StatementFilter { start_ms: Some(timestamp_ms), ..Default::default() };
+    let mut statement = Client::new(network).unwrap().open_statement(filter).await.unwrap();
+    assert_eq!(statement.read_page().await.unwrap(), Some(page.entries));
 }

@@ -19,7 +19,7 @@ use tovana_transport::serve_router;
 
 use crate::fixture::{Fixture, WATCHER};
 use crate::mock::Behaviour::{
-    DropsExits, Honest, MisreportsAccount, MisreportsBridge, Overloaded, Unavailable,
+    self, DropsExits, Honest, MisreportsAccount, MisreportsBridge, Overloaded, Unavailable,
 };
 use crate::mock::derive_keys;
 
@@ -32,7 +32,7 @@ pub struct RunningExits {
 
 impl Fixture {
     /// The watcher's coin stands in for each connector.
-    pub async fn start_exits(&self, exit_count: u64) -> RunningExits {
+    async fn build_exits(&self, exit_count: u64) -> Vec<PendingWithdrawal> {
         let key = derive_keys(WATCHER).payout.get_output_key();
         let outpoint = self.client.list_coins(key).await.unwrap()[0].outpoint.to_protocol();
         let withdrawal = Withdrawal {
@@ -52,8 +52,11 @@ impl Fixture {
             is_forced: true,
             is_watch_only: false,
         };
-        let (wallet, exits) =
-            (self.wallet.clone(), Vec::from_iter((0..exit_count).map(build_exit)));
+        (0..exit_count).map(build_exit).collect()
+    }
+
+    pub async fn start_exits(&self, exit_count: u64) -> RunningExits {
+        let (wallet, exits) = (self.wallet.clone(), self.build_exits(exit_count).await);
         let (sender, progress) = unbounded_channel();
         let report = move |nonce, progress| drop(sender.send((nonce, progress)));
         let task = tokio::spawn(async move { wallet.complete_withdrawals(&exits, report).await });
@@ -236,6 +239,53 @@ async fn exit_of_era_2_expires_only_once_the_log_has_passed_its_deadline() {
     };
     futures::future::join_all([(1_000, 400, false), (1, 400, false), (1, 0, true)].map(run_exit))
         .await;
+}
+
+/// Returns a withdrawal of era 2 whose deadline the base ledger has passed, and the log has not.
+async fn build_overdue_withdrawal(fixture: &mut Fixture, is_forced: bool) -> [PendingWithdrawal; 1] {
+    fixture.adopt_era_2(Parameters::default());
+    let mut pending = PendingWithdrawal { is_forced, ..fixture.build_exits(1).await.remove(0) };
+    pending.withdrawal.connector_deadline = BaseHeight(10);
+    fixture.admin.mine_blocks(20).await.unwrap();
+    fixture.import_blocks().await;
+    fixture.chain.lock().forced_import_count = 15;
+    [pending]
+}
+
+/// A copy of it may have been reported as failed, after which the user makes it again.
+#[tokio::test]
+async fn withdrawal_of_era_2_is_renewed_only_until_the_log_passes_its_deadline() {
+    for is_forced in [false, true] {
+        let mut fixture = Fixture::start().await;
+        let stored = build_overdue_withdrawal(&mut fixture, is_forced).await;
+        assert_ne!(fixture.wallet.renew_withdrawals(&stored).await, stored);
+        fixture.chain.lock().forced_import_count = 0;
+        assert_eq!(fixture.wallet.renew_withdrawals(&stored).await, stored);
+    }
+}
+
+async fn check_renewal_with_stale_watcher(is_forced: bool, honest_watcher: Behaviour) {
+    let mut fixture = Fixture::start().await;
+    fixture.add_watcher(SECOND_WATCHER, Honest).await;
+    let stored = build_overdue_withdrawal(&mut fixture, is_forced).await;
+    let totals = fixture.client.get_nodes()[0].call(&route::GET_TOTALS, &[], &()).await.unwrap();
+    fixture.chain.lock().set_response(5..6, route::GET_TOTALS.path, json!(totals));
+    fixture.chain.lock().forced_import_count = 0;
+    fixture.chain.lock().behaviours[usize::from(WATCHER)] = honest_watcher;
+    let renewed = fixture.wallet.renew_withdrawals(&stored).await;
+    assert_eq!(renewed, stored, "one watcher has caused a renewal");
+}
+
+#[tokio::test]
+async fn watcher_that_reports_an_old_log_renews_no_expired_withdrawal() {
+    check_renewal_with_stale_watcher(false, Honest).await;
+    check_renewal_with_stale_watcher(false, Unavailable).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "one watcher has caused a renewal")]
+async fn watcher_that_reports_an_old_log_renews_no_expired_exit() {
+    check_renewal_with_stale_watcher(true, Honest).await;
 }
 
 #[tokio::test]
