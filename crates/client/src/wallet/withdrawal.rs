@@ -333,12 +333,14 @@ impl Wallet {
             return false;
         }
         let Ok(report) = self.read_validity(pending).await else { return true };
-        let is_before_deadline = |height: Option<BaseHeight>| height.is_some_and(|it| it < deadline);
+        let is_before_deadline =
+            |height: Option<BaseHeight>| height.is_some_and(|it| it < deadline);
         let is_open = match pending.is_forced {
             // One watcher must not be able to stop an exit.
             true => is_before_deadline(report.logged_height),
             false => {
-                is_before_deadline(report.max_logged_height) && self.has_honest_answer(&report).await
+                is_before_deadline(report.max_logged_height)
+                    && self.has_honest_answer(&report).await
             }
         };
         !is_open && !report.is_unanimous(&[Validity::Pending, Validity::Closed])

@@ -5,7 +5,9 @@ use std::time::UNIX_EPOCH;
 use axum::routing::get;
 use axum::{Json, Router};
 use tovana_client::api::server::Query;
-use tovana_client::api::{BalanceChange, Cause, EntryKind, HeaderQuery, StatementEntry, StatementPage, route};
+use tovana_client::api::{
+    BalanceChange, Cause, EntryKind, HeaderQuery, StatementEntry, StatementPage, route,
+};
 use tovana_client::{Client, StatementFilter, Wallet};
 use tovana_protocol::{Amount, CertifiedHeader, Header, SideHeight};
 

@@ -242,7 +242,10 @@ async fn exit_of_era_2_expires_only_once_the_log_has_passed_its_deadline() {
 }
 
 /// Returns a withdrawal of era 2 whose deadline the base ledger has passed, and the log has not.
-async fn build_overdue_withdrawal(fixture: &mut Fixture, is_forced: bool) -> [PendingWithdrawal; 1] {
+async fn build_overdue_withdrawal(
+    fixture: &mut Fixture,
+    is_forced: bool,
+) -> [PendingWithdrawal; 1] {
     fixture.adopt_era_2(Parameters::default());
     let mut pending = PendingWithdrawal { is_forced, ..fixture.build_exits(1).await.remove(0) };
     pending.withdrawal.connector_deadline = BaseHeight(10);
