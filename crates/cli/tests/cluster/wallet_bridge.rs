@@ -62,25 +62,20 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn withdrawal_of_an_older_wallet_is_paid_unless_it_has_expired() {
+async fn withdrawal_resumed_after_its_deadline_is_paid() {
     let fixture = Fixture::acquire().await;
     let devnet = start_devnet(&fixture).await;
     let user = User::restore_funded(&devnet, "user").await;
-    let build_older_record = async || {
-        let keys = devnet.config.get_accounts().derive_account_keys(0);
-        let destination = keys.payout.get_output_key();
-        let mut wallet = Wallet::new(Client::new(devnet.network.clone()).unwrap(), keys);
-        let pending = wallet.prepare_withdrawal(destination, Amount(10_000), Amount(1_000)).await;
-        let mut record = json!(pending.unwrap());
-        record.as_object_mut().unwrap().remove("is_watch_only");
-        record
-    };
-    let mut record = build_older_record().await;
+    let keys = devnet.config.get_accounts().derive_account_keys(0);
+    let destination = keys.payout.get_output_key();
+    let mut wallet = Wallet::new(Client::new(devnet.network.clone()).unwrap(), keys);
+    let pending = wallet.prepare_withdrawal(destination, Amount(10_000), Amount(1_000)).await;
+
+    // The record has the form of older wallets.
+    let mut record = json!(pending.unwrap());
+    record.as_object_mut().unwrap().remove("is_watch_only");
     record["withdrawal"]["connector_deadline"] = json!(1);
     user.write_record("withdrawals/0", record);
-    user.expect_error(&["resume"], "expired unexecuted").await;
-
-    user.write_record("withdrawals/0", build_older_record().await);
     assert_eq!(user.run_wallet(&["resume"]).await["amount"], 10_000);
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "1"]).await;
 

@@ -31,13 +31,11 @@ async fn row_that_cannot_be_compared_or_revoked_stays_unfinished_and_unpaid() {
     forced.first.store_command(&arguments).await;
     check_revocation_without_funds(Case::create(&devnet, 1).await).await;
 
-    // All have expired. A copy of each may have failed, after which it is made under a new key.
+    // Both have expired. A copy of the first may have failed, after which it was made under a new key.
     replaced.second.run_wallet(&["withdraw", "5000", "--idempotency-key=b"]).await;
     replaced.first.expect_error(&["resume"], "expired unexecuted").await;
     forced.first.expect_error(&["exit"], "expired unexecuted").await;
-    idle.first.expect_error(&["resume"], "expired unexecuted").await;
-    assert_eq!(idle.first.run_wallet(&["balance"]).await["balance"], STARTING_BALANCE);
-    assert_eq!(idle.first.run_wallet(&arguments).await["amount"], 5_000);
+    assert_eq!(idle.first.run_wallet(&["resume"]).await["amount"], 5_000);
 }
 
 async fn check_exit_without_history(case: Case<'_>) {

@@ -45,7 +45,6 @@ pub(super) struct ValidityReport {
     /// The lowest base height that a watcher's log had imported. In era 2 a logged copy of the
     /// withdrawal can execute until that passes its deadline, whatever was force-imported.
     pub logged_height: Option<BaseHeight>,
-    pub max_logged_height: Option<BaseHeight>,
     /// Whether every watcher answered.
     pub is_complete: bool,
     responders: Vec<Address>,
@@ -109,9 +108,8 @@ impl Wallet {
             answers.iter_mut().for_each(|(validity, _)| *validity = Validity::Closed);
         }
         let is_complete = answers.len() == watchers.get_nodes().len();
-        let max_logged_height = logged_heights.iter().copied().max();
         let logged_height = logged_heights.into_iter().min();
-        Ok(ValidityReport { answers, logged_height, max_logged_height, is_complete, responders })
+        Ok(ValidityReport { answers, logged_height, is_complete, responders })
     }
 
     /// Whether `report` has the answer of each watcher with a live lease, and so an honest one.

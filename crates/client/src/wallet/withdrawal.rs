@@ -314,36 +314,40 @@ impl Wallet {
         &self,
         withdrawals: &[PendingWithdrawal],
     ) -> Vec<PendingWithdrawal> {
-        // A copy of an expired withdrawal may have been reported as failed, so the user makes it again.
-        let renewals = Vec::from_iter(withdrawals.iter().map(|pending| async move {
-            match self.may_have_ended(pending).await {
-                true => pending.clone(),
-                false => self.renew_deadline(pending).await,
+        let ends = join_all(withdrawals.iter().map(|it| self.may_have_ended(it))).await;
+        let rows = withdrawals.iter().zip(ends);
+        // A copy of an expired withdrawal may have been reported as failed, and then made again.
+        // That takes another debit. An exit's nonce may be ahead of the account's, so it shows none.
+        let is_final = match rows.clone().filter(|row| row.1).map(|row| row.0.nonce).min() {
+            Some(nonce) => self.has_debit_since(nonce).await.unwrap_or(true),
+            None => false,
+        };
+        let renewals = Vec::from_iter(rows.map(|(pending, has_ended)| async move {
+            if has_ended && (is_final || pending.is_forced) {
+                pending.clone()
+            } else {
+                self.renew_deadline(pending).await
             }
         }));
         join_all(renewals).await
     }
 
+    /// Whether the account has used `nonce`, or has made an exit since, which needs no nonce.
+    async fn has_debit_since(&self, nonce: u64) -> Result<bool, ClientError> {
+        Ok(!self.client.list_posted_exits(self.get_address()).await?.is_empty()
+            || self.client.get_account(self.get_address()).await?.nonce > nonce
+            || !self.list_executed_withdrawals(nonce).await?.is_empty())
+    }
+
     /// Whether the log of era 2 may have passed the deadline of `pending` without executing it.
     async fn may_have_ended(&self, pending: &PendingWithdrawal) -> bool {
         let deadline = pending.withdrawal.connector_deadline;
-        if !self.client.get_rules().identifies_withdrawals_by_connector()
-            || self.client.get_base_tip().await.is_ok_and(|tip| tip < deadline)
-        {
-            return false;
-        }
-        let Ok(report) = self.read_validity(pending).await else { return true };
-        let is_before_deadline =
-            |height: Option<BaseHeight>| height.is_some_and(|it| it < deadline);
-        let is_open = match pending.is_forced {
-            // One watcher must not be able to stop an exit.
-            true => is_before_deadline(report.logged_height),
-            false => {
-                is_before_deadline(report.max_logged_height)
-                    && self.has_honest_answer(&report).await
-            }
-        };
-        !is_open && !report.is_unanimous(&[Validity::Pending, Validity::Closed])
+        self.client.get_rules().identifies_withdrawals_by_connector()
+            && !self.client.get_base_tip().await.is_ok_and(|tip| tip < deadline)
+            && !self.read_validity(pending).await.is_ok_and(|report| {
+                report.logged_height.is_some_and(|height| height < deadline)
+                    || report.is_unanimous(&[Validity::Pending, Validity::Closed])
+            })
     }
 
     /// Like [`Self::complete_withdrawals`], but signs only the given deadlines.

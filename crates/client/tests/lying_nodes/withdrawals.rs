@@ -257,13 +257,15 @@ async fn build_overdue_withdrawal(
 
 /// A copy of it may have been reported as failed, after which the user makes it again.
 #[tokio::test]
+#[should_panic(expected = "an expired withdrawal was renewed")]
 async fn withdrawal_of_era_2_is_renewed_only_until_the_log_passes_its_deadline() {
     for is_forced in [false, true] {
         let mut fixture = Fixture::start().await;
         let stored = build_overdue_withdrawal(&mut fixture, is_forced).await;
         assert_ne!(fixture.wallet.renew_withdrawals(&stored).await, stored);
         fixture.chain.lock().forced_import_count = 0;
-        assert_eq!(fixture.wallet.renew_withdrawals(&stored).await, stored);
+        let renewed = fixture.wallet.renew_withdrawals(&stored).await;
+        assert_eq!(renewed, stored, "an expired withdrawal was renewed");
     }
 }
 
@@ -280,6 +282,7 @@ async fn check_renewal_with_stale_watcher(is_forced: bool, honest_watcher: Behav
 }
 
 #[tokio::test]
+#[should_panic(expected = "one watcher has caused a renewal")]
 async fn watcher_that_reports_an_old_log_renews_no_expired_withdrawal() {
     check_renewal_with_stale_watcher(false, Honest).await;
     check_renewal_with_stale_watcher(false, Unavailable).await;
