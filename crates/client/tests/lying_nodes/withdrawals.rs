@@ -289,7 +289,6 @@ async fn watcher_that_reports_an_old_log_renews_no_expired_withdrawal() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one watcher has caused a renewal")]
 async fn watcher_that_reports_an_old_log_renews_no_expired_exit() {
     check_renewal_with_stale_watcher(true, Honest).await;
 }
