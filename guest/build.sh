@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds the guest and replaces crates/prover/images/era-2.elf. With --check, compares the two
-# instead. The image of era 1 is frozen, and is never rebuilt.
+# Builds the guest and replaces crates/prover/images/era-3.elf. With --check, compares the two
+# instead. The images of eras 1 and 2 are frozen, and are never rebuilt.
 #
 # The image is a consensus constant, and depends only on the sources, Cargo.lock and the compiler
 # version. The build needs the standard library's source: rustup's rust-src component, or else
@@ -10,7 +10,7 @@ cd "$(dirname "$0")"
 
 readonly RUST_VERSION=1.95.0
 readonly TARGET=riscv32im-unknown-none-elf
-readonly IMAGE=../crates/prover/images/era-2.elf
+readonly IMAGE=../crates/prover/images/era-3.elf
 
 fail() {
     echo "error: $*" >&2
@@ -34,6 +34,6 @@ built=target/$TARGET/release/tovana-guest
 if [[ $# == 0 ]]; then
     install -m 644 $built $IMAGE
 else
-    cmp $built $IMAGE || fail "crates/prover/images/era-2.elf is stale; run guest/build.sh"
+    cmp $built $IMAGE || fail "crates/prover/images/era-3.elf is stale; run guest/build.sh"
 fi
 sha256sum $IMAGE

@@ -9,7 +9,7 @@ use tovana_vm::Program;
 /// Frozen, because the channels of released networks name its root.
 static ERA_1_PROGRAM: LazyLock<Program> =
     LazyLock::new(|| load_image(include_bytes!("../images/era-1.elf")));
-/// `guest/build.sh` builds it from the sources.
+/// Frozen for the same reason.
 static ERA_2_PROGRAM: LazyLock<Program> =
     LazyLock::new(|| load_image(include_bytes!("../images/era-2.elf")));
 

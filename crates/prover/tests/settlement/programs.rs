@@ -1,7 +1,7 @@
 //! The selection of a guest image by `program_root`.
 
 use tovana_ledger::testkit::TestNetwork;
-use tovana_protocol::{Digest, ERA_1_PROGRAM_ROOT, Era, EraParameters, Genesis, Parameters};
+use tovana_protocol::{Digest, ERA_2_PROGRAM_ROOT, Era, EraParameters, Genesis, Parameters};
 use tovana_prover::{find_network_program, get_era_program};
 
 fn find_root(program_root: Option<Digest>) -> Result<Digest, String> {
@@ -20,10 +20,10 @@ fn era_1_image_has_the_released_root() {
 }
 
 #[test]
-fn era_2_genesis_selects_the_image_that_it_names() {
-    let root = get_era_program(Era::Two).get_root();
-    assert_ne!(root, ERA_1_PROGRAM_ROOT);
-    assert_eq!(find_root(Some(root)), Ok(root));
+fn era_2_image_has_the_released_root() {
+    let expected = "3e5a09f0deb31457d057c6f2d95a4d08635f2fe2b43432673a1a6aaeb0cbf4c0";
+    assert_eq!(get_era_program(Era::Two).get_root().to_string(), expected);
+    assert_eq!(find_root(Some(ERA_2_PROGRAM_ROOT)), Ok(expected.parse().unwrap()));
 }
 
 #[test]
