@@ -10,7 +10,7 @@ pub enum BodyError {
 
 /// Stops at the first chunk past `max_byte_count`.
 pub async fn read_body(
-    mut response: reqwest::Response,
+    mut response: tovana_platform::http::Response,
     max_byte_count: usize,
 ) -> Result<Vec<u8>, BodyError> {
     let mut body = Vec::new();

@@ -48,7 +48,7 @@ impl CertificateSender {
             let newest_height =
                 state.pending.as_ref().map_or(state.sent_height, |it| it.header.height);
             if height > newest_height && state.pending.replace(Arc::clone(certified)).is_none() {
-                tokio::spawn(Arc::clone(self).send_pending(Arc::clone(certified)));
+                tovana_platform::spawn(Arc::clone(self).send_pending(Arc::clone(certified)));
             }
             false
         });
@@ -66,7 +66,7 @@ impl CertificateSender {
         let mut next = Some(first);
         while let Some(certified) = next.take() {
             let request = (self.post)(Arc::clone(&certified));
-            let result = tokio::time::timeout(DELIVERY_TIMEOUT, request).await;
+            let result = tovana_platform::time::timeout(DELIVERY_TIMEOUT, request).await;
             self.state.send_modify(|state| {
                 state.sent_height = certified.header.height;
                 state.has_failed = result != Ok(true);

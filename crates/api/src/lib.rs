@@ -13,6 +13,8 @@ mod error;
 mod exit;
 mod ledger;
 mod network;
+#[cfg(not(target_family = "wasm"))]
+mod network_file;
 mod openapi;
 mod proof;
 pub mod route;
@@ -31,7 +33,9 @@ pub use dispute::*;
 pub use error::*;
 pub use exit::*;
 pub use ledger::*;
-pub use network::{Devnet, Network, NetworkError, NodeEntry};
+pub use network::{Devnet, Network, NodeEntry};
+#[cfg(not(target_family = "wasm"))]
+pub use network_file::NetworkError;
 pub use openapi::build_openapi_document;
 pub use proof::*;
 pub use settlement::*;

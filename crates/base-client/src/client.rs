@@ -10,9 +10,10 @@ use bitcoin::consensus::{Decodable, deserialize, serialize};
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction, Txid};
 use bytes::{Bytes, BytesMut};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tovana_platform::http::{Response, send_request};
 use tovana_protocol::BaseHeight;
 use tovana_protocol::base::OutputKey;
 use tovana_tls::client::Identity;
@@ -108,8 +109,9 @@ impl BaseClient {
     }
 
     fn build_client(url: &str, identity: Identity, idle_timeout: Duration) -> Self {
-        let builder = identity.build_client().connect_timeout(idle_timeout);
-        let builder = builder.pool_idle_timeout(idle_timeout);
+        let builder = identity.build_client();
+        #[cfg(not(target_family = "wasm"))]
+        let builder = builder.connect_timeout(idle_timeout).pool_idle_timeout(idle_timeout);
         #[cfg(target_os = "linux")]
         let builder = builder.tcp_user_timeout(idle_timeout);
         let http = builder.build().expect("the options are constant");
@@ -252,9 +254,8 @@ impl BaseClient {
         let request = request.build()?;
         let byte_count = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
         let max_upload_time = Duration::from_secs(byte_count as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let response =
-            run_with_timeout(self.idle_timeout + max_upload_time, self.http.execute(request))
-                .await?;
+        let response = send_request(RequestBuilder::from_parts(self.http.clone(), request));
+        let response = run_with_timeout(self.idle_timeout + max_upload_time, response).await?;
         let status = response.status();
         let body = ResponseBody { response, idle_timeout: self.idle_timeout };
         if status.is_success() {
@@ -338,7 +339,7 @@ async fn run_with_timeout<T>(
     timeout: Duration,
     operation: impl Future<Output = reqwest::Result<T>>,
 ) -> Result<T, ClientError> {
-    let result = tokio::time::timeout(timeout, operation).await;
+    let result = tovana_platform::time::timeout(timeout, operation).await;
     Ok(result.map_err(|_| ClientError::Timeout(timeout))??)
 }
 

@@ -3,10 +3,11 @@
 //! One node is enough if it proves them against a recent certified root. A halted ledger has no
 //! such root, and forced exits change it without one, so the read then falls back on agreement.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use serde::Serialize;
 use tovana_ledger::get_payment_record_key;
+use tovana_platform::time::get_unix_time_ms;
 use tovana_protocol::{Address, Header, decode};
 
 use crate::api::{Account, AccountProof, AccountProofQuery, PaymentRecord, route};
@@ -117,7 +118,7 @@ impl Client {
 }
 
 fn check_age(header: &Header) -> Result<(), NodeError> {
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let now = Duration::from_millis(get_unix_time_ms());
     match now.abs_diff(Duration::from_millis(header.timestamp_ms)) {
         offset if offset <= MAX_ROOT_AGE => Ok(()),
         offset => Err(NodeError::from_invalid(format_args!(

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, sleep};
 use tovana_base_client::{BaseClient, ClientError as BaseError, Coin, CoinSummary, Spend};
 use tovana_keys::key_path::build_script;
+use tovana_platform::time::{Instant, sleep};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Amount, BaseHeight};
 

@@ -1,6 +1,5 @@
 //! The side ledger, read and written through nodes that may lie, stall or vanish.
 
-use std::hash::{BuildHasher as _, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use futures::StreamExt as _;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom as _;
 use tovana_ledger::Rules;
+use tovana_platform::time::{Instant, timeout};
 use tovana_protocol::{
     Address, CertifiedHeader, NetworkId, Operation, Parameters, Receipt, Role, encode,
 };
@@ -80,9 +80,8 @@ impl Client {
         let measure = async |node: &NodeClient| {
             let mut shortest = Duration::MAX;
             for _ in 0..PROBE_COUNT {
-                let (start, call) =
-                    (std::time::Instant::now(), node.call(&route::GET_STATUS, &[], &()));
-                tokio::time::timeout(PROBE_TIMEOUT, call).await.ok()?.ok()?;
+                let (start, call) = (Instant::now(), node.call(&route::GET_STATUS, &[], &()));
+                timeout(PROBE_TIMEOUT, call).await.ok()?.ok()?;
                 shortest = shortest.min(start.elapsed());
             }
             Some(shortest)
@@ -98,7 +97,7 @@ impl Client {
         let operators = self.get_nodes().iter().filter(|it| it.get_entry().role == Role::Operator);
         let probe = async |node: &NodeClient| {
             let status = node.call(&route::GET_STATUS, &[], &());
-            let status = tokio::time::timeout(PROBE_TIMEOUT, status).await.ok()?.ok()?;
+            let status = timeout(PROBE_TIMEOUT, status).await.ok()?.ok()?;
             status.is_synced.then_some(node.get_entry().address)
         };
         let sample = operators.sample(&mut rand::rng(), SAMPLE_SIZE);
@@ -197,7 +196,7 @@ impl Client {
         const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
         let offer = |node| {
             let call = NodeClient::call(node, &route::SUBMIT_CERTIFICATE, &[], certified);
-            tokio::time::timeout(OFFER_TIMEOUT, call)
+            timeout(OFFER_TIMEOUT, call)
         };
         futures::future::join_all(self.get_nodes().iter().map(offer)).await;
     }
@@ -269,6 +268,6 @@ impl Client {
 
     /// Spreads requests over the operators.
     pub(crate) fn generate_affinity(&self) -> usize {
-        RandomState::new().hash_one(()) as usize
+        rand::random::<u32>() as usize
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tovana_platform::time::Instant;
 use tovana_protocol::{Header, Role, SideHeight};
 
 use crate::NodeClient;

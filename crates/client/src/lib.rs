@@ -33,9 +33,13 @@ pub use node::{NodeClient, PathParameters};
 pub use payments::Payment;
 pub use queries::SentAction;
 pub use registry::RegistrySnapshot;
-pub use statement::{Statement, StatementCsv, StatementFilter, format_time, open_statement_file};
+#[cfg(not(target_family = "wasm"))]
+pub use statement::open_statement_file;
+pub use statement::{Statement, StatementCsv, StatementFilter, format_time};
 pub use submission::{Inclusion, Resolution, Submission};
-pub use tovana_api::{self as api, BodyError, Devnet, Network, NetworkError, NodeEntry, read_body};
+#[cfg(not(target_family = "wasm"))]
+pub use tovana_api::NetworkError;
+pub use tovana_api::{self as api, BodyError, Devnet, Network, NodeEntry, read_body};
 pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{

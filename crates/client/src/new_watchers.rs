@@ -41,7 +41,7 @@ impl Client {
                 NodeEntry { address, role: Role::CosigningWatcher, api_url, p2p_address: None };
             let node = NodeClient::new(entry.clone());
             let call = node.call(&route::GET_SETTLEMENT, &[], &());
-            tokio::time::timeout(NODE_TIMEOUT, call).await.ok()?.ok().map(|_| entry)
+            tovana_platform::time::timeout(NODE_TIMEOUT, call).await.ok()?.ok().map(|_| entry)
         };
         let mut watchers: Vec<_> =
             join_all(candidates.into_iter().map(probe)).await.into_iter().flatten().collect();

@@ -1,16 +1,17 @@
 //! Typed requests to one node. Nothing here is verified.
 
 use std::fmt::Display;
+use std::future::ready;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::BytesMut;
-use eventsource_stream::Eventsource as _;
-use futures::{Stream, StreamExt as _, TryStreamExt as _, stream};
-use reqwest::{RequestBuilder, Response};
+use futures::{Stream, TryStreamExt as _, stream};
+use reqwest::RequestBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sse_stream::SseByteStream;
+use tovana_platform::http::{self, Response};
 use tovana_tls::client::Identity;
 
 use crate::api::batch::{BatchEvent, BatchQuery};
@@ -22,9 +23,6 @@ use crate::{NodeEntry, NodeError};
 const CONNECTIONS_PER_NODE: usize = 4;
 /// A wallet's whole command is fewer requests than this, and so pays for one handshake.
 const SINGLE_CONNECTION_REQUESTS: usize = 32;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Detects a node that lost power, and so never closed its connections.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The values of a route's path parameters, in order.
 pub type PathParameters<'a> = &'a [&'a (dyn Display + Sync)];
@@ -56,13 +54,20 @@ impl NodeClient {
     }
 
     fn build_pool(&self) -> reqwest::Client {
-        Identity::Member(self.entry.address)
-            .build_http2_client()
-            .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .build()
-            .expect("the options are constant")
+        let builder = Identity::Member(self.entry.address).build_http2_client();
+        #[cfg(not(target_family = "wasm"))]
+        let builder = {
+            use std::time::Duration;
+
+            const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+            /// Detects a node that lost power, and so never closed its connections.
+            const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+            builder
+                .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+                .http2_keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+                .connect_timeout(CONNECT_TIMEOUT)
+        };
+        builder.build().expect("the options are constant")
     }
 
     pub fn get_entry(&self) -> &NodeEntry {
@@ -93,15 +98,18 @@ impl NodeClient {
         // The parser buffers until an event ends, so a stream that never ends one is cut off.
         let unparsed_byte_count = Arc::new(AtomicUsize::new(0));
         let counter = unparsed_byte_count.clone();
-        let chunks = response.bytes_stream().map(move |chunk| {
-            let chunk = chunk?;
-            check_response_size(counter.fetch_add(chunk.len(), Ordering::Relaxed))?;
-            Ok::<_, NodeError>(chunk)
+        let chunks = stream::try_unfold(response, async |mut response| {
+            Ok(response.chunk().await?.map(|chunk| (chunk, response)))
         });
-        Ok(chunks.eventsource().map(move |event| {
+        let chunks = chunks.and_then(move |chunk| {
+            let byte_count = counter.fetch_add(chunk.len(), Ordering::Relaxed);
+            ready(check_response_size(byte_count).map(|()| chunk))
+        });
+        let events = SseByteStream::new(chunks).map_err(NodeError::from_invalid);
+        Ok(events.try_filter_map(move |event| {
             unparsed_byte_count.store(0, Ordering::Relaxed);
-            let event = event.map_err(NodeError::from_invalid)?;
-            serde_json::from_str(&event.data).map_err(NodeError::from_invalid)
+            let event = event.data.as_deref().map(serde_json::from_str).transpose();
+            ready(event.map_err(NodeError::from_invalid))
         }))
     }
 
@@ -156,7 +164,7 @@ fn fill_path(template: &str, parameters: PathParameters<'_>) -> String {
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
-    let response = request.send().await?;
+    let response = http::send_request(request).await?;
     let status = response.status();
     if status.is_success() {
         return Ok(response);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt as _};
-use tokio::time::{sleep, timeout};
+use tovana_platform::time::{sleep, timeout};
 use tovana_protocol::{Address, Amount, MAX_SEGMENT_OPERATIONS, Operation, Receipt, SignedAction};
 
 use crate::api::{PaymentQuery, route};

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt as _, TryFutureExt as _};
-use tokio::time::{Instant, sleep, timeout};
+use tovana_platform::time::{Instant, sleep, timeout};
 
 use crate::api::{ApiError, ErrorCode};
 use crate::directory::{Directory, compute_retry_delay};

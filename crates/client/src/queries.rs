@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tovana_platform::time::timeout;
 use tovana_protocol::{
     Action, Address, Amount, Member, Operation, OperationId, Receipt, Role, SignedAction,
 };

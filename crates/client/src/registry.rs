@@ -4,7 +4,7 @@
 //! at the end, it applies only each watcher's newest lease. So the number of requests grows with
 //! the changes of the cosigning set, and not with the age of the network.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::{BoxFuture, WeakShared, try_join_all};
@@ -13,6 +13,7 @@ use futures::{FutureExt as _, StreamExt as _};
 use tovana_base_client::{BaseClient, ClientError as BaseError, HistoryEntry, ScriptHistory};
 use tovana_keys::{ToBitcoin as _, ToProtocol};
 use tovana_ledger::Rules;
+use tovana_platform::time::SystemTime;
 use tovana_protocol::base::{Tag, TxOut};
 use tovana_protocol::registry::{Entry, Marker, Registry, RegistryTag, TagContext};
 use tovana_protocol::{Address, BaseHeight, FormatVersion, Genesis, SideHeight};
@@ -171,7 +172,7 @@ impl Client {
         let ask = async |node: &NodeClient| {
             let query = CommitteeQuery { from_height: height };
             let call = node.call(&route::LIST_COMMITTEE_CHANGES, &[], &query);
-            if let Ok(Ok(changes)) = tokio::time::timeout(READ_TIMEOUT, call).await
+            if let Ok(Ok(changes)) = tovana_platform::time::timeout(READ_TIMEOUT, call).await
                 && let Some(change) = changes.first()
             {
                 verifier.confirm_takeover(node.get_entry().address, change);

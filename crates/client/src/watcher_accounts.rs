@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tovana_platform::time::{Instant, sleep};
 use tovana_protocol::{Address, Amount, Operation};
 
 use crate::api::{Account, route};

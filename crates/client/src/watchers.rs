@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
-use tokio::time::Instant;
 use tovana_keys::ToProtocol as _;
+use tovana_platform::time::Instant;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::registry::SignerError;
 use tovana_protocol::{

@@ -4,15 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder};
-use rustls::ClientConfig;
-use rustls::client::Resumption;
 use tovana_protocol::Address;
 use tovana_protocol::base::OutputKey;
-
-use crate::ENDORSEMENT_PROTOCOL;
-use crate::verifier::PROVIDER;
 
 /// Several times the members and standing watchers of a network.
 const MAX_CACHED_CLIENTS: usize = 1_024;
@@ -26,6 +20,19 @@ pub enum Identity {
     Host,
 }
 
+/// A JavaScript host makes its own connections, so it accepts only public certificates.
+#[cfg(target_family = "wasm")]
+impl Identity {
+    pub fn build_client(self) -> ClientBuilder {
+        Client::builder()
+    }
+
+    pub fn build_http2_client(self) -> ClientBuilder {
+        Client::builder()
+    }
+}
+
+#[cfg(not(target_family = "wasm"))]
 impl Identity {
     /// Starts an HTTP/1.1 client. No redirect or proxy variable can point it at another host.
     pub fn build_client(self) -> ClientBuilder {
@@ -38,6 +45,13 @@ impl Identity {
     }
 
     fn build_client_for(self, protocol: &str) -> ClientBuilder {
+        use reqwest::redirect::Policy;
+        use rustls::ClientConfig;
+        use rustls::client::Resumption;
+
+        use crate::ENDORSEMENT_PROTOCOL;
+        use crate::verifier::PROVIDER;
+
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")

@@ -8,7 +8,7 @@
 pub mod client;
 #[cfg(feature = "server")]
 pub mod server;
-#[cfg(feature = "client")]
+#[cfg(all(feature = "client", not(target_family = "wasm")))]
 mod verifier;
 
 use sha2::{Digest as _, Sha256};

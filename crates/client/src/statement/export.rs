@@ -1,12 +1,9 @@
 //! A statement as CSV.
 
-use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use tovana_keys::format_base_address;
-use tovana_storage::{match_prefix, open_output_file};
 
 use crate::api::{BalanceChange, StatementEntry};
 
@@ -31,7 +28,10 @@ const BYTE_ORDER_MARK: &str = "\u{feff}";
 pub struct StatementCsv<W: Write>(csv::Writer<W>);
 
 /// Opens `path` for a [`StatementCsv`]. Fails if it holds anything but an earlier statement.
-pub fn open_statement_file(path: &Path) -> io::Result<File> {
+#[cfg(not(target_family = "wasm"))]
+pub fn open_statement_file(path: &std::path::Path) -> io::Result<std::fs::File> {
+    use tovana_storage::{match_prefix, open_output_file};
+
     open_output_file(path, match_prefix(BYTE_ORDER_MARK.to_owned() + &COLUMNS.join(",")))
 }
 

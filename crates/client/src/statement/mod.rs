@@ -5,14 +5,17 @@
 
 mod export;
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures::{Stream, TryStreamExt as _, stream};
 use parking_lot::Mutex;
+use tovana_platform::time::{get_unix_time_ms, sleep};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, Amount, Header};
 
-pub use self::export::{StatementCsv, format_time, open_statement_file};
+#[cfg(not(target_family = "wasm"))]
+pub use self::export::open_statement_file;
+pub use self::export::{StatementCsv, format_time};
 use crate::api::{
     BalanceQuery, CURSORS_PER_SEGMENT, EntryKind, HeaderQuery, StatementDigest, StatementEntry,
     StatementPage, StatementQuery, route,
@@ -209,13 +212,13 @@ impl Statement {
     /// Waits until the log has grown, and moves the end of the statement there.
     pub async fn wait_for_blocks(&mut self) -> Result<(), ClientError> {
         while self.filter.start_ms.is_some_and(|start_ms| start_ms > get_unix_time_ms()) {
-            tokio::time::sleep(FOLLOW_INTERVAL).await;
+            sleep(FOLLOW_INTERVAL).await;
         }
         if self.filter.start_ms.is_some() {
             *self = self.client.open_statement(self.filter).await?;
         }
         while self.end_cursor <= self.filter.cursor {
-            tokio::time::sleep(FOLLOW_INTERVAL).await;
+            sleep(FOLLOW_INTERVAL).await;
             self.end_cursor = self.client.find_cursor(self.filter.end_ms).await?;
         }
         Ok(())
@@ -231,10 +234,6 @@ impl Statement {
         });
         pages.try_flatten()
     }
-}
-
-fn get_unix_time_ms() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn apply_entry(balance: Amount, entry: &StatementEntry) -> Result<Amount, ClientError> {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{StreamExt as _, TryStreamExt as _};
-use tokio::time::{Instant, timeout_at};
+use tovana_platform::time::{Instant, timeout_at};
 use tovana_protocol::{
     CertifiedHeader, FormatVersion, InclusionProof, Operation, OperationId, Receipt, encode,
 };
@@ -178,7 +178,7 @@ impl Submission {
                     self.last_error = error.to_string();
                 }
                 Ok(Some((_, number, None))) => self.finish_attempt(number),
-                Ok(None) => tokio::time::sleep_until(self.next_attempt_time).await,
+                Ok(None) => tovana_platform::time::sleep_until(self.next_attempt_time).await,
                 Err(_) => {}
             }
         }
@@ -188,7 +188,7 @@ impl Submission {
     /// Like [`Self::receive_resolutions`], but fails if none comes within the client's timeout.
     pub async fn receive_within_timeout(&mut self) -> Result<Option<Vec<Resolution>>, ClientError> {
         let timeout = self.client.get_timeout();
-        let resolutions = tokio::time::timeout(timeout, self.receive_resolutions()).await;
+        let resolutions = tovana_platform::time::timeout(timeout, self.receive_resolutions()).await;
         resolutions.map_err(|_| ClientError::Unacknowledged {
             id: self.get_id(self.list_unresolved().next().unwrap_or_default()),
             timeout,
@@ -258,7 +258,7 @@ impl Submission {
     /// streams are cancelled.
     fn drain_attempts(&mut self) {
         let attempts = std::mem::take(&mut self.attempts);
-        tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, attempts.count()));
+        tovana_platform::spawn(tovana_platform::time::timeout(DRAIN_TIMEOUT, attempts.count()));
     }
 
     /// Stops waiting for the newest attempt, which stays open.

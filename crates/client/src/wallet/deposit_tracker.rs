@@ -1,8 +1,9 @@
 //! Follows a deposit from its broadcast to its credit.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_platform::time::Instant;
 use tovana_protocol::base::Tag;
 use tovana_protocol::{BaseHeight, Parameters};
 

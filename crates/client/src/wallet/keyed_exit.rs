@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tovana_platform::time::{sleep, timeout};
 use tovana_protocol::{Operation, encode};
 
 use super::{PendingWithdrawal, RunIdentity, Wallet, WithdrawalRun};

@@ -2,9 +2,9 @@
 //! to store nothing, and may repeat a call on any device.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Instant;
 
 use rayon::prelude::*;
+use tovana_platform::time::Instant;
 use tovana_protocol::{
     Action, Address, Amount, Digest, Operation, OperationId, PaymentIdentity, Receipt,
     SignedAction, encode,

@@ -5,11 +5,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_keys::check_recipient;
+use tovana_platform::time::Instant;
 use tovana_protocol::{
     Action, Address, Amount, Operation, OperationId, Payment, PaymentIdentity, PaymentKind,
     Receipt, Salt, SignedAction, encode,

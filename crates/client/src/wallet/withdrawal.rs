@@ -460,7 +460,7 @@ impl Wallet {
         let mut retry_count = 0;
         while submitted.iter().any(|(_, sender)| sender.is_some()) {
             retry_count += 1;
-            tokio::time::sleep(compute_retry_delay(retry_count)).await;
+            tovana_platform::time::sleep(compute_retry_delay(retry_count)).await;
             if self.assign_new_nonces(&mut submitted).await.is_ok() {
                 // In this order, the check covers every nonce below the new ones.
                 if has_repeat().await {
