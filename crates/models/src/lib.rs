@@ -1,6 +1,6 @@
 //! Explicit-state models of Tovana's protocols, checked with [`stateright`].
 //!
-//! Each file in `tests/` is one model. Its `BUILT` configuration is what the system implements, and
+//! Each test target is one model. Its `BUILT` configuration is what the system implements, and
 //! must satisfy every property. Each other configuration changes one decision, and must have a
 //! counterexample, which shows both that the decision is needed and that the property can fail.
 //!
