@@ -391,6 +391,17 @@ def test_progress_callback_can_call_the_wallet(era_2_user: User) -> None:
     assert readers
 
 
+def test_key_that_looks_like_another_is_refused(era_2_user: User) -> None:
+    wallet, recipient = era_2_user.open_wallet(), generate_address()
+    wallet.send_payment(recipient, 500, idempotency_key="M\u00e4rz")
+    for key in ["Ma\u0308rz", "M\u00e4rz\r", "M\u00e4rz "]:
+        with pytest.raises(tovana.InvalidArgumentError, match="looks like"):
+            wallet.send_payment(recipient, 500, idempotency_key=key)
+        with pytest.raises(tovana.InvalidArgumentError, match="looks like"):
+            wallet.make_withdrawal(wallet.base_address, 5000, idempotency_key=key)
+    assert sum(entry.debit for entry in era_2_user.list_entries()) == 500
+
+
 def test_deposit_cannot_use_the_key_of_a_transfer(era_2_user: User) -> None:
     wallet = era_2_user.open_wallet()
     wallet.send_payment(generate_address(), 3, idempotency_key="a")

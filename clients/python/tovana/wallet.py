@@ -107,7 +107,7 @@ class Wallet:
     def send_batch(self, rows: Iterable[Row], *, idempotency_key: str) -> list[Transfer]:
         """Pays the unpaid `rows`, and returns a transfer for each of `rows`, in their order."""
         native_rows = _convert_rows(rows)
-        requested = _build_operation(idempotency_key, "transfer", native_rows)
+        requested = self._request_operation(idempotency_key, "transfer", native_rows)
         return self._run_transfers(requested, self._native.build_entries(native_rows))
 
     def make_deposit(
@@ -123,7 +123,7 @@ class Wallet:
         check_integer("amount", amount, 1)
         check_integer("fee", fee or 0)
         check_integer("max_fee", max_fee or 0)
-        requested = _build_operation(idempotency_key, "deposit", amount)
+        requested = self._request_operation(idempotency_key, "deposit", amount)
         with self._store.lock_operation(requested) as operation, ExitStack() as coin_lock:
             if not operation.state:
                 coin_lock.enter_context(self._store.acquire_lock("coins"))
@@ -182,6 +182,13 @@ class Wallet:
             if operation.kind == "deposit":
                 return self._complete_deposit(operation, None, on_progress)
             return self._complete_withdrawals(operation, on_progress, is_resumed=True)
+
+    def _request_operation(self, key: str, kind: Kind, terms: object) -> Operation:
+        """Refuses a new `key` that only looks like another one. A stored key keeps its meaning."""
+        operation = _build_operation(key, kind, terms)
+        if self._store.find_operation(key) is None:
+            self._native.check_new_key(key)
+        return operation
 
     def _list_unfinished(self, kind: Kind) -> list[Operation]:
         return [operation for operation in self._store.list_unfinished() if operation.kind == kind]
@@ -262,7 +269,7 @@ class Wallet:
         on_progress: ProgressCallback | None,
     ) -> list[Payout]:
         check_integer("fee", fee or 0)
-        requested = _build_operation(key, "withdrawal", sorted(rows))
+        requested = self._request_operation(key, "withdrawal", sorted(rows))
         # Older releases stored the digest of the rows in their given order.
         unsorted = _build_operation(key, "withdrawal", rows)
         stored = self._store.find_operation(key)

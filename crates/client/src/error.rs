@@ -137,6 +137,15 @@ pub enum ClientError {
     #[error(transparent)]
     Recipient(#[from] tovana_keys::RecipientError),
     #[error(transparent)]
+    Destination(#[from] tovana_keys::BaseAddressError),
+    #[error(transparent)]
+    KeySpelling(#[from] tovana_keys::KeySpellingError),
+    #[error(
+        "the idempotency key or name {0:?} has been used with its accents in Unicode form NFD, which \
+         is another key; repeat that spelling, or choose another key for a new payment"
+    )]
+    DecomposedKey(String),
+    #[error(transparent)]
     Base(#[from] tovana_base_client::ClientError),
     #[error("the network lists no {0}")]
     NoNodes(&'static str),

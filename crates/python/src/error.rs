@@ -39,7 +39,11 @@ impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
         let fallback_code = match error {
             ClientError::RequiresEra2(_) => "requires_era_2",
-            ClientError::InvalidLength { .. } | ClientError::Recipient(_) => "invalid_argument",
+            ClientError::InvalidLength { .. }
+            | ClientError::Recipient(_)
+            | ClientError::Destination(_)
+            | ClientError::KeySpelling(_)
+            | ClientError::DecomposedKey(_) => "invalid_argument",
             ClientError::InconsistentStatement { .. } => "inconsistent_statement",
             ClientError::FeeExceedsAmount { .. } => "fee_exceeds_amount",
             ClientError::Refunded { .. } => "refunded",

@@ -81,6 +81,12 @@ impl Wallet {
         })
     }
 
+    fn check_new_key(&self, py: Python, key: &str) -> Result<()> {
+        run_task(py, async || {
+            Ok(self.client.sdk.check_key_text(self.shared.get_address(), key).await?)
+        })
+    }
+
     /// Returns the unsigned payroll entries of `rows`.
     fn build_entries(&self, py: Python, rows: Vec<Row>) -> Result<String> {
         let build_entry = |(index, (recipient, amount, reference)): (usize, Row)| {

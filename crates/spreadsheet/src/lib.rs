@@ -257,8 +257,19 @@ mod tests {
 
     #[test]
     fn ambiguous_values_name_their_line() {
-        for amount in ["\"1,500\"", "1,500", "1.500", "15.00", "1E+06", "-5", "0", "", "$5", "1 50"]
-        {
+        for amount in [
+            "\"1,500\"",
+            "1,500",
+            "1.500",
+            "15.00",
+            "1E+06",
+            "-5",
+            "0",
+            "",
+            "$5",
+            "1 50",
+            "\"500\n250\"",
+        ] {
             let error = parse_payments(&format!("paid_to,amount\r\n\r\na,1\r\nb,{amount}\r\n"));
             assert!(format!("{:#}", error.unwrap_err()).starts_with("line 4: "), "{amount}");
         }

@@ -3,6 +3,10 @@
 use anyhow::{Context as _, bail, ensure};
 use tovana_protocol::Amount;
 
+/// The spaces, apostrophes and underscore that group digits. A line break or a tab separates two values.
+const GROUP_SEPARATORS: [char; 8] =
+    [' ', '\u{a0}', '\u{2007}', '\u{2009}', '\u{202f}', '\'', '’', '_'];
+
 pub fn parse_amount(text: &str) -> anyhow::Result<Amount> {
     parse_integer(text, None).and_then(convert_to_amount)
 }
@@ -39,10 +43,7 @@ pub(crate) fn parse_integer(text: &str, thousands_separator: Option<char>) -> an
             "{separator:?} may mark thousands or decimals; write {value}, or pass \
              --thousands-separator with a payroll file"
         ),
-        _ => ensure!(
-            is_grouped && (separator.is_whitespace() || matches!(separator, '\'' | '’' | '_')),
-            EXPECTED
-        ),
+        _ => ensure!(is_grouped && GROUP_SEPARATORS.contains(&separator), EXPECTED),
     }
     Ok(value)
 }
@@ -50,6 +51,14 @@ pub(crate) fn parse_integer(text: &str, thousands_separator: Option<char>) -> an
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn line_break_or_tab_does_not_group_digits() {
+        for separator in ['\n', '\r', '\t', '\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}'] {
+            assert!(parse_amount(&format!("500{separator}250")).is_err(), "{separator:?}");
+        }
+        assert_eq!(parse_amount("500\u{202f}250").unwrap(), Amount(500_250));
+    }
 
     #[test]
     fn stated_thousands_separator_resolves_only_its_own_ambiguity() {

@@ -39,7 +39,7 @@ pub struct Arguments {
     #[arg(long = "withdrawals", value_name = "N", default_value_t = 0, conflicts_with = "trace")]
     withdrawal_count: usize,
     /// Replay a CSV with the columns offset_ms, operation, sender, recipient and amount.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "zipf_exponent", "hot_account", "seed"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "duration", "zipf_exponent", "hot_account", "seed"])]
     trace: Option<PathBuf>,
     /// The skew of senders and recipients. 0 is uniform.
     #[arg(long, value_name = "S", default_value_t = 1.0)]

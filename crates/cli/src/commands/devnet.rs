@@ -94,6 +94,12 @@ impl Arguments {
         };
         if !self.hosts.is_empty() {
             let nodes = std::iter::once(NodeId::Base).chain(config.list_nodes());
+            let (host_count, node_count) = (self.hosts.len(), config.list_nodes().len() + 1);
+            anyhow::ensure!(
+                host_count == node_count,
+                "--hosts has {host_count} hosts; expected {node_count}: the base ledger's, and one \
+                 for each operator and watcher"
+            );
             config.hosts =
                 Some(Hosts { addresses: nodes.zip(self.hosts).collect(), local_nodes: self.only });
         }

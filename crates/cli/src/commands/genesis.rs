@@ -180,5 +180,6 @@ fn read_candidates(paths: &[PathBuf]) -> anyhow::Result<Vec<Candidate>> {
 fn parse_coin(text: &str) -> anyhow::Result<TxOut> {
     let (key, amount) = text.split_once('=').context("expected KEY=AMOUNT")?;
     let key = key.parse().or_else(|_| parse_base_address(key))?;
+    tovana_keys::check_destination(key)?;
     Ok(TxOut::to_key(key, amount.parse()?))
 }

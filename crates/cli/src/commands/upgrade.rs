@@ -33,7 +33,7 @@ pub struct Arguments {
     renew: bool,
     /// With --renew: the base block after which the current era began. A second renewal within
     /// 89,280 blocks needs it.
-    #[arg(long, requires = "renew", value_name = "HEIGHT")]
+    #[arg(long, requires = "renew", conflicts_with_all = ["cancel", "roll_over"], value_name = "HEIGHT")]
     after: Option<u32>,
     /// Only show what is missing.
     #[arg(long)]
@@ -73,7 +73,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 target.program_root
             ));
         }
-        if !arguments.check {
+        if !arguments.check || arguments.after.is_some() {
             check_not_repeated(&status, arguments.after.map(BaseHeight))?;
         }
     }

@@ -1,7 +1,10 @@
 //! What tells one payment from another under era 2.
 
 use serde::{Deserialize, Serialize};
-use tovana_protocol::{Action, Digest, Domain, Era, MAX_REFERENCE_BYTES, PaymentIdentity, Salt};
+use tovana_keys::{check_key_spelling, decompose_key};
+use tovana_protocol::{
+    Action, Address, Digest, Domain, Era, MAX_REFERENCE_BYTES, PaymentIdentity, Salt,
+};
 
 use crate::{Client, ClientError};
 
@@ -87,6 +90,26 @@ impl Client {
             return Err(ClientError::RequiresEra2("an idempotency key"));
         }
         self.check_reference(&label.reference)
+    }
+
+    /// Fails if a payment under the key `text` could repeat one under a key that looks the same. A
+    /// spelling that `sender` has already used keeps its meaning.
+    pub async fn check_key_text(&self, sender: Address, text: &str) -> Result<(), ClientError> {
+        let error = match (check_key_spelling(text), decompose_key(text)) {
+            (Err(error), _) => error.into(),
+            (Ok(()), Some(decomposed)) if self.has_key_record(sender, &decomposed).await? => {
+                ClientError::DecomposedKey(text.to_owned())
+            }
+            (Ok(()), _) => return Ok(()),
+        };
+        self.has_key_record(sender, text).await?.then_some(()).ok_or(error)
+    }
+
+    async fn has_key_record(&self, sender: Address, text: &str) -> Result<bool, ClientError> {
+        let key = IdempotencyKey::from_text(text).ok().filter(|_| self.has_payment_identities());
+        let Some(key) = key else { return Ok(false) };
+        Ok(self.read_payment_record(sender, key).await?.is_some()
+            || !self.read_batch_locks(sender, key).await?.is_empty())
     }
 
     pub fn check_reference(&self, reference: &str) -> Result<(), ClientError> {

@@ -166,6 +166,7 @@ impl Wallet {
         rows: &[WithdrawalRow],
         fee: Amount,
     ) -> Result<Amount, ClientError> {
+        rows.iter().try_for_each(|row| tovana_keys::check_destination(row.destination))?;
         let limit = self.client.get_rules().get_max_withdrawal_amount(self.client.get_parameters());
         let add_debit = |total: Amount, &WithdrawalRow { amount, ref label, .. }| {
             let total = Amount::checked_sum([

@@ -3,27 +3,28 @@
 use std::fs::File;
 
 use anyhow::{Context as _, ensure};
-use bitcoin::{Address, Network, OutPoint, Transaction, TxOut};
+use bitcoin::{OutPoint, Transaction, TxOut};
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tovana_client::{ClientError, PendingDeposit, Wallet};
+use tovana_keys::key_path::build_script;
 use tovana_keys::{Keys, ToBitcoin as _, ToProtocol as _};
 use tovana_protocol::Amount;
-use tovana_protocol::base::Txid;
+use tovana_protocol::base::{OutputKey, Txid};
 use tovana_spreadsheet::parse_amount;
 
 use super::fee::select_fee;
 use super::history::{TransactionKind, has_record, report_transaction};
 use super::session::Session;
 use super::store::{BASE_PAYMENTS, DEPOSITS, LoadedRecord, Store};
-use crate::base_address::format_base_address;
+use crate::base_address::{format_base_address, parse_base_address};
 
 #[derive(clap::Args)]
 pub struct SendArguments {
-    /// A base ledger address, bcrt1…
-    #[arg(value_parser = parse_address)]
-    address: Address,
+    /// A base ledger address, bcrt1p…
+    #[arg(value_parser = parse_base_address)]
+    address: OutputKey,
     /// In minor units. The fee is paid on top.
     #[arg(value_parser = parse_amount)]
     amount: Amount,
@@ -103,7 +104,7 @@ async fn prepare_payment(
     arguments: SendArguments,
 ) -> anyhow::Result<(BasePayment, Vec<File>)> {
     let (client, address, amount) =
-        (wallet.get_client(), arguments.address.to_string(), arguments.amount);
+        (wallet.get_client(), format_base_address(arguments.address), arguments.amount);
     // This command repeats only a payment whose own command had ended before the wait for the lock.
     let mut ended_names = store.list_names(BASE_PAYMENTS)?;
     ended_names.retain(|name| matches!(store.try_share_origin(BASE_PAYMENTS, name), Ok(Some(_))));
@@ -131,7 +132,7 @@ async fn prepare_payment(
     }
     let fee = select_fee(client, arguments.fee, client.quote_base_fee(), amount).await?;
     let output =
-        TxOut { value: amount.to_bitcoin(), script_pubkey: arguments.address.script_pubkey() };
+        TxOut { value: amount.to_bitcoin(), script_pubkey: build_script(arguments.address) };
     let reserved = list_reserved_coins(store)?;
     let transaction = wallet.sign_base_payment(vec![output], fee, &reserved).await?;
     session.console.confirm_payment(
@@ -190,11 +191,4 @@ async fn finish_payment(
     }
     store.remove(BASE_PAYMENTS, &txid.to_string())?;
     Ok(result?)
-}
-
-fn parse_address(text: &str) -> anyhow::Result<Address> {
-    let address = text.parse::<Address<_>>().ok();
-    address
-        .and_then(|address| address.require_network(Network::Regtest).ok())
-        .context("expected a base ledger address that starts with bcrt1 and has a valid checksum")
 }

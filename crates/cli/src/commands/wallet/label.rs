@@ -9,6 +9,7 @@ use tovana_protocol::Amount;
 use tovana_spreadsheet::{Row, read_rows};
 
 use super::FileOptions;
+use super::session::Session;
 
 #[derive(clap::Args)]
 pub struct LabelOptions {
@@ -21,6 +22,12 @@ pub struct LabelOptions {
 }
 
 impl LabelOptions {
+    pub async fn check_key_text(&self, session: &Session) -> anyhow::Result<()> {
+        let Some(text) = &self.idempotency_key else { return Ok(()) };
+        let client = session.get_client()?;
+        Ok(client.check_key_text(session.load_key_file()?.address, text).await?)
+    }
+
     pub fn build_label(&self, client: &Client) -> anyhow::Result<PaymentLabel> {
         let key = self.idempotency_key.as_deref().map(IdempotencyKey::from_text).transpose()?;
         let label = PaymentLabel { reference: self.reference.clone().unwrap_or_default(), key };
@@ -59,4 +66,9 @@ impl FileOptions {
 /// Returns the form in which the header's cells are compared.
 pub fn parse_column_name(text: &str) -> Result<String, Infallible> {
     Ok(text.trim().replace([' ', '-'], "_"))
+}
+
+pub fn parse_separator(text: &str) -> Result<char, &'static str> {
+    let separator = text.parse().ok().filter(|separator| matches!(separator, ',' | '.'));
+    separator.ok_or("expected a comma or a period; spaces and apostrophes need no option")
 }

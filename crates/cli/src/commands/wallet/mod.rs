@@ -81,17 +81,18 @@ struct Options {
     trust_committee: Vec<Digest>,
 }
 
-/// How `send` and `withdraw` read their `--file`.
+/// How `send` and `withdraw` read their `--file`. `clap` waives `requires` when the required option
+/// conflicts with a given one, so each option also names that conflict.
 #[derive(clap::Args)]
 struct FileOptions {
     /// Count the account's payments from this nonce on, and no earlier ones, as rows of the file.
-    #[arg(long, value_name = "NONCE", requires = "file")]
+    #[arg(long, value_name = "NONCE", requires = "file", conflicts_with = "amount")]
     from_nonce: Option<u64>,
     /// Read "1,500" or "1.500" in the file as 1500. Without it, such an amount is an error.
-    #[arg(long, value_name = "CHARACTER", requires = "file")]
+    #[arg(long, value_name = "CHARACTER", requires = "file", conflicts_with = "amount", value_parser = label::parse_separator)]
     thousands_separator: Option<char>,
     /// Take each row's public reference from this column. Needs era 2.
-    #[arg(long, value_name = "NAME", requires = "file", conflicts_with = "reference", value_parser = label::parse_column_name)]
+    #[arg(long, value_name = "NAME", requires = "file", conflicts_with_all = ["amount", "reference"], value_parser = label::parse_column_name)]
     reference_column: Option<String>,
 }
 

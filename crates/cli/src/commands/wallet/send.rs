@@ -43,7 +43,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with = "recipient")]
     file: Option<PathBuf>,
     /// A name for the payroll, such as its month. Rows are paid once under each name.
-    #[arg(long, requires = "file", conflicts_with = "idempotency_key")]
+    #[arg(long, conflicts_with = "idempotency_key")]
     name: Option<String>,
     #[command(flatten)]
     label: LabelOptions,
@@ -58,6 +58,11 @@ pub async fn send_transfers(session: &Session, arguments: Arguments) -> anyhow::
     session.load_key_file()?;
     let client = session.get_client()?;
     let (payroll, store) = (arguments.build_payroll(&client)?, session.open_store(&client));
+    if let Some(name) = &payroll.name
+        && !store.get_path(PAYROLLS, &payroll.get_file_name()).exists()
+    {
+        client.check_key_text(session.load_key_file()?.address, name).await?;
+    }
     let result = send_payroll(session, &arguments, store.clone(), payroll.clone()).await;
     if result.is_err()
         && payroll.is_file()

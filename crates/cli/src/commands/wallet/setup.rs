@@ -24,7 +24,7 @@ pub struct NewArguments {
     #[arg(long, value_name = "INDEX", conflicts_with = "restore")]
     devnet_account: Option<u64>,
     /// Leave the key file readable by anyone who can read your files.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "passphrase_file")]
     no_passphrase: bool,
 }
 

@@ -88,6 +88,7 @@ pub async fn start_withdrawal(
 ) -> anyhow::Result<()> {
     let client = session.get_client()?;
     let label = terms.label.build_label(&client)?;
+    terms.label.check_key_text(session).await?;
     let file_rows =
         file.map(|path| read_file(&client, &path, &file_options, &label)).transpose()?;
     ensure!(
@@ -119,6 +120,7 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
     let destination = arguments.terms.get_destination(&wallet);
     let fee = arguments.terms.fee.or(Some(client.get_parameters().min_withdrawal_fee));
     let label = arguments.terms.label.build_label(&client)?;
+    arguments.terms.label.check_key_text(session).await?;
     let request = match arguments.amount {
         Some(_) => label.key.map_or(Request::Single, |key| Request::Keyed { key, is_file: false }),
         None => {
@@ -135,8 +137,10 @@ pub async fn start_exit(session: &Session, arguments: ExitArguments) -> anyhow::
                 };
             runs.extend(Run::from_network(untracked));
             if !runs.is_empty() {
+                let mut withdrawals = runs.iter().flat_map(|run| &run.withdrawals);
+                let check = withdrawals.try_for_each(|it| arguments.terms.check_signed_terms(it));
                 runs.iter_mut().try_for_each(|run| run.force_exit(&store))?;
-                return finish_runs(session, &wallet, &store, runs).await;
+                return finish_runs(session, &wallet, &store, runs).await.and(check);
             }
             Request::WholeBalance
         }
@@ -162,6 +166,23 @@ impl ExitArguments {
 }
 
 impl Terms {
+    /// Fails if an option differs from `pending`, whose signature fixes its terms.
+    fn check_signed_terms(&self, pending: &PendingWithdrawal) -> anyhow::Result<()> {
+        let PendingWithdrawal { withdrawal, label, .. } = pending;
+        ensure!(
+            self.destination.is_none_or(|destination| destination == withdrawal.destination)
+                && self.fee.is_none_or(|fee| fee == withdrawal.fee)
+                && self.label.reference.as_ref().is_none_or(|it| label.reference.starts_with(it)),
+            "`exit` has finished the earlier withdrawal of {} to {} with fee {} and reference {:?}, \
+             which --to, --fee and --reference cannot change; repeat it for the rest of the balance",
+            withdrawal.amount,
+            format_base_address(withdrawal.destination),
+            withdrawal.fee,
+            label.reference
+        );
+        Ok(())
+    }
+
     fn get_destination(&self, wallet: &Wallet) -> OutputKey {
         self.destination.unwrap_or(wallet.get_base_key().get_output_key())
     }

@@ -1,0 +1,71 @@
+//! The spelling of an idempotency key. The ledger compares bytes, so two texts that look the same
+//! would name two payments.
+
+use unicode_normalization::UnicodeNormalization as _;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the idempotency key or name is \"{}\", which looks like {normalized:?} but would be another \
+     key. It has surrounding white space, an invisible character, or accents that are not in Unicode \
+     form NFC; pass {normalized:?}",
+    .text.escape_default()
+)]
+pub struct KeySpellingError {
+    pub text: String,
+    pub normalized: String,
+}
+
+/// Fails unless `text` is its own normal form. Only a key that has never been used needs to pass.
+pub fn check_key_spelling(text: &str) -> Result<(), KeySpellingError> {
+    let normalized = normalize_key(text);
+    match normalized == text {
+        true => Ok(()),
+        false => Err(KeySpellingError { text: text.to_owned(), normalized }),
+    }
+}
+
+/// Returns the form that all keys which look like `text` share. Letter case stays significant.
+pub fn normalize_key(text: &str) -> String {
+    let spaced = text.chars().map(|it| if it.is_whitespace() { ' ' } else { it });
+    spaced.filter(|it| !is_invisible(*it)).nfc().collect::<String>().trim().to_owned()
+}
+
+/// Returns `text` in Unicode form NFD, as macOS spells a file name, if that differs from `text`.
+pub fn decompose_key(text: &str) -> Option<String> {
+    Some(text.nfd().collect()).filter(|decomposed| decomposed != text)
+}
+
+/// Control characters, the soft hyphen, zero-width and directional marks, and the byte order mark.
+fn is_invisible(character: char) -> bool {
+    character.is_control()
+        || matches!(
+            character,
+            '\u{ad}' | '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}'
+                | '\u{2060}'..='\u{206f}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}'
+        )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_of_the_spellings_that_look_the_same_is_accepted() {
+        let key = "M\u{e4}rz 2027";
+        check_key_spelling(key).unwrap();
+        for text in [
+            "Ma\u{308}rz 2027",
+            "M\u{e4}rz 2027\r",
+            "M\u{e4}rz 2027 ",
+            " M\u{e4}rz 2027",
+            "\u{feff}M\u{e4}rz 2027",
+            "M\u{e4}rz\u{a0}2027",
+            "M\u{e4}rz\t2027",
+            "Ma\u{200b}\u{308}rz 2027\u{200e}",
+        ] {
+            assert_eq!(check_key_spelling(text).unwrap_err().normalized, key, "{text:?}");
+        }
+        assert_eq!(decompose_key(key).unwrap(), "Ma\u{308}rz 2027");
+        assert_eq!(decompose_key("may"), None);
+    }
+}
