@@ -22,7 +22,7 @@ class Account:
     nonce: int
     height: int
     is_proved: bool
-    """If false, no node had a recent certified root, and `f + 1` nodes agreed on the account."""
+    """If false, no node had a recent certified root, and the account may be out of date."""
 
 
 @dataclass(frozen=True)
@@ -55,7 +55,10 @@ class StatementEntry:
 
 
 class PaymentStream:
-    """An endless iterator over an account's incoming transfers, in log order."""
+    """An endless iterator over an account's incoming transfers, in log order.
+
+    It ends with a `TakeoverError` if a takeover has dropped payments that the caller has received.
+    """
 
     def __init__(self, native: _native.PaymentStream) -> None:
         self._native = native
@@ -108,8 +111,9 @@ class Client:
         self.network_id = self._native.get_network_id()
         self.era = 2 if self._native.has_payment_identities() else 1
 
-    def get_account(self, address: str) -> Account:
-        return Account(**json.loads(self._native.get_account(address)))
+    def get_account(self, address: str, *, allow_unproved: bool = False) -> Account:
+        """Raises `UnavailableError` if no node proves the account, unless `allow_unproved`."""
+        return Account(**json.loads(self._native.get_account(address, allow_unproved)))
 
     def get_receipt(self, operation_id: str) -> Json | None:
         """Returns the JSON document that `tovana wallet verify` checks offline."""

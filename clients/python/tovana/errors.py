@@ -29,6 +29,19 @@ class UnfinishedError(TovanaError):
     """A signed operation cannot execute now, and may execute later. Resume it by its key."""
 
 
+class TakeoverError(TovanaError):
+    """A takeover has dropped payments or statement entries that the caller has read.
+
+    Discard those above `resume_from` (a stream) or from it on (a statement). Then pass it as `after`
+    or `cursor`, which yields each of them that has executed since.
+    """
+
+    def __init__(self, message: str, resume_from: int) -> None:
+        super().__init__("dropped_by_takeover", message)
+        self.args = (message, resume_from)
+        self.resume_from = resume_from
+
+
 class RefusedError(TovanaError):
     """The ledger's rules refuse the operation."""
 

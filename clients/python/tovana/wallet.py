@@ -90,12 +90,13 @@ class Wallet:
         self.base_address = self._native.get_base_address()
         self._store = Store(Path(state_directory, f"{client.network_id[:16]}-{self.address}"))
 
-    def get_account(self) -> Account:
-        return self._client.get_account(self.address)
+    def get_account(self, *, allow_unproved: bool = False) -> Account:
+        return self._client.get_account(self.address, allow_unproved=allow_unproved)
 
-    def get_base_balance(self) -> int:
-        """Sums the wallet's base coins, those in the mempool included."""
-        return self._native.get_base_balance()
+    def get_base_balance(self, *, include_unconfirmed: bool = False) -> int:
+        """Sums the base coins in final blocks. An unconfirmed coin's sender can still replace it."""
+        confirmed, unconfirmed = self._native.read_base_balance()
+        return confirmed + unconfirmed if include_unconfirmed else confirmed
 
     def send_payment(
         self, recipient: str, amount: int, *, idempotency_key: str, reference: str = ""

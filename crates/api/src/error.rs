@@ -53,6 +53,8 @@ pub enum ErrorCode {
     IdempotencyKeyReused,
     /// This very operation has executed from a base transaction, so it has no receipt.
     ExecutedOnBase,
+    /// A takeover has dropped the block from which the client resumes.
+    DroppedByTakeover,
 }
 
 impl ApiError {
@@ -69,7 +71,8 @@ impl ErrorCode {
             Self::NonceUsed
             | Self::DuplicatePayment
             | Self::IdempotencyKeyReused
-            | Self::ExecutedOnBase => 409,
+            | Self::ExecutedOnBase
+            | Self::DroppedByTakeover => 409,
             Self::RequestTooLarge => 413,
             Self::WrongNetwork
             | Self::InvalidSignature

@@ -98,8 +98,8 @@ routes! {
     GET_RECEIPT_BY_NONCE: Get "/v1/accounts/{address}/operations/{nonce}" (()) -> Receipt;
     /// Lists the operations that an account sent or received, newest first.
     LIST_HISTORY: Get "/v1/accounts/{address}/history" (HistoryQuery) -> HistoryPage;
-    /// Streams the receipts of transfers to an account, in log order. An event's id is the
-    /// position of its transfer.
+    /// Streams the receipts of transfers to an account, in log order. To resume, send the last
+    /// event's id as `Last-Event-ID`. Without `after`, the first event has only an id.
     STREAM_PAYMENTS: Subscribe "/v1/accounts/{address}/payments" (PaymentQuery) -> Receipt;
     /// Lists up to 4,096 changes of balances, oldest first.
     LIST_STATEMENT_ENTRIES: Get "/v1/statement" (StatementQuery) -> StatementPage;

@@ -5,7 +5,7 @@
 use std::pin::pin;
 
 use anyhow::Context as _;
-use futures::StreamExt as _;
+use futures::TryStreamExt as _;
 use tovana_client::{Client, Network};
 
 #[tokio::main]
@@ -17,7 +17,7 @@ async fn main() -> anyhow::Result<()> {
 
     // A server stores each position with the payment's effect, and resumes from the last one.
     let mut payments = pin!(client.stream_payments(recipient, 0));
-    while let Some(payment) = payments.next().await {
+    while let Some(payment) = payments.try_next().await? {
         println!("{}: {} from {}", payment.position, payment.amount, payment.sender);
     }
     Ok(())

@@ -1,7 +1,8 @@
 //! Reading a balance and a nonce.
 //!
 //! One node is enough if it proves them against a recent certified root. A halted ledger has no
-//! such root, and forced exits change it without one, so the read then falls back on agreement.
+//! such root, and forced exits change it without one, so a balance is then refused,
+//! unless the caller asks for an unproved one, on which nodes agree.
 
 use std::time::Duration;
 
@@ -26,10 +27,25 @@ pub struct AccountRead {
 }
 
 impl Client {
+    /// Returns an account that a node has proved against a recent root. It fails with
+    /// [`ClientError::Unproved`] if none does within the timeout.
     pub async fn get_account(&self, address: Address) -> Result<Account, ClientError> {
+        let build_error = |reason| ClientError::Unproved { address, reason };
+        if !self.trusts_quorum {
+            return Err(build_error("this client accepts no proof from the operators".to_owned()));
+        }
+        let ask = |node| self.request_proved_account(node, address);
+        let poll = Poll { timeout: self.get_timeout(), ..Poll::for_proof(self) };
+        poll.run(self, ask, |_, _| true).await.map_err(|error| build_error(error.to_string()))
+    }
+
+    /// Returns an account that may be out of date. It suits a caller that only selects a nonce or
+    /// checks funds, which the ledger checks again.
+    pub async fn get_unproved_account(&self, address: Address) -> Result<Account, ClientError> {
         Ok(self.read_account(address).await?.account)
     }
 
+    /// Tries one pass over the nodes for a proof, and otherwise marks the account as unproved.
     pub async fn read_account(&self, address: Address) -> Result<AccountRead, ClientError> {
         let ask = |node| self.request_proved_account(node, address);
         if self.trusts_quorum

@@ -32,6 +32,15 @@ pub(crate) struct BaseLedger {
     poll_permits: Semaphore,
 }
 
+/// The sum of some keys' base coins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct BaseBalance {
+    /// The coins in final blocks, less those that a transaction in the mempool spends.
+    pub confirmed: Amount,
+    /// The coins that a replacement or a reorg can still remove, the wallet's own change included.
+    pub unconfirmed: Amount,
+}
+
 /// The pace of one wait for the base ledger.
 pub(crate) struct PollTimer {
     start: Instant,
@@ -92,6 +101,26 @@ impl Client {
     pub async fn list_coins(&self, key: OutputKey) -> Result<Vec<Coin>, ClientError> {
         let (script, _permit) = (build_script(key), self.base.poll_permits.acquire().await);
         self.retry_base_request(|| self.base.client.list_coins(&script)).await
+    }
+
+    pub async fn read_base_balance(&self, keys: &[OutputKey]) -> Result<BaseBalance, ClientError> {
+        // A tip that is read first counts no coin as final too early.
+        let (tip, mut balance) = (self.get_base_tip().await?, BaseBalance::default());
+        let required_count = self.get_parameters().confirmations;
+        for &key in keys {
+            let CoinSummary { balance: total, mut coins } = self.summarize_coins(key).await?;
+            if tovana_base_client::wallet::sum_coins(&coins) != total {
+                coins = self.list_coins(key).await?;
+            }
+            for coin in coins {
+                let is_final = coin.height.is_some_and(|height| {
+                    height <= tip && count_confirmations(height, tip) >= required_count
+                });
+                let sum = if is_final { &mut balance.confirmed } else { &mut balance.unconfirmed };
+                *sum = sum.saturating_add(Amount(coin.amount.to_sat()));
+            }
+        }
+        Ok(balance)
     }
 
     /// Like [`Self::list_coins`], with a response of bounded size.

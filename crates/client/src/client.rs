@@ -17,6 +17,7 @@ use crate::base_ledger::BaseLedger;
 use crate::certificates::CertificateSender;
 use crate::directory::Directory;
 use crate::registry::RegistryCache;
+use crate::takeovers::TakeoverScan;
 use crate::task_counter::TaskCounter;
 use crate::watchers::Watchers;
 use crate::{ClientError, Network, NodeClient, NodeError, VerificationError, Verifier};
@@ -40,6 +41,7 @@ pub struct Client {
     pub(crate) certifications: TaskCounter,
     pub(crate) watchers: Arc<tokio::sync::Mutex<Watchers>>,
     pub(crate) registry: Arc<RegistryCache>,
+    pub(crate) takeover_scan: Arc<parking_lot::Mutex<TakeoverScan>>,
     honest_threshold: usize,
     /// Whether a certified root may stand for the current state of an account.
     pub(crate) trusts_quorum: bool,
@@ -64,6 +66,7 @@ impl Client {
             certifications: TaskCounter::default(),
             watchers: Arc::new(Watchers::new(&network).into()),
             registry: Arc::new(RegistryCache::new(&network.genesis)),
+            takeover_scan: Arc::default(),
             trusts_quorum: true,
             interrupts_requests: false,
             requires_every_watcher: false,

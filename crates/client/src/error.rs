@@ -67,6 +67,21 @@ pub enum ClientError {
     Blocked { nonce: u64 },
     #[error("the statement entry at cursor {cursor} does not continue from balance {balance}")]
     InconsistentStatement { cursor: u64, balance: Amount },
+    #[error(
+        "a takeover has dropped the entries from cursor {cursor} on; discard those that were read, \
+         and read again from that cursor, which lists each that has executed since"
+    )]
+    DroppedEntries { cursor: u64 },
+    #[error(
+        "a takeover has dropped the payments above position {after}; discard those that were \
+         received, and stream again after that position, which yields each that has executed since"
+    )]
+    DroppedPayments { after: u64 },
+    #[error(
+        "account {address} has no proof against a recent root, so the side ledger has stopped or \
+         this device's clock is wrong: {reason}"
+    )]
+    Unproved { address: Address, reason: String },
     #[error("{0} needs era 2, and this network follows the rules of era 1")]
     RequiresEra2(&'static str),
     #[error("{field} has {byte_count} bytes; expected 1 to {max_count}")]
@@ -161,7 +176,7 @@ impl ClientError {
     /// Whether repeating the same call may succeed.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Unavailable { .. } | Self::Unacknowledged { .. } => true,
+            Self::Unavailable { .. } | Self::Unacknowledged { .. } | Self::Unproved { .. } => true,
             Self::Base(error) => !matches!(error, tovana_base_client::ClientError::Rejected(_)),
             _ => false,
         }
@@ -172,6 +187,7 @@ impl ClientError {
         match self {
             Self::Refused(error) => Some(error.code),
             Self::Unavailable { .. }
+            | Self::Unproved { .. }
             | Self::MissingRecord { .. }
             | Self::UnfinishedVersion { .. } => Some(ErrorCode::Unavailable),
             Self::Unacknowledged { .. }
@@ -185,6 +201,9 @@ impl ClientError {
             Self::KeyReused { .. } => Some(ErrorCode::IdempotencyKeyReused),
             Self::InvalidAmount(_) | Self::TooManyWithdrawals { .. } => {
                 Some(ErrorCode::InvalidAmount)
+            }
+            Self::DroppedEntries { .. } | Self::DroppedPayments { .. } => {
+                Some(ErrorCode::DroppedByTakeover)
             }
             Self::FeeTooLow { .. } => Some(ErrorCode::FeeTooLow),
             Self::Deposit(_) | Self::DepositConflict(_) | Self::UnsafeVault(_) => {

@@ -18,6 +18,7 @@ mod queries;
 mod registry;
 mod statement;
 mod submission;
+mod takeovers;
 mod task_counter;
 #[cfg(test)]
 mod testing;
@@ -27,6 +28,7 @@ mod watcher_accounts;
 mod watchers;
 
 pub use account::AccountRead;
+pub use base_ledger::BaseBalance;
 pub use client::{Client, DEFAULT_TIMEOUT, MAX_REGISTRY_AGE, REGISTRY_READ_TIMEOUT};
 pub use error::{ClientError, NodeError};
 pub use node::{NodeClient, PathParameters};
@@ -37,6 +39,7 @@ pub use registry::RegistrySnapshot;
 pub use statement::open_statement_file;
 pub use statement::{Statement, StatementCsv, StatementFilter, format_time};
 pub use submission::{Inclusion, Resolution, Submission};
+pub use takeovers::Takeovers;
 #[cfg(not(target_family = "wasm"))]
 pub use tovana_api::NetworkError;
 pub use tovana_api::{self as api, BodyError, Devnet, Network, NodeEntry, read_body};

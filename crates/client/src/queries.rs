@@ -247,7 +247,7 @@ impl Client {
     }
 
     async fn has_announced(&self, member: Address, url: &str) -> Result<bool, ClientError> {
-        let mut end = self.get_account(member).await?.nonce;
+        let mut end = self.get_unproved_account(member).await?.nonce;
         while let Some(nonce) = end.checked_sub(1) {
             let page = self.list_sent_actions(member, nonce).await?;
             // Only signed actions continue the search, so that lying nodes cannot make it endless.

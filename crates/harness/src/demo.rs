@@ -118,7 +118,7 @@ impl Demo<'_> {
             .await?;
         let address =
             self.run.devnet.config.get_accounts().derive_account_key(RECIPIENT_INDEX).get_address();
-        let balance = client.get_account(address).await?.balance;
+        let balance = client.get_unproved_account(address).await?.balance;
         print_step!(self, "  The receipt is verified. {address} holds {balance}.");
         Ok(())
     }

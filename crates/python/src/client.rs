@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tovana_client::api::StatementEntry;
-use tovana_client::{self as sdk, Network, Payment, StatementCsv, StatementFilter};
+use tovana_client::{self as sdk, AccountRead, Network, Payment, StatementCsv, StatementFilter};
 use tovana_keys::format_base_address;
 
 use crate::error::{Error, Result, format_causes};
@@ -31,7 +31,7 @@ pub struct Client {
 
 #[pyclass(frozen, module = "tovana._native")]
 pub struct PaymentStream {
-    payments: Mutex<BoxStream<'static, Payment>>,
+    payments: Mutex<BoxStream<'static, std::result::Result<Payment, sdk::ClientError>>>,
     _client: Client,
 }
 
@@ -82,9 +82,17 @@ impl Client {
         self.sdk.has_payment_identities()
     }
 
-    fn get_account(&self, py: Python, address: &str) -> Result<String> {
+    fn get_account(&self, py: Python, address: &str, allow_unproved: bool) -> Result<String> {
         let address = parse_argument("address", address)?;
-        run_task(py, async || Ok(to_string(&self.sdk.read_account(address).await?)?))
+        run_task(py, async || {
+            let read = match allow_unproved {
+                true => self.sdk.read_account(address).await?,
+                false => {
+                    AccountRead { account: self.sdk.get_account(address).await?, is_proved: true }
+                }
+            };
+            Ok(to_string(&read)?)
+        })
     }
 
     fn get_receipt(&self, py: Python, operation_id: &str) -> Result<String> {
@@ -107,7 +115,7 @@ impl Client {
 
     fn stream_payments(&self, recipient: &str, after: u64) -> Result<PaymentStream> {
         let payments = self.sdk.stream_payments(parse_argument("recipient", recipient)?, after);
-        Ok(PaymentStream { payments: payments.boxed().into(), _client: self.clone() })
+        Ok(PaymentStream { payments: payments.fuse().boxed().into(), _client: self.clone() })
     }
 
     fn open_statement(
@@ -143,7 +151,13 @@ impl PaymentStream {
         };
         run_task(py, async || {
             let payment = timeout(duration, async { self.payments.lock().await.next().await });
-            Ok(to_string(&payment.await.ok().flatten().map(describe_payment))?)
+            match payment.await {
+                Ok(Some(payment)) => Ok(to_string(&describe_payment(payment?))?),
+                Ok(None) => {
+                    Err(Error::new("stream_ended", "an earlier error has ended the stream"))
+                }
+                Err(_) => Ok("null".to_owned()),
+            }
         })
     }
 }

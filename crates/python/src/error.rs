@@ -10,6 +10,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 pub enum Error {
     Sdk(Failure),
+    Takeover { message: String, resume_from: u64 },
     Python(PyErr),
 }
 
@@ -66,6 +67,10 @@ impl From<ClientError> for Error {
     fn from(error: ClientError) -> Self {
         match error {
             ClientError::Save(error) => error.into(),
+            ClientError::DroppedEntries { cursor: resume_from }
+            | ClientError::DroppedPayments { after: resume_from } => {
+                Self::Takeover { message: error.to_string(), resume_from }
+            }
             error => Self::Sdk(error.into()),
         }
     }
@@ -93,11 +98,19 @@ impl From<Error> for PyErr {
     fn from(error: Error) -> Self {
         match error {
             Error::Python(error) => error,
-            Error::Sdk(Failure { code, message }) => Python::attach(|py| {
-                py.import("tovana.errors")
-                    .and_then(|module| module.call_method1("build_error", (code, message)))
-                    .map_or_else(|error| error, Self::from_value)
-            }),
+            Error::Sdk(Failure { code, message }) => build_exception("build_error", code, message),
+            Error::Takeover { message, resume_from } => {
+                build_exception("TakeoverError", message, resume_from)
+            }
         }
     }
+}
+
+/// Calls the function or class `name` of `tovana.errors`.
+fn build_exception(name: &str, first: String, second: impl for<'py> IntoPyObject<'py>) -> PyErr {
+    Python::attach(|py| {
+        py.import("tovana.errors")
+            .and_then(|module| module.call_method1(name, (first, second)))
+            .map_or_else(|error| error, PyErr::from_value)
+    })
 }

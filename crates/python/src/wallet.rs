@@ -70,8 +70,10 @@ impl Wallet {
         format_base_address(self.shared.get_base_key().get_output_key())
     }
 
-    fn get_base_balance(&self, py: Python) -> Result<u64> {
-        run_task(py, async || Ok(self.shared.get_base_balance().await?.0))
+    /// Returns the confirmed amount and the unconfirmed one.
+    fn read_base_balance(&self, py: Python) -> Result<(u64, u64)> {
+        let balance = run_task(py, async || Ok(self.shared.read_base_balance().await?))?;
+        Ok((balance.confirmed.0, balance.unconfirmed.0))
     }
 
     fn advance_nonce(&self, py: Python, nonce: u64) -> Result<()> {

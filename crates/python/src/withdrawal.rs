@@ -85,7 +85,7 @@ impl WithdrawalPlan {
     ) -> Result<Self> {
         let client = wallet.get_client();
         let mut plan = Self { key, requested_rows, ..Self::default() };
-        let account = client.get_account(wallet.get_address()).await?;
+        let account = client.get_unproved_account(wallet.get_address()).await?;
         plan.read_states(wallet).await?;
         let due_rows = plan.list_due_rows();
         if due_rows.is_empty() {

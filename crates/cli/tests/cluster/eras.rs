@@ -98,7 +98,7 @@ async fn fund_deposit(devnet: &Devnet, deposit: &bitcoin::Transaction) -> Result
     let recipient = devnet.config.get_accounts().derive_account_keys(1).get_address();
     client.broadcast_transaction(deposit).await?;
     wait_until("the late deposit is credited", TIMEOUT, async || {
-        Ok(client.get_account(recipient).await?.balance
+        Ok(client.get_unproved_account(recipient).await?.balance
             == Amount(STARTING_BALANCE + DEPOSIT_AMOUNT))
     })
     .await

@@ -72,7 +72,7 @@ async fn exit_during_outage(get_outage_blocks: fn(u32) -> u32) {
             let address = accounts.derive_account_key(0).get_address();
             let mut wallet = Wallet::new(run.client.clone(), accounts.derive_account_keys(99));
             wallet.transfer(wallet.get_address(), Amount(1)).await?;
-            Ok(run.client.get_account(address).await?.nonce == 1)
+            Ok(run.client.get_unproved_account(address).await?.nonce == 1)
         };
         wait_until("operators issue receipts again", TIMEOUT, is_resumed).await?;
         let withdrawals: Vec<_> = (0..4).map(|account| (account, Amount(1_000))).collect();
@@ -143,7 +143,8 @@ async fn exit_beyond_capital(fixture: &Fixture) -> Report {
                 (run.client.restrict_to_watchers()?, run.devnet.config.get_accounts());
             for index in 0..account_count as u64 {
                 let address = accounts.derive_account_key(index).get_address();
-                let has_executed = async || Ok(watchers.get_account(address).await?.nonce > 0);
+                let has_executed =
+                    async || Ok(watchers.get_unproved_account(address).await?.nonce > 0);
                 wait_until("the withdrawal has executed", TIMEOUT, has_executed).await?;
             }
             anyhow::Ok(())
@@ -180,7 +181,7 @@ async fn exit_beyond_capital(fixture: &Fixture) -> Report {
         let (records, watchers) =
             tokio::try_join!(futures::future::try_join_all(withdraw_in_order), kill_operators)?;
         wait_for_credits(run).await?;
-        let balance = watchers.get_account(wallet.get_address()).await?.balance;
+        let balance = watchers.get_unproved_account(wallet.get_address()).await?.balance;
         assert_eq!(balance.0, run.devnet.config.starting_balance.0 + AMOUNT.0);
 
         let chain = run.read_final_chain().await?;

@@ -199,7 +199,7 @@ impl Network {
             WithdrawalState::Paid => AMOUNT.0 + fee.0,
             _ => fee.min(get_fees(&self.devnet).refund_fee).0,
         };
-        let account = self.client.get_account(*sender).await?;
+        let account = self.client.get_unproved_account(*sender).await?;
         assert_eq!(
             (account.balance.0 + debit, account.nonce),
             (self.devnet.config.starting_balance.0, 1)
@@ -211,7 +211,7 @@ impl Network {
     pub async fn count_credits(&self, payers: impl IntoIterator<Item = Address>) -> Result<u64> {
         let mut total = 0;
         for payer in payers {
-            total += self.client.get_account(payer).await?.balance.0;
+            total += self.client.get_unproved_account(payer).await?.balance.0;
         }
         Ok(total / AMOUNT.0)
     }

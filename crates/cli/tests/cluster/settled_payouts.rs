@@ -44,7 +44,7 @@ async fn forge_redeem(network: &Network, vault: &Vault) -> Result<()> {
     for (key, action) in
         [(sender, transfer), (watcher, Action::Redeem { vault_indexes: vec![vault.index] })]
     {
-        let nonce = client.get_account(key.get_address()).await?.nonce;
+        let nonce = client.get_unproved_account(key.get_address()).await?.nonce;
         operations.push(encode(&Operation::from(SignedAction::sign(
             client.get_network_id(),
             &key,

@@ -219,7 +219,7 @@ async fn a_cut_off_watcher_that_gets_no_certificate_reports_no_old_account() {
     devnet.base_admin.mine_blocks(confirmations).await.unwrap();
     let client = Client::new(devnet.network.clone()).unwrap();
     let is_executed =
-        async || Ok(client.get_account(get_address(&devnet, PAYER)).await?.nonce == 1);
+        async || Ok(client.get_unproved_account(get_address(&devnet, PAYER)).await?.nonce == 1);
     wait_until("the operators execute the transfer", TIMEOUT, is_executed).await.unwrap();
     let nonce = read_nonce_over_http(&devnet).await.unwrap();
     assert_ne!(nonce, Some(0), "the watcher reports an old nonce");

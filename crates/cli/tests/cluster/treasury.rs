@@ -117,7 +117,8 @@ impl Cluster {
         loop {
             let before = self.connect_admin(node).get_membership().await?.balance;
             let amounts = self.read_report(node, "").await?;
-            let balance = self.network.client.get_account(keys.get_address()).await?.balance;
+            let balance =
+                self.network.client.get_unproved_account(keys.get_address()).await?.balance;
             // A node may redeem at any time.
             if balance == before {
                 assert_eq!(amounts["side_ledger.closing"], balance.0 as i64, "{amounts:?}");
@@ -279,7 +280,7 @@ async fn retire_operator(era_2: Option<EraParameters>) -> Result<()> {
         [-sent_coins, -sent_balance]
     );
     assert_eq!(cluster.read_base_balance(&cluster.owner).await?, sent_coins);
-    let account = cluster.network.client.get_account(cluster.owner.get_address()).await?;
+    let account = cluster.network.client.get_unproved_account(cluster.owner.get_address()).await?;
     assert_eq!(account.balance.0 as i64, sent_balance);
     Ok(())
 }

@@ -155,7 +155,8 @@ impl Case {
             }
             Work::Transfer | Work::Payroll => {
                 let recipient = derive_recipient(self.account_index);
-                let is_paid = async || Ok(client.get_account(recipient).await?.balance.0 == AMOUNT);
+                let is_paid =
+                    async || Ok(client.get_unproved_account(recipient).await?.balance.0 == AMOUNT);
                 wait_until("the recipient is paid once", TIMEOUT, is_paid).await?;
                 // A node may drop a delivered request when the connection closes.
                 let row_count = if *work == Work::Payroll { 2 } else { 1 };

@@ -52,7 +52,7 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
         wait_until("the withdrawal has executed", TIMEOUT, async || {
             devnet.base_admin.mine_blocks(1).await?;
             tokio::time::sleep(BLOCK_INTERVAL).await;
-            Ok(client.get_account(address).await?.nonce == 1)
+            Ok(client.get_unproved_account(address).await?.nonce == 1)
         })
         .await?;
         child.kill().await?;
@@ -98,7 +98,8 @@ async fn wallet_with_a_file_of_era_1_pays_a_key_once_while_the_watcher_is_down()
     devnet.kill_nodes(&[WATCHER]);
     assert_eq!(second.run_wallet(&arguments).await["paid_count"], 0);
     let client = Client::new(devnet.network.clone())?;
-    let is_paid = async || Ok(client.get_account(recipient).await?.balance == Amount(2_500));
+    let is_paid =
+        async || Ok(client.get_unproved_account(recipient).await?.balance == Amount(2_500));
     wait_until("the recipient is paid once", TIMEOUT, is_paid).await
 }
 

@@ -135,7 +135,7 @@ async fn finish_interrupted_payroll(fixture: Fixture) {
     let account_fees = sum_transfer_fees(&devnet, 0, ROW_COUNT.into());
     user.wait_for_balance("balance", 1_000_000 - account_fees - total).await;
     let client = Client::new(devnet.network.clone()).unwrap();
-    assert_eq!(client.get_account(derive_recipient(8)).await.unwrap().balance, Amount(9));
+    assert_eq!(client.get_unproved_account(derive_recipient(8)).await.unwrap().balance, Amount(9));
     user.run_wallet(&["send", "--file", &copy, "--name", "june"]).await;
     user.wait_for_balance("balance", 1_000_000 - account_fees - 2 * total).await;
 }

@@ -225,7 +225,7 @@ async fn check_invented_withdrawal(case: Case<'_>) {
 async fn check_lagging_watcher(case: Case<'_>) {
     let mut network = case.devnet.network.clone();
     let client = Client::new(network.clone()).unwrap();
-    let account = client.get_account(case.get_keys().get_address()).await.unwrap();
+    let account = client.get_unproved_account(case.get_keys().get_address()).await.unwrap();
     let router = Router::new()
         .route(route::GET_ACCOUNT.path, get(async move || Json(account)))
         .route(route::LIST_EXIT_POSTS.path, get(async || Json(Value::Array(Vec::new()))))

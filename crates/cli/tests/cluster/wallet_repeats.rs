@@ -104,7 +104,8 @@ impl<'a> Case<'a> {
     pub async fn list_balances(&self, count: u8) -> Vec<u64> {
         self.wait_for_nodes().await;
         let client = Client::new(self.devnet.network.clone()).unwrap();
-        let reads = (0..count).map(|index| client.get_account(self.derive_recipient(index)));
+        let reads =
+            (0..count).map(|index| client.get_unproved_account(self.derive_recipient(index)));
         join_all(reads).await.into_iter().map(|account| account.unwrap().balance.0).collect()
     }
 

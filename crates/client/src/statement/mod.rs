@@ -17,12 +17,14 @@ use tovana_protocol::{Address, Amount, Header};
 pub use self::export::open_statement_file;
 pub use self::export::{StatementCsv, format_time};
 use crate::api::{
-    BalanceQuery, CURSORS_PER_SEGMENT, EntryKind, HeaderQuery, StatementDigest, StatementEntry,
-    StatementPage, StatementQuery, route,
+    BalanceQuery, EntryKind, HeaderQuery, StatementDigest, StatementEntry, StatementPage,
+    StatementQuery, route,
 };
 use crate::poll::Poll;
 use crate::queries::MAX_TIME_DIFFERENCE_MS;
-use crate::{Client, ClientError, NodeClient, NodeError, VerificationError};
+use crate::takeovers::Numbering::Cursors;
+use crate::takeovers::TakeoverScan;
+use crate::{Client, ClientError, NodeClient, NodeError, Takeovers, VerificationError};
 
 /// Nodes whose newest blocks are this close in time agree on the end of the log.
 const MAX_HEAD_DIFFERENCE_MS: u64 = 1_000;
@@ -45,11 +47,15 @@ pub struct StatementFilter {
 }
 
 /// Reads a statement page by page, oldest first, so its memory does not grow with the length.
+///
+/// It fails with [`ClientError::DroppedEntries`] once a takeover has dropped a block below its cursor.
 pub struct Statement {
     client: Client,
     /// Its cursor advances with each page. It keeps `start_ms` only until that time.
     filter: StatementFilter,
     end_cursor: u64,
+    /// Those of the log that the cursors refer to.
+    takeovers: Takeovers,
     balance: Option<Amount>,
 }
 
@@ -59,27 +65,29 @@ impl Client {
         &self,
         mut filter: StatementFilter,
     ) -> Result<Statement, ClientError> {
+        let takeovers = self.list_takeovers().await?;
         if let Some(start_ms) = filter.start_ms {
             // Blocks before a future `start_ms` are yet to come, so its cursor is not final.
             // The newest header also decides, because this device's clock may be slow.
             let is_future = start_ms > get_unix_time_ms()
                 && self.find_header(None).await?.is_none_or(|it| it.timestamp_ms < start_ms);
             filter.start_ms = is_future.then_some(start_ms);
-            filter.cursor = filter.cursor.max(self.find_cursor(Some(start_ms)).await?);
+            filter.cursor = filter.cursor.max(self.find_cursor(&takeovers, Some(start_ms)).await?);
         }
+        let log_cursor = convert_cursor(&takeovers, filter.cursor)?;
         let end_cursor = match filter.start_ms {
             Some(_) => filter.cursor,
-            None => self.find_cursor(filter.end_ms).await?,
+            None => self.find_cursor(&takeovers, filter.end_ms).await?,
         };
         let mut balance = None;
         if let (Some(account), None) = (filter.account, filter.txid) {
-            let query = BalanceQuery { cursor: filter.cursor };
+            let query = BalanceQuery { cursor: log_cursor };
             let vote_count = self.get_honest_threshold();
             balance = Some(
                 self.read_agreed(&route::GET_PAST_BALANCE, &[&account], &query, vote_count).await?,
             );
         }
-        Ok(Statement { client: self.clone(), filter, end_cursor, balance })
+        Ok(Statement { client: self.clone(), filter, end_cursor, takeovers, balance })
     }
 
     /// Lists the entries of the forced exits that have debited `account` since `start_ms`, and after
@@ -152,20 +160,31 @@ impl Client {
     }
 
     /// Returns the cursor after the last block before `before_ms`.
-    async fn find_cursor(&self, before_ms: Option<u64>) -> Result<u64, ClientError> {
+    async fn find_cursor(
+        &self,
+        takeovers: &Takeovers,
+        before_ms: Option<u64>,
+    ) -> Result<u64, ClientError> {
         let header = self.find_header(before_ms).await?;
-        Ok(header.map_or(0, |header| header.segment_count.saturating_mul(CURSORS_PER_SEGMENT)))
+        Ok(header.map_or(0, |header| takeovers.get_cursor(header.segment_count)))
     }
 
+    /// Also returns the takeovers of the log that the page is from.
     async fn read_statement_page(
         &self,
         query: &StatementQuery,
-    ) -> Result<StatementPage, ClientError> {
+    ) -> Result<(StatementPage, Takeovers), ClientError> {
         let ask = |node: NodeClient| async move {
-            node.call(&route::GET_STATEMENT_DIGEST, &[], query).await
+            let digest = node.call(&route::GET_STATEMENT_DIGEST, &[], query).await?;
+            Ok((digest, self.scan_takeovers(&node).await?))
         };
-        let expected =
-            &self.build_page_poll(self.get_honest_threshold()).run(self, ask, is_same_page).await?;
+        type Answer = (StatementDigest, TakeoverScan);
+        let is_equal =
+            |left: &Answer, right: &Answer| is_same_page(&left.0, &right.0) && left.1 == right.1;
+        let (expected, scan) =
+            self.build_page_poll(self.get_honest_threshold()).run(self, ask, is_equal).await?;
+        let (expected, takeovers) = (&expected, scan.takeovers.clone());
+        self.accept_scan(scan);
         let ask = |node: NodeClient| async move {
             let page = node.call(&route::LIST_STATEMENT_ENTRIES, &[], query).await?;
             let is_expected = is_same_page(&page.compute_digest(), expected);
@@ -173,7 +192,7 @@ impl Client {
                 .then_some(page)
                 .ok_or(NodeError::from_invalid("other nodes have another page"))
         };
-        self.build_page_poll(1).run(self, ask, |_, _| true).await
+        Ok((self.build_page_poll(1).run(self, ask, |_, _| true).await?, takeovers))
     }
 
     fn build_page_poll(&self, vote_count: usize) -> Poll {
@@ -195,12 +214,32 @@ impl Statement {
 
     /// Returns `None` at the end. After an error, it can be called again.
     pub async fn read_page(&mut self) -> Result<Option<Vec<StatementEntry>>, ClientError> {
-        let StatementFilter { account, txid, cursor: start, .. } = self.filter;
-        if start >= self.end_cursor {
-            return Ok(None);
-        }
-        let query = StatementQuery { account, txid, start, end: Some(self.end_cursor) };
-        let StatementPage { entries, next_start } = self.client.read_statement_page(&query).await?;
+        let StatementFilter { account, txid, cursor, .. } = self.filter;
+        let StatementPage { mut entries, next_start } = loop {
+            if cursor >= self.end_cursor {
+                return Ok(None);
+            }
+            let start = convert_cursor(&self.takeovers, cursor)?;
+            let end = Some(convert_cursor(&self.takeovers, self.end_cursor)?);
+            let query = StatementQuery { account, txid, start, end };
+            let result = self.client.read_statement_page(&query).await;
+            // No node answers for an `end` that a takeover has left beyond the log.
+            let takeovers = match &result {
+                Ok((_, takeovers)) => Some(takeovers.clone()),
+                Err(_) => {
+                    self.client.clone().with_timeout(Duration::ZERO).list_takeovers().await.ok()
+                }
+            };
+            if let Some(takeovers) = takeovers
+                && self.follow_takeovers(takeovers).await?
+            {
+                continue;
+            }
+            break result?.0;
+        };
+        let add_gaps = |log_cursor| self.takeovers.add_gaps(Cursors, log_cursor);
+        entries.iter_mut().for_each(|entry| entry.cursor = add_gaps(entry.cursor));
+        let next_start = next_start.map(add_gaps);
         self.balance = self
             .balance
             .map(|balance| entries.iter().try_fold(balance, apply_entry))
@@ -219,9 +258,23 @@ impl Statement {
         }
         while self.end_cursor <= self.filter.cursor {
             sleep(FOLLOW_INTERVAL).await;
-            self.end_cursor = self.client.find_cursor(self.filter.end_ms).await?;
+            self.end_cursor = self.client.find_cursor(&self.takeovers, self.filter.end_ms).await?;
+            if self.end_cursor < self.filter.cursor {
+                self.follow_takeovers(self.client.list_takeovers().await?).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Returns whether `takeovers` has a new one. The end of the statement is then in the new log.
+    async fn follow_takeovers(&mut self, takeovers: Takeovers) -> Result<bool, ClientError> {
+        if takeovers == self.takeovers {
+            return Ok(false);
+        }
+        convert_cursor(&takeovers, self.filter.cursor)?;
+        self.end_cursor = self.client.find_cursor(&takeovers, self.filter.end_ms).await?;
+        self.takeovers = takeovers;
+        Ok(true)
     }
 
     /// Streams the remaining entries, and then new ones as they become final. It ends only with an
@@ -234,6 +287,11 @@ impl Statement {
         });
         pages.try_flatten()
     }
+}
+
+/// Returns the cursor that nodes use for the caller's `cursor`.
+fn convert_cursor(takeovers: &Takeovers, cursor: u64) -> Result<u64, ClientError> {
+    takeovers.remove_gaps(Cursors, cursor).map_err(|cursor| ClientError::DroppedEntries { cursor })
 }
 
 fn apply_entry(balance: Amount, entry: &StatementEntry) -> Result<Amount, ClientError> {

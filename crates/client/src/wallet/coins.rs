@@ -66,6 +66,12 @@ impl Wallet {
         Ok(balance)
     }
 
+    pub async fn read_base_balance(&self) -> Result<crate::BaseBalance, ClientError> {
+        let keys =
+            Vec::from_iter(self.list_base_keys().into_iter().map(|key| key.get_output_key()));
+        self.client.read_base_balance(&keys).await
+    }
+
     /// A deposit spends at most 64 coins, under one key. Returns the wallet with such a key. If
     /// neither key holds `required`, also returns a transaction that makes one coin of it.
     pub async fn select_funding(

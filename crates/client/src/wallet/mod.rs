@@ -97,7 +97,7 @@ impl Wallet {
 
     /// Reads the account. Its nonce is never below one that this wallet has seen.
     pub async fn refresh_account(&mut self) -> Result<Account, ClientError> {
-        let mut account = self.client.get_account(self.get_address()).await?;
+        let mut account = self.client.get_unproved_account(self.get_address()).await?;
         self.advance_nonce(account.nonce);
         account.nonce = self.next_nonce.unwrap_or_default();
         Ok(account)

@@ -336,7 +336,7 @@ impl Wallet {
     /// Whether the account has used `nonce`, or has made an exit since, which needs no nonce.
     async fn has_debit_since(&self, nonce: u64) -> Result<bool, ClientError> {
         Ok(!self.client.list_posted_exits(self.get_address()).await?.is_empty()
-            || self.client.get_account(self.get_address()).await?.nonce > nonce
+            || self.client.get_unproved_account(self.get_address()).await?.nonce > nonce
             || !self.list_executed_withdrawals(nonce).await?.is_empty())
     }
 
@@ -501,7 +501,7 @@ impl Wallet {
     /// Keeps only the withdrawals that have no answer and have not executed.
     async fn assign_new_nonces(&self, submitted: &mut Vec<Submitted>) -> Result<(), ClientError> {
         submitted.retain(|(_, sender)| sender.is_some());
-        let first_nonce = self.client.get_account(self.get_address()).await?.nonce;
+        let first_nonce = self.client.get_unproved_account(self.get_address()).await?.nonce;
         let reads = submitted.iter().map(|(signed, _)| self.has_executed(&signed.action));
         let mut results = try_join_all(reads).await?.into_iter();
         submitted.retain(|_| results.next() == Some(false));

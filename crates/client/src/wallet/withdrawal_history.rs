@@ -20,7 +20,8 @@ impl Client {
         first_nonce: u64,
         start_ms: u64,
     ) -> Result<ExecutedWithdrawals, ClientError> {
-        let (mut end, mut withdrawals) = (self.get_account(sender).await?.nonce, BTreeMap::new());
+        let (mut end, mut withdrawals) =
+            (self.get_unproved_account(sender).await?.nonce, BTreeMap::new());
         while end > first_nonce {
             end -= 1;
             for sent in self.list_sent_actions(sender, end).await? {

@@ -53,7 +53,10 @@ impl Fixture {
     }
 
     fn stream_payments(&self) -> impl Stream<Item = Payment> {
-        self.client.stream_payments(RECIPIENT, 0).take_until(tokio::time::sleep(STREAM_TIMEOUT))
+        self.client
+            .stream_payments(RECIPIENT, 0)
+            .map(Result::unwrap)
+            .take_until(tokio::time::sleep(STREAM_TIMEOUT))
     }
 
     fn get_sender(&self) -> Address {
@@ -172,6 +175,17 @@ async fn payment_stream_skips_repeated_foreign_and_forged_receipts() {
         // The invalid receipt ends the connection, and the next one gets this response.
         fixture.set_payments(&[second]);
         assert_eq!(&payments.next().await.unwrap().receipt, second);
+    }
+}
+
+#[tokio::test]
+async fn payment_stream_accepts_a_byte_order_mark_and_events_without_data() {
+    let fixture = Fixture::start().await;
+    let receipt = &fixture.receipts[0];
+    for prefix in ["\u{feff}", "\u{feff}id: 7\r\n\r\n: comment\n\n"] {
+        let body = format!("{prefix}data: {}\n\n", json!(receipt));
+        fixture.set_response(route::STREAM_PAYMENTS.path, body);
+        assert_eq!(&pin!(fixture.stream_payments()).next().await.unwrap().receipt, receipt);
     }
 }
 

@@ -14,7 +14,7 @@ use tovana_client::{NodeClient, NodeEntry, WithdrawalRow};
 use tovana_protocol::*;
 use tovana_transport::serve_router;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, build_coin};
 use crate::mock::Behaviour::Honest;
 use crate::mock::start_network;
 use crate::{RECIPIENT, create_wallet};
@@ -106,4 +106,19 @@ async fn wallet_downloads_few_outputs_of_strangers_and_reports_its_whole_balance
     assert_eq!(coins.len(), 2_000);
     assert!(coins.iter().any(|coin| coin.amount.to_sat() == 1_000_000));
     assert_eq!(wallet.get_base_balance().await.unwrap(), Amount(1_005_000));
+}
+
+#[tokio::test]
+async fn base_coins_are_confirmed_only_in_a_final_block() {
+    let fixture = Fixture::start().await;
+    let keys = [crate::mock::derive_keys(77).payout.get_output_key()];
+    let read_balance = async || {
+        let balance = fixture.client.read_base_balance(&keys).await.unwrap();
+        (balance.confirmed.0, balance.unconfirmed.0)
+    };
+    fixture.admin.request_coins(vec![build_coin(77, 5_000)]).await.unwrap();
+    fixture.admin.mine_blocks(fixture.client.get_parameters().confirmations - 1).await.unwrap();
+    assert_eq!(read_balance().await, (0, 5_000));
+    fixture.admin.mine_blocks(1).await.unwrap();
+    assert_eq!(read_balance().await, (5_000, 0));
 }

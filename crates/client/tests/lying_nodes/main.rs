@@ -10,6 +10,7 @@ mod payouts;
 mod refusals;
 mod registry;
 mod statements;
+mod takeovers;
 mod watchers;
 mod withdrawals;
 
@@ -97,7 +98,7 @@ async fn overdraft_is_refused_and_leaves_the_nonce_free() {
 async fn watcher_answers_when_every_operator_is_gone() {
     let (client, _) =
         start_network(&[Unavailable, Unavailable, Unavailable, SendsGarbage, LacksQuorum]).await;
-    assert_eq!(client.get_account(RECIPIENT).await.unwrap().balance, STARTING_BALANCE);
+    assert_eq!(client.get_unproved_account(RECIPIENT).await.unwrap().balance, STARTING_BALANCE);
     let error = create_wallet(&client).transfer(RECIPIENT, Amount(u64::MAX)).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::InsufficientBalance));
 }
@@ -109,7 +110,7 @@ async fn watchers_that_disagree_decide_nothing() {
     let mut network = client.get_network().clone();
     network.nodes[3].role = Role::CosigningWatcher;
     let client = Client::new(network).unwrap().with_timeout(Duration::ZERO);
-    let error = client.get_account(RECIPIENT).await.unwrap_err();
+    let error = client.get_unproved_account(RECIPIENT).await.unwrap_err();
     assert!(error.to_string().contains("the watchers disagree"), "{error}");
 }
 

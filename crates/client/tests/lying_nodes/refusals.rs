@@ -86,7 +86,7 @@ async fn client_for_exits_believes_neither_the_operators_nor_their_certificates(
     chain.lock().set_response(4..5, route::GET_ACCOUNT.path, json!(account));
     let watchers = client.restrict_to_watchers().unwrap();
     assert_eq!(watchers.get_honest_threshold(), 1);
-    assert_eq!(watchers.get_account(RECIPIENT).await.unwrap(), account);
+    assert_eq!(watchers.get_unproved_account(RECIPIENT).await.unwrap(), account);
 }
 
 #[tokio::test]

@@ -33,7 +33,8 @@ impl Fixture {
     }
 
     async fn read_exit_account(&self) -> (Amount, u64) {
-        let account = self.connect_watchers().get_account(self.wallet.get_address()).await.unwrap();
+        let account =
+            self.connect_watchers().get_unproved_account(self.wallet.get_address()).await.unwrap();
         (account.balance, account.nonce)
     }
 }
@@ -61,7 +62,7 @@ async fn future_nonce_is_rejected_although_the_honest_watcher_lags() {
     fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
     let address = fixture.wallet.get_address();
     fixture.chain.lock().accounts.insert(address, (Amount(999), 1));
-    let error = fixture.connect_watchers().get_account(address).await.unwrap_err();
+    let error = fixture.connect_watchers().get_unproved_account(address).await.unwrap_err();
     assert!(error.to_string().contains("at nonce 2"), "{error}");
 }
 
@@ -118,11 +119,11 @@ async fn read_without_operators_waits_for_every_watcher_until_the_timeout() {
         tokio::time::sleep(Duration::from_millis(500)).await;
         chain.lock().behaviours[usize::from(WATCHER)] = LacksQuorum;
     };
-    let error = tokio::join!(client.get_account(address), restore_watcher).0.unwrap_err();
+    let error = tokio::join!(client.get_unproved_account(address), restore_watcher).0.unwrap_err();
     assert!(error.to_string().contains("the watchers disagree"), "{error}");
 
     *chain.lock().behaviours.last_mut().unwrap() = Unavailable;
-    assert_eq!(client.get_account(address).await.unwrap().nonce, EXPECTED_ACCOUNT.1);
+    assert_eq!(client.get_unproved_account(address).await.unwrap().nonce, EXPECTED_ACCOUNT.1);
 }
 
 #[tokio::test]
@@ -138,7 +139,6 @@ async fn liar_denies_no_receipt_while_the_silent_watcher_has_a_lease() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lying watcher has selected the balance")]
 async fn liar_selects_no_balance_while_the_silent_watcher_has_a_lease() {
     let fixture = start_with_liar(MisreportsAccount(Amount(5), EXPECTED_ACCOUNT.1)).await;
     let client = fixture.client.clone().with_timeout(Duration::from_secs(1));
@@ -149,12 +149,10 @@ async fn liar_selects_no_balance_while_the_silent_watcher_has_a_lease() {
         route::GET_ACCOUNT_PROOF.path,
         "",
     );
-    if let Ok(account) = client.get_account(fixture.wallet.get_address()).await {
-        assert_eq!(
-            account.balance, EXPECTED_ACCOUNT.0,
-            "the lying watcher has selected the balance"
-        );
-    }
+    let address = fixture.wallet.get_address();
+    let error = client.get_account(address).await.unwrap_err();
+    assert!(matches!(error, ClientError::Unproved { .. }), "{error}");
+    assert!(!client.read_account(address).await.unwrap().is_proved);
 }
 
 /// Each withdrawal starts with this query.

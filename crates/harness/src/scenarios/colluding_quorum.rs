@@ -128,7 +128,7 @@ async fn forge_theft(
     vault: &Vault,
 ) -> anyhow::Result<[Operation; 2]> {
     let sign_action = async |sender: Address, action| {
-        let nonce = run.client.get_account(sender).await?.nonce;
+        let nonce = run.client.get_unproved_account(sender).await?.nonce;
         let signed = SignedAction::sign(run.client.get_network_id(), thief, nonce, action);
         anyhow::Ok(SignedAction { sender, ..signed }.into())
     };

@@ -184,7 +184,7 @@ async fn build_redemption(run: &Run, vaults: &[Vault]) -> anyhow::Result<Segment
     let cheater = run.devnet.config.derive_keys(CHEATER).identity;
     let amount =
         Amount::checked_sum(vaults.iter().map(|vault| vault.amount)).context("amount overflow")?;
-    let balance = run.client.get_account(accomplice.get_address()).await?.balance;
+    let balance = run.client.get_unproved_account(accomplice.get_address()).await?.balance;
     ensure!(balance >= amount, "the accomplice has {balance}; the vaults hold {amount}");
     let vault_indexes = vaults.iter().map(|vault| vault.index).collect();
     let actions = [

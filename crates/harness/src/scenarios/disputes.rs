@@ -163,7 +163,7 @@ pub async fn sign_action(
     key: &SecretKey,
     action: Action,
 ) -> anyhow::Result<SignedAction> {
-    let nonce = run.client.get_account(key.get_address()).await?.nonce;
+    let nonce = run.client.get_unproved_account(key.get_address()).await?.nonce;
     Ok(SignedAction::sign(&run.devnet.network.genesis.compute_network_id(), key, nonce, action))
 }
 

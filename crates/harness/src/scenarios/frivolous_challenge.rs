@@ -95,7 +95,8 @@ async fn check_bonds(run: &Run) -> anyhow::Result<()> {
     let has_paid = async || Ok(get_stake(run, WATCHER).await? == expected_stake);
     wait_until("the watcher has lost its bonds", IMPORT_TIMEOUT, has_paid).await?;
     for operator in OPERATORS {
-        let balance = run.client.get_account(run.devnet.get_address(operator)).await?.balance;
+        let balance =
+            run.client.get_unproved_account(run.devnet.get_address(operator)).await?.balance;
         ensure!(balance == bond, "{operator} holds {balance}; expected the bond of {bond}");
     }
     Ok(())

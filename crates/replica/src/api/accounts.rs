@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt as _, TryStreamExt, stream};
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{
     Account, ApiError, DEFAULT_PAGE_ENTRIES, ErrorCode, HistoryEntry, HistoryPage, HistoryQuery,
@@ -18,6 +18,7 @@ use tovana_ledger::Queries;
 use tovana_protocol::{Address, Digest, MAX_SEGMENT_OPERATIONS, Operation, Receipt};
 
 use super::LedgerSource;
+use super::event_id::EventId;
 use crate::chain::Chain;
 use crate::segment::Position;
 use crate::store::{Direction, Index};
@@ -164,23 +165,33 @@ pub async fn stream_payments(
     Query(query): Query<PaymentQuery>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
-    let last_event_id = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
-    let start = match last_event_id.or(query.after) {
-        Some(position) => position.saturating_add(1),
-        None => replica.wait_for_recent_view().await?.get_end_position().0,
+    let last_id = headers.get("last-event-id").map(EventId::parse_header).transpose()?;
+    let takeovers = replica.chain.list_takeover_headers();
+    let start = match (last_id, query.after) {
+        (Some(id), _) => id.check_takeovers(&takeovers).map(|()| id.start)?,
+        (None, Some(position)) => position.saturating_add(1),
+        (None, None) => replica.wait_for_recent_view().await?.get_end_position().0,
     };
-    let pages = stream::try_unfold((replica, start), move |(replica, start)| async move {
-        let (events, next_start) = read_payments(&replica, address, start).await?;
-        Ok::<_, ApiError>(Some((stream::iter(events), (replica, next_start))))
+    let id = EventId { start, takeover_count: takeovers.len() };
+    // A client that reconnects with neither an id nor `after` would miss the payments in between.
+    let first_event = (last_id.is_none() && query.after.is_none())
+        .then(|| Ok(Event::default().id(id.to_string())));
+    let pages = stream::try_unfold((replica, id), move |(replica, id)| async move {
+        let (events, start) = read_payments(&replica, address, id).await?;
+        // After a takeover the stream ends, so that the client's id is checked when it reconnects.
+        let is_same_log = replica.chain.list_takeover_headers().len() == id.takeover_count;
+        let next = (replica, EventId { start, ..id });
+        Ok::<_, ApiError>(is_same_log.then(|| (stream::iter(events), next)))
     });
-    Ok((Extension(STREAM_OVERHEAD), Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default())))
+    let events = stream::iter(first_event).chain(pages.try_flatten());
+    Ok((Extension(STREAM_OVERHEAD), Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 /// Waits until the log reaches `start`. Returns a page of events, and the start of the next page.
 async fn read_payments(
     replica: &Replica,
     address: Address,
-    start: u64,
+    EventId { start, takeover_count }: EventId,
 ) -> Result<(Vec<Result<Event, ApiError>>, u64), StoreError> {
     let get_end = |chain: &Chain, view: &View| {
         chain.count_irrevocable_segments(view).map(|count| Position::new(count, 0).0)
@@ -196,7 +207,8 @@ async fn read_payments(
         let next_start =
             positions.get(STREAM_PAGE_ENTRIES - 1).map_or(end, |last: &Position| last.0 + 1);
         let build_event = |(position, receipt): (&Position, Receipt)| {
-            let event = Event::default().id(position.0.to_string()).json_data(receipt);
+            let id = EventId { start: position.0 + 1, takeover_count };
+            let event = Event::default().id(id.to_string()).json_data(receipt);
             event.map_err(|error| ApiError::new(ErrorCode::Internal, error))
         };
         let receipts = chain.build_receipts(&positions)?;

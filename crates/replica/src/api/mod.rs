@@ -4,6 +4,7 @@ mod account_proof;
 mod accounts;
 mod certificates;
 mod errors;
+mod event_id;
 mod ledger_source;
 mod operations;
 mod pending_withdrawals;

@@ -128,6 +128,29 @@ async fn history_pages_and_the_payment_stream_list_each_transfer_once() {
     assert_eq!(client.get_receipt_by_nonce(sender, 75).await.unwrap(), None);
 }
 
+/// Returns the status, and the `id` of the first event or else the error's body.
+pub async fn open_payment_stream(cluster: &Cluster, last_id: Option<&str>) -> (u16, String) {
+    let api_url = cluster.build_client([0]).get_nodes()[0].get_entry().api_url.clone();
+    let url = format!("{api_url}/v1/accounts/{}/payments", Actor::User(1).get_address());
+    let request = reqwest::Client::builder().no_proxy().build().unwrap().get(url);
+    let request = last_id.into_iter().fold(request, |it, id| it.header("Last-Event-ID", id));
+    let mut response = request.send().await.unwrap();
+    let chunk = wait_for(response.chunk()).await.unwrap().unwrap();
+    let line = str::from_utf8(&chunk).unwrap().lines().next().unwrap();
+    (response.status().as_u16(), line.trim_start_matches("id: ").to_owned())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payment_stream_that_reconnects_before_its_first_payment_misses_none() {
+    let cluster = Cluster::start().await;
+    let (_, first_id) = open_payment_stream(&cluster, None).await;
+    let proof = cluster.execute_transfers(0, 1).await.remove(0).proof;
+    let position = proof.segment_proof.leaf_index * 256 + proof.operation_proof.leaf_index;
+    assert_eq!(open_payment_stream(&cluster, Some(&first_id)).await, (200, position.to_string()));
+    let (status, body) = open_payment_stream(&cluster, Some("seven")).await;
+    assert!(status == 400 && body.contains("seven"), "{body}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_source_cannot_hold_every_payment_stream() {
     let mut cluster = Cluster::configure(Default::default(), 1).await;

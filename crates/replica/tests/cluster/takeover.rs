@@ -10,6 +10,7 @@ use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Takeover;
 use tovana_protocol::{Action, Amount, Header, Parameters, Segment, SideHeight, encode, merkle};
 
+use crate::api::open_payment_stream;
 use crate::cluster::{Cluster, wait_for};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -90,6 +91,12 @@ async fn replicas_leave_their_own_log_for_the_settled_one_and_keep_it_across_res
                 assert_eq!(stored.is_some(), *receipt != abandoned);
             }
         }
+        // The takeover keeps `segment_count` segments, and reuses the positions after them.
+        let [kept_id, dropped_id] = [1, 0].map(|offset| (segment_count * 256 - offset).to_string());
+        let (status, body) = open_payment_stream(&cluster, Some(&dropped_id)).await;
+        assert!(status == 409 && body.contains(&format!("after id {kept_id},")), "{body}");
+        let (status, id) = open_payment_stream(&cluster, Some(&kept_id)).await;
+        assert!(status == 200 && id.ends_with("/1"), "{id}");
         if !is_restart {
             for index in 0..5 {
                 cluster.stop_node(index).await;

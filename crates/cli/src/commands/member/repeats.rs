@@ -102,7 +102,7 @@ async fn find_transfer(
     amount: Amount,
 ) -> anyhow::Result<Option<String>> {
     let start = UNIX_EPOCH.elapsed()?.saturating_sub(Duration::from_hours(24) * SEARCH_DAYS);
-    let mut end = client.get_account(sender).await?.nonce;
+    let mut end = client.get_unproved_account(sender).await?.nonce;
     while end > 0 {
         end -= 1;
         for sent in client.list_sent_actions(sender, end).await? {

@@ -2,9 +2,9 @@
 
 use std::pin::pin;
 
-use futures::StreamExt as _;
+use futures::TryStreamExt as _;
 use serde_json::json;
-use tovana_client::api::{HistoryQuery, UnpaidWithdrawal};
+use tovana_client::api::UnpaidWithdrawal;
 use tovana_client::{AccountRead, Client};
 use tovana_keys::ToProtocol as _;
 use tovana_keys::key_path::build_script;
@@ -85,19 +85,14 @@ pub async fn watch_payments(session: &Session, arguments: WatchArguments) -> any
     let client = session.get_client()?;
     let after = match arguments.after {
         Some(position) => position,
-        None => {
-            let page = client
-                .list_history(address, &HistoryQuery { before: None, limit: Some(1) })
-                .await?;
-            page.entries.first().map_or(0, |entry| entry.position)
-        }
+        None => client.find_last_position(address).await?,
     };
     session.console.print_progress(
         &json!({ "event": "watching", "after": after }),
         format!("Watching {address}"),
     );
     let mut payments = pin!(client.stream_payments(address, after));
-    while let Some(payment) = payments.next().await {
+    while let Some(payment) = payments.try_next().await? {
         let (id, sender, amount) =
             (payment.receipt.operation.compute_id(), payment.sender, payment.amount);
         let value = json!({

@@ -85,7 +85,7 @@ pub async fn read_own_account(
     store: &Store,
 ) -> anyhow::Result<Account> {
     let address = session.load_key_file()?.address;
-    let account = client.get_account(address).await?;
+    let account = client.get_unproved_account(address).await?;
     Ok(Account { nonce: account.nonce.max(load_min_nonce(store)?), ..account })
 }
 

@@ -6,7 +6,6 @@ mod format;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, ensure};
-use tovana_client::api::CURSORS_PER_SEGMENT;
 use tovana_client::{Client, StatementFilter, format_time};
 use tovana_node::NodeAdminClient;
 
@@ -41,7 +40,7 @@ pub async fn show_report(
     let client = Client::new(admin.get_network().await?)?;
     let treasury = admin.read_treasury().await?;
     let present = Boundary {
-        cursor: treasury.segment_count * CURSORS_PER_SEGMENT,
+        cursor: client.list_takeovers().await?.get_cursor(treasury.segment_count),
         base_height: treasury.base_height.next(),
     };
     let start = find_boundary(&client, start_ms).await?.unwrap_or_default().min(present);
@@ -82,9 +81,9 @@ async fn find_boundary(client: &Client, time_ms: Option<u64>) -> anyhow::Result<
     if time_ms.is_none() {
         return Ok(None);
     }
-    let header = client.find_header(time_ms).await?;
+    let (header, takeovers) = (client.find_header(time_ms).await?, client.list_takeovers().await?);
     Ok(Some(header.map_or_else(Boundary::default, |header| Boundary {
-        cursor: header.segment_count * CURSORS_PER_SEGMENT,
+        cursor: takeovers.get_cursor(header.segment_count),
         base_height: header.base_height.next(),
     })))
 }
