@@ -1,12 +1,14 @@
 //! The claimant's side of channel setup.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
+use parking_lot::Mutex;
 use tovana_bridge::Reject;
 use tovana_dispute::graph::Graph;
-use tovana_dispute::setup::{Acceptance, Offer, derive_labels};
+use tovana_dispute::setup::{Acceptance, ChannelId, Offer, derive_labels};
 use tovana_dispute::{ChannelPhase, FinalizedChain as _};
 use tovana_keys::ToBitcoin as _;
 use tovana_ledger::Rules;
@@ -18,6 +20,7 @@ use super::chain_view::ChainView;
 use super::fair_queue::FairQueue;
 use super::games::build_statement;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SignRejects};
+use super::priority::SetupPriority;
 use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{
     ChallengerRole, check_channel_capacity, find_role, get_member, get_next_vault_index,
@@ -30,6 +33,8 @@ use tovana_transport::run_blocking;
 const MAX_PAGES_AHEAD: u32 = 8;
 /// A call waits this long for a follower that is briefly behind, since a refusal can exclude it.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+/// A graph takes a few megabytes. A confirmation whose graph was evicted compiles it again.
+const MAX_CACHED_GRAPHS: usize = 4;
 
 /// Compiling a channel takes a core and tens of megabytes. Each challenger's setups are in one
 /// queue, which also makes the check of its channel count atomic.
@@ -38,6 +43,25 @@ struct Queues {
     watcher_setups: FairQueue<Address>,
     operator_setups: FairQueue<Address>,
     pages: FairQueue<Address>,
+    graphs: GraphCache,
+}
+
+/// The graphs of the offers that this node accepted last, until their confirmations arrive.
+#[derive(Default)]
+struct GraphCache(Mutex<VecDeque<(ChannelId, Graph)>>);
+
+impl GraphCache {
+    fn insert_graph(&self, id: ChannelId, graph: Graph) {
+        let mut graphs = self.0.lock();
+        graphs.push_front((id, graph));
+        graphs.truncate(MAX_CACHED_GRAPHS);
+    }
+
+    fn take_graph(&self, id: ChannelId) -> Option<Graph> {
+        let mut graphs = self.0.lock();
+        let index = graphs.iter().position(|(cached_id, _)| *cached_id == id)?;
+        graphs.remove(index).map(|(_, graph)| graph)
+    }
 }
 
 pub fn build_service(guard: &Guard) -> Service {
@@ -45,6 +69,7 @@ pub fn build_service(guard: &Guard) -> Service {
         watcher_setups: FairQueue::new(),
         operator_setups: FairQueue::new(),
         pages: FairQueue::new(),
+        graphs: GraphCache::default(),
     });
     let [open, confirm, sign] = [queues.clone(), queues.clone(), queues];
     let routes = peer::route(guard, move |guard, sender, request| {
@@ -83,6 +108,13 @@ async fn run_signing_job<T: Send + 'static>(
         sign(guard, &ChainView::require_current(guard)?)
     })
     .await
+}
+
+/// Runs a job that compiles the graph of `offer`, at the priority of its setup.
+fn run_compilation<T: Send>(guard: &Guard, offer: &Offer, job: impl FnOnce() -> T + Send) -> T {
+    let (challenger, claimant) = (offer.terms.bond.challenger, guard.keys.get_address());
+    let priority = SetupPriority::from_parties(guard, &challenger, &claimant);
+    guard.channels.setup_scheduler.run_job(priority, job)
 }
 
 /// Checks an offer as `claimant` must.
@@ -139,10 +171,13 @@ async fn open_channel(
     OpenChannel { offer }: OpenChannel,
 ) -> anyhow::Result<Acceptance> {
     verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &offer).await?;
-    let queue = queues.select_setup_queue(&guard, &offer);
+    let (queue, shared) = (queues.select_setup_queue(&guard, &offer), queues.clone());
     run_signing_job(&guard, queue, sender, move |guard, chain| {
         check_root(chain, &offer)?;
-        Ok(Acceptance::sign(&offer, &guard.keys)?.0)
+        let (acceptance, graph) =
+            run_compilation(guard, &offer, || Acceptance::sign(&offer, &guard.keys))?;
+        shared.graphs.insert_graph(offer.compute_id(), graph);
+        Ok(acceptance)
     })
     .await
 }
@@ -154,8 +189,10 @@ async fn confirm_channel(
     request: ConfirmChannel,
 ) -> anyhow::Result<ChannelReceipt> {
     verify_offer(&guard, &get_member(&guard, &guard.keys.get_address())?, &request.offer).await?;
-    let queue = queues.select_setup_queue(&guard, &request.offer);
-    let store = move |guard: &Guard, chain: &ChainView| store_channel(guard, chain, request);
+    let (queue, shared) = (queues.select_setup_queue(&guard, &request.offer), queues.clone());
+    let store = move |guard: &Guard, chain: &ChainView| {
+        store_channel(guard, chain, &shared.graphs, request)
+    };
     let accepted = run_signing_job(&guard, queue, sender, store).await?;
     replicate_accepted(&guard, &accepted).await?;
     Ok(accepted.sign_receipt(&guard.network_id, &guard.keys))
@@ -166,11 +203,13 @@ async fn confirm_channel(
 fn store_channel(
     guard: &Guard,
     chain: &ChainView,
+    graphs: &GraphCache,
     request: ConfirmChannel,
 ) -> anyhow::Result<Arc<AcceptedChannel>> {
     let (kind, offer) = (request.kind, &request.offer);
     check_root(chain, offer)?;
-    if let Some(accepted) = guard.channels.get_accepted(&offer.compute_id()) {
+    let id = offer.compute_id();
+    if let Some(accepted) = guard.channels.get_accepted(&id) {
         return Ok(accepted);
     }
     let challenger = offer.terms.bond.challenger;
@@ -204,7 +243,8 @@ fn store_channel(
             chain.select_confirmed(roots)?,
         )?;
     }
-    let graph = Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes())?;
+    let compile = || Graph::compile(offer, derive_labels(&guard.keys, offer).compute_hashes());
+    let graph = graphs.take_graph(id).map_or_else(|| run_compilation(guard, offer, compile), Ok)?;
     let accepted = Arc::new(request.verify(&guard.network_id, guard.keys.get_address(), &graph)?);
     guard.channels.backups.mark_unreplicated(accepted.channel.id);
     guard.channels.insert_accepted(accepted.clone())?;

@@ -14,6 +14,7 @@ use tovana_transport::run_blocking;
 
 use super::fair_queue::KeyedLock;
 use super::messages::{ConfirmChannel, OpenChannel, RejectPage, SETUP_TIMEOUT, SignRejects};
+use super::priority::SetupPriority;
 use super::records::ChannelReceipt;
 use super::relay::{RELAY_TIMEOUT, RelayCall, RelayedRequest};
 use super::roles::{count_standing_watchers, is_standing_watcher, list_signers};
@@ -44,8 +45,10 @@ pub async fn open_channel(
 ) -> anyhow::Result<(Acceptance, Graph)> {
     let (request, offer) = (OpenChannel { offer: offer.clone() }, offer.clone());
     let to_relayed = |_: &_, request| Ok(RelayedRequest::Open(request));
-    call_claimant(guard, claimant, request, to_relayed, move |acceptance| {
-        let graph = acceptance.verify(&offer)?;
+    let priority = SetupPriority::from_parties(guard, &offer.terms.bond.challenger, &claimant);
+    let scheduler = guard.channels.setup_scheduler.clone();
+    call_claimant(guard, claimant, priority, request, to_relayed, move |acceptance| {
+        let graph = scheduler.run_job(priority, || acceptance.verify(&offer))?;
         Ok((acceptance, graph))
     })
     .await
@@ -63,7 +66,8 @@ pub async fn confirm_channel(
         let acceptance = guard.channels.read_acceptance(&request.offer.compute_id())?;
         Ok(RelayedRequest::ConfirmAcceptance(request, acceptance))
     };
-    call_claimant(guard, claimant, request, to_relayed, move |receipt| {
+    let priority = SetupPriority::from_parties(guard, &expected.1, &claimant);
+    call_claimant(guard, claimant, priority, request, to_relayed, move |receipt| {
         let actual = (receipt.terms.claimant, receipt.terms.challenger, receipt.terms.kind);
         ensure!(actual == expected, "the receipt is for {actual:?}; expected {expected:?}");
         receipt.verify_signatures(&network_id)?;
@@ -80,7 +84,7 @@ pub async fn request_rejects(
 ) -> anyhow::Result<Vec<Signature>> {
     let request = SignRejects { reject_root: reject_tree.root, page };
     let to_relayed = |_: &_, request| Ok(RelayedRequest::Rejects(request));
-    call_claimant(guard, claimant, request, to_relayed, move |signatures| {
+    call_claimant(guard, claimant, SetupPriority::Normal, request, to_relayed, move |signatures| {
         let (actual, expected) = (signatures.len(), page.get_indexes().len());
         ensure!(actual == expected, "got {actual} Reject signatures; expected {expected}");
         for (index, signature) in page.get_indexes().zip(&signatures) {
@@ -94,9 +98,10 @@ pub async fn request_rejects(
 
 pub async fn run_verification<T: Send + 'static>(
     guard: &Guard,
+    priority: SetupPriority,
     verify: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
-    let _permit = guard.channels.call_limits.verifications.acquire().await?;
+    let _permit = guard.channels.call_limits[priority as usize].verifications.acquire().await?;
     task::spawn_blocking(verify).await?
 }
 
@@ -104,16 +109,17 @@ pub async fn run_verification<T: Send + 'static>(
 async fn call_claimant<R: PeerRequest, T: Send + 'static>(
     guard: &Guard,
     claimant: Address,
+    priority: SetupPriority,
     request: R,
     to_relayed: fn(&Guard, R) -> anyhow::Result<RelayedRequest>,
     verify: impl FnOnce(R::Response) -> anyhow::Result<T> + Clone + Send + Sync + 'static,
 ) -> anyhow::Result<T> {
-    let limits = &guard.channels.call_limits;
+    let limits = &guard.channels.call_limits[priority as usize];
     let check_answer = |answer: anyhow::Result<R::Response>| {
         let verify = verify.clone();
         async move {
             let answer = answer?;
-            run_verification(guard, move || verify(answer)).await
+            run_verification(guard, priority, move || verify(answer)).await
         }
     };
     let lock = limits.claimants.lock(claimant).await?;

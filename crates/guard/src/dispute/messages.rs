@@ -23,7 +23,7 @@ pub struct OpenChannel {
     pub offer: Offer,
 }
 
-/// Repeats the offer, so the claimant keeps nothing between the two calls.
+/// Repeats the offer, so the claimant need keep nothing between the two calls.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct ConfirmChannel {
     pub kind: ChannelKind,

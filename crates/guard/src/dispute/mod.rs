@@ -44,6 +44,7 @@ mod monitor;
 mod opener;
 pub mod overview;
 mod prefetcher;
+mod priority;
 mod pruner;
 mod records;
 pub(crate) mod rejects;

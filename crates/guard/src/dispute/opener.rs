@@ -36,8 +36,8 @@ use crate::{Guard, NodeKind, Service};
 const MAX_CONCURRENT_CALLS: [usize; 2] = [16, 2];
 /// A slower call gives up its permit. Each claimant still has only one call open at a time.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A setup takes seconds of CPU, and 40 members need 1,640. At this interval for each claimant, all
-/// members together start 2 a second, which leaves CPU for receipts if they share a machine.
+/// A setup takes about 0.6 s of CPU, and 40 operators need 1,560 among them. At this interval for each
+/// claimant, all members together start 2 a second. [`super::priority`] lowers that rate under load.
 const BACKGROUND_INTERVAL_PER_CLAIMANT: Duration = Duration::from_millis(500);
 const MIN_BACKGROUND_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -294,6 +294,8 @@ impl Opener {
                     tokio::time::sleep(MIN_BACKGROUND_INTERVAL).await;
                 }
                 tokio::time::sleep(delay).await;
+                let member_count = list_targets(&guard).len() as u32 + 1;
+                guard.channels.setup_scheduler.wait_for_turn(member_count).await;
             }
             while setup.get_action().is_some() {
                 let permits = &permits[slot.kind as usize];

@@ -23,6 +23,7 @@ use super::coverage::{is_unspent, list_standing_channels};
 use super::fair_queue::KeyedLock;
 use super::messages::{ConfirmChannel, MAX_CHANNEL_BYTES, OpenChannel, SETUP_TIMEOUT, SignRejects};
 use super::prefetcher::get_last_page;
+use super::priority::SetupPriority;
 use super::records::{ChannelKind, REPLACEMENT_AGE_BLOCKS};
 use super::roles::{get_member, is_standing_watcher};
 use crate::peer::{self, PeerRequest};
@@ -120,8 +121,10 @@ async fn admit_call(
             let member = check_parties(guard, watcher, claimant)?;
             check_offer(guard, watcher, &member, &request.offer).await?;
             let offer = request.offer.clone();
-            let graph =
-                calls::run_verification(guard, move || Ok(acceptance.verify(&offer)?)).await?;
+            let graph = calls::run_verification(guard, SetupPriority::Normal, move || {
+                Ok(acceptance.verify(&offer)?)
+            })
+            .await?;
             check_confirmation(guard, claimant, &request, &graph)?;
             AdmittedRequest::Confirm { request, is_verified: true }
         }

@@ -26,6 +26,7 @@ use super::failures::Failures;
 use super::loan::Loan;
 use super::messages::RejectPage;
 use super::prefetcher::PAGES;
+use super::priority::SetupScheduler;
 use super::records::{AcceptedChannel, ChannelKind, ChannelReceipt, HeldChannel};
 use super::relay::Refusal;
 use super::setup::PendingChannel;
@@ -62,7 +63,9 @@ pub struct Channels {
     /// By reject root: the number of Reject pages that are stored with no gap.
     page_counts: RwLock<BTreeMap<OutPoint, u32>>,
     pub backups: BackupStatus,
-    pub(super) call_limits: CallLimits,
+    /// By `SetupPriority`, so that a background call holds up no other.
+    pub(super) call_limits: [CallLimits; 2],
+    pub(super) setup_scheduler: Arc<SetupScheduler>,
     pub(super) game_failures: Failures<ChannelId>,
     /// By claim root.
     pub(super) reject_failures: Failures<OutPoint>,
@@ -89,7 +92,8 @@ impl Channels {
             spare_refusals: SpareRefusals::default(),
             page_counts: RwLock::default(),
             backups: BackupStatus::default(),
-            call_limits: CallLimits::new(),
+            call_limits: [CallLimits::new(), CallLimits::new()],
+            setup_scheduler: Arc::default(),
             game_failures: Failures::new(Duty::Game),
             reject_failures: Failures::new(Duty::Rejects),
             changes: watch::Sender::default(),
