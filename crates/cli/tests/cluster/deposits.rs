@@ -9,7 +9,7 @@ use tovana_chain::{Coin, Keys, ToProtocol, fund_transaction};
 use tovana_client::api::{DepositRequest, DepositTerms, ErrorCode, route};
 use tovana_client::{Client, NodeError, PendingDeposit, Wallet};
 use tovana_guard::cosign::{AssignPermits, GetGraph};
-use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
+use tovana_harness::devnet::{BlockConsumer, Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::{Address, Amount, DepositPurpose};
 
@@ -66,14 +66,7 @@ impl Cluster {
 
     /// Returns once every node has imported the last final block.
     async fn mine_and_import(&self, block_count: u32) -> anyhow::Result<()> {
-        let tip = self.devnet.base_admin.mine_blocks(block_count).await?;
-        for node in self.client.get_nodes() {
-            wait_until("the node imports the last final block", TIMEOUT, async || {
-                Ok(node.call(&route::GET_STATUS, &[], &()).await?.base_height.0 == tip - 5)
-            })
-            .await?;
-        }
-        Ok(())
+        self.devnet.mine_in_lockstep(block_count, &[BlockConsumer::SideLedger]).await.map(drop)
     }
 
     async fn expect_balance(&self, address: Address, expected: Amount) -> anyhow::Result<()> {

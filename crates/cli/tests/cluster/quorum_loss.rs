@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use futures::future::try_join_all;
 use tovana_client::Client;
 use tovana_client::api::{
     CURSORS_PER_SEGMENT, HeaderQuery, SettlementStatus, StatementQuery, route,
 };
-use tovana_harness::devnet::{Devnet, NodeId};
+use tovana_harness::devnet::{BlockConsumer, Devnet};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_2_parameters;
@@ -23,22 +22,16 @@ const MAX_BLOCK_COUNT: u32 = 2_000;
 
 /// Mines each block only after every guard has settled the last final one.
 async fn mine_until(devnet: &Devnet, condition: impl Fn(&SettlementStatus) -> bool) -> Result<()> {
-    let depth = devnet.network.genesis.parameters.get_finality_depth();
-    let members = devnet.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base);
-    let nodes: Vec<_> = members.map(|node| devnet.connect_node(node)).collect::<Result<_>>()?;
+    let first_member = devnet.connect_node(devnet.list_running_nodes()[1])?;
+    let mut block_count = 0;
     loop {
-        let height = BaseHeight(devnet.base.get_tip_height().await?.0 - depth);
-        let statuses = wait_for("every guard has settled the block", TIMEOUT, async || {
-            let requests = nodes.iter().map(|node| node.call(&route::GET_SETTLEMENT, &[], &()));
-            let statuses = try_join_all(requests).await?;
-            Ok(statuses.iter().all(|status| status.height == height).then_some(statuses))
-        });
-        let status = statuses.await?.swap_remove(0);
+        devnet.mine_in_lockstep(block_count, &[BlockConsumer::Settlement]).await?;
+        let status = first_member.call(&route::GET_SETTLEMENT, &[], &()).await?;
         if condition(&status) {
             return Ok(());
         }
-        ensure!(height.0 < MAX_BLOCK_COUNT, "the condition never held: {status:?}");
-        devnet.base_admin.mine_blocks(2).await?;
+        ensure!(status.height.0 < MAX_BLOCK_COUNT, "the condition never held: {status:?}");
+        block_count = 2;
     }
 }
 

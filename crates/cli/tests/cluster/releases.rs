@@ -3,9 +3,8 @@
 use anyhow::{Context as _, Result};
 use tovana_bridge::SignerSet;
 use tovana_chain::{Coin, ToBitcoin as _, ToProtocol as _, fund_transaction};
-use tovana_client::api::route;
 use tovana_harness::check::list_claims;
-use tovana_harness::devnet::NodeId;
+use tovana_harness::devnet::{BlockConsumer, NodeId};
 use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::disputes::{
     deposit_signed_vaults, list_vault_outpoints, redeem_vault,
@@ -31,28 +30,13 @@ async fn deposit_vault(run: &Run, account: u64, signers: &[NodeId]) -> Result<Va
     }
 }
 
-/// Mines one block, and waits until every running guard and replica has executed what became final.
-async fn mine_block(run: &Run) -> Result<()> {
-    let finalized =
-        run.devnet.base_admin.mine_blocks(1).await? - run.get_parameters().get_finality_depth();
-    for node in run.devnet.list_running_nodes().into_iter().filter(|node| *node != NodeId::Base) {
-        let node = run.devnet.connect_node(node)?;
-        wait_until("a node executes the block", TIMEOUT, async || {
-            Ok(node.call(&route::GET_SETTLEMENT, &[], &()).await?.height.0 >= finalized
-                && node.call(&route::GET_TOTALS, &[], &()).await?.base_height.0 >= finalized)
-        })
-        .await?;
-    }
-    Ok(())
-}
-
 /// Redeems `vault`, and mines until its leaf is spent. Returns whether that was by a Release.
 async fn collect_vault(run: &Run, account: u64, vault: &Vault) -> Result<bool> {
     redeem_vault(run, account, ASSIGNEE, vault).await?;
     let tree = get_member(&run.devnet, ASSIGNEE)?.get_claim_tree();
     let leaf = tree.compute_leaf(vault.index).unwrap().to_bitcoin();
     wait_until("the vault is released or claimed", TIMEOUT, async || {
-        mine_block(run).await?;
+        run.devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await?;
         Ok(run.base.get_spend(leaf).await?.is_some())
     })
     .await?;
@@ -98,7 +82,7 @@ async fn vault_of_a_vanished_signer_is_claimed_and_a_newer_one_is_released() {
         run.devnet.base_admin.set_block_interval(None).await?;
         assert!(collect_vault(run, 0, &new_vault).await?);
         assert!(!collect_vault(run, 1, &old_vault).await?);
-        mine_block(run).await
+        run.devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await.map(drop)
     });
     let report = assert_passed(report.await.unwrap());
     assert_eq!([report.released_vault_count, report.true_claim_count], [Some(1); 2]);
@@ -120,7 +104,7 @@ async fn refusing_operator_is_left_out_of_the_vaults_that_replace_its_own() {
         wait_until("the assignee claims a vault with its spare capital", TIMEOUT, async || {
             // Its first deposit can never confirm, as after the revocation of a permit.
             has_conflict = has_conflict || replace_pending_deposit(run).await?;
-            mine_block(run).await?;
+            run.devnet.mine_in_lockstep(1, &BlockConsumer::ALL).await?;
             Ok(list_claims(&*run.read_final_chain().await?).len() > 1)
         })
         .await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tovana_client::api::{Account, ErrorCode, PendingCheckpoint, SettlementStatus, route};
 use tovana_client::{Client, NodeError};
-use tovana_harness::devnet::{Devnet, DevnetConfig, Links, NodeId};
+use tovana_harness::devnet::{BlockConsumer, Devnet, DevnetConfig, Links, NodeId};
 use tovana_harness::scenarios::build_short_parameters;
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
@@ -48,15 +48,11 @@ async fn mine_until(
     node: NodeId,
     condition: impl Fn(&SettlementStatus) -> bool,
 ) -> Result<()> {
-    let node = devnet.connect_node(node)?;
-    let parameters = &devnet.network.genesis.parameters;
-    for _ in 0..4 * parameters.inclusion_timeout {
-        let tip = devnet.base_admin.mine_blocks(1).await?;
-        let status = wait_for("settlement has the final blocks", TIMEOUT, async || {
-            let status = node.call(&route::GET_SETTLEMENT, &[], &()).await?;
-            Ok((status.height.0 + parameters.confirmations > tip).then_some(status))
-        });
-        if condition(&status.await?) {
+    let client = devnet.connect_node(node)?;
+    for _ in 0..4 * devnet.network.genesis.parameters.inclusion_timeout {
+        devnet.base_admin.mine_blocks(1).await?;
+        devnet.wait_for_final_block(node, &[BlockConsumer::Settlement]).await?;
+        if condition(&client.call(&route::GET_SETTLEMENT, &[], &()).await?) {
             return Ok(());
         }
     }

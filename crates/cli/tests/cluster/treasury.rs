@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, ensure};
 use serde_json::Value;
 use tovana_chain::wallet::sum_coins;
 use tovana_client::api::route;
-use tovana_harness::devnet::{DevnetConfig, NodeId};
+use tovana_harness::devnet::{BlockConsumer, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_keys::{Keys, format_base_address};
@@ -42,17 +42,7 @@ impl Cluster {
 
     /// Returns once every guard and replica has executed the blocks that became final.
     async fn mine_blocks(&self, block_count: u32) -> Result<()> {
-        let tip = BaseHeight(self.network.devnet.base_admin.mine_blocks(block_count).await?);
-        for node in self.network.devnet.config.list_members() {
-            let admin = self.connect_admin(node);
-            wait_until("a node executes the blocks", TIMEOUT, async || {
-                let status = admin.get_node_status().await?;
-                let lag_blocks = status.import_lag_blocks + status.settlement_lag_blocks;
-                Ok(status.base_tip_height >= tip && lag_blocks == 0)
-            })
-            .await?;
-        }
-        Ok(())
+        self.network.devnet.mine_in_lockstep(block_count, &BlockConsumer::ALL).await.map(drop)
     }
 
     async fn mine_until(

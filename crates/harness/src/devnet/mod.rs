@@ -8,6 +8,7 @@ mod command;
 mod config;
 mod files;
 mod links;
+mod lockstep;
 mod process;
 mod upgrade;
 
@@ -26,6 +27,7 @@ use tovana_transport::peer::{PeerRequest, Peers};
 pub use self::addresses::{Hosts, NodeAddresses, PortBlock};
 pub use self::config::{DevnetConfig, NodeId};
 pub use self::links::Links;
+pub use self::lockstep::BlockConsumer;
 use self::process::NodeProcess;
 pub use self::process::is_process_running;
 
