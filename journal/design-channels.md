@@ -73,6 +73,7 @@ are older than the channel. `GET /v1/channels` shows whether a channel's coverag
 
 Channels between operators, and the second and third spares, open in the background once the ledger
 is open. Each node opens one every 3 s in a small network, and every 20 s with 40 operators.
+Setups between operators also [yield to other work](channel-setup-priority.md).
 
 ### As a standing watcher
 
