@@ -15,8 +15,9 @@ use alloc::{format, vec};
 
 use tovana_protocol::base::{BlockHash, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Address, Allocation, Amount, BaseHeight, DepositPurpose, Digest, Era, EraParameters,
-    FormatVersion, Genesis, Operation, Parameters, Segment, SignedAction, Vault, encode,
+    Action, Address, Allocation, Amount, BaseHeight, DepositPurpose, ERA_2_PROGRAM_ROOT, Era,
+    EraParameters, FormatVersion, Genesis, Operation, Parameters, Segment, SignedAction, Vault,
+    encode,
 };
 use tovana_state::Tree;
 
@@ -68,7 +69,7 @@ impl TestNetwork {
         operator_count: u32,
         watcher_count: u32,
     ) -> Self {
-        let era_2 = (era == Era::Two).then(|| EraParameters::new(Digest::ZERO));
+        let era_2 = (era == Era::Two).then(|| EraParameters::new(ERA_2_PROGRAM_ROOT));
         Self::from_era_parameters(era_2, parameters, operator_count, watcher_count)
     }
 

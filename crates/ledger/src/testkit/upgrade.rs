@@ -4,7 +4,9 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut};
-use tovana_protocol::{Amount, Commit, Digest, EraParameters, UpgradeTerms, Vault, VaultIndex};
+use tovana_protocol::{
+    Amount, Commit, ERA_2_PROGRAM_ROOT, EraParameters, UpgradeTerms, Vault, VaultIndex,
+};
 
 use super::{Actor, TestNetwork};
 use crate::{Queries, schedule};
@@ -17,7 +19,7 @@ impl TestNetwork {
         let roster_height = schedule::get_progress(&self.state).forced_height;
         let watchers = self.state.get_roster(roster_height).map(|roster| roster.cosigning_watchers);
         UpgradeTerms {
-            era_parameters: EraParameters::new(Digest::ZERO),
+            era_parameters: EraParameters::new(ERA_2_PROGRAM_ROOT),
             roster_height,
             watcher_set: UpgradeTerms::hash_watchers(&watchers.unwrap_or_default()),
             first_vault_index: VaultIndex(self.sequence),

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tovana_ledger::schedule::{self, Availability, CheckpointRecord};
+use tovana_ledger::schedule::{self, Availability, CheckpointRecord, Quorum};
+use tovana_ledger::testkit::Actor;
 use tovana_ledger::{Ledger, Queries};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, Digest, Segment, encode, merkle};
+use tovana_protocol::{BaseHeight, Committee, Digest, Header, SecretKey, Segment, encode, merkle};
+use tovana_settlement::Settlement;
 use tovana_simulation::Coverage;
 
 use crate::world::World;
@@ -62,8 +64,14 @@ impl Operators {
             self.conduct = *conducts.choose(&mut world.random).unwrap();
             self.change_height = world.get_height().add_blocks(world.random.random_range(10..110));
         }
+        if world.has_takeovers {
+            follow_takeover(world);
+        }
         if self.conduct == Stopped {
             return;
+        }
+        if world.has_takeovers {
+            propose_takeover(world);
         }
         // After an outage, the quorum can order operations before it has imported the backlog.
         for _ in 0..world.random.random_range(0..12) {
@@ -173,6 +181,39 @@ impl Operators {
             }
         }
     }
+}
+
+fn list_committee_keys(world: &World, committee: &Committee) -> Vec<SecretKey> {
+    let derive_key = |address| {
+        let record = world.get_settlement().ledger.get_member(address).unwrap();
+        Actor::from_member(&record.member).derive_key()
+    };
+    committee.get_operators().iter().map(derive_key).collect()
+}
+
+/// Broadcasts the takeover that is due, if any, with the votes of its whole committee.
+fn propose_takeover(world: &mut World) {
+    let Settlement { records, ledger, .. } = world.get_settlement();
+    let Some(mut takeover) = schedule::draft_takeover(records, ledger) else { return };
+    let message = takeover.build_vote_message(&world.network.config.network_id);
+    let keys = list_committee_keys(world, &takeover.committee);
+    takeover.certified_header.certificate.votes =
+        (0..).zip(keys.iter().map(|key| key.sign_message(&message))).collect();
+    world.broadcast_tag(&Tag::Takeover(takeover.into()));
+}
+
+/// If the last block admitted a takeover, its committee continues from the settled log and ledger.
+fn follow_takeover(world: &mut World) {
+    let last = schedule::list_takeovers(&world.get_settlement().records).next_back();
+    let Some(record) = last.filter(|record| record.height == world.get_height()) else { return };
+    let header = record.takeover.certified_header.header;
+    let keys = list_committee_keys(world, &record.takeover.committee);
+    let mut quorum = Quorum::new(&world.network.genesis, keys);
+    for segment in &world.network.quorum.segments[..header.segment_count as usize] {
+        quorum.append_segment(segment.clone());
+    }
+    quorum.header = Header { epoch: header.epoch + 1, view: 0, parent_view: 0, ..header };
+    (world.network.quorum, world.network.state) = (quorum, world.get_settlement().ledger.clone());
 }
 
 /// Executes a segment of the log as a follower does. Returns whether any part of it failed.

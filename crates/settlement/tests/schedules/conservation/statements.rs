@@ -8,7 +8,7 @@ use tovana_protocol::{Amount, Era, Operation};
 use tovana_simulation::{Coverage, run_schedules};
 use tovana_state::Tree;
 
-use super::{list_actors, run_search};
+use super::{create_search_world, list_actors, run_search};
 use crate::world::World;
 
 const KINDS: [&str; 11] = [
@@ -59,7 +59,10 @@ fn statements_sum_to_every_balance() {
     for era in Era::ALL {
         let kinds = KINDS.into_iter().filter(|kind| era == Era::Two || *kind != "fees");
         run_schedules(6..=48, &Vec::from_iter(kinds), |random, coverage| {
-            check_statements(run_search(era, random, &Coverage::default()), coverage);
+            check_statements(
+                run_search(create_search_world(era, random), &Coverage::default()),
+                coverage,
+            );
         });
     }
 }
