@@ -21,7 +21,8 @@ pub struct Fixture {
 }
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| build_fixture(Era::One));
-pub static ERA_2_FIXTURE: LazyLock<Fixture> = LazyLock::new(build_era_2_fixture);
+pub static ERA_2_FIXTURE: LazyLock<Fixture> = LazyLock::new(|| build_later_fixture(Era::Two));
+pub static ERA_3_FIXTURE: LazyLock<Fixture> = LazyLock::new(|| build_later_fixture(Era::Three));
 
 const USER: Actor = Actor::User(0);
 const OPERATOR: Actor = Actor::Operator(0);
@@ -59,8 +60,9 @@ fn build_fixture(era: Era) -> Fixture {
     Fixture { network, actions, operations, transactions, receipt }
 }
 
-fn build_era_2_fixture() -> Fixture {
-    let mut fixture = build_fixture(Era::Two);
+/// Adds the inputs that era 1 lacks.
+fn build_later_fixture(era: Era) -> Fixture {
+    let mut fixture = build_fixture(era);
     let Fixture { network, actions, operations, transactions, .. } = &mut fixture;
     let deposit = &transactions[0];
     let input = deposit.inputs[0].previous_output;

@@ -29,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     base_ledger::MEMPOOL,
     side_ledger::LEDGER,
     side_ledger::ERA_2_LEDGER,
+    side_ledger::ERA_3_LEDGER,
     proposal::BLOCK,
     proposal::MANIFEST,
     proposal::SHARDS,

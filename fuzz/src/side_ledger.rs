@@ -8,7 +8,7 @@ use tovana_protocol::base::Transaction;
 use tovana_protocol::{Action, Segment, decode, encode};
 
 use crate::Target;
-use crate::fixture::{ERA_2_FIXTURE, FIXTURE, Fixture};
+use crate::fixture::{ERA_2_FIXTURE, ERA_3_FIXTURE, FIXTURE, Fixture};
 
 /// Long enough for every window to pass, and short enough to keep a run fast.
 const MAX_EMPTY_BLOCKS: u32 = 4_000;
@@ -25,6 +25,12 @@ pub const ERA_2_LEDGER: Target = Target {
     name: "ledger-era-2",
     check_input: |input| decode(input).map(|steps| run_steps(&ERA_2_FIXTURE, steps)).is_ok(),
     list_seeds: || list_seeds(&ERA_2_FIXTURE),
+};
+
+pub const ERA_3_LEDGER: Target = Target {
+    name: "ledger-era-3",
+    check_input: |input| decode(input).map(|steps| run_steps(&ERA_3_FIXTURE, steps)).is_ok(),
+    list_seeds: || list_seeds(&ERA_3_FIXTURE),
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]

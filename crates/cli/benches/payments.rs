@@ -13,9 +13,9 @@ use tovana_client::{Client, PayrollEntry, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::load::devices::{Contention, Device};
 use tovana_keys::{ToBitcoin as _, format_base_address};
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::Amount;
+use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::Txid;
+use tovana_protocol::{Amount, Era};
 
 const STARTING_BALANCE: Amount = Amount(1_000_000_000);
 const ACCOUNT_COUNT: u64 = 4;
@@ -64,7 +64,7 @@ async fn main() -> anyhow::Result<()> {
             account_count: ACCOUNT_COUNT,
             starting_balance: STARTING_BALANCE,
             block_interval: Some(Duration::from_secs(2)),
-            era_2: (!arguments.uses_era_1).then(build_era_2_parameters),
+            era_2: build_era_parameters(if arguments.uses_era_1 { Era::One } else { Era::NEWEST }),
             ..DevnetConfig::new(directory.path(), &arguments.executable)
         })
         .await?;

@@ -1,6 +1,7 @@
 //! What differs between eras. There is one ledger, and it asks [`Rules`] at each difference.
 //!
-//! Era 1 must never change: nodes execute its log again, and its games run a frozen guest image.
+//! A released era must never change: nodes execute its log again, and its games run a frozen guest
+//! image. Each era keeps the rules of the previous one, so a new rule tests `get_era() >= Era::Three`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::base::{Tag, Transaction};
@@ -15,6 +16,7 @@ use crate::cost;
 /// The rules of one era. Era 1 encodes as no bytes, so this must be the last field of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Rules {
+    /// Set from era 2 on.
     #[borsh(
         serialize_with = "trailing_option::serialize",
         deserialize_with = "trailing_option::deserialize"
@@ -44,7 +46,7 @@ impl Rules {
     }
 
     pub fn get_era(&self) -> Era {
-        if self.era_2.is_some() { Era::Two } else { Era::One }
+        Era::from_parameters(self.era_2.as_ref())
     }
 
     /// Returns the root of the guest image that this era's games execute.
@@ -207,10 +209,7 @@ impl Rules {
 /// Stakes and seats.
 impl Rules {
     pub(crate) fn get_stake_levels(&self, stake: Amount) -> StakeLevels {
-        let eighths = match self.get_era() {
-            Era::One => [0, 0, 4],
-            Era::Two => [4, 5, 6],
-        };
+        let eighths = if self.era_2.is_some() { [4, 5, 6] } else { [0, 0, 4] };
         let [burned, rollover_floor, retained] =
             eighths.map(|count| Amount((u128::from(stake.0) * count / 8) as u64));
         StakeLevels { burned, rollover_floor, retained }

@@ -14,9 +14,10 @@ use tovana_chain::{Keys, ToBitcoin, ToProtocol};
 use tovana_ledger::{get_account_key, write_checked_genesis_state};
 use tovana_protocol::base::{OutPoint, OutputKey, TxOut, Txid};
 use tovana_protocol::{
-    Address, Allocation, Amount, Digest, Domain, Era, EraParameters, FormatVersion, Genesis,
-    Member, MusigKey, Parameters, Role, decode,
+    Address, Allocation, Amount, Digest, Domain, EraParameters, FormatVersion, Genesis, Member,
+    MusigKey, Parameters, Role, decode,
 };
+pub use tovana_prover::{build_era_parameters, build_next_era_parameters};
 use tovana_replica::GenesisLoader;
 use tovana_state::{Overlay, Tree};
 use tovana_storage::{ExistingFile, FileAccess, write_output_file};
@@ -168,11 +169,6 @@ impl GenesisFiles {
             .with_context(|| describe(BASE_GENESIS_FILE_NAME))?;
         Ok(self.network.save(&network_path)?)
     }
-}
-
-/// Returns the defaults of era 2, with this binary's guest program.
-pub fn build_era_2_parameters() -> EraParameters {
-    EraParameters::new(tovana_prover::get_era_program(Era::Two).get_root())
 }
 
 /// Reads the balances that `allocation` commits to. A network with none needs no file.

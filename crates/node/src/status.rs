@@ -12,7 +12,7 @@ use tovana_guard::health::Duty;
 use tovana_guard::lease::count_remaining_lease_blocks;
 use tovana_guard::settlement::SettledView;
 use tovana_ledger::MemberStatus;
-use tovana_protocol::{Address, Amount, BaseHeight, NetworkId, SideHeight};
+use tovana_protocol::{Address, Amount, BaseHeight, Era, NetworkId, SideHeight};
 
 use crate::{Context, NodeKind};
 
@@ -68,17 +68,21 @@ pub struct NodeStatus {
     /// In era 2, the members that do not sign Releases for this node.
     #[serde(default)]
     pub unavailable_signers: Vec<Address>,
-    /// Set while the network runs era 1. It does not affect `is_ready`.
+    /// Set while the network runs an era before the newest one. It does not affect `is_ready`.
     #[serde(default)]
     pub upgrade_notice: Option<String>,
 }
 
 impl Context {
-    pub(crate) fn get_upgrade_notice(&self) -> Option<&'static str> {
-        self.genesis.era_2.is_none().then_some(
-            "the network runs era 1, whose rules can lose money; every member must run \
-             `tovana upgrade` (see docs/upgrades.md)",
-        )
+    pub(crate) fn get_upgrade_notice(&self) -> Option<String> {
+        let state = match self.genesis.get_era() {
+            Era::NEWEST => return None,
+            Era::One => "era 1, whose rules can lose money".to_owned(),
+            era => format!("{era}, and this release has {}", Era::NEWEST),
+        };
+        Some(format!(
+            "the network runs {state}; every member must run `tovana upgrade` (see docs/upgrades.md)"
+        ))
     }
 
     /// Whether settlement lags by more than the time that a dispute leaves for a move.
@@ -147,7 +151,7 @@ impl Context {
             running_games,
             false_claims: list_recent_false_claims(self),
             unavailable_signers: self.get_drain_plan().unavailable_signers,
-            upgrade_notice: self.get_upgrade_notice().map(String::from),
+            upgrade_notice: self.get_upgrade_notice(),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Eras: the versions of the ledger's rules. Each has its own guest program.
 
+use core::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -17,20 +19,24 @@ pub const ERA_2_PROGRAM_ROOT: Digest = Digest([
     0x63, 0x5f, 0x2f, 0xe2, 0xb4, 0x34, 0x32, 0x67, 0x3a, 0x1a, 0x6a, 0xae, 0xb0, 0xcb, 0xf4, 0xc0,
 ]);
 
+/// The number of a version of the rules. A network goes through the eras in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Era {
     #[default]
-    One,
+    One = 1,
     Two,
+    Three,
 }
 
-/// The consensus constants that era 2 adds to [`Parameters`](crate::Parameters).
+/// The consensus constants that each era from 2 on has besides [`Parameters`](crate::Parameters).
+///
+/// Frozen guest images decode it from a commit, so it can never gain a field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct EraParameters {
-    /// The root of the guest image that dispute games execute.
+    /// The root of the guest image that dispute games execute. It selects the era.
     pub program_root: Digest,
     /// A checkpoint settles this many blocks after every watcher has attested to it.
     pub early_window: u32,
@@ -55,7 +61,42 @@ pub struct Fees {
 }
 
 impl Era {
-    pub const ALL: [Self; 2] = [Self::One, Self::Two];
+    pub const ALL: [Self; 3] = [Self::One, Self::Two, Self::Three];
+    /// The era of a new network, and the only one whose guest image is built from the sources.
+    pub const NEWEST: Self = Self::ALL[Self::ALL.len() - 1];
+
+    /// Returns the era that `era_parameters` select. Only era 1 has none.
+    pub fn from_parameters(era_parameters: Option<&EraParameters>) -> Self {
+        era_parameters.map_or(Self::One, EraParameters::get_era)
+    }
+
+    pub fn from_number(number: u8) -> Option<Self> {
+        Self::ALL.into_iter().find(|era| era.get_number() == number)
+    }
+
+    pub fn get_number(self) -> u8 {
+        self as u8
+    }
+
+    /// Returns `None` for the newest era.
+    pub fn get_next(self) -> Option<Self> {
+        Self::from_number(self.get_number() + 1)
+    }
+
+    /// Returns `None` for the newest era, because a guest image cannot contain its own root.
+    pub fn get_frozen_root(self) -> Option<Digest> {
+        match self {
+            Self::One => Some(ERA_1_PROGRAM_ROOT),
+            Self::Two => Some(ERA_2_PROGRAM_ROOT),
+            Self::Three => None,
+        }
+    }
+}
+
+impl fmt::Display for Era {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "era {}", self.get_number())
+    }
 }
 
 impl EraParameters {
@@ -68,5 +109,12 @@ impl EraParameters {
             min_vault_amount: Amount(10_000),
         };
         Self { program_root, early_window: 20, fees }
+    }
+
+    /// Returns the era after era 1 whose frozen root is `program_root`, or else the newest one. A
+    /// node separately refuses a `program_root` for which it has no image.
+    pub fn get_era(&self) -> Era {
+        let has_root = |era: &Era| era.get_frozen_root() == Some(self.program_root);
+        Era::ALL.into_iter().skip(1).find(has_root).unwrap_or(Era::NEWEST)
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::{BlockHash, OutputKey};
 use crate::{
-    Address, Amount, Committee, Digest, Domain, EraParameters, FormatVersion, MAX_OPERATORS,
+    Address, Amount, Committee, Digest, Domain, Era, EraParameters, FormatVersion, MAX_OPERATORS,
     MAX_VAULT_SIGNERS, Member, NetworkId, ParameterError, Parameters, Role, Upgrade,
     trailing_option,
 };
@@ -38,7 +38,7 @@ pub struct Genesis {
     pub parameters: Parameters,
     pub allocation: Allocation,
     pub members: Vec<Member>,
-    /// Selects the rules of era 2. A network without it starts in era 1.
+    /// Set from era 2 on, and its `program_root` selects the era. Released programs read this name.
     #[borsh(
         serialize_with = "trailing_option::serialize",
         deserialize_with = "trailing_option::deserialize"
@@ -83,6 +83,10 @@ impl Allocation {
 }
 
 impl Genesis {
+    pub fn get_era(&self) -> Era {
+        Era::from_parameters(self.era_2.as_ref())
+    }
+
     /// Returns zero in era 1.
     pub fn get_min_vault_amount(&self) -> Amount {
         self.era_2.map_or(Amount::ZERO, |era| era.fees.min_vault_amount)

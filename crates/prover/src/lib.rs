@@ -23,6 +23,9 @@ pub use archive::{Archive, ArchivedSegment, BlockOutline};
 pub use error::HistoryError;
 pub use history::{GenesisLoader, History};
 pub use preimages::collect_step_preimages;
-pub use program::{UnknownProgramError, find_network_program, get_era_program};
+pub use program::{
+    UnknownProgramError, build_era_parameters, build_next_era_parameters, find_network_program,
+    get_era_program,
+};
 pub use prover::Prover;
 pub use state::{Position, State};

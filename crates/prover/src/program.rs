@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use tovana_ledger::Rules;
-use tovana_protocol::{Digest, Era, Genesis};
+use tovana_protocol::{Digest, Era, EraParameters, Genesis};
 use tovana_vm::Program;
 
 /// Frozen, because the channels of released networks name its root.
@@ -12,6 +12,9 @@ static ERA_1_PROGRAM: LazyLock<Program> =
 /// Frozen for the same reason.
 static ERA_2_PROGRAM: LazyLock<Program> =
     LazyLock::new(|| load_image(include_bytes!("../images/era-2.elf")));
+/// `guest/build.sh` builds it from the sources.
+static ERA_3_PROGRAM: LazyLock<Program> =
+    LazyLock::new(|| load_image(include_bytes!("../images/era-3.elf")));
 
 /// The root of era 2's image in commit 2ed60bf. This binary would execute such a network's log
 /// differently from that program, and lose every game.
@@ -42,23 +45,41 @@ pub fn get_era_program(era: Era) -> &'static Program {
     match era {
         Era::One => &ERA_1_PROGRAM,
         Era::Two => &ERA_2_PROGRAM,
+        Era::Three => &ERA_3_PROGRAM,
+    }
+}
+
+/// Returns the defaults of `era`, with this binary's program. Era 1 has none.
+pub fn build_era_parameters(era: Era) -> Option<EraParameters> {
+    (era > Era::One).then(|| EraParameters::new(get_era_program(era).get_root()))
+}
+
+/// Returns what the next commit names on the way from `current` to `target`: the next era, or a
+/// renewal once the network has reached `target`. Era 1 has no renewal. Later eras keep their fees.
+pub fn build_next_era_parameters(current: Option<EraParameters>, target: Era) -> EraParameters {
+    let Some(current) = current else {
+        return EraParameters::new(get_era_program(Era::Two).get_root());
+    };
+    match current.get_era().get_next().filter(|next| *next <= target) {
+        Some(next) => EraParameters { program_root: get_era_program(next).get_root(), ..current },
+        None => current,
     }
 }
 
 /// Returns the program of a network. A node without it must not start: it would lose every game.
 pub fn find_network_program(genesis: &Genesis) -> Result<&'static Program, UnknownProgramError> {
-    find_program(Rules::from_genesis(genesis).get_program_root())
+    let rules = Rules::from_genesis(genesis);
+    let (program, expected) = (get_era_program(rules.get_era()), rules.get_program_root());
+    if program.get_root() == expected {
+        return Ok(program);
+    }
+    if expected.to_string() == PREVIEW_PROGRAM_ROOT {
+        return Err(UnknownProgramError::Preview);
+    }
+    let available = Era::ALL.map(|era| get_era_program(era).get_root()).into();
+    Err(UnknownProgramError::Missing { expected, available })
 }
 
-pub(crate) fn find_program(expected: Digest) -> Result<&'static Program, UnknownProgramError> {
-    let programs = Era::ALL.into_iter().map(get_era_program);
-    programs.clone().find(|program| program.get_root() == expected).ok_or_else(|| {
-        if expected.to_string() == PREVIEW_PROGRAM_ROOT {
-            return UnknownProgramError::Preview;
-        }
-        UnknownProgramError::Missing {
-            expected,
-            available: programs.map(Program::get_root).collect(),
-        }
-    })
+pub(crate) fn find_program(root: Digest) -> Option<&'static Program> {
+    Era::ALL.into_iter().map(get_era_program).find(|program| program.get_root() == root)
 }

@@ -44,7 +44,7 @@ impl Prover {
     /// before and after it have the same trace.
     #[must_use]
     pub fn with_program(self, program_root: Digest) -> Self {
-        Self { program: find_program(program_root).ok(), ..self }
+        Self { program: find_program(program_root), ..self }
     }
 
     /// Starts the one long replay of a game, from the nearest snapshot to the start of `height`.

@@ -240,7 +240,7 @@ mod tests {
 
     #[test]
     fn free_vault_with_an_expired_assignment_shares_no_sweep() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         network.fund_genesis();
         let (assignee, config) = (Actor::Operator(0), network.config.clone());
         let vault = network.deposit(assignee, Amount(10_000));

@@ -31,7 +31,7 @@ pub struct Arguments {
     #[arg(long, value_name = "D", default_value = "1s", value_parser = humantime::parse_duration)]
     block_interval: Duration,
     /// Holds keys, data and logs. An existing devnet resumes from it in its own era, unless --era-2
-    /// upgrades it.
+    /// or --era-3 upgrades it.
     #[arg(long, value_name = "DIR", default_value = "devnet")]
     data_dir: PathBuf,
     /// Determines every key.
@@ -88,7 +88,7 @@ impl Arguments {
                 Parameters::default()
             },
             era_2: self.era.build_era_parameters(),
-            upgrades_on_resume: self.era.era_2,
+            upgrades_on_resume: self.era.get_selected_era().is_some(),
             misbehaviours: self.misbehave.into_iter().collect(),
             ..DevnetConfig::new(self.data_dir, std::env::current_exe()?)
         };

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use anyhow::bail;
 use clap::builder::PossibleValuesParser;
 use tovana_harness::scenarios::{Options, SCENARIO_NAMES, build_short_parameters, run_scenario};
+use tovana_node::genesis::build_era_parameters;
+use tovana_protocol::Era;
 
 use crate::era_flags::EraFlags;
 use crate::output::print_result;
@@ -51,8 +53,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let full_size = Options::new(arguments.output_dir, std::env::current_exe()?);
     let defaults = if arguments.small { full_size.shrink() } else { full_size };
-    // The scenario `upgrade` moves era 1 to era 2. With `--era-2`, it tests a renewal instead.
-    let starts_in_era_1 = arguments.name == "upgrade" && !arguments.era.era_2;
+    // The scenario `upgrade` moves to the newest era. With the flag of that era, it tests a renewal.
+    let default_era = if arguments.name == "upgrade" { Era::One } else { Era::NEWEST };
     let options = Options {
         seed: arguments.seed,
         operator_count: arguments.operators.unwrap_or(defaults.operator_count),
@@ -66,7 +68,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         } else {
             defaults.parameters
         },
-        era_2: arguments.era.build_era_parameters().filter(|_| !starts_in_era_1),
+        era_2: build_era_parameters(arguments.era.get_selected_era().unwrap_or(default_era)),
         ..defaults
     };
     let report = tokio::select! {

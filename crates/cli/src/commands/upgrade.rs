@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
-use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::genesis::build_next_era_parameters;
 use tovana_node::{NodeAdminClient, UpgradeStatus};
-use tovana_protocol::{BaseHeight, EraParameters};
+use tovana_protocol::{BaseHeight, Era, EraParameters};
 
 use crate::output::{print_progress, print_result};
 
@@ -28,7 +28,10 @@ pub struct Arguments {
     /// Has no effect. Earlier releases required it.
     #[arg(long, hide = true)]
     accept_unaudited_era: bool,
-    /// Start a new era even if it has the current program, which moves every vault.
+    /// Stop at this era. By default, the network goes through each era up to the newest one.
+    #[arg(long, value_name = "N", value_parser = parse_era, conflicts_with_all = ["renew", "cancel", "roll_over"])]
+    era: Option<Era>,
+    /// Start a new era with the current program, which moves every vault.
     #[arg(long)]
     renew: bool,
     /// With --renew: the base block after which the current era began. A second renewal within
@@ -65,47 +68,68 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "This node now rolls over the vaults of former members. --check counts those that remain.",
         );
     }
-    let (target, status) = wait_for_current_era(&client, arguments.check).await?;
-    if status.era_parameters == Some(target) {
+    let mut status = wait_for_current_era(&client, arguments.check).await?;
+    let current = Era::from_parameters(status.era_parameters.as_ref());
+    let target = if arguments.renew { current } else { arguments.era.unwrap_or(Era::NEWEST) };
+    if let Some(era_parameters) = status.era_parameters.filter(|_| current >= target) {
         if !arguments.renew {
-            return print_result(format!(
-                "The network already runs program {}.",
-                target.program_root
-            ));
+            let root = era_parameters.program_root;
+            return print_result(format!("The network already runs program {root}, of {current}."));
         }
         if !arguments.check || arguments.after.is_some() {
             check_not_repeated(&status, arguments.after.map(BaseHeight))?;
         }
     }
-    let obstacles = format_list(&status.obstacles);
-    ensure!(
-        obstacles.is_empty(),
-        "the network cannot upgrade, and nothing has changed:{obstacles}"
-    );
-    if arguments.check {
-        let waiting_for = format_list(&status.waiting_for);
-        return print_result(format!(
-            "Nothing prevents an upgrade. It would wait for:{waiting_for}"
+    loop {
+        let next = build_next_era_parameters(status.era_parameters, target);
+        let (era, prospect) = (next.get_era(), client.get_upgrade_status(next).await?);
+        let obstacles = format_list(&prospect.obstacles);
+        // The members restart after a commit, so the next step waits for its obstacles to end.
+        ensure!(
+            obstacles.is_empty() || Era::from_parameters(status.era_parameters.as_ref()) > current,
+            "the network cannot upgrade, and nothing has changed:{obstacles}"
+        );
+        if arguments.check {
+            let waiting_for = format_list(&prospect.waiting_for);
+            return print_result(format!(
+                "Nothing prevents an upgrade to {era}. It would wait for:{waiting_for}"
+            ));
+        }
+        client.set_upgrade_consent(Some(next)).await?;
+        print_progress(format!(
+            "This node consents to program {}, of {era}. It goes on if this command ends. --cancel \
+             withdraws the consent, but a confirmed upgrade cannot be undone.",
+            next.program_root
         ));
+        let height = wait_for_new_era(&client, next, status.era_height).await;
+        if era >= target {
+            return print_result(format!("The new era began after base block {height}."));
+        }
+        print_progress(format!(
+            "The network runs {era} after base block {height}. If this command ends before it has \
+             consented to {target}, run it again."
+        ));
+        status = wait_for_current_era(&client, false).await?;
     }
-    client.set_upgrade_consent(Some(target)).await?;
-    print_progress(format!(
-        "This node consents to program {}. It goes on if this command ends. --cancel withdraws the \
-         consent, but a confirmed upgrade cannot be undone.",
-        target.program_root
-    ));
-    let height = wait_for_new_era(&client, target, status.era_height).await;
-    print_result(format!("The new era began after base block {height}."))
 }
 
-/// Returns the era to consent to, and the status of a node that runs the network's current era.
-/// A consent belongs to the era in which the node gets it.
+fn parse_era(text: &str) -> Result<Era, String> {
+    let era = text.parse().ok().and_then(Era::from_number).filter(|era| *era > Era::One);
+    era.ok_or_else(|| format!("expected a number from 2 to {}", Era::NEWEST.get_number()))
+}
+
+/// Returns the fields that do not depend on the era that is asked about.
+async fn fetch_era_status(client: &NodeAdminClient) -> anyhow::Result<UpgradeStatus> {
+    client.get_upgrade_status(build_next_era_parameters(None, Era::Two)).await
+}
+
+/// Returns the status of a node that runs the network's current era. A consent belongs to the era
+/// in which the node gets it.
 async fn wait_for_current_era(
     client: &NodeAdminClient,
     is_check: bool,
-) -> anyhow::Result<(EraParameters, UpgradeStatus)> {
-    let latest = build_era_2_parameters();
-    let mut status = client.get_upgrade_status(latest).await?;
+) -> anyhow::Result<UpgradeStatus> {
+    let mut status = fetch_era_status(client).await?;
     if status.is_era_stale {
         let reasons = format_list(&status.waiting_for);
         ensure!(!is_check, "the node cannot check an upgrade yet. It waits for:{reasons}");
@@ -114,11 +138,9 @@ async fn wait_for_current_era(
     while status.is_era_stale {
         tokio::time::sleep(POLL_INTERVAL).await;
         // The node restarts if it finds a commit.
-        status = client.get_upgrade_status(latest).await.unwrap_or(status);
+        status = fetch_era_status(client).await.unwrap_or(status);
     }
-    let current = status.era_parameters.unwrap_or(latest);
-    let target = EraParameters { program_root: latest.program_root, ..current };
-    Ok((target, if target == latest { status } else { client.get_upgrade_status(target).await? }))
+    Ok(status)
 }
 
 /// A renewal goes on after its command ends, so a repeat of that command must not start another.
@@ -161,7 +183,7 @@ async fn abort_unrecorded_commit(client: &NodeAdminClient) -> anyhow::Result<()>
 async fn fetch_era_height_after_abort(client: &NodeAdminClient) -> anyhow::Result<BaseHeight> {
     client.abort_unrecorded_commit().await?;
     loop {
-        let status = client.get_upgrade_status(build_era_2_parameters()).await?;
+        let status = fetch_era_status(client).await?;
         if !status.is_era_stale {
             return Ok(status.era_height);
         }
@@ -173,7 +195,7 @@ async fn fetch_era_height_after_abort(client: &NodeAdminClient) -> anyhow::Resul
 async fn wait_for_abort(client: &NodeAdminClient, era_height: BaseHeight) -> anyhow::Result<()> {
     loop {
         // The node restarts at the commit.
-        if let Ok(status) = client.get_upgrade_status(build_era_2_parameters()).await {
+        if let Ok(status) = fetch_era_status(client).await {
             ensure!(
                 status.era_height == era_height,
                 "too late: the commit confirmed in base block {}, and the new era has begun",

@@ -12,9 +12,9 @@ use tovana_client::{NodeClient, NodeError};
 use tovana_guard::cosign::{AssignPermits, MAX_UNFUNDED_VAULTS, PresignCall, SignPermits};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::wait_until;
-use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::{OutPoint, TxOut};
-use tovana_protocol::{Amount, DepositPurpose, PERMIT_LIFETIME_BLOCKS, Parameters, Role};
+use tovana_protocol::{Amount, DepositPurpose, Era, PERMIT_LIFETIME_BLOCKS, Parameters, Role};
 use tovana_transport::peer::{PeerRequest, Peers};
 
 use crate::support::Fixture;
@@ -270,7 +270,7 @@ async fn flood_of_deposits_is_paused_until_a_renewal_has_committed() -> Result<(
     }
     for member in members {
         let admin = cluster.devnet.connect_admin(member);
-        admin.set_upgrade_consent(Some(build_era_2_parameters())).await?;
+        admin.set_upgrade_consent(build_era_parameters(Era::Two)).await?;
     }
     let request_permit = async || cluster.call_watcher(&AssignPermits { count: 1 }).await;
     let is_paused =

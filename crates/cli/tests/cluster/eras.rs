@@ -12,10 +12,10 @@ use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::genesis::build_era_parameters;
 use tovana_node::membership::MembershipChange;
 use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
-use tovana_protocol::{Amount, DepositPurpose, EraParameters, VaultIndex};
+use tovana_protocol::{Amount, DepositPurpose, Era, EraParameters, VaultIndex};
 
 use crate::membership::wait_for_output;
 use crate::settlement_replay::wait_until_tip_settles;
@@ -131,14 +131,14 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
     let find_network = async || Ok(client.find_upgraded_network().await?);
     let network = wait_for("the client finds the commit", TIMEOUT, find_network).await?;
     assert_eq!(network.genesis.compute_network_id(), *client.get_network_id());
-    assert_eq!(network.genesis.era_2, Some(build_era_2_parameters()));
+    assert_eq!(network.genesis.era_2, build_era_parameters(Era::NEWEST));
 
     fund_deposit(&devnet, &late_deposit).await?;
 
     user.run_wallet(&["faucet", "500000"]).await;
     user.run_wallet(&["deposit", &DEPOSIT_AMOUNT.to_string()]).await;
     user.run_wallet(&["send", &derive_recipient(1).to_string(), "1000"]).await;
-    let fees = build_era_2_parameters().fees;
+    let fees = build_era_parameters(Era::Two).unwrap().fees;
     let debit = 1_000 + fees.transfer_fee.0 + fees.record_fee.0;
     user.wait_for_balance("balance", STARTING_BALANCE + DEPOSIT_AMOUNT - debit).await;
     assert!(!has_upgrade_notice(&devnet).await?);
@@ -147,13 +147,14 @@ async fn members_upgrade_by_command_and_wallets_follow() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows() -> Result<()> {
-    let (fixture, era_parameters) = (Fixture::acquire_era_1().await, build_era_2_parameters());
+    let (fixture, era_parameters) =
+        (Fixture::acquire_era_1().await, build_era_parameters(Era::Two).unwrap());
     let late_deposit = sign_deposit(&Devnet::start(build_config(&fixture, None)).await?).await?;
     let devnet = Devnet::start(build_config(&fixture, Some(era_parameters))).await?;
     let upgraded = &devnet.network.genesis;
     assert_eq!((upgraded.era_2, upgraded.to_original().era_2), (Some(era_parameters), None));
 
-    let renewed = devnet.upgrade_network(era_parameters).await?;
+    let renewed = devnet.upgrade_network(Era::Two).await?;
     assert!(renewed.get_first_vault_index() > upgraded.get_first_vault_index());
     devnet.kill_nodes(&[ABSENT]);
     devnet.erase_data(ABSENT)?;
@@ -172,7 +173,7 @@ async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows
 
 /// Returns the file that keeps one member from signing.
 async fn sign_commit_partly(devnet: &Devnet) -> Result<PathBuf> {
-    let era_parameters = build_era_2_parameters();
+    let era_parameters = build_era_parameters(Era::Two).unwrap();
     // A file in place of the table's directory fails this member's write of its decision.
     let [blocked, decided] = [ABSENT, NodeId::Operator(0)]
         .map(|node| devnet.config.get_data_directory(node).join("records/upgrade-decisions"));
@@ -209,7 +210,7 @@ async fn upgrade_goes_on_after_the_watcher_cancels_restarts_and_consents_again()
     let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
     wait_for("every member answers", TIMEOUT, check).await?;
     let admin = devnet.connect_admin(WATCHER);
-    admin.set_upgrade_consent(Some(build_era_2_parameters())).await?;
+    admin.set_upgrade_consent(build_era_parameters(Era::Two)).await?;
     let find_era = async || Ok(admin.get_network().await?.genesis.get_era_start().cloned());
     let start = wait_for("a later attempt has succeeded", TIMEOUT, find_era).await?;
     wait_for_swept_vault(&devnet, WATCHER, start.terms.first_vault_index).await
@@ -233,7 +234,7 @@ async fn late_deposit_is_swept_after_every_member_has_lost_its_disk() -> Result<
     let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture, None)).await?;
     let late_deposit = sign_deposit(&devnet).await?;
-    let upgraded = devnet.upgrade_network(build_era_2_parameters()).await?;
+    let upgraded = devnet.upgrade_network(Era::Two).await?;
     wait_for_swept_vault(&devnet, WATCHER, upgraded.get_first_vault_index()).await?;
     let is_restored = async |node| {
         let admin = devnet.connect_admin(node);
@@ -276,13 +277,13 @@ async fn vaults_of_an_absent_former_member_roll_over_on_command() -> Result<()> 
     let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
     wait_for("its vaults are spent", 5 * TIMEOUT, check).await?;
     devnet.base_admin.set_block_interval(devnet.config.block_interval).await?;
-    devnet.upgrade_network(build_era_2_parameters()).await.map(drop)
+    devnet.upgrade_network(Era::Two).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repeated_renew_command_consents_to_no_second_renewal() -> Result<()> {
     let fixture = Fixture::acquire().await;
-    let devnet = Devnet::start(build_config(&fixture, Some(build_era_2_parameters()))).await?;
+    let devnet = Devnet::start(build_config(&fixture, build_era_parameters(Era::NEWEST))).await?;
     let members = devnet.config.list_members();
     let renew_era = async |options: &[&str]| {
         try_join_all(members.iter().map(|&node| run_upgrade(&devnet, node, options))).await?;
@@ -361,7 +362,7 @@ async fn conflicted_deposit_that_the_coordinator_did_not_sign_needs_no_former_si
     })
     .await?;
     wait_until_tip_settles(&devnet, coordinator).await?;
-    let upgrade = devnet.upgrade_network(build_era_2_parameters());
+    let upgrade = devnet.upgrade_network(Era::Two);
     tokio::time::timeout(TIMEOUT, upgrade).await?.map(drop)
 }
 
@@ -372,9 +373,9 @@ async fn cancel_spends_the_input_of_the_commit_after_a_lost_disk() -> Result<()>
     let secret = devnet.config.derive_keys(ABSENT).derive_secret("upgrade coin", &[]);
     let (script, admin) =
         (BaseKey::from_secret(&secret).build_script(), devnet.connect_admin(ABSENT));
-    admin.set_upgrade_consent(Some(build_era_2_parameters())).await?;
+    admin.set_upgrade_consent(build_era_parameters(Era::Two)).await?;
     wait_until("the member can sign a commit", TIMEOUT, async || {
-        let status = admin.get_upgrade_status(build_era_2_parameters()).await?;
+        let status = admin.get_upgrade_status(build_era_parameters(Era::Two).unwrap()).await?;
         let reasons = [status.obstacles, status.waiting_for].concat().concat();
         Ok(!status.is_era_stale && !reasons.contains(&devnet.get_address(ABSENT).to_string()))
     })
@@ -396,7 +397,7 @@ async fn cancel_spends_the_input_of_the_commit_after_a_lost_disk() -> Result<()>
 async fn cancel_during_a_replay_does_not_fail_for_an_earlier_commit() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture, None)).await?;
-    let height = devnet.upgrade_network(build_era_2_parameters()).await?.get_era_height();
+    let height = devnet.upgrade_network(Era::Two).await?.get_era_height();
     devnet.kill_nodes(&[ABSENT]);
     devnet.erase_data(ABSENT)?;
     devnet.start_node(ABSENT)?;

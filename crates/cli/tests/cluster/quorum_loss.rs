@@ -10,9 +10,9 @@ use tovana_client::api::{
 use tovana_harness::devnet::{BlockConsumer, Devnet};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::{Tag, WatcherDemand};
-use tovana_protocol::{Action, Amount, BaseHeight, Header, Receipt, SignedAction};
+use tovana_protocol::{Action, Amount, BaseHeight, Era, Header, Receipt, SignedAction};
 
 use crate::late_checkpoint::broadcast_tag;
 use crate::support::Fixture;
@@ -44,7 +44,7 @@ async fn execute_transfer(devnet: &Devnet, client: &Client, nonce: u64) -> Resul
 }
 
 async fn start_seven_operators(fixture: &mut Fixture) -> Result<Devnet> {
-    let (options, era_2) = (&mut fixture.options, build_era_2_parameters());
+    let (options, era_2) = (&mut fixture.options, build_era_parameters(Era::NEWEST).unwrap());
     (options.operator_count, options.era_2) = (7, Some(era_2));
     let parameters = &mut options.parameters;
     (parameters.inclusion_timeout, parameters.silence_timeout, parameters.epoch_length) =

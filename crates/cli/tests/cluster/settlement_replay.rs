@@ -7,10 +7,9 @@ use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::Tag;
 use tovana_protocol::registry::{Marker, RegistryTag};
-use tovana_protocol::{Amount, VaultIndex};
+use tovana_protocol::{Amount, Era, VaultIndex};
 
 use crate::damaged_files::replace_directory;
 use crate::dispute_adversary::file_claims;
@@ -136,7 +135,7 @@ pub async fn wait_until_tip_settles(devnet: &Devnet, node: NodeId) -> Result<()>
 async fn restored_watcher_does_not_take_an_upgraded_network_for_era_1() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
-    let upgraded = devnet.upgrade_network(build_era_2_parameters()).await?;
+    let upgraded = devnet.upgrade_network(Era::Two).await?;
     devnet.base_admin.set_block_interval(None).await?;
     mine_renewal(&devnet, WATCHER, 0).await?;
     devnet.kill_nodes(&devnet.config.list_members());
@@ -180,7 +179,7 @@ async fn watcher_with_a_disk_of_era_1_replays_the_upgrade_before_it_signs() -> R
     devnet.kill_nodes(&[WATCHER]);
     replace_directory(&directory, &backup)?;
     devnet.start_node(WATCHER)?;
-    devnet.upgrade_network(build_era_2_parameters()).await?;
+    devnet.upgrade_network(Era::Two).await?;
     devnet.base_admin.set_block_interval(None).await?;
     mine_renewal(&devnet, WATCHER, 0).await?;
     devnet.kill_nodes(&devnet.config.list_members());

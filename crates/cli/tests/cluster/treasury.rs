@@ -13,10 +13,10 @@ use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_keys::{Keys, format_base_address};
 use tovana_node::NodeAdminClient;
-use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::genesis::build_era_parameters;
 use tovana_node::membership::MembershipStatus;
 use tovana_node::treasury::{Location, SentPayment};
-use tovana_protocol::{Amount, BaseHeight, EraParameters};
+use tovana_protocol::{Amount, BaseHeight, Era, EraParameters};
 
 use crate::dispute_steps::{TIMEOUT, build_config};
 use crate::membership::run_member;
@@ -282,5 +282,5 @@ async fn operator_takes_everything_out_and_its_report_reconciles_in_era_1() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operator_takes_everything_out_and_its_report_reconciles_in_era_2() {
-    retire_operator(Some(build_era_2_parameters())).await.unwrap();
+    retire_operator(build_era_parameters(Era::NEWEST)).await.unwrap();
 }

@@ -9,8 +9,7 @@ use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId, is_process_running};
 use tovana_harness::scenarios::Run;
 use tovana_harness::scenarios::disputes::{WATCHER, deposit_signed_vaults, redeem_vault};
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::Amount;
+use tovana_protocol::{Amount, Era};
 
 use crate::payout_network::Network;
 use crate::support::{Fixture, assert_passed};
@@ -36,7 +35,7 @@ async fn replicas_run_through_two_upgrades_and_stay_supervised() -> Result<()> {
     let list_pids = || members.iter().map(|it| get_pids(&devnet, *it)).collect::<Result<Vec<_>>>();
     let expected = list_pids()?;
     for _ in 0..2 {
-        devnet.upgrade_network(build_era_2_parameters()).await?;
+        devnet.upgrade_network(Era::Two).await?;
         assert_eq!(list_pids()?, expected, "a replica has restarted");
     }
 
@@ -72,7 +71,7 @@ async fn open_claim_is_closed_by_its_sweep_and_its_claimant_is_repaid_once() -> 
         let initial = node.call(&route::GET_TOTALS, &[], &()).await?;
         assert_eq!(initial.assigned_vaults, AMOUNT);
 
-        run.upgrade_network(build_era_2_parameters()).await?;
+        run.upgrade_network(Era::Two).await?;
         wait_until("the sweep has returned the amount once", TIMEOUT, async || {
             let claims = list_claims().await?;
             ensure!(claims.iter().all(|it| it.txid != claim.txid), "the Claim is still listed");
@@ -154,7 +153,7 @@ async fn operator_that_lost_its_era_claims_no_vault_during_its_replay() -> Resul
         let read_log = || std::fs::read_to_string(&log_path);
         let has_claimed = async || Ok(read_log()?.contains(CLAIM_MESSAGE));
         wait_until("the operator claims the vault", TIMEOUT, has_claimed).await?;
-        run.upgrade_network(build_era_2_parameters()).await?;
+        run.upgrade_network(Era::Two).await?;
 
         run.devnet.base_admin.set_block_interval(None).await?;
         run.devnet.kill_nodes(&[OPERATOR]);

@@ -13,9 +13,9 @@ use tovana_client::Client;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::Amount;
+use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::Tag;
+use tovana_protocol::{Amount, Era};
 
 use crate::support::{EXECUTABLE, Fixture};
 use crate::wallet_link::Interruption;
@@ -146,7 +146,7 @@ impl Case {
         let repeated = user.run_wallet(&["resume"]).await;
         ensure!(repeated == json!({}), "a second resume printed {repeated}");
 
-        let fees = build_era_2_parameters().fees;
+        let fees = build_era_parameters(Era::Two).unwrap().fees;
         let balances = match work {
             Work::Deposit => vec![STARTING_BALANCE + AMOUNT],
             Work::Withdrawal | Work::Exit => {
@@ -178,7 +178,7 @@ impl Case {
 
 pub async fn consent_on_all_members(devnet: &Devnet) -> Result<()> {
     for node in devnet.config.list_members() {
-        let (admin, consent) = (devnet.connect_admin(node), Some(build_era_2_parameters()));
+        let (admin, consent) = (devnet.connect_admin(node), build_era_parameters(Era::Two));
         let set_consent = async || admin.set_upgrade_consent(consent).await.map(Some);
         wait_for(&format!("{node} has consented"), TIMEOUT, set_consent).await?;
     }
@@ -189,8 +189,10 @@ pub async fn consent_on_all_members(devnet: &Devnet) -> Result<()> {
 async fn mine_commit(devnet: &Devnet) -> Result<()> {
     wait_until("the commit has confirmed", TIMEOUT, async || {
         // This call reaches every member, so mining slows down with them.
-        let status =
-            devnet.connect_admin(WATCHER).get_upgrade_status(build_era_2_parameters()).await?;
+        let status = devnet
+            .connect_admin(WATCHER)
+            .get_upgrade_status(build_era_parameters(Era::Two).unwrap())
+            .await?;
         tokio::time::sleep(BLOCK_INTERVAL).await;
         devnet.base_admin.mine_blocks(1).await?;
         let block = devnet.base.get_block(devnet.base.get_tip_height().await?).await?;

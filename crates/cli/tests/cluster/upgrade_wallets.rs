@@ -13,8 +13,7 @@ use tovana_client::Client;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::scenarios::disputes::WATCHER;
 use tovana_harness::wait::wait_until;
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::Amount;
+use tovana_protocol::{Amount, Era};
 
 use crate::support::Fixture;
 use crate::wallet_user::{TIMEOUT, User, derive_recipient, start_devnet};
@@ -70,7 +69,7 @@ async fn repeated_withdrawal_above_the_limit_of_era_2_is_paid_once() -> Result<(
         cases.push(interrupt_withdrawal(case).await?);
     }
     devnet.base_admin.set_block_interval(Some(BLOCK_INTERVAL)).await?;
-    devnet.upgrade_network(build_era_2_parameters()).await?;
+    devnet.upgrade_network(Era::Two).await?;
 
     let fee = devnet.config.parameters.min_withdrawal_fee.0;
     let repeat_withdrawal = async |(user, arguments): &(User, Vec<String>)| {
@@ -89,7 +88,7 @@ async fn wallet_with_a_file_of_era_1_pays_a_key_once_while_the_watcher_is_down()
     let devnet = start_devnet(&fixture).await;
     let first = User::restore_funded(&devnet, "first").await;
     let second = User::restore_funded(&devnet, "second").await;
-    devnet.upgrade_network(build_era_2_parameters()).await?;
+    devnet.upgrade_network(Era::Two).await?;
 
     let recipient = derive_recipient(1);
     let file = first.write_file("rows.csv", &format!("recipient,amount\n{recipient},2500\n"));
@@ -118,7 +117,7 @@ pub async fn watch_payment_of_era_2(executable: PathBuf) -> Result<bool> {
     sender.run_wallet(&["send", &recipient, "100"]).await;
     timeout(TIMEOUT, lines.next_line()).await??.context("watch has ended in era 1")?;
 
-    devnet.upgrade_network(build_era_2_parameters()).await?;
+    devnet.upgrade_network(Era::Two).await?;
     sender.run_wallet(&["send", &recipient, "200", "--reference=invoice"]).await;
     let Ok(line) = timeout(WATCH_TIMEOUT, lines.next_line()).await else { return Ok(false) };
     match line? {

@@ -8,8 +8,7 @@ use axum::routing::{MethodFilter, get};
 use tovana_client::api::route;
 use tovana_client::api::server::Json;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::{Amount, Role};
+use tovana_protocol::{Amount, Era, Role};
 
 use crate::support::Fixture;
 use crate::wallet_recovery::write_network;
@@ -29,7 +28,7 @@ async fn large_withdrawal_of_era_1_is_paid_once_and_an_exit_blocks_no_payroll() 
     devnet.base_admin.set_block_interval(None).await.unwrap();
     case.first.kill_at_event(&withdraw, "acknowledged").await;
     devnet.base_admin.set_block_interval(block_interval).await.unwrap();
-    devnet.upgrade_network(build_era_2_parameters()).await.unwrap();
+    devnet.upgrade_network(Era::Two).await.unwrap();
 
     case.first.run_wallet(&withdraw).await;
     assert_eq!(case.list_base_payments(0).await, [amount]);

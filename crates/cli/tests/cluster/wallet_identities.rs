@@ -7,8 +7,8 @@ use tovana_client::{Client, IdempotencyKey, PayrollEntry, PendingWithdrawal, Wal
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::load::devices::Contention;
 use tovana_harness::wait::wait_until;
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::Amount;
+use tovana_node::genesis::build_era_parameters;
+use tovana_protocol::{Amount, Era};
 
 use crate::support::Fixture;
 use crate::wallet_user::{TIMEOUT, User, derive_recipient};
@@ -19,7 +19,7 @@ async fn start_devnet(fixture: &Fixture) -> Devnet {
         block_interval: Some(Duration::from_millis(200)),
         account_count: 4,
         starting_balance: Amount(2 * config.parameters.max_vault_amount.0),
-        era_2: Some(build_era_2_parameters()),
+        era_2: build_era_parameters(Era::NEWEST),
         ..config
     };
     Devnet::start(config).await.unwrap()

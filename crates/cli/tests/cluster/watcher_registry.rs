@@ -9,10 +9,10 @@ use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::misbehaviour::forged_checkpoint::ForgeCheckpoint;
 use tovana_harness::wait::{wait_for, wait_until};
-use tovana_node::genesis::build_era_2_parameters;
+use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::{Attestation, Tag};
 use tovana_protocol::registry::WatcherKind;
-use tovana_protocol::{Amount, BaseHeight, Segment};
+use tovana_protocol::{Amount, BaseHeight, Era, Segment};
 
 use crate::dispute_steps::{BLOCK_INTERVAL, TIMEOUT, deposit_vault};
 use crate::membership::{run_member, wait_for_output};
@@ -185,8 +185,8 @@ async fn checkpoint_settles_early_only_once_the_watcher_has_attested() -> anyhow
         let status = wait_for_settlement(&devnet, OPERATOR).await?;
         anyhow::Ok(status.pending_checkpoints.iter().any(|checkpoint| checkpoint.index == index))
     };
-    let early_blocks =
-        build_era_2_parameters().early_window + devnet.network.genesis.parameters.confirmations;
+    let early_blocks = build_era_parameters(Era::NEWEST).unwrap().early_window
+        + devnet.network.genesis.parameters.confirmations;
     assert!(is_pending_after(2 * early_blocks).await?);
 
     devnet.start_node(WATCHER)?;
@@ -235,7 +235,10 @@ async fn operator_demands_withheld_data_once_every_watcher_has_attested() -> any
     devnet.base_admin.mine_blocks(devnet.network.genesis.parameters.confirmations).await?;
     wait_for_mempool_tag(&devnet, |tag| *tag == Tag::PaidDemand { checkpoint_index: forged.index })
         .await?;
-    devnet.base_admin.mine_blocks(2 * build_era_2_parameters().early_window).await?;
+    devnet
+        .base_admin
+        .mine_blocks(2 * build_era_parameters(Era::NEWEST).unwrap().early_window)
+        .await?;
     assert!(find_forged().await?.missing_segment_count.is_some());
     Ok(())
 }

@@ -35,7 +35,7 @@ async fn start_fixture(era: Era) -> Fixture {
         (Fixture::start().await, start_network(&[Honest; 41]).await);
     let mut network = client.get_network().clone();
     network.base_url = fixture.client.get_network().base_url.clone();
-    network.genesis.era_2 = (era == Era::Two).then(|| EraParameters::new(Digest::ZERO));
+    network.genesis.era_2 = (era > Era::One).then(|| EraParameters::new(Digest::ZERO));
     network.genesis.parameters = Parameters {
         cosigner_lease: LEASE_BLOCKS,
         inclusion_timeout: LEASE_BLOCKS,
@@ -116,7 +116,7 @@ impl Fixture {
 
 #[tokio::test]
 async fn nodes_can_hide_a_newer_watcher_only_in_era_1() {
-    let [era_1, era_2] = [start_fixture(Era::One).await, start_fixture(Era::Two).await];
+    let [era_1, era_2] = [start_fixture(Era::One).await, start_fixture(Era::NEWEST).await];
     era_1.admit_successor().await;
     era_1.request_vault(&[GENESIS_WATCHER]).await.unwrap();
 
@@ -128,7 +128,7 @@ async fn nodes_can_hide_a_newer_watcher_only_in_era_1() {
 
 #[tokio::test]
 async fn watcher_that_enters_after_the_certificate_stops_the_broadcast() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     let deposit = fixture.request_vault(&[GENESIS_WATCHER]).await.unwrap();
     fixture.admit_successor().await;
     let error = fixture.wallet.complete_deposit(&deposit, |_| {}).await.unwrap_err();
@@ -139,7 +139,7 @@ async fn watcher_that_enters_after_the_certificate_stops_the_broadcast() {
 
 #[tokio::test]
 async fn only_the_last_signed_committee_replaces_silent_watchers_and_only_after_the_delay() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     fixture.chain.lock().replace_committee(NEW_OPERATORS);
     fixture.sign_new_committee(GENESIS_WATCHER, 1).await;
     fixture.admin.mine_blocks(LEASE_BLOCKS).await.unwrap();
@@ -157,7 +157,7 @@ async fn only_the_last_signed_committee_replaces_silent_watchers_and_only_after_
 #[tokio::test]
 async fn receipt_of_a_retired_committee_is_refused() {
     for last_side_height in [1, 1_000] {
-        let fixture = start_fixture(Era::Two).await;
+        let fixture = start_fixture(Era::NEWEST).await;
         fixture.sign_new_committee(GENESIS_WATCHER, last_side_height).await;
         let error = fixture.submit_transfer(0).await.unwrap_err().to_string();
         assert!(error.contains("follows no settled committee"), "{error}");
@@ -166,7 +166,7 @@ async fn receipt_of_a_retired_committee_is_refused() {
 
 #[tokio::test]
 async fn header_below_the_settled_height_bounds_a_past_period() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     let certified = fixture.submit_transfer(0).await.unwrap().certified_header;
     let body = serde_json::to_string(&certified).unwrap();
     fixture.chain.lock().set_response(0..41, route::FIND_HEADER.path, body);
@@ -179,7 +179,7 @@ async fn header_below_the_settled_height_bounds_a_past_period() {
 
 #[tokio::test]
 async fn nothing_is_submitted_without_a_recent_registry() {
-    let mut fixture = start_fixture(Era::Two).await;
+    let mut fixture = start_fixture(Era::NEWEST).await;
     let snapshot = fixture.client.read_registry().await.unwrap().unwrap();
     let network = fixture.client.get_network().clone();
     // No mock node has the routes of the base ledger.
@@ -198,7 +198,7 @@ async fn nothing_is_submitted_without_a_recent_registry() {
 #[tokio::test]
 async fn takeover_by_14_operators_needs_the_word_of_a_watcher() {
     for is_admitted in [false, true] {
-        let fixture = start_fixture(Era::Two).await;
+        let fixture = start_fixture(Era::NEWEST).await;
         fixture.chain.lock().take_over(14);
         if !is_admitted {
             let watchers = GENESIS_WATCHER.into()..usize::from(GENESIS_WATCHER) + 1;
@@ -213,7 +213,7 @@ async fn takeover_by_14_operators_needs_the_word_of_a_watcher() {
 #[tokio::test]
 async fn takeover_needs_every_live_watcher_online_and_in_a_receipt_file() {
     for (is_admitted, is_signed) in [(true, false), (false, false), (false, true)] {
-        let mut fixture = start_fixture(Era::Two).await;
+        let mut fixture = start_fixture(Era::NEWEST).await;
         fixture.chain.lock().take_over(14);
         let receipt = fixture.submit_transfer(0).await.unwrap();
         let offline = fixture.client.get_verifier().export_receipt(receipt);
@@ -239,7 +239,7 @@ async fn takeover_needs_every_live_watcher_online_and_in_a_receipt_file() {
 
 #[tokio::test]
 async fn watcher_that_the_network_file_lacks_confirms_a_takeover() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     fixture.admit_successor().await;
     let members = serde_json::json!([MemberStatus {
         member: build_member(SUCCESSOR, Role::CosigningWatcher),
@@ -256,7 +256,7 @@ async fn watcher_that_the_network_file_lacks_confirms_a_takeover() {
 
 #[tokio::test]
 async fn takeover_needs_no_watcher_whose_lease_has_lapsed() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     fixture.admit_successor().await;
     fixture.admin.mine_blocks(LEASE_BLOCKS).await.unwrap();
     let origin = RegistryOrigin::from_genesis(&fixture.client.get_network().genesis);
@@ -269,14 +269,14 @@ async fn takeover_needs_no_watcher_whose_lease_has_lapsed() {
 #[tokio::test]
 #[should_panic(expected = "follows no settled committee")]
 async fn sole_watcher_that_signs_a_false_committee_stops_no_receipt() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     fixture.sign_new_committee(GENESIS_WATCHER, u64::MAX).await;
     fixture.submit_transfer(0).await.unwrap();
 }
 
 #[tokio::test]
 async fn one_watcher_that_signs_a_false_committee_stops_no_receipt() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     fixture.admit_successor().await;
     fixture.sign_new_committee(SUCCESSOR, u64::MAX).await;
     fixture.client.read_registry().await.unwrap();
@@ -285,7 +285,7 @@ async fn one_watcher_that_signs_a_false_committee_stops_no_receipt() {
 
 #[tokio::test]
 async fn watchers_alone_cannot_install_a_committee() {
-    let (fixture, height) = (start_fixture(Era::Two).await, SideHeight(1 << 30));
+    let (fixture, height) = (start_fixture(Era::NEWEST).await, SideHeight(1 << 30));
     fixture.sign_new_committee(GENESIS_WATCHER, height.0).await;
     fixture.client.read_registry().await.unwrap();
     let keys = NEW_OPERATORS.map(|index| derive_keys(index).identity).collect();
@@ -297,7 +297,7 @@ async fn watchers_alone_cannot_install_a_committee() {
 /// 14 retired operators take over, and name the settled committee only for an earlier height.
 #[tokio::test]
 async fn retired_operators_cannot_splice_the_settled_committee_into_their_changes() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     fixture.sign_new_committee(GENESIS_WATCHER, 100).await;
     fixture.client.read_registry().await.unwrap();
     let (verifier, genesis) =
@@ -318,7 +318,7 @@ async fn retired_operators_cannot_splice_the_settled_committee_into_their_change
 
 #[tokio::test]
 async fn retired_operators_cannot_replace_a_committee_that_the_wallet_has_verified() {
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     let retired = fixture.chain.lock().operators[..14].to_vec();
     fixture.chain.lock().replace_committee(NEW_OPERATORS);
     fixture.submit_transfer(0).await.unwrap();
@@ -370,7 +370,7 @@ async fn wallet_that_skips_renewals_agrees_with_a_reader_of_every_tag() {
     let mut changes = Vec::new();
     for seed in 0..3 {
         let (fixture, mut random) =
-            (start_fixture(Era::Two).await, ChaCha8Rng::seed_from_u64(seed));
+            (start_fixture(Era::NEWEST).await, ChaCha8Rng::seed_from_u64(seed));
         let (network, network_id) = (fixture.client.get_network(), fixture.client.get_network_id());
         let parameters = &network.genesis.parameters;
         let first_height = fixture.client.get_base_tip().await.unwrap().next().0;
@@ -413,7 +413,7 @@ async fn wallet_that_skips_renewals_agrees_with_a_reader_of_every_tag() {
 #[tokio::test]
 async fn concurrent_receipts_share_the_confirmation_of_a_takeover() {
     const RECEIPT_COUNT: usize = 64;
-    let fixture = start_fixture(Era::Two).await;
+    let fixture = start_fixture(Era::NEWEST).await;
     let (client, path) = (&fixture.client, route::LIST_COMMITTEE_CHANGES.path);
     client.read_registry().await.unwrap();
     fixture.chain.lock().take_over(14);

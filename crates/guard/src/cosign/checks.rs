@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn renewal_extends_the_allocation_of_a_seated_watcher_only() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 2);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 2);
         let change = Change::Retire(Watcher(0).get_address());
         let retirement = network.build_registry_change(change, &[Watcher(0)]);
         network.mine_block(vec![retirement]);

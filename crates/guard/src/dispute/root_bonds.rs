@@ -336,7 +336,7 @@ mod tests {
 
     #[test]
     fn former_member_needs_a_bond_while_a_vault_or_a_certificate_can_name_it() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 5, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 5, 1);
         network.fund_genesis();
         let (leaver, assignee) = (Actor::Operator(0), Actor::Operator(1));
         let is_needed =

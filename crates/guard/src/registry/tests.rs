@@ -8,7 +8,7 @@ use super::plan::*;
 use crate::side_chain::LedgerSummary;
 
 fn start_network() -> TestNetwork {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 2);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 2);
     network.fund_genesis();
     network
 }
@@ -127,7 +127,7 @@ fn list_cosigning(network: &TestNetwork) -> [bool; 3] {
 
 #[test]
 fn quorum_that_censors_a_join_removes_neither_the_entrant_nor_its_predecessor() {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     network.fund_genesis();
     network.deposit(Watcher(1), network.config.parameters.watcher_stake);
     network.execute_action(Watcher(0), Action::Leave).unwrap();

@@ -122,7 +122,7 @@ mod tests {
     /// A forced import settles at once, also between two parts of a large checkpoint.
     #[test]
     fn assignment_is_returned_although_a_later_one_settled_first() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         network.fund_genesis();
         let [claimant, rival] = [Actor::Watcher(0), Actor::Operator(0)];
         let [own, other] = [claimant, rival].map(|it| network.deposit(it, Amount(10_000)));
@@ -141,7 +141,7 @@ mod tests {
 
     #[test]
     fn expired_assignment_is_claimed_by_its_owner_and_redeemed_only_by_others() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         network.fund_genesis();
         let (owner, parameters) = (Actor::Operator(0), network.config.parameters.clone());
         let vault = network.deposit(owner, Amount(10_000));

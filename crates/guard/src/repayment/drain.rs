@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn vault_whose_claim_a_challenger_can_reject_comes_last_unless_it_is_releasable() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         network.fund_genesis();
         let signers = network.list_seated_actors();
         let old = deposit_vaults(&mut network, CLAIMANT, [20_000; 2], &signers);

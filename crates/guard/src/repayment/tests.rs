@@ -373,7 +373,7 @@ fn posted_redeem_leaves_the_funds_of_a_transfer_whose_record_is_lost() {
 }
 
 fn check_redeem_before_transfer(recorded_debits: &[u64]) {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     network.fund_genesis();
     deposit_equal_vaults(&mut network, WATCHER, 3);
     let directory = tempfile::tempdir().unwrap();
@@ -405,7 +405,7 @@ fn check_redeem_before_transfer(recorded_debits: &[u64]) {
 #[test]
 #[should_panic(expected = "the receipt is void with settled_nonce 1")]
 fn posted_redeem_leaves_the_funds_of_a_deferred_transfer() {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     network.fund_genesis();
     deposit_equal_vaults(&mut network, WATCHER, 3);
     let directory = tempfile::tempdir().unwrap();

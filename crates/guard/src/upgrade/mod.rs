@@ -27,7 +27,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 use tovana_ledger::{Queries, Rules, schedule};
 use tovana_protocol::base::{OutPoint, Txid};
-use tovana_protocol::{Address, BaseHeight, Digest, EraParameters, EraStart, Genesis};
+use tovana_protocol::{Address, BaseHeight, Digest, Era, EraParameters, EraStart, Genesis};
 use tovana_state::ReadStore;
 use tovana_storage::{Database, RecordTable, Store, Table};
 use tovana_transport::run_blocking;
@@ -258,9 +258,10 @@ impl Guard {
         }
     }
 
-    /// Fails if this guard runs era 1, and the network may not. Later eras change only the program.
+    /// Fails if the network may run later rules than this guard. Only a renewal, which keeps the
+    /// rules, can follow the newest era.
     pub async fn check_rules_known(&self) -> anyhow::Result<()> {
-        if self.genesis.era_2.is_some() {
+        if self.genesis.get_era() == Era::NEWEST {
             return Ok(());
         }
         let mut has_replayed = self.upgrader.has_replayed.subscribe();
@@ -342,17 +343,27 @@ fn get_restart_height(genesis: &Genesis, era_height: BaseHeight, turn: u32) -> B
     era_height.add_blocks(genesis.parameters.get_finality_depth() + RESTART_INTERVAL_BLOCKS * turn)
 }
 
+/// Accepts a renewal, or the next era. A program need not hold the rules of any other, and the
+/// channels with the new program are opened before the commit.
 fn check_era_parameters(genesis: &Genesis, era_parameters: EraParameters) -> anyhow::Result<()> {
-    // Wallets follow only the upgrade from era 1.
+    let parameters = genesis.parameters.clone().extend_for_era_2();
+    let upgraded = Genesis { parameters, era_2: Some(era_parameters), ..genesis.clone() };
+    tovana_prover::find_network_program(&upgraded)?;
+    let (current, target) = (genesis.get_era(), upgraded.get_era());
+    ensure!(current <= target, "the network runs {current}, and cannot return to {target}");
+    if let Some(next) = current.get_next() {
+        ensure!(
+            target <= next,
+            "the network runs {current}, and must upgrade to {next} before {target}"
+        );
+    }
+    // Released wallets follow only the upgrade from era 1.
     let EraParameters { program_root, .. } = era_parameters;
     ensure!(
         genesis.era_2.is_none_or(|it| EraParameters { program_root, ..it } == era_parameters),
-        "an upgrade from era 2 can change only program_root"
+        "an upgrade from {current} can change only program_root"
     );
-    let parameters = genesis.parameters.clone().extend_for_era_2();
-    let upgraded = Genesis { parameters, era_2: Some(era_parameters), ..genesis.clone() };
-    upgraded.validate().context("the network's parameters do not suit the new era")?;
-    Ok(tovana_prover::find_network_program(&upgraded).map(drop)?)
+    upgraded.validate().context("the network's parameters do not suit the new era")
 }
 
 /// The program of era 1 knows no commit, so only a later era can renew itself.
@@ -412,7 +423,8 @@ mod tests {
     use futures::FutureExt as _;
     use tovana_keys::Keys;
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{FormatVersion, decode, encode};
+    use tovana_protocol::{ERA_1_PROGRAM_ROOT, FormatVersion, decode, encode};
+    use tovana_prover::build_era_parameters;
     use tovana_storage::MemoryDisk;
     use tovana_upgrade::Coin;
 
@@ -488,11 +500,41 @@ mod tests {
     }
 
     #[test]
+    fn consent_names_only_the_current_or_the_next_era() {
+        let check_consent = |current, consent: Option<EraParameters>| {
+            let era_2 = build_era_parameters(current);
+            let network = TestNetwork::from_era_parameters(era_2, Default::default(), 4, 1);
+            check_era_parameters(&network.genesis, consent.unwrap()).map_err(|it| it.to_string())
+        };
+        let [_, era_2, era_3] = Era::ALL.map(build_era_parameters);
+        for (current, consent) in
+            [(Era::One, era_2), (Era::Two, era_2), (Era::Two, era_3), (Era::Three, era_3)]
+        {
+            assert_eq!(check_consent(current, consent), Ok(()));
+        }
+        let other_window = era_3.map(|it| EraParameters { early_window: 21, ..it });
+        let era_1_program = Some(EraParameters::new(ERA_1_PROGRAM_ROOT));
+        for (current, consent, expected) in [
+            (Era::One, era_3, "the network runs era 1, and must upgrade to era 2 before era 3"),
+            (Era::Three, era_2, "the network runs era 3, and cannot return to era 2"),
+            (Era::Two, other_window, "an upgrade from era 2 can change only program_root"),
+            (Era::Two, era_1_program, "run a release that includes the network's program"),
+        ] {
+            let message = check_consent(current, consent).unwrap_err();
+            assert!(message.ends_with(expected), "{message}");
+        }
+    }
+
+    #[test]
     fn era_renews_itself_and_then_alerts_long_before_a_channel_expires() {
         let mut network = TestNetwork::start();
         network.mine_commit();
         let era_2 = network.genesis.to_upgraded(schedule::get_era_start(&network.state).unwrap());
-        for genesis in [network.genesis, era_2] {
+        network.settle_log();
+        network.mine_commit_to(Era::Three);
+        let era_3 = era_2.to_upgraded(schedule::get_era_start(&network.state).unwrap());
+        assert_eq!(era_3.get_era(), Era::Three);
+        for genesis in [network.genesis, era_2, era_3] {
             let to_height = |age_blocks| genesis.get_era_height().add_blocks(age_blocks);
             assert_eq!(find_due_renewal(&genesis, to_height((1 << 19) - 1)), None);
             assert_eq!(find_due_renewal(&genesis, to_height(1 << 19)), genesis.era_2);

@@ -41,7 +41,7 @@ pub use replay::SETTLED_FORK_FILE_NAME;
 pub(crate) use replay::save_settled_fork;
 pub(crate) use report::get_percentile;
 pub use report::{Check, REPORT_FILE_NAME, Report};
-use tovana_protocol::{Era, Genesis, Role};
+use tovana_protocol::Role;
 
 use crate::audit::Coverage;
 
@@ -135,8 +135,4 @@ fn check_log(run: &AuditedRun, report: &mut Report) -> anyhow::Result<VerifiedLo
         ));
     }
     Ok(log)
-}
-
-fn get_first_era(genesis: &Genesis) -> Era {
-    if genesis.era_2.is_some() { Era::Two } else { Era::One }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::bail;
 use tovana_chain::Keys;
 use tovana_client::Devnet as DevnetAccounts;
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::{Amount, EraParameters, Parameters};
+use tovana_node::genesis::build_era_parameters;
+use tovana_protocol::{Amount, Era, EraParameters, Parameters};
 
 /// One process of a devnet. Indexes past the genesis count are spare nodes, which may join later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,7 +43,7 @@ pub struct DevnetConfig {
     pub parameters: Parameters,
     /// The rules of a new devnet. `None` is era 1.
     pub era_2: Option<EraParameters>,
-    /// Whether a stored devnet of era 1 is upgraded to `era_2`, which cannot be undone.
+    /// Whether a stored devnet of an earlier era is upgraded to that of `era_2`, which cannot be undone.
     pub upgrades_on_resume: bool,
     /// Base coins of a node. By default, its stake and 8 times `max_vault_amount`.
     pub capital: BTreeMap<NodeId, Amount>,
@@ -74,7 +74,7 @@ impl DevnetConfig {
             side_block_interval: None,
             snapshot_interval_operations: None,
             parameters: Parameters::default(),
-            era_2: Some(build_era_2_parameters()),
+            era_2: build_era_parameters(Era::NEWEST),
             upgrades_on_resume: false,
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),

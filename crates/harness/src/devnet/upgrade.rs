@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, anyhow};
 use tovana_node::NodeAdminClient;
-use tovana_protocol::{BaseHeight, EraParameters, Genesis};
+use tovana_node::genesis::build_next_era_parameters;
+use tovana_protocol::{BaseHeight, Era, EraParameters, Genesis};
 
 use super::{Devnet, NodeId};
 use crate::wait::{wait_for, wait_until};
@@ -27,9 +28,25 @@ impl Devnet {
         wait_for("a member describes the network", UPGRADE_TIMEOUT, fetch).await
     }
 
+    /// Upgrades through each era up to `target`, or renews the current era if it is not earlier.
+    pub async fn upgrade_network(&self, target: Era) -> anyhow::Result<Genesis> {
+        let mut genesis = self.fetch_genesis().await?;
+        loop {
+            let era_parameters = build_next_era_parameters(genesis.era_2, target);
+            tracing::info!("upgrading the devnet to {}", era_parameters.get_era());
+            genesis = self.commit_era(era_parameters, genesis.get_era_height()).await?;
+            if genesis.get_era() >= target {
+                return Ok(genesis);
+            }
+        }
+    }
+
     /// Consents on each running member, and returns once all of them are ready in the new era.
-    pub async fn upgrade_network(&self, era_parameters: EraParameters) -> anyhow::Result<Genesis> {
-        let old_height = self.fetch_genesis().await?.get_era_height();
+    async fn commit_era(
+        &self,
+        era_parameters: EraParameters,
+        old_height: BaseHeight,
+    ) -> anyhow::Result<Genesis> {
         for client in self.list_admin_clients() {
             let consent = async || client.set_upgrade_consent(Some(era_parameters)).await.map(Some);
             wait_for("a member has consented", UPGRADE_TIMEOUT, consent).await?;
@@ -40,18 +57,17 @@ impl Devnet {
         self.fetch_genesis().await
     }
 
-    /// Reads the era of a resumed devnet, and upgrades one of era 1 if `upgrades_on_resume` is set.
+    /// Reads the era of a resumed devnet, and upgrades an earlier one if `upgrades_on_resume` is set.
     pub(super) async fn adopt_era(&mut self) -> anyhow::Result<()> {
         if self.list_admin_clients().is_empty() {
             return Ok(());
         }
         self.network.genesis = self.fetch_genesis().await?;
-        let target = self.config.era_2.filter(|_| self.config.upgrades_on_resume);
-        if let (None, Some(era_parameters)) = (self.network.genesis.era_2, target) {
-            tracing::info!("upgrading the devnet to era 2");
+        let target = Era::from_parameters(self.config.era_2.as_ref());
+        if self.config.upgrades_on_resume && self.network.genesis.get_era() < target {
             self.base_admin.set_block_interval(Some(UPGRADE_BLOCK_INTERVAL)).await?;
             self.network.genesis = tokio::select! {
-                result = self.upgrade_network(era_parameters) => result?,
+                result = self.upgrade_network(target) => result?,
                 error = self.wait_for_crash() => return Err(error),
             };
             self.base_admin.set_block_interval(self.config.block_interval).await?;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::{EraParameters, Parameters};
+use tovana_node::genesis::build_era_parameters;
+use tovana_protocol::{Era, EraParameters, Parameters};
 
 use crate::devnet::DevnetConfig;
 
@@ -48,7 +48,7 @@ impl Options {
             slowdown: 1.0,
             has_challenging_operators: false,
             parameters: Parameters::default(),
-            era_2: Some(build_era_2_parameters()),
+            era_2: build_era_parameters(Era::NEWEST),
         }
     }
 

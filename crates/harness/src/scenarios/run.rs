@@ -9,7 +9,7 @@ use tovana_chain::BaseClient;
 use tovana_client::api::route;
 use tovana_client::{Client, Network, NodeClient};
 use tovana_node::genesis::NETWORK_FILE_NAME;
-use tovana_protocol::{BaseHeight, EraParameters, Genesis, Parameters};
+use tovana_protocol::{BaseHeight, Era, Genesis, Parameters};
 
 use super::Options;
 use crate::audit::{Auditor, CATCH_UP_TIMEOUT, ChainRecorder, Coverage};
@@ -99,9 +99,9 @@ impl Run {
         self.upgraded_genesis.get().unwrap_or(&self.devnet.network.genesis)
     }
 
-    /// Upgrades the devnet once, and records that for the checker. `client` stays in the old era.
-    pub async fn upgrade_network(&self, era_parameters: EraParameters) -> anyhow::Result<&Genesis> {
-        let genesis = self.devnet.upgrade_network(era_parameters).await?;
+    /// Upgrades the devnet to `target`, once in a run, and records that for the checker. `client` stays in the old era.
+    pub async fn upgrade_network(&self, target: Era) -> anyhow::Result<&Genesis> {
+        let genesis = self.devnet.upgrade_network(target).await?;
         let network = Network { genesis, ..self.devnet.network.clone() };
         network.save(&self.options.output_directory.join(NETWORK_FILE_NAME))?;
         Ok(self.upgraded_genesis.get_or_init(|| network.genesis))

@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use tovana_client::api::{ClaimState, VaultState, route};
-use tovana_node::genesis::build_era_2_parameters;
 use tovana_protocol::base::Tag;
-use tovana_protocol::{Amount, Vault, VaultIndex};
+use tovana_protocol::{Amount, Era, Vault, VaultIndex};
 
 use super::disputes::{
     WAITING_INTERVAL_MS, WATCHER, deposit_signed_vaults, file_false_claims, is_repaid, is_resolved,
@@ -140,7 +139,7 @@ async fn upgrade_under_load(
     let load = Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?;
 
     let (start_time, start_height) = (Instant::now(), run.base.get_tip_height().await?);
-    let upgrade = run.upgrade_network(options.era_2.unwrap_or_else(build_era_2_parameters));
+    let upgrade = run.upgrade_network(Era::NEWEST);
     let genesis = (tokio::time::timeout(timeout, upgrade).await)
         .with_context(|| format!("the upgrade took more than {MAX_UPGRADE_BLOCKS} blocks"))??;
     measurements.extend([

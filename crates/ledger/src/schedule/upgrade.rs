@@ -110,6 +110,9 @@ pub fn record_commit(store: &mut impl Store, start: &EraStart) {
 }
 
 /// Changes the rules in `store` if the block at `height` had a commit, and returns that era.
+///
+/// The frozen image of the era that ends executes this too, and knows no later era. So nothing that
+/// it writes may depend on which era the commit starts.
 pub fn finish_block(
     store: &mut impl Store,
     config: &Config,

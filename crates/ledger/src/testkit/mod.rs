@@ -5,6 +5,7 @@
 
 mod actor;
 mod chain;
+mod eras;
 mod registry;
 mod transactions;
 mod upgrade;
@@ -15,14 +16,14 @@ use alloc::{format, vec};
 
 use tovana_protocol::base::{BlockHash, OutputKey, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Address, Allocation, Amount, BaseHeight, DepositPurpose, ERA_2_PROGRAM_ROOT, Era,
-    EraParameters, FormatVersion, Genesis, Operation, Parameters, Segment, SignedAction, Vault,
-    encode,
+    Action, Address, Allocation, Amount, BaseHeight, DepositPurpose, Era, EraParameters,
+    FormatVersion, Genesis, Operation, Parameters, Segment, SignedAction, Vault, encode,
 };
 use tovana_state::Tree;
 
 pub use self::actor::Actor;
 pub use self::chain::TestChain;
+pub use self::eras::{build_test_era_parameters, compare_eras};
 use crate::schedule::{self, Quorum};
 use crate::{
     Config, Event, Ledger, LedgerError, MemberRecord, Origin, Queries, write_genesis_state,
@@ -69,7 +70,7 @@ impl TestNetwork {
         operator_count: u32,
         watcher_count: u32,
     ) -> Self {
-        let era_2 = (era == Era::Two).then(|| EraParameters::new(ERA_2_PROGRAM_ROOT));
+        let era_2 = build_test_era_parameters(era);
         Self::from_era_parameters(era_2, parameters, operator_count, watcher_count)
     }
 

@@ -4,22 +4,25 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 use tovana_protocol::base::{OutPoint, OutputKey, SEQUENCE_FINAL, Tag, Transaction, TxIn, TxOut};
-use tovana_protocol::{
-    Amount, Commit, ERA_2_PROGRAM_ROOT, EraParameters, UpgradeTerms, Vault, VaultIndex,
-};
+use tovana_protocol::{Amount, Commit, Era, UpgradeTerms, Vault, VaultIndex};
 
-use super::{Actor, TestNetwork};
+use super::{Actor, TestNetwork, build_test_era_parameters};
 use crate::{Queries, schedule};
 
 const VAULT_KEY: OutputKey = OutputKey([8; 32]);
 
 impl TestNetwork {
-    /// Returns terms with the default fees and the newest settled roster.
+    /// Returns the terms that end era 1, or else renew the current era.
     pub fn build_upgrade_terms(&self) -> UpgradeTerms {
+        self.build_terms_for(self.config.rules.get_era().max(Era::Two))
+    }
+
+    /// Returns terms that start `era`, with the default fees and the newest settled roster.
+    pub fn build_terms_for(&self, era: Era) -> UpgradeTerms {
         let roster_height = schedule::get_progress(&self.state).forced_height;
         let watchers = self.state.get_roster(roster_height).map(|roster| roster.cosigning_watchers);
         UpgradeTerms {
-            era_parameters: EraParameters::new(ERA_2_PROGRAM_ROOT),
+            era_parameters: build_test_era_parameters(era).expect("no commit starts era 1"),
             roster_height,
             watcher_set: UpgradeTerms::hash_watchers(&watchers.unwrap_or_default()),
             first_vault_index: VaultIndex(self.sequence),
@@ -52,9 +55,14 @@ impl TestNetwork {
         (sweep, first_index)
     }
 
-    /// Mines a commit by every seated member, and returns it.
+    /// Mines a commit that ends era 1, or else renews the current era, and returns it.
     pub fn mine_commit(&mut self) -> Transaction {
-        let commit = self.build_commit(self.build_upgrade_terms(), &self.list_seated_actors());
+        self.mine_commit_to(self.build_upgrade_terms().era_parameters.get_era())
+    }
+
+    /// Mines a commit by every seated member that starts `era`, and returns it.
+    pub fn mine_commit_to(&mut self, era: Era) -> Transaction {
+        let commit = self.build_commit(self.build_terms_for(era), &self.list_seated_actors());
         self.mine_block(vec![commit.clone()]);
         commit
     }

@@ -199,7 +199,7 @@ mod tests {
 
     #[test]
     fn unsettled_log_withholds_the_vote_unless_only_slashed_operators_certified_it() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 13, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 13, 1);
         network.fund_genesis();
         let claims = (0..9).map(|it| network.build_claim(Actor::Operator(it), VaultIndex(0)));
         network.mine_block(claims.collect());

@@ -142,7 +142,7 @@ mod tests {
 
     #[test]
     fn era_2_relays_only_withdrawals_that_it_executes() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         network.fund_genesis();
         let (user, limit) = (Actor::User(0), network.config.parameters.max_vault_amount);
         network.deposit(user, limit);

@@ -161,7 +161,7 @@ mod tests {
 
     #[test]
     fn expired_assignment_is_still_capital() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         network.fund_genesis();
         let claimant = Actor::Operator(0);
         let vault = network.deposit(claimant, Amount(50_000));

@@ -14,6 +14,11 @@ use crate::boundary_values::generate_network;
 use crate::fixture::{Fixture, UNUSED_KEY};
 use crate::stories::*;
 
+/// Lists the eras after era 1.
+fn list_later_eras() -> impl Iterator<Item = Era> {
+    Era::ALL.into_iter().skip(1)
+}
+
 #[test]
 fn guest_agrees_on_every_step() {
     for era in Era::ALL {
@@ -29,18 +34,19 @@ fn guest_agrees_on_every_step() {
 }
 
 #[test]
-fn guest_agrees_across_two_upgrades_and_era_1_ignores_an_invalid_commit() {
+fn guest_agrees_across_upgrades_and_renewals_and_era_1_ignores_an_invalid_commit() {
     let mut network = start_funded_era(Era::One);
     let members = network.list_seated_actors();
     for signers in [&members[..4], &members[1..]] {
         let invalid_commit = network.build_commit(network.build_upgrade_terms(), signers);
         network.mine_block(vec![invalid_commit]);
     }
-    for _ in 0..2 {
+    for era in list_later_eras().flat_map(|era| [era, era]) {
         network.post_checkpoint();
-        let commit = network.mine_commit();
+        let commit = network.mine_commit_to(era);
         network.mine_sweeps(&commit);
         assert_eq!(get_era_start(&network.state).unwrap().commit_txid, commit.compute_txid());
+        assert_eq!(network.config.rules.get_era(), era);
         network.settle_log();
     }
     let fixture = Fixture::new(&network);
@@ -52,7 +58,8 @@ fn guest_agrees_across_two_upgrades_and_era_1_ignores_an_invalid_commit() {
 
 #[test]
 fn operations_of_era_2_are_malformed_in_era_1() {
-    for (era, expected) in [(Era::One, &["malformed_operation"; 4][..]), (Era::Two, &[])] {
+    for era in Era::ALL {
+        let expected: &[_] = if era == Era::One { &["malformed_operation"; 4] } else { &[] };
         let mut network = start_funded_era(era);
         assert_eq!(run_era_2_story(&mut network), expected);
         Fixture::new(&network).check_steps(BaseHeight(0), 1);
@@ -61,7 +68,11 @@ fn operations_of_era_2_are_malformed_in_era_1() {
 
 #[test]
 fn guest_agrees_on_the_netting_of_deferred_transfers() {
-    let mut network = start_funded_era(Era::Two);
+    list_later_eras().for_each(check_netting);
+}
+
+fn check_netting(era: Era) {
+    let mut network = start_funded_era(era);
     let sender = run_netting_story(&mut network).get_address();
     let fixture = Fixture::new(&network);
     fixture.check_steps(BaseHeight(0), 1);
@@ -71,7 +82,11 @@ fn guest_agrees_on_the_netting_of_deferred_transfers() {
 
 #[test]
 fn guest_agrees_on_skipped_actions() {
-    let mut network = start_network(Era::Two, 5, 1);
+    list_later_eras().for_each(check_skipped_actions);
+}
+
+fn check_skipped_actions(era: Era) {
+    let mut network = start_network(era, 5, 1);
     network.fund_genesis();
     run_takeover_story(&mut network, 5);
     let (start, network_id) = (BaseHeight(network.get_height().0 - 1), network.config.network_id);

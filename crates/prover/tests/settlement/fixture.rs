@@ -25,8 +25,8 @@ pub struct Fixture {
     pub genesis_state: State,
     pub tip: BaseHeight,
     pub disk: MemoryDisk,
-    /// The image of era 1 is true only before this block, whose commit ends that era.
-    era_2_height: Option<BaseHeight>,
+    /// The block of the commit that ended era 1.
+    era_1_end: Option<BaseHeight>,
 }
 
 impl Fixture {
@@ -38,8 +38,8 @@ impl Fixture {
             archive: Arc::new(archive),
             tip: BaseHeight(network.chain.blocks.len() as u32 - 1),
             disk: MemoryDisk::new(0),
-            era_2_height: (network.genesis.era_2.map(|_| BaseHeight(0)))
-                .or(get_era_start(&network.state).map(|start| start.program_height)),
+            era_1_end: get_era_start(&network.state)
+                .and_then(|start| Some(start.registry_origin?.height)),
         }
     }
 
@@ -79,8 +79,8 @@ impl Fixture {
         steps
     }
 
-    /// Runs the image of the network's era and each later one, which must all agree. Returns their
-    /// output, or `None` if they trap, and the largest instruction count.
+    /// Runs the image of the era of the step's block and each later one, which must all agree.
+    /// Returns their output, or `None` if they trap, and the largest instruction count.
     pub fn run_guest(
         &self,
         state: &State,
@@ -111,8 +111,11 @@ impl Fixture {
             }
             (machine.get_output(), machine.get_instruction_count())
         };
-        let has_left_era_1 = self.era_2_height.is_some_and(|height| height <= state.get_height());
-        let results = Era::ALL.into_iter().skip(has_left_era_1.into()).map(run_image);
+        let tip_era = state.settlement.get_tip_config().rules.get_era();
+        // The frozen image of era 1 knows no commit, so it is false in the block of the first one.
+        let has_left_era_1 = self.era_1_end.is_some_and(|height| height <= state.get_height());
+        let first_era = if has_left_era_1 { tip_era.max(Era::Two) } else { tip_era };
+        let results = Era::ALL.into_iter().filter(|era| *era >= first_era).map(run_image);
         let merged = results.reduce(|earlier, later| {
             assert_eq!(earlier.0, later.0, "the images differ after {:?}", state.get_position());
             earlier.max(later)

@@ -71,7 +71,7 @@ fn measure_height(name: &str, mut network: TestNetwork, add_input: impl FnOnce(&
 #[test]
 #[ignore = "a benchmark"]
 fn print_the_duration_of_the_worst_heights() {
-    let mut network = start_network(Era::Two, 40, 1);
+    let mut network = start_network(Era::NEWEST, 40, 1);
     network.fund_genesis();
     let vault_indexes = [(); MAX_REDEEM_VAULTS]
         .map(|()| network.deposit(Actor::User(0), Amount(10_000)).index)

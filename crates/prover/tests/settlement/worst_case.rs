@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use tovana_ledger::schedule::{self, MAX_POST_BYTES, MAX_POST_OPERATIONS, MAX_POST_SEGMENTS};
-use tovana_ledger::testkit::{Actor, TestNetwork};
+use tovana_ledger::testkit::{Actor, TestNetwork, compare_eras};
 use tovana_ledger::{MAX_STANDING_WATCHERS, Queries};
 use tovana_protocol::base::{
     MAX_TRANSACTION_BYTES, OutPoint, PostedSegments, Tag, Transaction, TransactionPosition, TxOut,
@@ -26,7 +26,7 @@ fn check_bound(name: &str, network: &TestNetwork, start: BaseHeight, stride: usi
     let (fixture, era) = (Fixture::new(network), network.config.rules.get_era());
     let check_step = |step| match era {
         Era::One => fixture.check_step(&step),
-        Era::Two => fixture.check_step(&deepen_step(&fixture, &step)),
+        _ => fixture.check_step(&deepen_step(&fixture, &step)),
     };
     let worst =
         fixture.list_steps(start).into_par_iter().step_by(stride).map(check_step).max().unwrap();
@@ -68,7 +68,7 @@ fn largest_certificates() {
 #[test]
 fn appointment_of_a_watcher_by_the_largest_committee() {
     let watcher_count = (MAX_VAULT_SIGNERS - MAX_OPERATORS) as u32;
-    let mut network = start_network(Era::Two, MAX_OPERATORS as u32, watcher_count);
+    let mut network = start_network(Era::NEWEST, MAX_OPERATORS as u32, watcher_count);
     network.mine_blocks(network.config.parameters.cosigner_lease);
     let silent = (0..watcher_count).map(|index| Actor::Watcher(index).get_address()).collect();
     let announcement = network.build_registry_post(RegistryTag::Announcement(silent), Amount::ZERO);
@@ -226,7 +226,7 @@ fn forced_progress_and_voiding_in_one_step_on_the_deepest_trees() {
         output.map(|_| instruction_count <= MAX_STEP_INSTRUCTIONS / 2)
     };
     // The guest of era 1 traps.
-    assert_eq!(Era::ALL.map(is_within_bound), [None, Some(true)]);
+    assert_eq!(compare_eras(is_within_bound), [None, Some(true)]);
 }
 
 #[test]
@@ -235,7 +235,7 @@ fn steps_that_touch_every_member_or_the_most_vaults() {
     let parameters =
         Parameters { availability_window: WINDOW, epoch_length, ..Parameters::default() };
     let mut network =
-        TestNetwork::from_era(Era::Two, parameters, MAX_OPERATORS as u32, watcher_count);
+        TestNetwork::from_era(Era::NEWEST, parameters, MAX_OPERATORS as u32, watcher_count);
     network.fund_genesis();
     let amount = network.config.get_standing_bond().unwrap();
     let standing_watchers = (100..).map(Actor::User).take(MAX_STANDING_WATCHERS);
@@ -266,7 +266,7 @@ fn steps_that_touch_every_member_or_the_most_vaults() {
 /// The search skips two vaults in each size class, and then selects all that it may.
 #[test]
 fn longest_search_of_a_posted_redeem_and_a_release() {
-    let mut network = start_funded_era(Era::Two);
+    let mut network = start_funded_era(Era::NEWEST);
     let mut signers = network.list_seated_actors();
     signers.retain(|signer| *signer != HONEST);
     for amount in (14..34).flat_map(|class| [Amount(1 << class); 2]) {
@@ -306,7 +306,7 @@ fn expiry_and_each_resolution_of_an_assignment() {
         claim_timeout: 0,
         ..Parameters::default()
     };
-    let mut network = TestNetwork::from_era(Era::Two, parameters, 4, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, parameters, 4, 1);
     network.fund_genesis();
     let vaults = [(); 4].map(|()| network.deposit(CHEATER, Amount(10_000)));
     network.deposit(HONEST, Amount(40_000));

@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn reports_slash_all_who_equivocate_in_one_view_whatever_they_did_before() {
-        let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 40, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 40, 1);
         let (directory, network_id) = (tempfile::tempdir().unwrap(), network.config.network_id);
         let log = EquivocationLog::open(directory.path().join("log"), network_id);
         let finalize = Vote::Finalize(Proposal { parent_view: 0, header_digest: Digest::ZERO });

@@ -2,7 +2,7 @@
 
 use tovana_ledger::cost::MAX_HEIGHT_COST;
 use tovana_ledger::testkit::Actor::{Operator, User};
-use tovana_ledger::testkit::TestNetwork;
+use tovana_ledger::testkit::{TestNetwork, compare_eras};
 use tovana_ledger::{Queries, schedule, write_genesis_state};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Action, Amount, BaseHeight, Era, MAX_OPERATION_BYTES, Parameters, Segment};
@@ -53,7 +53,7 @@ fn failed_operations_count_toward_the_budget_of_a_height() {
         step_count
     };
     let max_step_count = MAX_HEIGHT_COST / MAX_OPERATION_BYTES as u64 * 8 / 7;
-    assert_eq!(Era::ALL.map(|era| count_steps(era) <= max_step_count), [false, true]);
+    assert_eq!(compare_eras(|era| count_steps(era) <= max_step_count), [false, true]);
 }
 
 #[test]
@@ -71,13 +71,13 @@ fn segments_and_imports_that_a_header_does_not_declare_are_no_ops() {
         let import_count = ledger.get_imported_height().count_blocks_since(declared.base_height);
         (import_count, ledger.get_account(&User(0).get_address()).nonce)
     };
-    assert_eq!(Era::ALL.map(run_history), [(1, 1), (0, 0)]);
+    assert_eq!(compare_eras(run_history), [(1, 1), (0, 0)]);
 }
 
 #[test]
 fn assignment_backs_a_claim_only_once_its_whole_checkpoint_has_settled() {
     for (delay_blocks, expected) in [(0, false), (1, true)] {
-        let (mut network, claimant) = (start_network(Era::Two), Operator(0));
+        let (mut network, claimant) = (start_network(Era::NEWEST), Operator(0));
         let index = network.deposit(claimant, Amount(70_000)).index;
         network.execute_action(claimant, Action::Redeem { vault_indexes: vec![index] }).unwrap();
         network.mine_blocks(100);
@@ -98,7 +98,7 @@ fn assignment_backs_a_claim_only_once_its_whole_checkpoint_has_settled() {
 
 #[test]
 fn forced_import_settles_ahead_of_an_assignment_in_a_partial_checkpoint() {
-    let mut network = start_network(Era::Two);
+    let mut network = start_network(Era::NEWEST);
     let [logged, posted] = [Operator(0), Operator(1)].map(|claimant| {
         let vault_indexes = vec![network.deposit(claimant, Amount(70_000)).index];
         network.sign_action(claimant, Action::Redeem { vault_indexes })

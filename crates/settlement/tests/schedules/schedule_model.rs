@@ -186,13 +186,13 @@ impl ScheduleModel {
             let extended = checkpoint.extension.apply(&prefix, segments.end);
             extended.is_some_and(|extended| extended.compute_root() == header.log_root)
         };
-        let is_stale = self.era == Era::Two
+        let is_stale = self.era >= Era::Two
             && last.is_some_and(|last| last.imported_height > header.base_height);
         if header.base_height >= height || is_stale || segments.is_empty() || !is_extension() {
             return;
         }
         if let Some(last) = self.pending.back_mut().filter(|last| last.height == height) {
-            if self.era == Era::Two {
+            if self.era >= Era::Two {
                 (last.segments.end, last.imported_height) = (segments.end, header.base_height);
                 last.log_root = header.log_root;
             }

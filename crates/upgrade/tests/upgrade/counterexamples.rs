@@ -451,7 +451,7 @@ fn unfunded_vaults_of_all_coordinators_fit_in_one_renewal() {
         let (inventory, ledger) = (collect_inventory(world).unwrap(), &world.settlement.ledger);
         (inventory.check_sweep_count(ledger).is_err(), inventory.needs_deposit_pause(ledger))
     };
-    let [mut era_1, mut world] = [Era::One, Era::Two].map(|era| {
+    let [mut era_1, mut world] = [Era::One, Era::NEWEST].map(|era| {
         let mut world = World::new(era);
         (0..40 * 256).for_each(|_| drop(world.certify_deposit()));
         world
@@ -498,7 +498,7 @@ fn check_sweeps_slash_nobody(world: &mut World, sweeps: &[SignedSweep]) {
 
 #[test]
 fn withheld_commit_slashes_nobody_if_every_abort_is_later_than_its_roster() {
-    let mut world = World::new(Era::Two);
+    let mut world = World::new(Era::NEWEST);
     let sweeps = confirm_withheld_commit(&mut world);
     check_sweeps_slash_nobody(&mut world, &sweeps);
 }
@@ -538,7 +538,7 @@ fn new_vaults_are_above_every_index_that_a_watcher_could_propose_in_era_1() {
 
 #[test]
 fn no_member_joins_a_plan_that_an_admitted_watcher_could_void_before_the_abort() {
-    let (mut world, entrant) = (World::new(Era::Two), Actor::Watcher(1));
+    let (mut world, entrant) = (World::new(Era::NEWEST), Actor::Watcher(1));
     let change = Change::Admit(entrant.get_address());
     let admission = world.network.build_registry_change(change, &[Actor::Watcher(0), entrant]);
     world.broadcast_after(0, admission);

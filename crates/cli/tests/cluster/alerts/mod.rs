@@ -9,8 +9,8 @@ pub mod prometheus;
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use tovana_node::genesis::build_era_2_parameters;
-use tovana_protocol::EraParameters;
+use tovana_node::genesis::build_era_parameters;
+use tovana_protocol::{Era, EraParameters};
 
 use self::cluster::{Cluster, HOUR_BLOCKS};
 use self::prometheus::list_rules;
@@ -83,7 +83,7 @@ async fn healthy_day_pages_nobody_in_era_1() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs prometheus"]
 async fn healthy_day_pages_nobody_in_era_2() -> Result<()> {
-    run_healthy_day(Some(build_era_2_parameters())).await
+    run_healthy_day(build_era_parameters(Era::NEWEST)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -95,7 +95,7 @@ async fn each_fault_fires_its_alert_in_time_in_era_1() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs prometheus"]
 async fn each_fault_fires_its_alert_in_time_in_era_2() -> Result<()> {
-    cause_each_fault(Some(build_era_2_parameters())).await
+    cause_each_fault(build_era_parameters(Era::NEWEST)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -43,11 +43,11 @@ impl Phase {
 
 /// Runs until all exits are paid or all are past their deadlines. Returns the proofs and payments.
 fn run_exits(exit_count: usize, capital: Amount) -> [Phase; 2] {
-    let mut world = World::start(Era::Two, 1);
+    let mut world = World::start(Era::NEWEST, 1);
     let (parameters, start) = (world.network.config.parameters.clone(), world.network.get_height());
     let lifetime_blocks = 2 * parameters.inclusion_timeout;
     let mut planner = ProofPlanner::new(PAYER.get_address(), parameters.clone());
-    let mut payer = PayerState::new(Era::Two, capital);
+    let mut payer = PayerState::new(Era::NEWEST, capital);
     let ([mut proofs, mut payments], mut posted_count) = (<[Phase; 2]>::default(), 0);
     let mut ledgers = BTreeMap::from([(start, world.network.state.clone())]);
     for height in 1..=lifetime_blocks + (exit_count / EXITS_PER_BLOCK) as u32 + 2 {

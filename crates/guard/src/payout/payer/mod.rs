@@ -137,7 +137,7 @@ impl Payer {
         let (queue, ranks, queued_offer_count, open_payouts, payout_count) = Default::default();
         let subsidy_per_block = match era {
             Era::One => Amount(parameters.challenge_reward.0 / SUBSIDY_BLOCKS),
-            Era::Two => Amount::ZERO,
+            _ => Amount::ZERO,
         };
         Self {
             settled_era: era,

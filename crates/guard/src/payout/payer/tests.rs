@@ -92,7 +92,7 @@ fn offers_wait_until_their_fees_and_the_subsidy_cover_the_base_fee() {
 
 #[test]
 fn no_offer_is_fronted_at_a_loss_in_era_2() {
-    let mut payer = Payer::new(Era::Two, Parameters::default(), Vec::new());
+    let mut payer = Payer::new(Era::NEWEST, Parameters::default(), Vec::new());
     payer.add_withdrawal(build_pending(0, 1), Source::Offered, 0, TIP);
     assert!(run_round(&mut payer, build_liquidity(9, 0, FEE + 1), TIP).1.is_empty());
     let (_, payouts) = run_round(&mut payer, build_liquidity(9, 0, FEE), TIP);
@@ -379,7 +379,7 @@ fn only_an_uncredited_offer_is_a_loss_and_it_counts_for_four_inclusion_timeouts(
 
 /// Returns a payer of era 2 with one offer for each amount and fee.
 fn build_offers(offers: &[(u64, u64)]) -> Payer {
-    let mut payer = Payer::new(Era::Two, Parameters::default(), Vec::new());
+    let mut payer = Payer::new(Era::NEWEST, Parameters::default(), Vec::new());
     for (index, (amount, fee)) in (0..).zip(offers) {
         let mut pending = build_pending(index, *amount);
         pending.withdrawal.fee = Amount(*fee);
@@ -412,7 +412,7 @@ fn last_rows_of_a_file_share_a_payout_that_covers_the_base_fee() {
 #[test]
 #[should_panic(expected = "the operator has lost what it fronted")]
 fn operator_is_credited_for_a_withdrawal_that_only_a_fork_holds() {
-    let mut settled = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    let mut settled = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     settled.fund_genesis();
     let (user, operator, amount) = (Actor::User(0), Actor::Operator(0), Amount(4_000_000_000));
     let action = TestNetwork::build_exit(&settled.build_withdrawal(user, amount).0);
@@ -422,7 +422,7 @@ fn operator_is_credited_for_a_withdrawal_that_only_a_fork_holds() {
     settled.execute_action(user, Action::Transfer { recipient, amount }).unwrap();
 
     let (mut payer, tip) =
-        (Payer::new(Era::Two, Parameters::default(), Vec::new()), fork.get_height());
+        (Payer::new(Era::NEWEST, Parameters::default(), Vec::new()), fork.get_height());
     let offer = fork.state.list_pending_withdrawals().next().unwrap();
     payer.add_withdrawal(offer, Source::Offered, 0, tip);
     let payouts = run_round(&mut payer, build_liquidity(VAULT, 0, 0), tip).1;

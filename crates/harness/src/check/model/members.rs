@@ -192,7 +192,7 @@ impl Model<'_> {
         require(self.members.contains_address(sender), "not_a_member")?;
         let count = self.members.announcement_counts.entry((*sender, self.height)).or_default();
         require(*count < MAX_ANNOUNCEMENTS_PER_HEIGHT, "limit_reached")?;
-        *count += usize::from(self.era == Era::Two);
+        *count += usize::from(self.era > Era::One);
         Ok(())
     }
 
@@ -269,9 +269,9 @@ impl Model<'_> {
     pub(super) fn get_stake_level(&self, address: &Address, level: StakeLevel) -> u64 {
         let eighths = match (self.era, level) {
             (Era::One, StakeLevel::Burned | StakeLevel::RolloverFloor) => 0,
-            (Era::One, _) | (Era::Two, StakeLevel::Burned) => 4,
-            (Era::Two, StakeLevel::RolloverFloor) => 5,
-            (Era::Two, StakeLevel::Retained) => 6,
+            (Era::One, _) | (_, StakeLevel::Burned) => 4,
+            (_, StakeLevel::RolloverFloor) => 5,
+            (_, StakeLevel::Retained) => 6,
         };
         let claimant = self.members.claimants.get(address);
         let stake = claimant.map_or(0, |it| self.parameters.get_stake(it.member.role).0);

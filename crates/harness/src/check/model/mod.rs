@@ -36,7 +36,7 @@ use tovana_protocol::{
 use super::cost::{ITEM_COST, MAX_DUE_TASKS, MAX_POSTED_COST};
 use super::registry::Registry;
 use super::schedule::Schedule;
-use super::{Chain, ChainTransaction, get_first_era};
+use super::{Chain, ChainTransaction};
 
 /// The most vaults, payments or operations of one base transaction that count.
 const MAX_TAG_ITEMS: usize = 256;
@@ -128,7 +128,7 @@ impl<'a> Model<'a> {
         let genesis = &genesis.to_original();
         let mut model = Self {
             network_id: genesis.compute_network_id(),
-            era: get_first_era(genesis),
+            era: genesis.get_era(),
             parameters: genesis.parameters.clone(),
             fees: genesis.era_2.map(|era| era.fees).unwrap_or_default(),
             chain,

@@ -206,7 +206,7 @@ impl Model<'_> {
         let kept_count = match self.era {
             _ if newcomer_count < queue.len() => seat_count,
             Era::One => min_size,
-            Era::Two => (3 * newcomer_count + 1).clamp(min_size, seat_count),
+            _ => (3 * newcomer_count + 1).clamp(min_size, seat_count),
         };
         let leavers = self.list_members(Role::Operator, |it| it.status == Status::Leaving);
         self.unseat_members(&leavers, candidate_count.saturating_sub(kept_count));

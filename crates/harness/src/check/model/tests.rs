@@ -389,7 +389,8 @@ impl Generator {
             self.network.get_height(),
         ));
         signers.retain(|_| self.rng.random_bool(0.95));
-        let commit = self.network.build_commit(self.network.build_upgrade_terms(), &signers);
+        let next_era = self.network.config.rules.get_era().get_next().unwrap_or(Era::NEWEST);
+        let commit = self.network.build_commit(self.network.build_terms_for(next_era), &signers);
         let height = self.mine_transaction(commit.clone()).height;
         self.mine_transaction(deposit);
         if schedule::get_era_start(&self.network.state).is_some_and(|it| it.height == height) {
@@ -525,6 +526,11 @@ fn model_agrees_with_the_ledger_of_era_2() {
 }
 
 #[test]
+fn model_agrees_with_the_ledger_of_the_newest_era() {
+    compare_histories(Era::NEWEST, false);
+}
+
+#[test]
 fn model_agrees_with_the_ledger_across_upgrades() {
     compare_histories(Era::One, true);
 }
@@ -532,7 +538,7 @@ fn model_agrees_with_the_ledger_across_upgrades() {
 /// Forced imports with exits alternate with logged actions whose nonces are near the account's.
 #[test]
 fn model_agrees_with_the_ledger_on_overtaken_actions() {
-    let (mut generator, user) = (Generator::new(Era::Two, 0), Actor::User(0));
+    let (mut generator, user) = (Generator::new(Era::NEWEST, 0), Actor::User(0));
     let (Generator { network, rng, .. }, mut states) = (&mut generator, Vec::new());
     for _ in 0..2_000 {
         let nonce = network.state.get_account(&user.get_address()).nonce + rng.random_range(0..5);
@@ -594,7 +600,7 @@ fn model_agrees_with_the_ledger_on_overtaken_actions() {
 /// Unfunded exits make each pass span several imports, and outlast `inclusion_timeout`.
 #[test]
 fn model_agrees_with_the_ledger_on_long_passes_skipped_nonces_and_new_recipients() {
-    let mut generator = Generator::new(Era::Two, 0);
+    let mut generator = Generator::new(Era::NEWEST, 0);
     let (Generator { network, rng, .. }, mut states) = (&mut generator, Vec::new());
     let (network_id, users) =
         (network.config.network_id, Vec::from_iter((100..130).map(Actor::User)));
@@ -655,7 +661,7 @@ fn model_agrees_with_the_ledger_on_long_passes_skipped_nonces_and_new_recipients
 
 #[test]
 fn model_skips_only_a_failing_action_after_a_takeover() {
-    let (mut generator, user) = (Generator::new(Era::Two, 0), Actor::User(0));
+    let (mut generator, user) = (Generator::new(Era::NEWEST, 0), Actor::User(0));
     generator.network.mine_blocks(1);
     let (chain, network) = (generator.build_chain(), &generator.network);
     let balances = HashMap::from_iter(network.balances.clone());

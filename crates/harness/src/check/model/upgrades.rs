@@ -87,7 +87,7 @@ impl Model<'_> {
         let Some((commit, registry)) = self.schedule.commits.get(&self.height).cloned() else {
             return;
         };
-        if std::mem::replace(&mut self.era, Era::Two) == Era::One {
+        if std::mem::replace(&mut self.era, commit.terms.era_parameters.get_era()) == Era::One {
             self.upgrades.era_1_end = commit.terms.first_vault_index;
             // Era 1 counted a Challenge as a win.
             self.rewards.losers.clear();

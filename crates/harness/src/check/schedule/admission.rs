@@ -53,7 +53,7 @@ impl Schedule {
         let start = previous.map_or(&self.settled, |previous| &previous.end);
         let (prefix, is_in_order) = match self.era {
             Era::One => (&start.log, previous.is_none_or(|it| it.height < self.height)),
-            Era::Two => (
+            _ => (
                 &Accumulator::default(),
                 previous.is_none_or(|it| it.imported_height <= header.base_height),
             ),

@@ -52,7 +52,7 @@ impl Schedule {
         let post_count = checkpoint.get_weight_bytes().div_ceil(MAX_POST_BYTES);
         let [min_payment, min_burn] = match self.era {
             Era::One => [post_count, post_count],
-            Era::Two => [0, post_count.min(MAX_PRICED_POSTS)],
+            _ => [0, post_count.min(MAX_PRICED_POSTS)],
         }
         .map(|count| self.parameters.demand_price.0.saturating_mul(count));
         let is_paid = payment.to_protocol().get_key() == Some(checkpoint.poster_key)
@@ -72,7 +72,7 @@ impl Schedule {
     ) -> Option<()> {
         let is_free = match self.era {
             Era::One => self.free_demanders.contains(signer),
-            Era::Two => self.registry.watchers.get(signer)?.kind != WatcherKind::Standing,
+            _ => self.registry.watchers.get(signer)?.kind != WatcherKind::Standing,
         };
         (is_free && signer.verify_signature(&digest.0, signature)).then_some(())
     }

@@ -19,8 +19,8 @@ use self::admission::{Checkpoint, LogEnd};
 pub(super) use self::demands::SEGMENT_WEIGHT_BYTES;
 pub(super) use self::grants::{Grant, Limits};
 pub(super) use self::upgrades::ValidCommit;
+use super::ChainTransaction;
 use super::registry::Registry;
-use super::{ChainTransaction, get_first_era};
 
 const MAX_FORCED_IMPORTS_PER_HEIGHT: u32 = 64;
 /// A base block with no posted operation is forced after this many inclusion timeouts.
@@ -81,7 +81,7 @@ impl Schedule {
         let next_committee = genesis.get_committee().compute_digest();
         Self {
             network_id: genesis.compute_network_id(),
-            era: get_first_era(genesis),
+            era: genesis.get_era(),
             parameters: genesis.parameters.clone(),
             height: BaseHeight(0),
             steps: vec![Step::default()],
@@ -112,7 +112,7 @@ impl Schedule {
         let limit = self.step.forced_height.add_blocks(MAX_FORCED_IMPORTS_PER_HEIGHT);
         let workload = match self.era {
             Era::One => self.grant_unmetered(self.covered_height.min(limit)),
-            Era::Two => self.grant_metered(self.covered_height.min(limit)),
+            _ => self.grant_metered(self.covered_height.min(limit)),
         };
         self.step.is_resumption = !self.meter.has_partial_checkpoint()
             && matches!(self.mode, Mode::Resuming { until } if until <= self.step.forced_height);

@@ -17,7 +17,7 @@ pub(in crate::check) struct ValidCommit {
 
 impl Schedule {
     pub fn start_era(&mut self, commit: ValidCommit) {
-        if std::mem::replace(&mut self.era, Era::Two) == Era::One {
+        if std::mem::replace(&mut self.era, commit.terms.era_parameters.get_era()) == Era::One {
             self.registry.pin_watchers(
                 self.height,
                 &commit.cosigning_watchers,

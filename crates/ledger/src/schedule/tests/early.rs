@@ -13,7 +13,7 @@ const OTHER_SEED: u8 = 9;
 impl Fixture {
     /// Returns era 2 at height 16, with a final checkpoint of one segment and `byte_count` bytes.
     fn with_final_checkpoint(byte_count: u64) -> Self {
-        let mut fixture = Self::from_era(Era::Two);
+        let mut fixture = Self::from_era(Era::NEWEST);
         fixture.quorum.header.byte_count = byte_count;
         fixture.post_checkpoint(1).unwrap();
         fixture.advance_to(16);
@@ -100,7 +100,7 @@ fn attestation_needs_a_registered_signer_and_the_log_root() {
 
 #[test]
 fn checkpoint_that_can_still_be_replaced_takes_no_attestation() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     fixture.post_checkpoint(1).unwrap();
     fixture.observe(fixture.sign_attestation(WATCHER_SEED)).unwrap_err();
     fixture.post_checkpoint(1).unwrap();
@@ -133,7 +133,7 @@ fn new_standing_watcher_restarts_the_early_window() {
 
 #[test]
 fn lapsed_lease_counts_for_one_more_availability_window() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     fixture.advance_to(LEASE + WINDOW - 100);
     fixture.post_lease(OTHER_SEED, false);
     fixture.post_checkpoint(1).unwrap();
@@ -144,7 +144,7 @@ fn lapsed_lease_counts_for_one_more_availability_window() {
 
 #[test]
 fn nothing_settles_early_if_no_watcher_is_active() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     fixture.advance_to(LEASE + WINDOW);
     fixture.post_checkpoint(1).unwrap();
     fixture.advance_to(LEASE + WINDOW + 6);
@@ -180,7 +180,7 @@ fn demand_counts_only_before_the_first_segment_executes() {
 
 #[test]
 fn attestations_neither_delay_forced_progress_nor_shorten_the_receipt_margin() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     fixture.observe(Tag::Operations(Vec::new())).unwrap();
     let deadline = BaseHeight(10 + TIMEOUT);
     fixture.advance_to(deadline.0 - 100);

@@ -1,5 +1,6 @@
 //! What era 2 changes. An array of two expected values lists era 1 first.
 
+use crate::testkit::compare_eras;
 use tovana_protocol::base::{MAX_BLOCK_TRANSACTIONS, MAX_TRANSACTION_BYTES, TxIn};
 
 use super::*;
@@ -45,12 +46,12 @@ fn longer_checkpoint_is_admitted_whatever_raced_it() {
         let _ = fixture.observe(honest);
         fixture.advance_to(16 + WINDOW).segment_count
     };
-    assert_eq!(Era::ALL.map(run_history), [6, 1_000]);
+    assert_eq!(compare_eras(run_history), [6, 1_000]);
 }
 
 #[test]
 fn checkpoint_is_not_demandable_while_it_can_be_replaced() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     fixture.post_checkpoint(1).unwrap();
     fixture.demand(WATCHER_SEED, 0).unwrap();
     assert_eq!(fixture.count_demanded(), 0);
@@ -63,7 +64,7 @@ fn checkpoint_is_not_demandable_while_it_can_be_replaced() {
 
 #[test]
 fn log_with_another_prefix_cannot_be_posted_and_is_voided() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     let mut fork = fixture.quorum.clone();
     fixture.post_checkpoint(3).unwrap();
     fixture.advance_to(11);
@@ -82,7 +83,7 @@ fn log_with_another_prefix_cannot_be_posted_and_is_voided() {
 
 #[test]
 fn abandoned_fork_cannot_follow_a_newer_checkpoint() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     let mut fork = fixture.quorum.clone();
     (1..=5).for_each(|height| fork.append_segment(Segment::Import(BaseHeight(height))));
     fixture.quorum.append_segment(Segment::Import(BaseHeight(6)));
@@ -106,12 +107,12 @@ fn delayed_checkpoints_settle_16_at_a_height() {
             .unwrap();
         [1_001, 1_002].map(|height| fixture.advance_to(height).segment_count)
     };
-    assert_eq!(Era::ALL.map(run_history), [[1, 2], [16, 20]]);
+    assert_eq!(compare_eras(run_history), [[1, 2], [16, 20]]);
 }
 
 #[test]
 fn checkpoint_takes_as_many_heights_as_its_declared_cost() {
-    let mut fixture = Fixture::from_era(Era::Two);
+    let mut fixture = Fixture::from_era(Era::NEWEST);
     fixture.quorum.header.base_height = BaseHeight(9);
     fixture.quorum.header.byte_count = 2 * MAX_HEIGHT_COST - 9 * EMPTY_BLOCK_COST;
     fixture.post_checkpoint(1).unwrap();
@@ -123,7 +124,7 @@ fn checkpoint_takes_as_many_heights_as_its_declared_cost() {
 fn receipt_margin_includes_the_heights_of_execution() {
     for checkpoint_count in 0..=2 {
         let check_receipts = |height_count: u64| {
-            let mut fixture = Fixture::from_era(Era::Two);
+            let mut fixture = Fixture::from_era(Era::NEWEST);
             fixture.observe(Tag::Operations(Vec::new())).unwrap();
             fixture.advance_to(10 + TIMEOUT - (WINDOW / 4 + WINDOW + DELAY) - 100);
             fixture.quorum.header.byte_count = height_count * MAX_HEIGHT_COST;
@@ -140,7 +141,7 @@ fn receipt_margin_includes_the_heights_of_execution() {
 #[test]
 fn costly_blocks_have_a_deadline_and_are_forced_within_the_budget() {
     for (tag, expected) in [(None, [12, 15]), (Some(Tag::Operations(Vec::new())), [10, 12])] {
-        let mut fixture = Fixture::from_era(Era::Two);
+        let mut fixture = Fixture::from_era(Era::NEWEST);
         for height in 11..=20 {
             fixture.fill_block(tag.as_ref());
             fixture.advance_to(height);
@@ -163,7 +164,7 @@ fn one_demand_covers_a_bounded_number_of_checkpoints() {
             .unwrap();
         fixture.count_demanded()
     };
-    assert_eq!(Era::ALL.map(run_history), [300, MAX_DEMANDED_CHECKPOINTS]);
+    assert_eq!(compare_eras(run_history), [300, MAX_DEMANDED_CHECKPOINTS]);
 }
 
 #[test]
@@ -180,13 +181,13 @@ fn overstated_size_neither_raises_the_demand_price_nor_pays_the_poster() {
         fixture.observe_outputs(&Tag::PaidDemand { checkpoint_index: 0 }, outputs).unwrap();
         [price.payment.0, price.burn.0]
     };
-    assert_eq!(Era::ALL.map(run_history), [[12_051_300_000; 2], [0, 10_000_000]]);
+    assert_eq!(compare_eras(run_history), [[12_051_300_000; 2], [0, 10_000_000]]);
 }
 
 /// A quorum fills the blocks before its resumption, and declares the most data that is admissible.
 #[test]
 fn slow_resumption_does_not_delay_a_posted_operation() {
-    let (mut fixture, tag) = (Fixture::from_era(Era::Two), Tag::Operations(Vec::new()));
+    let (mut fixture, tag) = (Fixture::from_era(Era::NEWEST), Tag::Operations(Vec::new()));
     for height in 11..=11 + TIMEOUT {
         fixture.fill_block(Some(&tag));
         fixture.advance_to(height);

@@ -10,13 +10,14 @@ use tovana_protocol::base::{
     BlockHash, DemandGrant, OutPoint, OutputKey, TxOut, Txid, WatcherDemand,
 };
 use tovana_protocol::{
-    Allocation, Amount, CertificateError, Digest, Era, EraParameters, FormatVersion, Member,
-    MusigKey, SecretKey, Segment,
+    Allocation, Amount, CertificateError, Digest, Era, FormatVersion, Member, MusigKey, SecretKey,
+    Segment,
 };
 use tovana_state::Tree;
 
 use super::*;
 use crate::Rules;
+use crate::testkit::build_test_era_parameters;
 
 const WINDOW: u32 = 720;
 const DELAY: u32 = 480;
@@ -56,7 +57,7 @@ impl Fixture {
             parameters: Parameters::default(),
             allocation: Allocation::from_balances(&[]).unwrap(),
             members: (0..=WATCHER_SEED).map(build_member).collect(),
-            era_2: (era == Era::Two).then(|| EraParameters::new(Digest::ZERO)),
+            era_2: build_test_era_parameters(era),
             upgrade: None,
         };
         let mut store = Tree::default();

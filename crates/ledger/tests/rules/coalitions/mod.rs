@@ -194,7 +194,16 @@ fn search_finds_each_kind_of_profitable_cheat_in_era_1() {
 
 #[test]
 fn search_finds_no_profitable_cheat_in_era_2() {
-    let (seeds, coverage) = search_histories(Era::Two);
+    assert_no_profitable_cheat(Era::Two);
+}
+
+#[test]
+fn search_finds_no_profitable_cheat_in_the_newest_era() {
+    assert_no_profitable_cheat(Era::NEWEST);
+}
+
+fn assert_no_profitable_cheat(era: Era) {
+    let (seeds, coverage) = search_histories(era);
     assert_eq!(seeds, BTreeMap::new());
     assert!(!coverage.contains(&0), "histories with a theft and with a rollover: {coverage:?}");
 }

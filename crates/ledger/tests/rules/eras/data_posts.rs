@@ -6,7 +6,7 @@ use tovana_ledger::{FEE_ACCOUNT, schedule};
 use tovana_protocol::base::{PostedSegments, Tag, TxOut, WatcherDemand};
 use tovana_protocol::{Action, Amount, Era, Segment};
 
-use super::start_network;
+use super::{ERA, start_network};
 
 /// Returns the three equal posts that answer the demand, and what a paid demand burns.
 fn demand_checkpoint(network: &mut TestNetwork, is_paid: bool) -> (Vec<PostedSegments>, u64) {
@@ -40,7 +40,7 @@ fn measure_repayment(network: &mut TestNetwork, poster: Actor, post: &PostedSegm
 #[test]
 fn first_poster_of_each_segment_shares_half_of_the_burned_price() {
     for (era, is_paid, share_count) in
-        [(Era::One, true, 0), (Era::Two, false, 0), (Era::Two, true, 1)]
+        [(Era::One, true, 0), (ERA, false, 0), (ERA, true, 1)]
     {
         let network = &mut start_network(era, 4);
         let (posts, burn) = demand_checkpoint(network, is_paid);

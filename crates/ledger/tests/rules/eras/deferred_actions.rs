@@ -8,12 +8,12 @@ use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
 use tovana_ledger::{FEE_ACCOUNT, Queries, WithdrawalId};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Amount, Digest, Era, Operation, Payment, PaymentIdentity, PaymentKind, Segment,
+    Action, Amount, Digest,  Operation, Payment, PaymentIdentity, PaymentKind, Segment,
     SignedAction, Withdrawal, encode,
 };
 
 use super::outages::{force_import, simulate_outage};
-use super::start_network;
+use super::{ERA, start_network};
 
 const ACTORS: [Actor; 5] = [User(0), User(1), User(2), User(3), Operator(0)];
 const FEE: u64 = 1_000;
@@ -44,7 +44,7 @@ fn force_exits(network: &mut TestNetwork, sender: Actor, withdrawal: &Withdrawal
 
 /// Returns a network in forced progress, in which users 0 and 1 have exited all but `balance`.
 fn start_outage(balance: u64) -> TestNetwork {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     for user in [User(0), User(1)] {
         let amount = Amount(STARTING_BALANCE.0 - FEE - balance);
         let (withdrawal, _) = network.build_withdrawal(user, amount);
@@ -90,7 +90,7 @@ fn run_random_history(network: &mut TestNetwork, seed: u64, has_posted_transfers
 
 #[test]
 fn outage_changes_no_account_of_a_history_with_no_overdraft() {
-    let initial = start_network(Era::Two, 4);
+    let initial = start_network(ERA, 4);
     for seed in 0..260 {
         let (mut replica, mut settled) = (initial.clone(), initial.clone());
         run_random_history(&mut replica, seed, seed >= 200);
@@ -215,7 +215,7 @@ fn netting_executes_a_cycle_that_spans_two_batches() {
 #[test]
 #[should_panic(expected = "the cycle is void")]
 fn netting_executes_a_cycle_with_a_posted_transfer() {
-    let (mut network, unit) = (start_network(Era::Two, 4), STARTING_BALANCE.0 / 100);
+    let (mut network, unit) = (start_network(ERA, 4), STARTING_BALANCE.0 / 100);
     let [first, posted, refund, last] = [
         (User(0), 0, User(1), 1),
         (User(0), 1, Operator(0), 90 * unit),
@@ -245,7 +245,7 @@ fn overtaken_withdrawal_that_lost_its_key_or_lock_to_an_exit_executes_only_if_it
     ];
     for (build_identity, key_fee) in build_identities.into_iter().zip([100, 0]) {
         let debits = [(true, true), (true, false), (false, true)].map(|(is_forced, is_paid)| {
-            let mut network = start_network(Era::Two, 4);
+            let mut network = start_network(ERA, 4);
             let [(logged, withdrawal), (exit, _)] = [1, 2].map(|owner| {
                 let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
                 let kind = PaymentKind::Withdraw(withdrawal.clone().into());
@@ -426,7 +426,7 @@ fn posted_transfer_executes_once_between_logged_ones_whether_or_not_the_log_has_
 #[test]
 #[should_panic(expected = "the key paid twice")]
 fn key_pays_once_if_an_exit_overtakes_its_fronted_withdrawal() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let [(logged, first_payout), (exit, second_payout)] = [(); 2].map(|()| {
         let (withdrawal, _) = network.build_withdrawal(User(0), Amount(5_000));
         let kind = PaymentKind::Withdraw(withdrawal.clone().into());

@@ -4,9 +4,9 @@ use tovana_ledger::MemberStatus;
 use tovana_ledger::testkit::Actor::Operator;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::Vote::{self, Finalize, Notarize, Nullify};
-use tovana_protocol::{Action, Digest, Equivocation, Era, Operation, Proposal};
+use tovana_protocol::{Action, Digest, Equivocation,  Operation, Proposal};
 
-use super::{get_code, start_network};
+use super::{ERAS, ERA, get_code, start_network};
 use crate::membership::finish_epoch;
 
 const FIRST: Proposal = Proposal { parent_view: 3, header_digest: Digest([1; 32]) };
@@ -27,7 +27,7 @@ fn report_votes(network: &mut TestNetwork, evidence: &[Equivocation]) -> Result<
 
 #[test]
 fn only_votes_that_no_lost_journal_explains_cost_the_stake() {
-    let networks = Era::ALL.map(|era| start_network(era, 7));
+    let networks = ERAS.map(|era| start_network(era, 7));
     for (votes, min_count) in [
         ([Finalize(FIRST), Finalize(SECOND)], Some(1)),
         ([Notarize(FIRST), Notarize(SECOND)], Some(3)),
@@ -53,7 +53,7 @@ fn only_votes_that_no_lost_journal_explains_cost_the_stake() {
 
 #[test]
 fn tolerated_liars_cannot_slash_an_operator_that_lost_its_journal() {
-    let mut network = start_network(Era::Two, 8);
+    let mut network = start_network(ERA, 8);
     let (votes, finalizations) = ([Finalize(FIRST), Nullify], [Finalize(FIRST), Finalize(SECOND)]);
     let former = sign_votes(&network, 7, 5, finalizations);
     report_votes(&mut network, std::slice::from_ref(&former)).unwrap();
@@ -81,7 +81,7 @@ fn tolerated_liars_cannot_slash_an_operator_that_lost_its_journal() {
 
 #[test]
 fn liars_do_not_lower_the_threshold_by_leaving() {
-    let mut network = start_network(Era::Two, 10);
+    let mut network = start_network(ERA, 10);
     (1..4).for_each(|index| network.execute_action(Operator(index), Action::Leave).unwrap());
     finish_epoch(&mut network);
     let evidence = [0, 1, 2, 3].map(|it| sign_votes(&network, it, 5, [Finalize(FIRST), Nullify]));

@@ -3,10 +3,10 @@
 use tovana_ledger::testkit::Actor::{self, Operator, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MemberStatus, Queries, VaultStatus};
-use tovana_protocol::{Action, Amount, BaseHeight, Era, Parameters, Vault};
+use tovana_protocol::{Action, Amount, BaseHeight,  Parameters, Vault};
 
 use super::vaults::{LEAVER, release_stake, retire_leaver};
-use super::{get_code, start_with_parameters};
+use super::{ERA, get_code, start_with_parameters};
 use crate::claims::{assign_vault, mine_claim};
 
 const ASSIGNEES: [Actor; 3] = [Operator(1), Operator(2), Operator(3)];
@@ -22,7 +22,7 @@ fn start_network() -> TestNetwork {
         claim_timeout: 0,
         ..Parameters::default()
     };
-    start_with_parameters(Era::Two, 5, parameters)
+    start_with_parameters(ERA, 5, parameters)
 }
 
 /// Returns the height at which an assignment that is made now expires.

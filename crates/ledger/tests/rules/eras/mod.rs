@@ -1,5 +1,5 @@
-//! What era 2 changes. Most tests run one history under each era, and expect a fault of era 1
-//! first and its absence second.
+//! What era 2 changes, and later eras keep. Most tests run one history under both [`ERAS`], and
+//! expect a fault of era 1 first and its absence second.
 
 mod data_posts;
 mod deferred_actions;
@@ -22,7 +22,10 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{LedgerError, Queries};
 use tovana_protocol::{Action, Era, Parameters, Vault};
 
+use super::ERA;
 use crate::claims::mine_claim;
+
+const ERAS: [Era; 2] = [Era::One, ERA];
 
 /// Returns an open network with one watcher. Short windows keep the tests quick.
 fn start_network(era: Era, operator_count: u32) -> TestNetwork {

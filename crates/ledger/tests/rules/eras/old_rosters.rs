@@ -5,9 +5,9 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::Transaction;
 use tovana_protocol::registry::Change;
-use tovana_protocol::{Action, Amount, DepositPurpose, Era, Vault};
+use tovana_protocol::{Action, Amount, DepositPurpose,  Vault};
 
-use super::{get_code, join_network, start_network};
+use super::{ERA, get_code, join_network, start_network};
 
 const AMOUNT: Amount = Amount(70_000);
 const ENTRANT: Actor = Watcher(1);
@@ -29,7 +29,7 @@ fn build_deposit(network: &mut TestNetwork, recipient: Actor) -> (Vault, Transac
 
 #[test]
 fn old_roster_cannot_redirect_a_deposit_that_a_new_watcher_signed() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (old_signers, old_height) = (network.list_seated_actors(), network.get_height());
     let (own_vault, own_deposit) = build_deposit(&mut network, Operator(0));
     network.mine_block(vec![own_deposit]);
@@ -49,7 +49,7 @@ fn old_roster_cannot_redirect_a_deposit_that_a_new_watcher_signed() {
 
 #[test]
 fn old_roster_registers_vaults_during_the_admission_delay_and_after_a_retirement() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (vault, _) = build_deposit(&mut network, RECIPIENT);
     let registration =
         network.certify_vault(&vault, &network.list_seated_actors(), network.get_height());
@@ -68,7 +68,7 @@ fn old_roster_registers_vaults_during_the_admission_delay_and_after_a_retirement
 #[test]
 fn old_roster_commits_an_upgrade_only_during_the_admission_delay() {
     let has_committed = [2, 1].map(|remaining_blocks| {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let commit =
             network.build_commit(network.build_upgrade_terms(), &network.list_seated_actors());
         seat_entrant(&mut network, remaining_blocks);
@@ -81,7 +81,7 @@ fn old_roster_commits_an_upgrade_only_during_the_admission_delay() {
 #[test]
 fn commit_outlasts_an_outage_while_its_signers_are_a_quorum() {
     let has_committed = [0, 1, 2].map(|replaced_count| {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let commit =
             network.build_commit(network.build_upgrade_terms(), &network.list_seated_actors());
         for index in 0..replaced_count {
@@ -102,7 +102,7 @@ fn commit_outlasts_an_outage_while_its_signers_are_a_quorum() {
 #[test]
 #[should_panic(expected = "the old roster has taken the deposit")]
 fn roster_with_a_lapsed_lease_cannot_redirect_a_later_deposit() {
-    let mut network = TestNetwork::from_era(Era::Two, Default::default(), 4, 2);
+    let mut network = TestNetwork::from_era(ERA, Default::default(), 4, 2);
     network.fund_genesis();
     network.mine_blocks(network.config.parameters.cosigner_lease);
     network.mine_renewal(Watcher(0));
@@ -123,7 +123,7 @@ fn roster_with_a_lapsed_lease_cannot_redirect_a_later_deposit() {
 #[test]
 #[should_panic(expected = "the coalition has taken the vault")]
 fn credit_from_a_lapse_cannot_redeem_a_later_vault_and_keep_its_own() {
-    let mut network = TestNetwork::from_era(Era::Two, Default::default(), 4, 2);
+    let mut network = TestNetwork::from_era(ERA, Default::default(), 4, 2);
     network.fund_genesis();
     network.mine_blocks(network.config.parameters.cosigner_lease);
     network.mine_renewal(Watcher(0));

@@ -9,7 +9,7 @@ use tovana_protocol::{
     Action, Amount, DepositPurpose, Era, Operation, Segment, SignedAction, encode,
 };
 
-use super::{get_code, join_network, start_network};
+use super::{ERAS, ERA, get_code, join_network, start_network};
 
 const AMOUNT: Amount = Amount(70_000);
 const DEPOSITOR: Actor = User(9);
@@ -56,12 +56,12 @@ fn logged_registration_survives_an_outage_whenever_its_deposit_confirms() {
             network.get_balance(DEPOSITOR)
         })
     };
-    assert_eq!(Era::ALL.map(run_history), [[Amount::ZERO; 2], [AMOUNT; 2]]);
+    assert_eq!(ERAS.map(run_history), [[Amount::ZERO; 2], [AMOUNT; 2]]);
 }
 
 #[test]
 fn unfunded_certificate_expires_for_posts_and_once_the_log_imports_again() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (registration, _) = certify_deposit(&mut network);
     simulate_outage(&mut network);
     let posted = network.build_posted(std::slice::from_ref(&registration));
@@ -74,7 +74,7 @@ fn unfunded_certificate_expires_for_posts_and_once_the_log_imports_again() {
 #[test]
 fn deposit_that_confirmed_in_time_is_registered_at_any_later_height() {
     let balances = [0, 1].map(|late_blocks| {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (registration, deposit) = certify_deposit(&mut network);
         network.mine_blocks(network.config.parameters.certificate_lifetime - 1 + late_blocks);
         network.mine_block(vec![deposit]);
@@ -87,7 +87,7 @@ fn deposit_that_confirmed_in_time_is_registered_at_any_later_height() {
 
 #[test]
 fn former_watcher_cannot_register_an_old_output() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (registration, deposit) = certify_deposit(&mut network);
     network.mine_block(vec![deposit]);
     join_network(&mut network, Watcher(1)).unwrap();
@@ -116,12 +116,12 @@ fn payout_that_confirms_after_an_outage_debits_its_sender_and_credits_its_payer(
             [STARTING_BALANCE.0 - network.get_balance(OWNER).0, network.get_balance(Operator(0)).0]
         })
     };
-    assert_eq!(Era::ALL.map(run_history), [[[0; 2]; 2], [[71_000; 2]; 2]]);
+    assert_eq!(ERAS.map(run_history), [[[0; 2]; 2], [[71_000; 2]; 2]]);
 }
 
 #[test]
 fn logged_application_of_a_watcher_survives_an_outage() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     network.deposit(Watcher(1), network.config.parameters.watcher_stake);
     network.mine_admission(Watcher(1));
     simulate_outage(&mut network);
@@ -152,7 +152,7 @@ fn log_transfers(network: &mut TestNetwork, transfers: &[(u64, u64)]) -> Vec<&'s
 
 #[test]
 fn overtaken_transfer_shares_the_nonce_of_a_forced_exit_once() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     force_exit(&mut network, 0, AMOUNT);
     force_exit(&mut network, 0, AMOUNT);
     let codes = log_transfers(&mut network, &[(0, 700), (0, 700), (1, 20), (1, 20)]);
@@ -161,7 +161,7 @@ fn overtaken_transfer_shares_the_nonce_of_a_forced_exit_once() {
 
 #[test]
 fn overtaken_transfer_skips_only_the_nonce_of_a_forced_exit() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     force_exit(&mut network, 1, AMOUNT);
     let codes = log_transfers(&mut network, &[(0, 700), (3, 1), (2, 20), (1, 1), (2, 20)]);
     assert_eq!(codes, ["nonce_gap", "nonce_used", "nonce_used"]);
@@ -170,7 +170,7 @@ fn overtaken_transfer_skips_only_the_nonce_of_a_forced_exit() {
 
 #[test]
 fn exit_with_a_used_nonce_allows_no_replay() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     assert!(log_transfers(&mut network, &[(0, 700)]).is_empty());
     force_exit(&mut network, 0, AMOUNT);
     assert_eq!(log_transfers(&mut network, &[(0, 700)]), ["nonce_used"]);
@@ -178,7 +178,7 @@ fn exit_with_a_used_nonce_allows_no_replay() {
 
 #[test]
 fn nonce_of_a_forced_exit_is_not_shared_after_the_log_has_imported_again() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     force_exit(&mut network, 0, AMOUNT);
     network.mine_blocks(1);
     assert_eq!(log_transfers(&mut network, &[(0, 700)]), ["nonce_used"]);
@@ -188,7 +188,7 @@ fn nonce_of_a_forced_exit_is_not_shared_after_the_log_has_imported_again() {
 
 #[test]
 fn transfer_that_lost_its_funds_to_an_exit_voids_no_later_receipt() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let half = STARTING_BALANCE.0 / 2;
     force_exit(&mut network, 9, Amount(half));
     assert_eq!(log_transfers(&mut network, &[(0, half), (1, 20)]), ["insufficient_balance"]);
@@ -199,7 +199,7 @@ fn transfer_that_lost_its_funds_to_an_exit_voids_no_later_receipt() {
 #[test]
 fn paid_exit_that_overtook_its_funds_is_debited_once_and_voids_no_later_receipt() {
     for is_log_resumed in [false, true] {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
         let transfer = Action::Transfer { recipient: DEPOSITOR.get_address(), amount: Amount(700) };
         let [exit, transfer] =
@@ -227,7 +227,7 @@ fn paid_exit_that_overtook_its_funds_is_debited_once_and_voids_no_later_receipt(
 
 #[test]
 fn exits_that_overtook_a_transfer_use_their_nonces_after_it() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     [1, 2, 9].into_iter().for_each(|nonce| force_exit(&mut network, nonce, AMOUNT));
     assert!(log_transfers(&mut network, &[(0, 700)]).is_empty());
     network.mine_blocks(1);
@@ -238,7 +238,7 @@ fn exits_that_overtook_a_transfer_use_their_nonces_after_it() {
 #[test]
 fn transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_it() {
     let balances = [true, false].map(|is_credit_overtaken| {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let half = Amount(STARTING_BALANCE.0 / 2);
         force_exit(&mut network, 1, half);
         assert_eq!(log_transfers(&mut network, &[(0, half.0)]), ["insufficient_balance"]);
@@ -258,7 +258,7 @@ fn transfer_that_an_exit_overtook_executes_once_if_a_later_logged_credit_funds_i
 
 #[test]
 fn deferred_exit_executes_after_the_deferred_transfer_that_funds_it() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let half = Amount(STARTING_BALANCE.0 / 2);
     force_exit(&mut network, 1, half);
     let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
@@ -284,7 +284,7 @@ fn deferred_exit_outlasts_its_deadline_and_ends_inclusion_timeout_after_the_log_
         |it| it.mine_blocks(it.config.parameters.inclusion_timeout + 2),
     ];
     let pending_counts = interruptions.map(|interrupt| {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, _) = network.build_withdrawal(RECIPIENT, AMOUNT);
         let exit = network.sign_action(RECIPIENT, TestNetwork::build_exit(&withdrawal));
         let posted = network.build_posted(&[exit]);

@@ -4,11 +4,11 @@ use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::STARTING_BALANCE;
 use tovana_ledger::{FEE_ACCOUNT, LedgerError, Queries};
 use tovana_protocol::{
-    Action, Amount, Digest, Era, MAX_REFERENCE_BYTES, Operation, Payment, PaymentIdentity,
+    Action, Amount, Digest,  MAX_REFERENCE_BYTES, Operation, Payment, PaymentIdentity,
     PaymentKind, Salt, SignedAction,
 };
 
-use super::start_network;
+use super::{ERAS, ERA, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
 
@@ -44,12 +44,12 @@ fn transfers_and_new_accounts_pay_fees_that_the_members_share() {
         let shares = [Operator(5), Watcher(0)].map(|member| network.get_balance(member).0);
         (fees, shares, network.state.get_account(&FEE_ACCOUNT).balance.0)
     };
-    assert_eq!(Era::ALL.map(run_history), [([0, 0], [0, 0], 0), ([110, 10], [17, 17], 1)]);
+    assert_eq!(ERAS.map(run_history), [([0, 0], [0, 0], 0), ([110, 10], [17, 17], 1)]);
 }
 
 #[test]
 fn failed_payment_is_not_charged_and_does_not_use_its_key() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (reference, affordable) = ("a".repeat(MAX_REFERENCE_BYTES + 1), STARTING_BALANCE.0 - 210);
     for (action, code) in [
         (build_transfer(1, "", affordable + 1), "insufficient_balance"),
@@ -64,7 +64,7 @@ fn failed_payment_is_not_charged_and_does_not_use_its_key() {
 
 #[test]
 fn payment_executes_once_for_each_sender_and_key() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     for (sender, action, expected) in [
         (SENDER, build_transfer(1, "invoice 7", 500), Ok(())),
         (SENDER, build_transfer(2, "invoice 7", 500), Ok(())),
@@ -92,7 +92,7 @@ fn payment_executes_once_for_each_sender_and_key() {
 
 #[test]
 fn withdrawal_retried_with_another_connector_is_a_duplicate() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     for expected in [Ok(()), Err(LedgerError::DuplicatePayment { nonce: 0 })] {
         let (withdrawal, _) = network.build_withdrawal(SENDER, Amount(500));
         let action = build_payment(1, "", PaymentKind::Withdraw(withdrawal.into()));
@@ -103,7 +103,7 @@ fn withdrawal_retried_with_another_connector_is_a_duplicate() {
 
 #[test]
 fn key_refuses_a_repeat_at_any_age() {
-    let mut network = start_network(Era::Two, 1);
+    let mut network = start_network(ERA, 1);
     for (key, block_count) in [(1, 0), (2, 91 * 1_440), (3, 1_440)] {
         network.mine_blocks(block_count);
         network.execute_action(SENDER, build_transfer(key, "", 1)).unwrap();
@@ -119,7 +119,7 @@ fn build_row(identity: PaymentIdentity) -> Payment {
 
 #[test]
 fn salted_payments_are_distinct_and_add_no_state() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     // The first fee creates the fee account.
     let record_count = network.state.len() + 1;
     let [first, second] = [1, 2].map(|byte| {
@@ -134,7 +134,7 @@ fn salted_payments_are_distinct_and_add_no_state() {
 
 #[test]
 fn payroll_takes_one_record_and_each_row_executes_once_in_order() {
-    let (mut network, key) = (start_network(Era::Two, 4), Digest([1; 32]));
+    let (mut network, key) = (start_network(ERA, 4), Digest([1; 32]));
     let build_next = |row: &Payment| {
         Some(build_row(PaymentIdentity::Key { key, previous: row.compute_chain_digest() }))
     };
@@ -154,7 +154,7 @@ fn payroll_takes_one_record_and_each_row_executes_once_in_order() {
 
 #[test]
 fn posted_withdrawal_with_a_key_ignores_its_nonce_and_pays_for_its_record() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (withdrawal, _) = network.build_withdrawal(SENDER, Amount(500));
     let expected_balance = STARTING_BALANCE.0 - 500 - withdrawal.fee.0 - 100;
     let action = build_payment(1, "", PaymentKind::Withdraw(withdrawal.into()));
@@ -171,7 +171,7 @@ fn posted_withdrawal_with_a_key_ignores_its_nonce_and_pays_for_its_record() {
 
 #[test]
 fn lock_admits_the_withdrawals_of_one_owner_on_both_routes() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let build_identity = |key, owner| {
         let [key, lock, owner] = [key, 9, owner].map(|byte| Digest([byte; 32]));
         PaymentIdentity::Locked { key, lock, owner }

@@ -9,7 +9,7 @@ use tovana_protocol::{
     Action, Amount, AmountRedeem, DepositPurpose, Era, MAX_AMOUNT_REDEEM_VAULTS, Operation, Vault,
 };
 
-use super::{get_code, start_network};
+use super::{ERAS, ERA, get_code, start_network};
 use crate::claims::mine_claim;
 
 const AMOUNT: Amount = Amount(70_000);
@@ -42,13 +42,13 @@ fn import_release(
 
 #[test]
 fn release_repays_every_vault_and_slashes_nobody() {
-    let results = Era::ALL.map(|era| import_release(era, |_, _| {}));
+    let results = ERAS.map(|era| import_release(era, |_, _| {}));
     assert_eq!(results, [([false; 2], true), ([true; 2], false)]);
 }
 
 #[test]
 fn withheld_release_is_valid_during_forced_progress() {
-    let result = import_release(Era::Two, |network, _| {
+    let result = import_release(ERA, |network, _| {
         let post = network.build_posted(&[]);
         network.mine_block(vec![post]);
         network.mine_blocks(network.config.parameters.inclusion_timeout);
@@ -59,7 +59,7 @@ fn withheld_release_is_valid_during_forced_progress() {
 
 #[test]
 fn another_input_does_not_change_the_verdict_on_a_vault() {
-    let result = import_release(Era::Two, |network, release| {
+    let result = import_release(ERA, |network, release| {
         let (unregistered, deposit) =
             network.build_deposit(RIVAL.get_address(), AMOUNT, DepositPurpose::Balance);
         network.mine_block(vec![deposit]);
@@ -76,14 +76,14 @@ fn vault_without_its_own_full_payment_to_the_assignee_is_stolen() {
         |release| release.outputs.truncate(1),
     ];
     for mutate_release in mutations {
-        let result = import_release(Era::Two, |_, release| mutate_release(release));
+        let result = import_release(ERA, |_, release| mutate_release(release));
         assert_eq!(result, ([true, false], true));
     }
 }
 
 #[test]
 fn release_of_a_free_vault_slashes_its_signers() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let vault = network.deposit(ASSIGNEE, AMOUNT);
     network.mine_block(vec![network.build_release(ASSIGNEE, &[vault])]);
     assert_eq!(network.get_member(RIVAL).status, MemberStatus::Slashed);
@@ -92,7 +92,7 @@ fn release_of_a_free_vault_slashes_its_signers() {
 /// Settlement judges the Claim before its ledger has imported the Release.
 #[test]
 fn claim_after_a_release_that_left_its_leaf_keeps_the_verdict_of_settlement() {
-    let (mut network, vaults) = assign_two_vaults(Era::Two);
+    let (mut network, vaults) = assign_two_vaults(ERA);
     let mut release = network.build_release(ASSIGNEE, &vaults);
     release.inputs.truncate(2);
     network.mine_block(vec![release]);
@@ -122,7 +122,7 @@ fn post_redeems(network: &mut TestNetwork, redeems: &[Operation]) -> Vec<u64> {
 
 #[test]
 fn rival_that_takes_the_named_vault_does_not_stall_a_posted_redeem() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let named = network.deposit(RIVAL, Amount(500_000));
     network.deposit(ASSIGNEE, Amount(510_000));
     for amount in [19_999, 300_000, 30_000, 150_000] {
@@ -136,7 +136,7 @@ fn rival_that_takes_the_named_vault_does_not_stall_a_posted_redeem() {
 
 #[test]
 fn posted_redeem_executes_once_whatever_the_nonce_is() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let [first, ..] = [0, 1, 2].map(|offset| network.deposit(ASSIGNEE, Amount(70_000 + offset)));
     let redeems = [
         sign_redeem(&network, 0, 1, &[]),
@@ -156,7 +156,7 @@ fn posted_redeem_executes_once_whatever_the_nonce_is() {
 
 #[test]
 fn posted_redeem_is_limited_by_the_balance_and_the_vault_count() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let vaults = [(); MAX_AMOUNT_REDEEM_VAULTS + 1].map(|()| network.deposit(ASSIGNEE, AMOUNT));
     network.deposit(RIVAL, AMOUNT);
     for (counter, named, expected_count) in [(0, &vaults[..], 0), (0, &[], 32), (1, &[], 33)] {

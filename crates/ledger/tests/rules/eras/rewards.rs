@@ -4,9 +4,9 @@ use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TransactionPosition};
-use tovana_protocol::{Action, Amount, Era, Operation, Parameters, VaultIndex};
+use tovana_protocol::{Action, Amount,  Operation, Parameters, VaultIndex};
 
-use super::{
+use super::{ERAS, ERA, 
     claim_vaults, join_network, repay_vaults, start_network, start_with_parameters, sum_holdings,
 };
 use crate::claims::mine_claim;
@@ -57,12 +57,12 @@ fn false_claim_costs_half_a_stake_and_rewards_the_watcher() {
             network.get_balance(Watcher(0)).0,
         )
     };
-    assert_eq!(Era::ALL.map(run_history), [(0, 0), (1_000_000_000, 200_000_000)]);
+    assert_eq!(ERAS.map(run_history), [(0, 0), (1_000_000_000, 200_000_000)]);
 }
 
 #[test]
 fn only_the_first_forfeit_and_rejects_of_false_claims_are_rewarded() {
-    let mut network = start_network(Era::Two, 5);
+    let mut network = start_network(ERA, 5);
     let Parameters { game_timeout, challenge_reward, reject_reward, .. } =
         network.config.parameters;
     let vault = network.deposit(CLAIMANT, Amount(10_000));
@@ -96,7 +96,7 @@ fn frivolous_challenges_move_no_stake() {
         move_stake_to_accomplice(&mut network, CLAIMANT);
         network.get_balance(ACCOMPLICE).0
     };
-    assert_eq!(Era::ALL.map(run_history), [500_000_000, 0]);
+    assert_eq!(ERAS.map(run_history), [500_000_000, 0]);
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn reject_of_a_true_claim_sets_the_claim_floor() {
             network.state.get_claim_floor(&CLAIMANT.get_address()) > vault.index
         })
     };
-    assert_eq!(Era::ALL.map(run_history), [[false, false], [false, true]]);
+    assert_eq!(ERAS.map(run_history), [[false, false], [false, true]]);
 }
 
 /// A high `rollover_fee` stands for thousands of vaults.
@@ -134,8 +134,8 @@ fn rollover_fees_follow_the_amount_and_stop_at_a_floor() {
         repay_vaults(&mut network, Operator(3), &vaults);
         network.get_member(Operator(0)).stake.0
     };
-    assert_eq!(Era::ALL.map(|era| get_stake_after_rollovers(era, 20_000)), [0, 999_999_998]);
-    assert_eq!(get_stake_after_rollovers(Era::Two, 10u64.pow(13)), 625_000_000);
+    assert_eq!(ERAS.map(|era| get_stake_after_rollovers(era, 20_000)), [0, 999_999_998]);
+    assert_eq!(get_stake_after_rollovers(ERA, 10u64.pow(13)), 625_000_000);
 }
 
 #[test]
@@ -161,6 +161,6 @@ fn late_payment_takes_nothing_from_stakes() {
         network.get_balance(payer).0 - total
     };
     for (payer, amount) in [(Watcher(0), 1), (Watcher(0), 900_000_000), (User(9), 900_000_000)] {
-        assert_eq!(Era::ALL.map(|era| sum_premiums(era, payer, amount)), [80_000, 0]);
+        assert_eq!(ERAS.map(|era| sum_premiums(era, payer, amount)), [80_000, 0]);
     }
 }

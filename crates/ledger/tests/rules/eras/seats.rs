@@ -5,9 +5,9 @@ use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
 use tovana_protocol::base::{OutputKey, Tag, TxOut};
-use tovana_protocol::{Action, Amount, Era, Member, Parameters, RootProof, Signature};
+use tovana_protocol::{Action, Amount,  Member, Parameters, RootProof, Signature};
 
-use super::{get_code, join_network, start_network};
+use super::{ERAS, ERA, get_code, join_network, start_network};
 use crate::membership::finish_epoch;
 
 /// Mines `epoch_count` epochs, in each of which the first `live_count` operators post a heartbeat.
@@ -29,11 +29,11 @@ fn outage_costs_no_operator_its_seat() {
         network.get_member(Operator(4)).status
     };
     assert_eq!(
-        Era::ALL.map(|era| run_history(era, 0)),
+        ERAS.map(|era| run_history(era, 0)),
         [MemberStatus::Seated, MemberStatus::Queued]
     );
     assert_eq!(
-        [2, 3].map(|count| run_history(Era::Two, count)),
+        [2, 3].map(|count| run_history(ERA, count)),
         [MemberStatus::Queued, MemberStatus::Seated]
     );
 }
@@ -55,7 +55,7 @@ fn incumbents_remain_a_quorum_of_a_shrunken_committee() {
                 (0..13).filter(|index| network.get_member(Operator(*index)).has_seat());
             incumbents.count() >= network.state.get_committee().get_quorum()
         };
-        assert_eq!(Era::ALL.map(run_history), [false, true]);
+        assert_eq!(ERAS.map(run_history), [false, true]);
     }
 }
 
@@ -65,9 +65,9 @@ fn operator_needs_the_approval_of_more_than_a_third() {
         let mut network = start_network(era, 5);
         get_code(network.execute_action(User(0), network.build_join(User(0), &[])))
     };
-    assert_eq!(Era::ALL.map(join_unapproved), [Ok(()), Err("invalid_application")]);
+    assert_eq!(ERAS.map(join_unapproved), [Ok(()), Err("invalid_application")]);
 
-    let mut network = start_network(Era::Two, 5);
+    let mut network = start_network(ERA, 5);
     let approvers = [Operator(0), Operator(1), Watcher(0)];
     let mut forged = network.build_join(User(0), &approvers);
     if let Action::JoinWithProof { application, .. } = &mut forged {
@@ -88,7 +88,7 @@ fn operator_needs_the_approval_of_more_than_a_third() {
 fn applicant_cannot_take_the_musig_key_of_another() {
     let run_history = |era| {
         let mut network = start_network(era, 4);
-        let approvers = if era == Era::Two { network.list_seated_actors() } else { Vec::new() };
+        let approvers = if era == ERA { network.list_seated_actors() } else { Vec::new() };
         let honest = network.build_join(User(0), &approvers);
         let (Action::Join(original) | Action::JoinWithProof { application: original, .. }) =
             &honest
@@ -104,7 +104,7 @@ fn applicant_cannot_take_the_musig_key_of_another() {
         }
         get_code(network.execute_action(User(0), honest))
     };
-    assert_eq!(Era::ALL.map(run_history), [Err("invalid_application"), Ok(())]);
+    assert_eq!(ERAS.map(run_history), [Err("invalid_application"), Ok(())]);
 }
 
 #[test]
@@ -125,12 +125,12 @@ fn standing_watchers_past_their_notice_are_released() {
         post_heartbeats(&mut network, 4, certificate_lifetime / epoch_length + 1);
         (network.state.list_standing_watchers().len(), network.get_balance(User(101)) == bond)
     };
-    assert_eq!(Era::ALL.map(run_history), [(MAX_STANDING_WATCHERS, false), (1, true)]);
+    assert_eq!(ERAS.map(run_history), [(MAX_STANDING_WATCHERS, false), (1, true)]);
 }
 
 #[test]
 fn applicant_cannot_take_the_claim_root_of_another() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let approvers = network.list_seated_actors();
     let [victim, mut thief] = [0, 1].map(|index| network.build_join(User(index), &approvers));
     let (
@@ -169,13 +169,13 @@ fn announcements_are_limited_for_each_height() {
             (0..9).flat_map(|_| network.execute_action(Operator(0), action.clone())).count()
         })
     };
-    assert_eq!(Era::ALL.map(run_history), [[9, 9], [4, 4]]);
+    assert_eq!(ERAS.map(run_history), [[9, 9], [4, 4]]);
 }
 
 /// Otherwise the tolerated liars and the first honest operators to return evict all the others.
 #[test]
 fn silence_counts_only_from_the_end_of_an_outage() {
-    let mut network = start_network(Era::Two, 10);
+    let mut network = start_network(ERA, 10);
     post_heartbeats(&mut network, 0, 5);
     let committee_sizes = [4, 1].map(|epoch_count| {
         post_heartbeats(&mut network, 6, epoch_count);

@@ -7,7 +7,7 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::Transaction;
 use tovana_protocol::{Amount, DepositPurpose, Era, Segment, SignedAction};
 
-use super::start_network;
+use super::{ERA, start_network};
 
 const AMOUNT: Amount = Amount(70_000);
 const OWNER: Actor = User(0);
@@ -26,7 +26,7 @@ fn mine_entry(network: &mut TestNetwork, transaction: Transaction, kind: EntryKi
 #[test]
 fn exit_and_its_payout_have_one_nonce() {
     for (signed_nonce, expected) in [(0, 0), (5, 1 << 52)] {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         let (key, action) = (OWNER.derive_key(), TestNetwork::build_exit(&withdrawal));
         let exit = SignedAction::sign(&network.config.network_id, &key, signed_nonce, action);

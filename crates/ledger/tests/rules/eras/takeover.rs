@@ -12,7 +12,7 @@ use tovana_protocol::{
 };
 
 use super::seats::post_heartbeats;
-use super::start_network;
+use super::{ERAS, ERA, start_network};
 use crate::claims::mine_claim;
 
 fn derive_keys(indexes: Range<u32>) -> Vec<SecretKey> {
@@ -68,8 +68,8 @@ fn lose_quorum(era: Era, live_count: u32) -> TestNetwork {
 #[test]
 fn majority_resumes_after_more_than_a_third_has_vanished() {
     assert_eq!(draft_takeover(&lose_quorum(Era::One, 6)), None);
-    assert_eq!(draft_takeover(&lose_quorum(Era::Two, 5)), None);
-    let network = &mut lose_quorum(Era::Two, 6);
+    assert_eq!(draft_takeover(&lose_quorum(ERA, 5)), None);
+    let network = &mut lose_quorum(ERA, 6);
     let draft = draft_takeover(network).unwrap();
     assert!(!post_checkpoint(network, 0..6, 0..6));
     assert!(!post_takeover(network, draft.clone(), 0..4));
@@ -97,7 +97,7 @@ fn majority_resumes_after_more_than_a_third_has_vanished() {
 
 #[test]
 fn longer_certified_log_cancels_a_takeover() {
-    let network = &mut lose_quorum(Era::Two, 6);
+    let network = &mut lose_quorum(ERA, 6);
     let draft = draft_takeover(network).unwrap();
     assert!(post_checkpoint(network, 0..10, 3..10));
     assert!(!post_takeover(network, draft, 0..6));
@@ -105,7 +105,7 @@ fn longer_certified_log_cancels_a_takeover() {
 
 #[test]
 fn slashed_quorum_that_keeps_checkpointing_loses_the_side_chain() {
-    let network = &mut start_network(Era::Two, 13);
+    let network = &mut start_network(ERA, 13);
     (0..9).for_each(|index| assert!(!mine_claim(network, Operator(index), VaultIndex(0))));
     let mut admitted_count = 0;
     while draft_takeover(network).is_none() {
@@ -130,7 +130,7 @@ fn slashed_voters_need_more_than_a_third_of_the_elected_committee_only_in_era_2(
         }
         [0..9, 1..10, 2..11].map(|voters| post_checkpoint(&mut network.clone(), 0..13, voters))
     };
-    assert_eq!(Era::ALL.map(run_history), [[true; 3], [false, false, true]]);
+    assert_eq!(ERAS.map(run_history), [[true; 3], [false, false, true]]);
 }
 
 #[test]
@@ -144,12 +144,12 @@ fn head_judges_a_claim_true_that_only_a_forced_import_backs() {
         network.mine_blocks(2 * network.config.parameters.inclusion_timeout);
         mine_claim(&mut network, Operator(0), vault.index)
     };
-    assert_eq!(Era::ALL.map(run_history), [false, true]);
+    assert_eq!(ERAS.map(run_history), [false, true]);
 }
 
 #[test]
 fn only_a_failing_action_is_skipped_and_only_after_a_recent_takeover() {
-    let network = &mut lose_quorum(Era::Two, 6);
+    let network = &mut lose_quorum(ERA, 6);
     let (network_id, recipient) = (network.config.network_id, User(1).get_address());
     let sign_transfer = |user, nonce, amount| {
         let transfer = Action::Transfer { recipient, amount: Amount(amount) };

@@ -6,7 +6,7 @@ use tovana_protocol::{
     Action, Amount, COMMIT_ANCHOR_VOUT, DepositPurpose, Era, UpgradeTerms, Vault, VaultIndex,
 };
 
-use super::{claim_vaults, get_code, start_network};
+use super::{ERAS, ERA, claim_vaults, get_code, start_network};
 
 const AMOUNT: Amount = Amount(1_000_000);
 const USER: Actor = Actor::User(0);
@@ -37,7 +37,7 @@ fn settle_roster(network: &mut TestNetwork) {
 
 #[test]
 fn sweeps_replace_every_vault_and_change_no_total() {
-    for era in Era::ALL {
+    for era in ERAS {
         let mut network = start_network(era, 4);
         let (totals, network_id) = (network.state.get_totals(), network.config.network_id);
         let commit = network.mine_commit();
@@ -48,7 +48,7 @@ fn sweeps_replace_every_vault_and_change_no_total() {
         assert_eq!(network.config, tovana_ledger::Config::from_genesis(&genesis));
         assert_eq!(
             (network.config.rules.get_era(), network.config.network_id),
-            (Era::Two, network_id)
+            (era.max(Era::Two), network_id)
         );
         assert_eq!(genesis.to_original(), network.genesis);
         assert_eq!(network.state.get_totals(), totals);
@@ -143,7 +143,7 @@ fn spend_without_a_connector_of_the_commit_slashes_the_signers() {
 
 #[test]
 fn deposit_in_flight_is_credited_once_whenever_it_confirms() {
-    for (era, is_funded_first) in Era::ALL.into_iter().flat_map(|era| [(era, false), (era, true)]) {
+    for (era, is_funded_first) in ERAS.into_iter().flat_map(|era| [(era, false), (era, true)]) {
         let mut network = start_network(era, 4);
         let expected = network.get_balance(USER).saturating_add(AMOUNT);
         let (vault, deposit) = register_vault(&mut network);
@@ -182,7 +182,7 @@ fn unfunded_vault_of_era_1_unlocks_no_stake_when_it_is_swept() {
 
 #[test]
 fn certificate_of_the_old_era_is_refused() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (vault, _) = network.build_deposit(USER.get_address(), AMOUNT, DepositPurpose::Balance);
     let registration =
         network.certify_vault(&vault, &network.list_seated_actors(), network.get_height());

@@ -5,9 +5,9 @@ use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::registry::Change;
-use tovana_protocol::{Action, Amount, DepositConflict, DepositPurpose, Era, Operation, Vault};
+use tovana_protocol::{Action, Amount, DepositConflict, DepositPurpose,  Operation, Vault};
 
-use super::{claim_vaults, get_code, join_network, repay_vaults, start_network};
+use super::{ERAS, ERA, claim_vaults, get_code, join_network, repay_vaults, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
 
@@ -66,12 +66,12 @@ fn unfunded_vault_locks_stakes_until_it_can_never_be_funded() {
         assert!(release_stake(&mut network));
         (is_released_while_fundable, network.state.list_registered_vaults().count())
     };
-    assert_eq!(Era::ALL.map(run_history), [(true, 1), (false, 0)]);
+    assert_eq!(ERAS.map(run_history), [(true, 1), (false, 0)]);
 }
 
 #[test]
 fn fundable_vault_cannot_be_cancelled() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let (vault, deposit) = register_vault(&mut network, AMOUNT).unwrap();
     let unrelated = network.build_spend(&[], Vec::new());
     let (input, forged) =
@@ -109,7 +109,7 @@ fn redeem_does_not_delay_the_release_of_a_stake() {
         network.execute_action(LEAVER, Action::Redeem { vault_indexes }).unwrap();
         get_code(network.execute_action(LEAVER, Action::ReleaseStake))
     };
-    assert_eq!(Era::ALL.map(run_history), [Err("claims_unresolved"), Ok(())]);
+    assert_eq!(ERAS.map(run_history), [Err("claims_unresolved"), Ok(())]);
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn posted_redeem_skips_a_vault_that_another_member_took() {
         network.mine_block(vec![posted]);
         (network.get_member(Watcher(0)).assignment_count, network.get_balance(Watcher(0)))
     };
-    assert_eq!(Era::ALL.map(run_history), [(0, AMOUNT), (1, Amount::ZERO)]);
+    assert_eq!(ERAS.map(run_history), [(0, AMOUNT), (1, Amount::ZERO)]);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn vault_needs_a_rollover_after_its_only_watcher_leaves() {
         finish_epoch(&mut network);
         network.state.needs_rollover(&signer_set)
     };
-    assert_eq!(Era::ALL.map(run_history), [false, true]);
+    assert_eq!(ERAS.map(run_history), [false, true]);
 }
 
 #[test]
@@ -153,7 +153,7 @@ fn vault_has_a_minimum_amount() {
         [9_999, 10_000].map(|amount| register_vault(&mut network, Amount(amount)).err())
     };
     assert_eq!(
-        Era::ALL.map(run_history),
+        ERAS.map(run_history),
         [[None, None], [Some("vault_amount_out_of_range"), None]]
     );
 }

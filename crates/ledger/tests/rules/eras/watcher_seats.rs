@@ -5,10 +5,10 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{LedgerError, MemberStatus, Queries, schedule};
 use tovana_protocol::base::Tag;
 use tovana_protocol::registry::{Change, RegistryTag};
-use tovana_protocol::{Action, Amount, Era, MAX_COSIGNING_WATCHERS, Parameters};
+use tovana_protocol::{Action, Amount,  MAX_COSIGNING_WATCHERS, Parameters};
 
 use super::seats::post_heartbeats;
-use super::{get_code, join_network, start_network};
+use super::{ERAS, ERA, get_code, join_network, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
 
@@ -34,12 +34,12 @@ fn quorum_cannot_replace_a_watcher_as_soon_as_its_lease_lapses() {
         network.mine_block(vec![admission]);
         get_code(network.execute_action(Watcher(1), network.build_join(Watcher(1), &operators)))
     };
-    assert_eq!(Era::ALL.map(run_history), [Ok(()), Err("not_registered")]);
+    assert_eq!(ERAS.map(run_history), [Ok(()), Err("not_registered")]);
 }
 
 #[test]
 fn seats_leases_and_free_demands_follow_the_registry() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let list_live = |it: &TestNetwork| it.state.get_roster(it.get_height()).unwrap().live_watchers;
     let [first, second] = [0, 1].map(|index| Watcher(index).get_address());
     join_network(&mut network, Watcher(1)).unwrap();
@@ -80,14 +80,14 @@ fn silent_cosigning_watchers_lose_their_seats() {
             network.state.get_roster(network.get_height()).unwrap().cosigning_watchers.len()
         })
     };
-    assert_eq!(Era::ALL.map(run_history), [[16, 16], [16, 1]]);
+    assert_eq!(ERAS.map(run_history), [[16, 16], [16, 1]]);
 }
 
 #[test]
 fn standing_watcher_needs_a_lease_and_loses_its_slot_without_one() {
     let run_history = |era| {
         let mut network = start_network(era, 4);
-        if era == Era::Two {
+        if era == ERA {
             assert_refused(post_bond(&mut network, User(0)), "not_registered");
         }
         for actor in [User(0), User(1)] {
@@ -101,12 +101,12 @@ fn standing_watcher_needs_a_lease_and_loses_its_slot_without_one() {
         }
         [0, 1].map(|index| network.state.get_standing_watcher(&User(index).get_address()).is_some())
     };
-    assert_eq!(Era::ALL.map(run_history), [[true, true], [true, false]]);
+    assert_eq!(ERAS.map(run_history), [[true, true], [true, false]]);
 }
 
 #[test]
 fn late_genesis_members_keep_their_seats_until_the_ledger_opens() {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 5, 2);
+    let mut network = TestNetwork::from_era(ERA, Parameters::default(), 5, 2);
     let late_members = [Actor::Operator(4), Watcher(1)];
     network.mine_blocks(network.config.parameters.cosigner_lease);
     let announcement = RegistryTag::Announcement(vec![Watcher(1).get_address()]);

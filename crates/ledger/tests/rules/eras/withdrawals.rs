@@ -10,7 +10,7 @@ use tovana_protocol::{
     encode,
 };
 
-use super::{get_code, start_network};
+use super::{ERAS, ERA, get_code, start_network};
 use crate::assert_refused;
 
 const AMOUNT: Amount = Amount(50_000);
@@ -35,7 +35,7 @@ fn withdraw(
 
 fn build_action(network: &TestNetwork, kind: ActionKind, withdrawal: &Withdrawal) -> Action {
     match (network.config.rules.get_era(), kind) {
-        (Era::Two, ActionKind::Pay) => TestNetwork::build_exit(withdrawal),
+        (ERA, ActionKind::Pay) => TestNetwork::build_exit(withdrawal),
         _ => Action::Withdraw(withdrawal.clone().into()),
     }
 }
@@ -88,7 +88,7 @@ fn posted_exit_executes_with_any_nonce_and_uses_only_the_next_one() {
             })
         };
         assert_eq!(
-            Era::ALL.map(run_history),
+            ERAS.map(run_history),
             [[(0, 1), (1, 2), (0, 1)], [(pending_count, 1), (1, 2), (pending_count, 1)]],
             "kind is {kind:?}"
         );
@@ -134,7 +134,7 @@ fn pending_withdrawal_of_era_1_is_found_by_its_connector_and_not_repeated() {
 fn exit_cannot_be_replayed_even_after_its_refund() {
     for kind in ACTION_KINDS {
         let nonce = if kind == ActionKind::Pay { 5 } else { 0 };
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         post_exit(&mut network, kind, &withdrawal, nonce);
         let spend = network.build_spend(&[withdrawal.connector.outpoint], Vec::new());
@@ -146,7 +146,7 @@ fn exit_cannot_be_replayed_even_after_its_refund() {
 
 #[test]
 fn logged_copy_of_a_forced_exit_only_uses_its_nonce() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let [exit, other] = [(); 2].map(|()| network.build_withdrawal(OWNER, AMOUNT).0);
     post_exit(&mut network, ActionKind::Pay, &exit, 1);
     let balance = network.get_balance(OWNER);
@@ -169,7 +169,7 @@ fn withdrawal_signed_again_with_another_fee_is_refused() {
             get_code(withdraw(&mut network, kind, &Withdrawal { fee: Amount(2_000), ..withdrawal }))
         };
         assert_eq!(
-            Era::ALL.map(run_history),
+            ERAS.map(run_history),
             [Ok(()), Err("duplicate_withdrawal")],
             "kind is {kind:?}"
         );
@@ -189,7 +189,7 @@ fn withdrawal_is_limited_to_what_a_payer_holds() {
             })
         };
         assert_eq!(
-            Era::ALL.map(run_history),
+            ERAS.map(run_history),
             [[None, None], [None, Some("withdrawal_too_large")]],
             "kind is {kind:?}"
         );
@@ -207,7 +207,7 @@ fn refunded_withdrawal_costs_the_refund_fee() {
             network.mine_block(vec![spend]);
             STARTING_BALANCE.0 - network.get_balance(OWNER).0
         };
-        assert_eq!(Era::ALL.map(run_history), [0, 1_000], "kind is {kind:?}");
+        assert_eq!(ERAS.map(run_history), [0, 1_000], "kind is {kind:?}");
     }
 }
 
@@ -230,14 +230,14 @@ fn failed_proofs_in_other_transactions_block_neither_route() {
             let _ = network.execute_operation(&logged);
             count_verified(&network)
         };
-        assert_eq!(Era::ALL.map(run_history), [0, 2], "kind is {kind:?}");
+        assert_eq!(ERAS.map(run_history), [0, 2], "kind is {kind:?}");
     }
 }
 
 #[test]
 fn logged_proofs_are_limited_by_the_bytes_that_they_read() {
     for kind in ACTION_KINDS {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
         withdraw(&mut network, kind, &withdrawal).unwrap();
         let large = network.build_spend(&[], vec![TxOut::to_anchor(); 30_000]);
@@ -258,7 +258,7 @@ fn logged_proofs_are_limited_by_the_bytes_that_they_read() {
 #[test]
 fn one_block_carries_800_exits_and_their_proofs() {
     for kind in ACTION_KINDS {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let mut operations = Vec::new();
         for nonce in 0..800 {
             let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
@@ -297,7 +297,7 @@ fn posted_operations_past_the_quota_of_their_transaction_do_not_execute() {
             assert_eq!(count_pending(&network), network.config.rules.count_postable(&exits));
             count_pending(&network)
         };
-        assert_eq!(Era::ALL.map(run_history), [100, expected_count], "kind is {kind:?}");
+        assert_eq!(ERAS.map(run_history), [100, expected_count], "kind is {kind:?}");
     }
 }
 
@@ -317,7 +317,7 @@ fn pending_withdrawals_expire_only_in_era_1() {
             })
         };
         assert_eq!(
-            Era::ALL.map(run_history),
+            ERAS.map(run_history),
             [[0; 2], [MAX_DUE_TASKS as usize + 10; 2]],
             "kind is {kind:?}"
         );
@@ -344,14 +344,14 @@ fn withdrawals_of_one_connector_carry_over_and_do_not_expire_once_paid() {
         assert_eq!(Some(network.get_balance(Operator(0))), amount.checked_mul(count.into()));
         deferred_count
     };
-    assert_eq!(Era::ALL.map(run_history), [0, 10]);
+    assert_eq!(ERAS.map(run_history), [0, 10]);
 }
 
 #[test]
 fn posted_operation_may_use_the_last_unit_of_the_quota() {
     for kind in ACTION_KINDS {
         let pending_counts = [0, 1].map(|excess| {
-            let mut network = start_network(Era::Two, 4);
+            let mut network = start_network(ERA, 4);
             let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
             let exit = encode(&sign_exit(&network, kind, &withdrawal, 0));
             let length = MAX_POSTED_COST - compute_posted_cost(&exit) - compute_posted_cost(&[]);
@@ -367,7 +367,7 @@ fn second_post_of_an_exit_is_reported_as_a_duplicate() {
     for kind in ACTION_KINDS {
         let expected_code =
             if kind == ActionKind::Pay { "duplicate_withdrawal" } else { "nonce_used" };
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         let error_codes = [(); 2].map(|()| {
             post_exit(&mut network, kind, &withdrawal, 0);
@@ -383,7 +383,7 @@ fn second_post_of_an_exit_is_reported_as_a_duplicate() {
 #[test]
 fn only_proofs_of_transactions_over_16_kib_share_a_quarter_of_the_quota() {
     for kind in ACTION_KINDS {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         withdraw(&mut network, kind, &withdrawal).unwrap();
         // The input and the output take 50 bytes beside the script, and 32 bytes cost one unit.
@@ -401,7 +401,7 @@ fn only_proofs_of_transactions_over_16_kib_share_a_quarter_of_the_quota() {
 
 #[test]
 fn failed_operation_that_reads_no_transaction_writes_no_quota() {
-    let mut network = start_network(Era::Two, 4);
+    let mut network = start_network(ERA, 4);
     let proof = build_proof(0, network.mine_block(Vec::new()));
     let root = network.state.compute_root();
     assert_eq!(network.log_segment(Segment::Operations(vec![encode(&proof)])).len(), 1);
@@ -413,7 +413,7 @@ fn failed_operation_that_reads_no_transaction_writes_no_quota() {
 #[test]
 fn withdrawals_with_one_nonce_neither_block_nor_overwrite_each_other() {
     for nonce in [0, 1, 1 << 52] {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let [first, second, logged] = [(); 3].map(|()| network.build_withdrawal(OWNER, AMOUNT).0);
         post_exit(&mut network, ActionKind::Pay, &first, nonce);
         post_exit(&mut network, ActionKind::Pay, &second, nonce);
@@ -437,7 +437,7 @@ fn withdrawals_with_one_nonce_neither_block_nor_overwrite_each_other() {
 #[test]
 fn exit_has_only_one_free_copy_in_the_log() {
     for kind in ACTION_KINDS {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (exit, _) = network.build_withdrawal(OWNER, AMOUNT);
         post_exit(&mut network, kind, &exit, 0);
         let results = [(); 2].map(|()| get_code(withdraw(&mut network, kind, &exit)));
@@ -449,7 +449,7 @@ fn exit_has_only_one_free_copy_in_the_log() {
 #[test]
 fn withdrawal_with_other_terms_is_no_copy_of_an_exit() {
     for kind in ACTION_KINDS {
-        let mut network = start_network(Era::Two, 4);
+        let mut network = start_network(ERA, 4);
         let (exit, _) = network.build_withdrawal(OWNER, AMOUNT);
         post_exit(&mut network, kind, &exit, 0);
         let Action::Pay(mut labelled) = TestNetwork::build_exit(&exit) else { unreachable!() };
@@ -469,7 +469,7 @@ fn recipient_cannot_execute_an_expired_withdrawal_by_paying_itself() {
     for kind in ACTION_KINDS {
         let nonce = if kind == ActionKind::Pay { 5 } else { 0 };
         let debits = [0, 1].map(|late_blocks| {
-            let mut network = start_network(Era::Two, 4);
+            let mut network = start_network(ERA, 4);
             let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
             network.mine_blocks(99 + late_blocks);
             let payout = network.build_payout(User(1), std::slice::from_ref(&withdrawal));

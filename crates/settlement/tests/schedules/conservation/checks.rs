@@ -79,7 +79,7 @@ impl Search {
             let assignments = ledger.list_assigned_vaults();
             let assignments = assignments.filter(|it| it.status.get_assignee() == Some(address));
             assert_eq!(record.assignment_count as usize, assignments.count());
-            if world.network.config.rules.get_era() == Era::Two && record.has_seat() {
+            if world.network.config.rules.get_era() >= Era::Two && record.has_seat() {
                 assert!(record.stake.0 >= world.get_parameters().operator_stake.0 / 8 * 5);
             }
             coverage.record_case_if(matches!(record.status, MemberStatus::Left { .. }), "leaver");
@@ -122,7 +122,7 @@ impl Search {
                         pending.withdrawal == *withdrawal
                             && payment.is_none_or(|it| it.0.is_none())
                             && (pending.verified_height.is_some()
-                                || ledger.get_config().rules.get_era() == Era::Two
+                                || ledger.get_config().rules.get_era() >= Era::Two
                                 || deadline > ledger.get_imported_height())
                     }
                 }

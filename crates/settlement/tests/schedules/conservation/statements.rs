@@ -57,7 +57,7 @@ fn check_statements(World { mut network, .. }: World, coverage: &Coverage) {
 #[test]
 fn statements_sum_to_every_balance() {
     for era in Era::ALL {
-        let kinds = KINDS.into_iter().filter(|kind| era == Era::Two || *kind != "fees");
+        let kinds = KINDS.into_iter().filter(|kind| era >= Era::Two || *kind != "fees");
         run_schedules(6..=48, &Vec::from_iter(kinds), |random, coverage| {
             check_statements(
                 run_search(create_search_world(era, random), &Coverage::default()),

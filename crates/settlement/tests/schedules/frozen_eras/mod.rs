@@ -87,7 +87,7 @@ fn histories_with_commits_to_era_2_keep_their_digests() {
     let worlds = check_histories(include_str!("era_2_commit_digests.hex"), |random| {
         let mut world = World::new(Era::One, Parameters::default(), random);
         let operators = Operators::new(&mut world);
-        world.has_commits = true;
+        world.commit_target = Some(Era::Two);
         run_schedule(world, operators, &Coverage::default())
     });
     let has_renewed = |world: &World| {

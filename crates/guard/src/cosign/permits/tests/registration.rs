@@ -30,7 +30,7 @@ struct Deposit {
 }
 
 fn start_network() -> TestNetwork {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     network.fund_genesis();
     network
 }
@@ -105,7 +105,7 @@ fn permit_needs_a_certificate_that_the_settled_ledger_accepts_with_time_left() {
 
 #[test]
 fn permit_is_signed_before_the_opening_of_the_ledger_has_settled() {
-    let mut network = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     let registration = certify_deposit(&mut network).registration;
     assert!(is_signable(&network, &registration, BaseHeight(20)));
 }

@@ -49,7 +49,7 @@ fn build_member(actor: Actor) -> Member {
 impl World {
     pub fn new() -> Self {
         let parameters = Parameters { availability_window: WINDOW_BLOCKS, ..Parameters::default() };
-        let mut network = TestNetwork::from_era(Era::Two, parameters, 2, 1);
+        let mut network = TestNetwork::from_era(Era::NEWEST, parameters, 2, 1);
         network.genesis.members = ACTORS.map(build_member).into();
         network.genesis.allocation = Allocation::from_balances(&[]).unwrap();
         network.state = Default::default();
