@@ -109,7 +109,7 @@ class Client:
         """`network_file` is the trusted network.toml. `timeout_seconds` limits each request."""
         self._native = _native.Client(network_file, timeout_seconds)
         self.network_id = self._native.get_network_id()
-        self.era = 2 if self._native.has_payment_identities() else 1
+        self.era = self._native.get_era()
 
     def get_account(self, address: str, *, allow_unproved: bool = False) -> Account:
         """Raises `UnavailableError` if no node proves the account, unless `allow_unproved`."""

@@ -198,7 +198,8 @@ class Wallet:
     def _lock_nonces(self) -> Iterator[None]:
         with self._store.acquire_lock("nonces"):
             # A client of era 1 does not read the ledger's keys, so it would pay them again.
-            if self._store.advance_counter("era", self._client.era) > self._client.era:
+            # Clients of later eras can share a directory, so the counter stops at 2.
+            if self._store.advance_counter("era", min(self._client.era, 2)) > self._client.era:
                 message = "the network has upgraded from this client's era; create a new Client"
                 raise TovanaError("outdated_client", message)
             self._native.advance_nonce(self._store.advance_counter("next_nonce", 0))

@@ -78,8 +78,8 @@ impl Client {
         self.sdk.get_network_id().to_string()
     }
 
-    fn has_payment_identities(&self) -> bool {
-        self.sdk.has_payment_identities()
+    fn get_era(&self) -> u8 {
+        self.sdk.get_rules().get_era().get_number()
     }
 
     fn get_account(&self, py: Python, address: &str, allow_unproved: bool) -> Result<String> {

@@ -135,7 +135,7 @@ pub async fn wait_until_tip_settles(devnet: &Devnet, node: NodeId) -> Result<()>
 async fn restored_watcher_does_not_take_an_upgraded_network_for_era_1() -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
     let devnet = Devnet::start(build_config(&fixture)).await?;
-    let upgraded = devnet.upgrade_network(Era::Two).await?;
+    let upgraded = devnet.upgrade_network(Era::NEWEST).await?;
     devnet.base_admin.set_block_interval(None).await?;
     mine_renewal(&devnet, WATCHER, 0).await?;
     devnet.kill_nodes(&devnet.config.list_members());

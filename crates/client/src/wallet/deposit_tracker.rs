@@ -109,9 +109,6 @@ impl<'a, OnProgress: FnMut(DepositProgress)> DepositTracker<'a, OnProgress> {
     async fn find_sweep_height(&self) -> Result<Option<BaseHeight>, ClientError> {
         let (client, mut last_height) = (&self.wallet.client, None);
         for vault in self.deposit.list_vaults() {
-            if vault.index >= client.get_network().genesis.get_first_vault_index() {
-                return Ok(None);
-            }
             let Some(spend) = client.get_spend(vault.outpoint.to_bitcoin()).await? else {
                 return Ok(None);
             };

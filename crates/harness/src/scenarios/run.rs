@@ -30,7 +30,8 @@ pub struct Run {
     pub base: BaseClient,
     pub history: HistoryWriter,
     chain: Mutex<ChainRecorder>,
-    upgraded_genesis: OnceLock<Genesis>,
+    /// The genesis after the upgrade to each era, or its renewal.
+    upgraded_geneses: [OnceLock<Genesis>; Era::ALL.len()],
 }
 
 impl Run {
@@ -85,7 +86,7 @@ impl Run {
             client: Client::new(devnet.network.clone())?,
             base: devnet.base.clone(),
             chain: Mutex::new(ChainRecorder::create(directory)?),
-            upgraded_genesis: OnceLock::new(),
+            upgraded_geneses: Default::default(),
             devnet,
             history,
         })
@@ -95,16 +96,20 @@ impl Run {
         &self.get_genesis().parameters
     }
 
-    fn get_genesis(&self) -> &Genesis {
-        self.upgraded_genesis.get().unwrap_or(&self.devnet.network.genesis)
+    /// Returns the genesis with the upgrades of [`Self::upgrade_network`].
+    pub fn get_genesis(&self) -> &Genesis {
+        let upgraded = self.upgraded_geneses.iter().rev().find_map(OnceLock::get);
+        upgraded.unwrap_or(&self.devnet.network.genesis)
     }
 
-    /// Upgrades the devnet to `target`, once in a run, and records that for the checker. `client` stays in the old era.
+    /// Upgrades the devnet, at most once to each `target`, and records that for the checker.
+    /// `client` stays in the first era.
     pub async fn upgrade_network(&self, target: Era) -> anyhow::Result<&Genesis> {
         let genesis = self.devnet.upgrade_network(target).await?;
         let network = Network { genesis, ..self.devnet.network.clone() };
         network.save(&self.options.output_directory.join(NETWORK_FILE_NAME))?;
-        Ok(self.upgraded_genesis.get_or_init(|| network.genesis))
+        let index = usize::from(network.genesis.get_era().get_number() - 1);
+        Ok(self.upgraded_geneses[index].get_or_init(|| network.genesis))
     }
 
     /// Sets the base block interval, times the `slowdown` option.

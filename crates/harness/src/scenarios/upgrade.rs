@@ -1,11 +1,12 @@
-//! The network upgrades under load, while a true Claim is open. Then a false Claim on a new vault
-//! is defeated, and a true one is repaid.
+//! The network upgrades through each era up to the newest, each time under load and while a true
+//! Claim is open. Then a false Claim on a new vault is defeated, and a true one is repaid.
 //!
-//! From era 1 the program changes. From era 2 the upgrade is a renewal.
+//! From the newest era, the one upgrade is a renewal.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
+use bitcoin::OutPoint;
 use tovana_client::api::{ClaimState, VaultState, route};
 use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, Era, Vault, VaultIndex};
@@ -36,28 +37,68 @@ const MAX_UPGRADE_BLOCKS: u32 = 600;
 const MAX_RECEIPT_GAP_BLOCKS: u32 = 10;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
-    run_with_installer(options, options.build_bridge_config(), async |_| Ok(())).await
+/// Of one commit. The report has the largest times, and the sum of the sweeps.
+struct UpgradeCost {
+    commit_blocks: u64,
+    upgrade_seconds: u64,
+    sweep_count: u64,
 }
 
-/// `install_release` runs before the upgrade, and may use the lower half of the accounts.
+pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
+    run_with_epilogue(options, async |_| Ok(())).await
+}
+
+/// `run_epilogue` runs in the newest era, before the audit.
+pub async fn run_with_epilogue(
+    options: &Options,
+    run_epilogue: impl AsyncFnOnce(&Run) -> anyhow::Result<()>,
+) -> anyhow::Result<Report> {
+    let mut config = options.build_bridge_config();
+    config.misbehaviours.insert(HONEST_OPERATOR, "claims-only".into());
+    run_upgrades(options, config, async |_| Ok(()), run_epilogue).await
+}
+
+/// `install_release` runs before the upgrades, and may use the lower half of the accounts.
 pub async fn run_with_installer(
+    options: &Options,
+    config: DevnetConfig,
+    install_release: impl AsyncFnOnce(&Run) -> anyhow::Result<()>,
+) -> anyhow::Result<Report> {
+    run_upgrades(options, config, install_release, async |_| Ok(())).await
+}
+
+async fn run_upgrades(
     options: &Options,
     mut config: DevnetConfig,
     install_release: impl AsyncFnOnce(&Run) -> anyhow::Result<()>,
+    run_epilogue: impl AsyncFnOnce(&Run) -> anyhow::Result<()>,
 ) -> anyhow::Result<Report> {
     config.has_challenging_operators = false;
     config.misbehaviours.insert(CHEATER, "false-claims".into());
-    let mut measurements = Vec::new();
+    let mut costs = Vec::new();
     let mut report = Run::execute(options, config, async |run| {
-        let old_claims = open_true_claim(run).await?;
+        assign_deposited_vault(run).await?;
+        let mut old_claims = wait_for_true_claim(run).await?;
         install_release(run).await?;
-        let first_index = upgrade_under_load(run, &mut measurements).await?;
-        resolve_claims(run, first_index).await?;
-        check_old_claims(run, &old_claims).await
+        costs.push(upgrade_under_load(run).await?);
+        while run.get_genesis().get_era() < Era::NEWEST {
+            // A sweep returns the assigned amount, with which the operator redeems a new vault.
+            old_claims.extend(wait_for_true_claim(run).await?);
+            costs.push(upgrade_under_load(run).await?);
+        }
+        resolve_claims(run, run.get_genesis().get_first_vault_index()).await?;
+        check_old_claims(run, &old_claims).await?;
+        run_epilogue(run).await
     })
     .await?;
-    measurements.into_iter().for_each(|(name, value)| report.add_measurement(name, value));
+    let measurements = [
+        ("commit_blocks", costs.iter().map(|cost| cost.commit_blocks).max()),
+        ("upgrade_seconds", costs.iter().map(|cost| cost.upgrade_seconds).max()),
+        ("sweep_count", costs.iter().map(|cost| cost.sweep_count).reduce(u64::saturating_add)),
+    ];
+    for (name, value) in measurements {
+        value.into_iter().for_each(|value| report.add_measurement(name, value));
+    }
 
     require_defeat(&mut report, 1, 1);
     let counts = (report.timeout_count, report.refused_count);
@@ -79,7 +120,7 @@ pub async fn run_with_installer(
     Ok(report)
 }
 
-async fn open_true_claim(run: &Run) -> anyhow::Result<Vec<Claim>> {
+async fn assign_deposited_vault(run: &Run) -> anyhow::Result<()> {
     run.set_block_interval(DEPOSIT_INTERVAL_MS).await?;
     let vault_count = run.options.scale_count(VAULT_COUNT).max(MIN_VAULT_COUNT);
     let mut deposits = std::iter::once((PAYER_INDEX, MAX_MERGED_AMOUNT))
@@ -88,18 +129,26 @@ async fn open_true_claim(run: &Run) -> anyhow::Result<Vec<Claim>> {
     let vaults = deposit_signed_vaults(run, &[HONEST_OPERATOR], vault_count, plan_deposits).await?;
     let vault = vaults.concat().pop().context("the deposits have no vault")?;
     run.set_block_interval(WAITING_INTERVAL_MS).await?;
-    redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await?;
-    let mut claims = Vec::new();
-    // Era 2 repays with a Release instead.
-    if run.options.era_2.is_none() {
+    redeem_vault(run, PAYER_INDEX, HONEST_OPERATOR, &vault).await
+}
+
+/// Returns the honest operator's Claims on vaults of the current era, once it has one.
+async fn wait_for_true_claim(run: &Run) -> anyhow::Result<Vec<Claim>> {
+    let (genesis, mut claims) = (run.get_genesis(), Vec::new());
+    // From era 2 on, a Release repays an operator that requests one.
+    if genesis.get_era() == Era::One
+        || run.devnet.config.misbehaviours.contains_key(&HONEST_OPERATOR)
+    {
+        run.set_block_interval(WAITING_INTERVAL_MS).await?;
+        let is_current = |claim: &Claim| claim.vault_index >= genesis.get_first_vault_index();
         claims =
-            wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, |_| true).await?;
+            wait_for_claims(run, "a true claim is open", &[HONEST_OPERATOR], 1, is_current).await?;
     }
     run.set_block_interval(UPGRADE_INTERVAL_MS).await?;
     Ok(claims)
 }
 
-/// Each of `claims` was true and open before the upgrade.
+/// Each of `claims` was true and open before an upgrade.
 async fn check_old_claims(run: &Run, claims: &[Claim]) -> anyhow::Result<()> {
     let watcher = run.devnet.connect_node(WATCHER)?;
     for Claim { txid, .. } in claims {
@@ -119,11 +168,8 @@ async fn check_old_claims(run: &Run, claims: &[Claim]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the index of the first new vault.
-async fn upgrade_under_load(
-    run: &Run,
-    measurements: &mut Vec<(&'static str, u64)>,
-) -> anyhow::Result<VaultIndex> {
+/// Moves to the next era, or renews the newest one.
+async fn upgrade_under_load(run: &Run) -> anyhow::Result<UpgradeCost> {
     let (options, accounts) = (&run.options, run.devnet.config.get_accounts());
     let timeout = options.scale_interval(UPGRADE_INTERVAL_MS) * MAX_UPGRADE_BLOCKS;
     let workload = Workload {
@@ -139,25 +185,39 @@ async fn upgrade_under_load(
     let load = Load::start(&run.client, &run.history, requests, LoadOptions::default()).await?;
 
     let (start_time, start_height) = (Instant::now(), run.base.get_tip_height().await?);
-    let upgrade = run.upgrade_network(Era::NEWEST);
+    let upgrade =
+        run.upgrade_network(run.get_genesis().get_era().get_next().unwrap_or(Era::NEWEST));
     let genesis = (tokio::time::timeout(timeout, upgrade).await)
         .with_context(|| format!("the upgrade took more than {MAX_UPGRADE_BLOCKS} blocks"))??;
-    measurements.extend([
-        ("commit_blocks", genesis.get_era_height().count_blocks_since(start_height).into()),
-        ("upgrade_seconds", start_time.elapsed().as_secs()),
-    ]);
+    let commit_blocks = genesis.get_era_height().count_blocks_since(start_height).into();
+    let upgrade_seconds = start_time.elapsed().as_secs();
 
     let is_swept = |chain: &Chain| {
-        list_vault_outpoints(chain).iter().all(|outpoint| chain.get_spender(outpoint).is_some())
+        let mut vaults = list_old_vaults(chain, genesis.get_first_vault_index());
+        vaults.all(|outpoint| chain.get_spender(&outpoint).is_some())
     };
     run.wait_for_chain("every old vault is spent", MAX_UPGRADE_BLOCKS, is_swept).await?;
     run.wait_for_blocks(run.get_parameters().confirmations).await?;
     load.stop().await?;
     let chain = run.read_final_chain().await?;
-    let sweeps =
-        chain.list_transactions().iter().filter(|it| matches!(it.tag, Some(Tag::Sweep { .. })));
-    measurements.push(("sweep_count", sweeps.count() as u64));
-    Ok(genesis.get_first_vault_index())
+    let sweeps = chain.list_transactions().iter().filter(|it| {
+        it.height > genesis.get_era_height() && matches!(it.tag, Some(Tag::Sweep { .. }))
+    });
+    Ok(UpgradeCost { commit_blocks, upgrade_seconds, sweep_count: sweeps.count() as u64 })
+}
+
+/// Lists the vaults of every deposit, and those that the sweeps of earlier commits have created.
+fn list_old_vaults(chain: &Chain, first_new_index: VaultIndex) -> impl Iterator<Item = OutPoint> {
+    let swept_vaults = chain.list_transactions().iter().flat_map(move |transaction| {
+        let vault_count = match transaction.tag {
+            Some(Tag::Sweep { first_index, vault_count, .. }) if first_index < first_new_index => {
+                vault_count.into()
+            }
+            _ => 0,
+        };
+        (0..vault_count).map(|vout| OutPoint::new(transaction.txid, vout))
+    });
+    list_vault_outpoints(chain).into_iter().chain(swept_vaults)
 }
 
 async fn resolve_claims(run: &Run, first_index: VaultIndex) -> anyhow::Result<()> {

@@ -22,9 +22,9 @@ fn get_era_path(session: &Session, network: &Network) -> PathBuf {
 
 /// A file that cannot be read is written again by the next command that follows the network.
 pub fn apply_stored_era(session: &Session, mut network: Network) -> Network {
-    if network.genesis.era_2.is_none()
-        && let Ok((FormatVersion::V1, start)) =
-            read_json::<(_, EraStart)>(&get_era_path(session, &network))
+    if let Ok((FormatVersion::V1, start)) =
+        read_json::<(_, EraStart)>(&get_era_path(session, &network))
+        && start.terms.era_parameters.get_era() > network.genesis.get_era()
     {
         network.genesis = network.genesis.to_upgraded(start);
     }
@@ -40,7 +40,7 @@ pub async fn follow_upgrade(session: &Session) -> anyhow::Result<()> {
     result.inspect_err(|error| tracing::debug!("cannot check for an upgrade: {error:#}"))
 }
 
-/// For a command that works in either era, and otherwise needs only one connection.
+/// For a command that works in any era, and otherwise needs only one connection.
 pub async fn follow_upgrade_if_due(session: &Session) {
     let (Ok(_), Ok(network)) = (session.load_key_file(), session.load_network()) else { return };
     let path = get_era_path(session, &network).with_extension("checked");
