@@ -56,10 +56,8 @@ impl Client {
         Ok(AccountRead { account: self.get_agreed_account(address).await?, is_proved: false })
     }
 
-    pub(crate) async fn get_agreed_account(
-        &self,
-        address: Address,
-    ) -> Result<Account, ClientError> {
+    /// Returns the account as `f + 1` nodes report it, or else the watchers. It has no proof.
+    pub async fn get_agreed_account(&self, address: Address) -> Result<Account, ClientError> {
         if !self.trusts_quorum {
             return Ok(self.read_watcher_account(address).await?.account);
         }
@@ -81,6 +79,15 @@ impl Client {
         sender: Address,
         key: IdempotencyKey,
     ) -> Result<Option<PaymentRecord>, ClientError> {
+        Ok(self.read_key_record(sender, key).await?.0)
+    }
+
+    /// Like [`Self::read_payment_record`], and also returns whether the answer has a proof.
+    pub async fn read_key_record(
+        &self,
+        sender: Address,
+        key: IdempotencyKey,
+    ) -> Result<(Option<PaymentRecord>, bool), ClientError> {
         let parameters: PathParameters = &[&sender, &key.0];
         let poll = Poll::for_proof(self);
         let ask = |node| async move {
@@ -93,13 +100,13 @@ impl Client {
         if self.trusts_quorum
             && let Ok(record) = poll.run(self, ask, |_, _| true).await
         {
-            return Ok(record);
+            return Ok((record, true));
         }
         let ask = |node: NodeClient| async move {
             node.call(&route::GET_PAYMENT_RECORD, parameters, &()).await
         };
         let poll = Poll::for_read(self, self.get_honest_threshold());
-        poll.run_with_fallback(self, ask, Option::eq, Option::is_none).await
+        Ok((poll.run_with_fallback(self, ask, Option::eq, Option::is_none).await?, false))
     }
 
     async fn request_proved_account(

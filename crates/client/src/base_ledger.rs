@@ -5,8 +5,9 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore};
 use tovana_base_client::{BaseClient, ClientError as BaseError, Coin, CoinSummary, Spend};
 use tovana_keys::key_path::build_script;
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
 use tovana_platform::time::{Instant, sleep};
-use tovana_protocol::base::OutputKey;
+use tovana_protocol::base::{OutputKey, Txid};
 use tovana_protocol::{Amount, BaseHeight};
 
 use crate::directory::compute_retry_delay;
@@ -129,12 +130,40 @@ impl Client {
         self.retry_base_request(|| self.base.client.summarize_coins(&script)).await
     }
 
-    pub(crate) async fn get_spend(
+    pub async fn get_spend(
         &self,
         outpoint: bitcoin::OutPoint,
     ) -> Result<Option<Spend>, ClientError> {
         let _permit = self.base.poll_permits.acquire().await;
         Ok(self.base.client.get_spend(outpoint).await?)
+    }
+
+    /// Returns a transaction that the base ledger has just named. One that it has dropped since is a
+    /// transient error.
+    pub async fn read_transaction(&self, txid: Txid) -> Result<bitcoin::Transaction, ClientError> {
+        let (txid, _permit) = (txid.to_bitcoin(), self.base.poll_permits.acquire().await);
+        let transaction =
+            self.retry_base_request(|| self.base.client.get_transaction(txid)).await?;
+        Ok(transaction.ok_or(BaseError::Reorganized(txid))?)
+    }
+
+    pub async fn is_transaction_final(&self, txid: Txid) -> Result<bool, ClientError> {
+        // In this order, a reorg in between cannot overstate the confirmations.
+        let (tip, txid) = (self.get_base_tip().await?, txid.to_bitcoin());
+        let height =
+            self.retry_base_request(|| self.base.client.get_confirmation_height(txid)).await?;
+        Ok(height
+            .is_some_and(|it| count_confirmations(it, tip) >= self.get_parameters().confirmations))
+    }
+
+    /// Returns the final transaction that spends `outpoint`.
+    pub async fn find_final_spender(
+        &self,
+        outpoint: bitcoin::OutPoint,
+    ) -> Result<Option<Txid>, ClientError> {
+        let Some(spend) = self.get_spend(outpoint).await? else { return Ok(None) };
+        let txid = spend.txid.to_protocol();
+        Ok(self.is_transaction_final(txid).await?.then_some(txid))
     }
 
     pub async fn broadcast_transaction(

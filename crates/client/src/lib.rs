@@ -47,9 +47,9 @@ pub use tovana_base_client::Coin;
 pub use verifier::{OfflineReceipt, VerificationError, Verifier};
 pub use wallet::{
     Conflict, DepositProgress, FinalConnector, IdempotencyKey, KeyLock, KeyedPayer, PaymentLabel,
-    PaymentOutcome, PayrollEntry, PendingDeposit, PendingWithdrawal, RandomizedSigner, RowOutcome,
-    RunIdentity, SpareConnector, TransferQuote, Wallet, WithdrawalLocks, WithdrawalProgress,
-    WithdrawalRow, WithdrawalRun,
+    PaymentOutcome, PayrollEntry, PendingDeposit, PendingWithdrawal, Posting, RandomizedSigner,
+    RowOutcome, RunIdentity, SpareConnector, TransferQuote, Wallet, WithdrawalLocks,
+    WithdrawalProgress, WithdrawalRow, WithdrawalRun,
 };
 pub use watcher_accounts::WatcherAccount;
 pub use watchers::UnsafeVault;

@@ -107,6 +107,50 @@ impl Wallet {
         Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
     }
 
+    /// Signs a transaction that spends exactly `outpoints`, which are the wallet's, into `outputs`.
+    /// So it conflicts with every other transaction that spends one of them.
+    pub async fn sign_replacement(
+        &self,
+        outpoints: &[OutPoint],
+        sequence: Sequence,
+        outputs: Vec<TxOut>,
+        fee: Amount,
+    ) -> Result<Transaction, ClientError> {
+        let mut inputs = Vec::new();
+        for outpoint in outpoints {
+            let (txid, parent) = (
+                outpoint.txid.to_protocol(),
+                self.client.read_transaction(outpoint.txid.to_protocol()).await?,
+            );
+            inputs.push(
+                self.find_owned_output(&parent, outpoint.vout)
+                    .ok_or(ClientError::MissingParent { txid })?,
+            );
+        }
+        let (total, required) = (sum_coins(&inputs), sum_costs(&outputs, fee));
+        if total < required {
+            return Err(ClientError::InsufficientCoins { total, required });
+        }
+        Ok(self.sign_spend_with_sequence(&inputs, outputs, fee, sequence))
+    }
+
+    pub(super) fn find_owned_output(
+        &self,
+        transaction: &Transaction,
+        vout: u32,
+    ) -> Option<OwnedCoin> {
+        let output = transaction.output.get(vout as usize)?;
+        let is_owner = |key: &BaseKey| key.build_script() == output.script_pubkey;
+        let key = self.list_base_keys().into_iter().find(is_owner)?;
+        let outpoint = OutPoint { txid: transaction.compute_txid(), vout };
+        Some(OwnedCoin { coin: Coin { outpoint, amount: output.value, height: None }, key })
+    }
+
+    /// Sums the coins that a new payment may spend.
+    pub async fn sum_unreserved_coins(&self) -> Result<Amount, ClientError> {
+        Ok(sum_coins(&self.list_unreserved_coins().await?))
+    }
+
     pub fn list_reserved_coins(&self) -> Result<Vec<OutPoint>, ClientError> {
         (self.reserved_coins)().map_err(ClientError::ReservedCoins)
     }

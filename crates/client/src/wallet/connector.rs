@@ -56,18 +56,36 @@ impl SpareConnector {
     }
 }
 
+impl Client {
+    /// Asks a node to create a connector under `key`, unless the base ledger has one. It is final
+    /// about 6 blocks later. If the node does nothing, the withdrawal asks again, and waits.
+    pub async fn request_spare_key(&self, key: OutputKey) -> Result<(), ClientError> {
+        if !self.summarize_coins(key).await?.coins.is_empty() {
+            return Ok(());
+        }
+        let ask = |node: NodeClient| async move {
+            node.call(&route::REQUEST_SPARE_CONNECTOR, &[], &SpareConnectorRequest { key }).await
+        };
+        self.ask_once(ask).await
+    }
+}
+
 impl Wallet {
     /// Asks a node to create the connector, unless the base ledger has it. It is final about 6
     /// blocks later. If the node does nothing, the withdrawal asks again, and waits.
     pub async fn request_spare_connector(&self, spare: &SpareConnector) -> Result<(), ClientError> {
-        let request = SpareConnectorRequest { key: self.derive_key(spare).get_output_key() };
-        if !self.client.summarize_coins(request.key).await?.coins.is_empty() {
-            return Ok(());
-        }
-        let ask = |node: NodeClient| async move {
-            node.call(&route::REQUEST_SPARE_CONNECTOR, &[], &request).await
-        };
-        self.client.ask_once(ask).await
+        self.client.request_spare_key(self.derive_key(spare).get_output_key()).await
+    }
+
+    /// Returns the connector under `key` if it is final.
+    pub async fn find_final_connector(
+        &self,
+        key: OutputKey,
+    ) -> Result<Option<Connector>, ClientError> {
+        Ok(match self.find_connector(key).await? {
+            ConnectorState::Final(connector) => Some(connector),
+            _ => None,
+        })
     }
 
     /// Whether the spare is final, so that a withdrawal can be signed at once.
@@ -106,12 +124,22 @@ impl Wallet {
         max_fee: Amount,
     ) -> Result<FinalConnector, ClientError> {
         let key = self.derive_key(spare);
-        let request = ConnectorRequest::sign(
-            self.client.get_network_id(),
-            &self.keys.identity,
-            spare.nonce,
-            key.get_output_key(),
-        );
+        Ok(FinalConnector {
+            connector: self.wait_for_connector(key.get_output_key(), max_fee).await?,
+            key,
+        })
+    }
+
+    /// Has a connector under `key` created if needed, and waits until it is final. If no node
+    /// supplies one, the wallet pays a base fee of at most `max_fee`.
+    pub async fn wait_for_connector(
+        &self,
+        key: OutputKey,
+        max_fee: Amount,
+    ) -> Result<Connector, ClientError> {
+        // Nodes do not read the request's nonce.
+        let request =
+            ConnectorRequest::sign(self.client.get_network_id(), &self.keys.identity, 0, key);
         let mut next_request_height = self.client.get_base_tip().await?.add_blocks(SUPPLIER_BLOCKS);
         let mut funding = None;
         // Operators that censor this account refuse too.
@@ -130,7 +158,7 @@ impl Wallet {
             let connector =
                 self.poll_connector(&request, funding.as_ref(), &mut next_request_height).await;
             if let Some(connector) = timer.finish_poll(connector).await? {
-                return Ok(FinalConnector { connector, key });
+                return Ok(connector);
             }
         }
     }

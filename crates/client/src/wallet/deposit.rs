@@ -122,7 +122,25 @@ impl Wallet {
     ) -> Result<PendingDeposit, ClientError> {
         self.check_deposit_amount(amount)?;
         let required = amount.checked_add(fee).ok_or(ClientError::InvalidAmount(amount))?;
-        let coins = self.select_deposit_inputs(coins, required)?;
+        let inputs = self.select_deposit_inputs(coins, required)?;
+        self.certify_inputs(amount, fee, purpose, &Vec::from_iter(inputs.iter().map(|it| it.coin)))
+            .await
+    }
+
+    /// Like [`Self::certify_deposit`], and spends every one of `inputs`.
+    pub async fn certify_inputs(
+        &self,
+        amount: Amount,
+        fee: Amount,
+        purpose: DepositPurpose,
+        inputs: &[Coin],
+    ) -> Result<PendingDeposit, ClientError> {
+        let coins =
+            Vec::from_iter(inputs.iter().map(|&coin| OwnedCoin { coin, key: self.base_key }));
+        let (total, required) = (sum_coins(&coins), amount.saturating_add(fee));
+        if total < required {
+            return Err(ClientError::InsufficientCoins { total, required });
+        }
         let parents = coins.iter().map(|owned| owned.coin.outpoint.txid).collect();
         let ancestors = self.list_unsettled_transactions(parents).await?;
         let terms = DepositTerms {
@@ -131,7 +149,7 @@ impl Wallet {
             recipient: self.get_address(),
             purpose,
             change_key: self.base_key.get_output_key(),
-            change_amount: sum_coins(&coins).saturating_sub(required),
+            change_amount: total.saturating_sub(required),
         };
         let (network_id, parameters) = (self.client.get_network_id(), self.client.get_parameters());
         let vault_count = terms.count_vaults(parameters)?;

@@ -158,7 +158,7 @@ impl<'a> Funding<'a> {
             let Some(spend) = base.get_spend(change.coin.outpoint).await? else { break };
             let Some(child) = base.get_transaction(spend.txid).await? else { break };
             if let [output] = child.output.as_slice()
-                && let Some(OwnedCoin { coin, .. }) = self.find_owned_output(&child, 0)
+                && let Some(OwnedCoin { coin, .. }) = self.wallet.find_owned_output(&child, 0)
             {
                 let inputs = self.list_owned_inputs(&child).await?;
                 let fee = sum_coins(&inputs).saturating_sub(output.value.to_protocol());
@@ -171,7 +171,7 @@ impl<'a> Funding<'a> {
             }
             // A payment has spent the change. Replacing it would undo it, so its change is used.
             let mut vouts = (0..child.output.len() as u32).rev();
-            match vouts.find_map(|vout| self.find_owned_output(&child, vout)) {
+            match vouts.find_map(|vout| self.wallet.find_owned_output(&child, vout)) {
                 Some(next_change) => change = next_change,
                 None => return Ok((Vec::new(), self.deposit.get_max_fee(), earlier_fee)),
             }
@@ -186,17 +186,9 @@ impl<'a> Funding<'a> {
         let mut inputs = Vec::new();
         for OutPoint { txid, vout } in child.input.iter().map(|input| input.previous_output) {
             let parent = self.wallet.client.get_base_client().get_transaction(txid).await?;
-            inputs.extend(parent.and_then(|parent| self.find_owned_output(&parent, vout)));
+            inputs.extend(parent.and_then(|parent| self.wallet.find_owned_output(&parent, vout)));
         }
         Ok(inputs)
-    }
-
-    fn find_owned_output(&self, transaction: &Transaction, vout: u32) -> Option<OwnedCoin> {
-        let output = transaction.output.get(vout as usize)?;
-        let is_owner = |key: &BaseKey| key.build_script() == output.script_pubkey;
-        let key = self.wallet.list_base_keys().into_iter().find(is_owner)?;
-        let outpoint = OutPoint { txid: transaction.compute_txid(), vout };
-        Some(OwnedCoin { coin: Coin { outpoint, amount: output.value, height: None }, key })
     }
 
     fn build_coin(&self, outpoint: OutPoint, amount: Amount) -> OwnedCoin {

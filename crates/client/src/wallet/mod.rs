@@ -19,6 +19,7 @@ mod posted_exits;
 mod posting;
 mod quote;
 mod signer;
+mod unpaid;
 mod validity;
 mod withdrawal;
 mod withdrawal_history;
@@ -38,6 +39,7 @@ use self::identity::InstanceSalt;
 pub use self::identity::{IdempotencyKey, PaymentLabel};
 pub use self::keyed_payroll::{KeyedPayer, PaymentOutcome};
 pub use self::payroll::PayrollEntry;
+pub use self::posting::Posting;
 pub use self::quote::TransferQuote;
 pub use self::signer::RandomizedSigner;
 pub use self::withdrawal::{PendingWithdrawal, WithdrawalProgress};
@@ -76,6 +78,11 @@ impl Wallet {
     pub fn require_every_watcher(mut self) -> Self {
         self.client.requires_every_watcher = true;
         self
+    }
+
+    #[must_use]
+    pub fn with_client(self, client: Client) -> Self {
+        Self { client, ..self }
     }
 
     pub fn get_client(&self) -> &Client {

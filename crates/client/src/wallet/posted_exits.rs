@@ -28,14 +28,38 @@ impl Client {
         &self,
         sender: Address,
     ) -> Result<Vec<PendingWithdrawal>, ClientError> {
-        let mut exits = Vec::<PendingWithdrawal>::new();
+        let (exits, signed_height) =
+            (self.list_signed_posts(sender).await?, self.get_base_tip().await?);
+        let build_pending = |signed: SignedAction| {
+            Some(PendingWithdrawal {
+                nonce: signed.nonce,
+                withdrawal: signed.action.get_withdrawal()?.clone(),
+                signed_height,
+                is_forced: false,
+                is_watch_only: true,
+                label: PaymentLabel::from_action(&signed.action),
+                lock: KeyLock::from_action(&signed.action),
+            })
+        };
+        Ok(exits.into_iter().filter_map(build_pending).collect())
+    }
+
+    /// Lists the unpaid exits of `sender` that are posted, or in the mempool. The base ledger and the
+    /// sender's signature confirm each. An exit that executes during this call may be missing, so
+    /// read the debited ones afterwards.
+    pub async fn list_signed_posts(
+        &self,
+        sender: Address,
+    ) -> Result<Vec<SignedAction>, ClientError> {
+        let get_connector = |it: &SignedAction| it.action.get_withdrawal().map(|it| it.connector);
+        let mut exits = Vec::new();
         for (txids, source) in self.list_exit_posts(sender).await? {
             let read_post = |txid| self.read_post(sender, txid, source.as_ref());
             let reads: Vec<_> = txids.into_iter().map(read_post).collect();
             let posts: Vec<_> =
                 stream::iter(reads).buffered(CONCURRENT_READ_COUNT).try_collect().await?;
             for exit in posts.into_iter().flatten() {
-                if exits.iter().all(|it| it.withdrawal.connector != exit.withdrawal.connector) {
+                if exits.iter().all(|it| get_connector(it) != get_connector(&exit)) {
                     exits.push(exit);
                 }
             }
@@ -96,7 +120,7 @@ impl Client {
         let mut txids = Vec::new();
         while let Some(block) = blocks.try_next().await? {
             for transaction in block.iter().flat_map(|block| &block.txdata) {
-                if !self.decode_withdrawals(sender, transaction).is_empty() {
+                if !self.decode_actions(sender, transaction).is_empty() {
                     txids.push(transaction.compute_txid().to_protocol());
                 }
             }
@@ -104,8 +128,8 @@ impl Client {
         Ok(txids)
     }
 
-    /// Returns the withdrawals in a base transaction that `sender` has signed.
-    pub(super) async fn read_posted_withdrawals(
+    /// Returns the actions in a base transaction that `sender` has signed.
+    pub async fn read_posted_actions(
         &self,
         sender: Address,
         txid: Txid,
@@ -113,10 +137,10 @@ impl Client {
         let base = self.get_base_client();
         let transaction =
             self.retry_base_request(|| base.get_transaction(txid.to_bitcoin())).await?;
-        Ok(transaction.map(|it| self.decode_withdrawals(sender, &it)).unwrap_or_default())
+        Ok(transaction.map(|it| self.decode_actions(sender, &it)).unwrap_or_default())
     }
 
-    fn decode_withdrawals(
+    fn decode_actions(
         &self,
         sender: Address,
         transaction: &bitcoin::Transaction,
@@ -125,14 +149,13 @@ impl Client {
         else {
             return Vec::new();
         };
-        let decode_withdrawal = |bytes: &Vec<u8>| {
+        let decode_action = |bytes: &Vec<u8>| {
             let Ok(Operation::Signed(signed)) = decode(bytes) else { return None };
-            let is_match = signed.sender == sender
-                && signed.action.get_withdrawal().is_some()
-                && signed.verify_signature(self.get_network_id());
+            let is_match =
+                signed.sender == sender && signed.verify_signature(self.get_network_id());
             is_match.then_some(signed)
         };
-        operations.iter().filter_map(decode_withdrawal).collect()
+        operations.iter().filter_map(decode_action).collect()
     }
 
     /// Returns the exits of `sender` in a transaction that can still be paid.
@@ -141,13 +164,13 @@ impl Client {
         sender: Address,
         txid: Txid,
         source: Option<&PostSource>,
-    ) -> Result<Vec<PendingWithdrawal>, ClientError> {
+    ) -> Result<Vec<SignedAction>, ClientError> {
         let (base, mut exits) = (self.get_base_client(), Vec::new());
         let height =
             self.retry_base_request(|| base.get_confirmation_height(txid.to_bitcoin())).await?;
         let tip = self.get_base_tip().await?;
         let height = height.unwrap_or(tip);
-        for signed in self.read_posted_withdrawals(sender, txid).await? {
+        for signed in self.read_posted_actions(sender, txid).await? {
             let Some(withdrawal) = signed.action.get_withdrawal().cloned() else { continue };
             let outpoint @ OutPoint { txid, vout } = withdrawal.connector.outpoint;
             if withdrawal.connector_deadline <= tip {
@@ -166,15 +189,7 @@ impl Client {
                 None => false,
             };
             if !is_paid && !has_ended {
-                exits.push(PendingWithdrawal {
-                    nonce: signed.nonce,
-                    withdrawal,
-                    signed_height: height,
-                    is_forced: false,
-                    is_watch_only: true,
-                    label: PaymentLabel::from_action(&signed.action),
-                    lock: KeyLock::from_action(&signed.action),
-                });
+                exits.push(signed);
             }
         }
         Ok(exits)

@@ -17,7 +17,8 @@ const RELAY_ATTEMPT_COUNT: u32 = 2;
 /// Watchers are asked first, except in each so many attempts, in case they answer and post nothing.
 const OPERATOR_ATTEMPT_PERIOD: u32 = 4;
 
-pub(super) struct Posting {
+/// Asks nodes to relay an operation, and then posts it with the wallet's coins, until it confirms.
+pub struct Posting {
     operation: Operation,
     txid: Option<Txid>,
     attempt_count: u32,
@@ -28,7 +29,7 @@ pub(super) struct Posting {
     /// The last of those transactions.
     own_transaction: Option<Transaction>,
     /// The block that holds the operation, as of the last poll.
-    pub height: Option<BaseHeight>,
+    pub(super) height: Option<BaseHeight>,
 }
 
 impl Posting {
@@ -70,6 +71,11 @@ impl Posting {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the transaction that carries the operation and its block, as of the last poll.
+    pub fn get_confirmation(&self) -> Option<(tovana_protocol::base::Txid, BaseHeight)> {
+        self.txid.map(|txid| txid.to_protocol()).zip(self.height)
     }
 
     /// A relay may name any transaction, so this also checks that it carries the operation.

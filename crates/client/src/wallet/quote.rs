@@ -76,7 +76,8 @@ impl Client {
             .saturating_add(multiply(fees.record_fee, record_count))
     }
 
-    async fn count_new_accounts(
+    /// Counts the distinct `recipients` that have never been paid, as `vote_count` nodes report.
+    pub async fn count_new_accounts(
         &self,
         recipients: &[Address],
         vote_count: usize,

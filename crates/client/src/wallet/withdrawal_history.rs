@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashSet};
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Address, SignedAction, Withdrawal};
 
-use crate::api::route;
 use crate::{Client, ClientError};
 
 /// By nonce in the ledger, which differs from the signed one if an exit used no nonce.
@@ -72,10 +71,7 @@ impl Client {
         sender: Address,
         withdrawal: &Withdrawal,
     ) -> Result<Option<u64>, ClientError> {
-        let (txid, vout) = (withdrawal.connector.outpoint.txid, withdrawal.connector.outpoint.vout);
-        let (route, vote_count) = (&route::GET_CONNECTOR_USE, self.get_honest_threshold());
-        let usage = self.read_agreed(route, &[&sender, &txid, &vout], &(), vote_count).await?;
-        Ok(usage.map(|usage| usage.nonce))
+        self.find_connector_use(sender, withdrawal.connector.outpoint).await
     }
 
     async fn read_executed_posts(
@@ -86,7 +82,7 @@ impl Client {
     ) -> Result<ExecutedWithdrawals, ClientError> {
         let mut executed = BTreeMap::new();
         for txid in txids {
-            for signed in self.read_posted_withdrawals(sender, txid).await? {
+            for signed in self.read_posted_actions(sender, txid).await? {
                 if let Some(withdrawal) = signed.action.get_withdrawal()
                     && signed.nonce >= first_nonce
                     && let Some(nonce) = self.find_connector_nonce(sender, withdrawal).await?

@@ -1,0 +1,275 @@
+//! Payments of base coins, and the cancellation of any base transaction.
+//!
+//! Every version of a payment spends the same coins, so at most one confirms. They also have the
+//! same random sequence number, by which a copy of the store recognizes a version that it lacks.
+
+use bitcoin::{OutPoint, Sequence, Transaction};
+use futures::FutureExt as _;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use tovana_client::api::ErrorCode;
+use tovana_client::{ClientError, Conflict, Wallet};
+use tovana_keys::{ToBitcoin as _, ToProtocol as _};
+use tovana_protocol::Amount;
+use tovana_protocol::base::{OutputKey, TxOut, Txid};
+
+use crate::call::{COIN_LOCK, Call};
+use crate::{
+    Error, Event, Failure, Method, Payee, Proof, Quote, Record, Signer, State, Store, Transport,
+};
+
+/// A signed transaction whose first output is the payment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BaseFunding {
+    pub transaction: Transaction,
+    /// Its ancestors that were not final, which the base ledger may forget.
+    pub ancestors: Vec<Transaction>,
+    /// The output through which a child pays the fee, if the transaction pays none itself.
+    pub anchor_vout: Option<u32>,
+}
+
+/// The holder of the coins that base payments spend.
+pub trait BasePayer: Send + Sync {
+    /// Checks that the coins cover the payment, and returns its amount and its fee. An `amount` of
+    /// `None` is all that is spare. It reserves nothing.
+    fn quote_payment(
+        &self,
+        destination: OutputKey,
+        amount: Option<Amount>,
+        fee: Option<Amount>,
+    ) -> BoxFuture<'_, Result<(Amount, Amount), Error>>;
+
+    /// Signs a payment that spends none of `reserved`, and sends nothing.
+    fn fund_payment(
+        &self,
+        destination: OutputKey,
+        amount: Amount,
+        fee: Amount,
+        reserved: Vec<OutPoint>,
+    ) -> BoxFuture<'_, Result<BaseFunding, Error>>;
+
+    /// Broadcasts the transaction until it is final. `on_progress` takes each new confirmation
+    /// count. Only [`ClientError::PaymentConflict`] means that it can never confirm.
+    fn complete_payment<'a>(
+        &'a self,
+        funding: &'a BaseFunding,
+        on_progress: &'a (dyn Fn(u32) + Sync),
+    ) -> BoxFuture<'a, Result<(), ClientError>>;
+}
+
+impl BasePayer for Wallet {
+    fn quote_payment(
+        &self,
+        destination: OutputKey,
+        amount: Option<Amount>,
+        fee: Option<Amount>,
+    ) -> BoxFuture<'_, Result<(Amount, Amount), Error>> {
+        async move {
+            let (client, spare) = (self.get_client(), self.sum_unreserved_coins().await?);
+            let fee =
+                client.select_fee(fee, client.quote_base_fee(), amount.unwrap_or(spare)).await?;
+            let amount = amount.unwrap_or(spare.saturating_sub(fee).max(Amount(1)));
+            let output = TxOut::to_key(destination, amount).to_bitcoin();
+            Ok(self.sign_base_payment(vec![output], fee, &[]).await.map(|_| (amount, fee))?)
+        }
+        .boxed()
+    }
+
+    fn fund_payment(
+        &self,
+        destination: OutputKey,
+        amount: Amount,
+        fee: Amount,
+        reserved: Vec<OutPoint>,
+    ) -> BoxFuture<'_, Result<BaseFunding, Error>> {
+        async move {
+            let output = TxOut::to_key(destination, amount).to_bitcoin();
+            let transaction = self.sign_base_payment(vec![output], fee, &reserved).await?;
+            let ancestors = self.list_unsettled_ancestors(&transaction).await?;
+            Ok(BaseFunding { transaction, ancestors, anchor_vout: None })
+        }
+        .boxed()
+    }
+
+    fn complete_payment<'a>(
+        &'a self,
+        funding: &'a BaseFunding,
+        on_progress: &'a (dyn Fn(u32) + Sync),
+    ) -> BoxFuture<'a, Result<(), ClientError>> {
+        self.complete_stored_payment(&funding.transaction, &funding.ancestors, on_progress).boxed()
+    }
+}
+
+impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
+    pub(crate) fn get_base_payer(&self) -> Result<&dyn BasePayer, Error> {
+        let payer = self.engine.base_payer.as_deref();
+        payer.ok_or_else(|| Error::InvalidRequest("this wallet has no base coins".to_owned()))
+    }
+
+    pub(crate) async fn list_reserved_coins(&self) -> Result<Vec<OutPoint>, Error> {
+        let records = self.engine.store.list_unfinished().await?;
+        Ok(records.iter().flat_map(Record::list_reserved_coins).collect())
+    }
+
+    pub(crate) async fn check_base_payment(
+        &self,
+        record: &mut Record,
+        fee: Option<Amount>,
+    ) -> Result<Quote, Error> {
+        let (destination, amount) = get_payment(record);
+        let (_, fee) = self.get_base_payer()?.quote_payment(destination, Some(amount), fee).await?;
+        record.method = Method::BasePayment { fee, funding: None };
+        Ok(Quote::new(record, fee))
+    }
+
+    /// The record is stored only with its transaction, or two copies could each sign one.
+    pub(crate) async fn pay_base(&self, record: &mut Record) -> Result<(), Error> {
+        let ((destination, amount), payer) = (get_payment(record), self.get_base_payer()?);
+        let Method::BasePayment { fee, funding } = record.method.clone() else { return Ok(()) };
+        let (is_new, mut lock) = (funding.is_none(), None);
+        let funding = match funding {
+            Some(funding) => funding,
+            None => {
+                lock = Some(self.acquire_lock(COIN_LOCK).await?);
+                let reserved = self.list_reserved_coins().await?;
+                let funding = payer.fund_payment(destination, amount, fee, reserved).await?;
+                record.method = Method::BasePayment { fee, funding: Some(funding.clone()) };
+                self.save_record(record).await.map(|()| funding)?
+            }
+        };
+        let (txid, lock) =
+            (funding.transaction.compute_txid().to_protocol(), parking_lot::Mutex::new(lock));
+        let report_count = |confirmation_count| {
+            // The next payment needs this one's change, which exists from the first broadcast on.
+            lock.lock().take();
+            (self.on_event)(Event::Confirmed { txid, confirmation_count });
+        };
+        record.rows[0].state = match payer.complete_payment(&funding, &report_count).await {
+            Ok(()) => {
+                self.progress.lock().paid_count += usize::from(is_new);
+                build_paid(txid)
+            }
+            Err(ClientError::PaymentConflict(conflict)) => {
+                self.resolve_conflict(&funding.transaction, conflict).await?
+            }
+            Err(error) => return Err(error.into()),
+        };
+        Ok(())
+    }
+
+    /// Returns the state of a payment whose `transaction` has finally lost an input.
+    async fn resolve_conflict(
+        &self,
+        transaction: &Transaction,
+        conflict: Conflict,
+    ) -> Result<State, Error> {
+        if let (Conflict::SpentInput { txid, .. }, Some(wallet)) =
+            (conflict, self.transport.get_coin_wallet())
+        {
+            let spender = wallet.get_client().read_transaction(txid).await?;
+            if list_inputs(&spender) == list_inputs(transaction)
+                && spender.input[0].sequence == transaction.input[0].sequence
+            {
+                let is_payment = spender.output.first() == transaction.output.first();
+                if is_payment || spender.output.len() == 1 {
+                    return Ok(if is_payment {
+                        build_paid(txid)
+                    } else {
+                        State::Failed(Failure::Cancelled)
+                    });
+                }
+            }
+        }
+        let message = ClientError::PaymentConflict(conflict).to_string();
+        Ok(State::Failed(Failure::Rejected { code: ErrorCode::InvalidOperation, message }))
+    }
+
+    pub(crate) async fn refresh_base_payment(&self, record: &mut Record) -> Result<(), Error> {
+        let Method::BasePayment { funding: Some(funding), .. } = &record.method else {
+            return Ok(());
+        };
+        let (client, transaction) = (self.get_coin_wallet()?.get_client(), &funding.transaction);
+        for input in transaction.input.iter().map(|input| input.previous_output) {
+            if let Some(txid) = client.find_final_spender(input).await? {
+                let conflict = Conflict::SpentInput { input: input.to_protocol(), txid };
+                record.rows[0].state = self.resolve_conflict(transaction, conflict).await?;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores a version of the payment that pays `new_fee`.
+    pub(crate) async fn raise_base_fee(
+        &self,
+        record: &mut Record,
+        new_fee: Amount,
+    ) -> Result<(), Error> {
+        let is_open = !record.is_finished();
+        let Method::BasePayment { fee, funding: Some(BaseFunding { transaction, .. }) } =
+            &mut record.method
+        else {
+            return Ok(());
+        };
+        if new_fee < *fee {
+            let message = format!("fee is {new_fee}; expected at least the signed fee of {fee}");
+            return Err(Error::InvalidRequest(message));
+        }
+        if is_open && new_fee > *fee {
+            let (inputs, payment) = (list_inputs(transaction), vec![transaction.output[0].clone()]);
+            let replace = self.get_coin_wallet()?.sign_replacement(
+                &inputs,
+                transaction.input[0].sequence,
+                payment,
+                new_fee,
+            );
+            (*transaction, *fee) = (replace.await?, new_fee);
+            self.save_record(record).await?;
+        }
+        Ok(())
+    }
+
+    /// Spends the inputs of a deposit or a base payment back to the wallet. If the payment confirms
+    /// first, it is followed to its end.
+    pub(crate) async fn cancel_transaction(&self, record: &mut Record) -> Result<(), Error> {
+        let (wallet, inputs) = (self.get_coin_wallet()?, record.list_reserved_coins());
+        let (sequence, ancestors) = match &record.method {
+            Method::BasePayment { funding: Some(it), .. } => {
+                (it.transaction.input[0].sequence, it.ancestors.clone())
+            }
+            Method::Deposit { certified: Some(it), .. } => (Sequence::MAX, it.ancestors.clone()),
+            _ => return Ok(()),
+        };
+        let min_fee = record.get_base_fee().unwrap_or_default().saturating_add(Amount(1));
+        let amount = record.rows[0].terms.amount;
+        let fee = wallet.get_client().quote_base_fee().await?.min(amount).max(min_fee);
+        let transaction = wallet.sign_replacement(&inputs, sequence, Vec::new(), fee).await?;
+        let txid = transaction.compute_txid().to_protocol();
+        let report_count =
+            |confirmation_count| (self.on_event)(Event::Confirmed { txid, confirmation_count });
+        match wallet.complete_stored_payment(&transaction, &ancestors, report_count).await {
+            Ok(()) => record.rows[0].state = State::Failed(Failure::Cancelled),
+            Err(ClientError::PaymentConflict(_)) => match record.method {
+                Method::Deposit { .. } => self.pay_deposit(record).await?,
+                _ => self.pay_base(record).await?,
+            },
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn build_paid(txid: Txid) -> State {
+    State::Paid(Proof { txid: Some(txid), ..Proof::default() })
+}
+
+fn get_payment(record: &Record) -> (OutputKey, Amount) {
+    let Payee::Base(destination) = record.rows[0].terms.payee else {
+        unreachable!("the payee of a base payment is a base key");
+    };
+    (destination, record.rows[0].terms.amount)
+}
+
+fn list_inputs(transaction: &Transaction) -> Vec<OutPoint> {
+    transaction.input.iter().map(|input| input.previous_output).collect()
+}

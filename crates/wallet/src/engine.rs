@@ -1,0 +1,338 @@
+//! The calls that a front end makes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tovana_client::{ClientError, IdempotencyKey};
+use tovana_ledger::Rules;
+use tovana_protocol::Address;
+
+use crate::call::{Call, format_origin_lock, format_payment_lock};
+use crate::chain::Chain;
+use crate::identifier::{
+    BASE_PAYMENT_PREFIX, DEPOSIT_PREFIX, has_generated_form, parse_transfer_id,
+};
+use crate::pipeline::Pipeline;
+use crate::plan::Origin;
+use crate::{
+    BasePayer, Error, Kind, Method, OnEvent, Plan, Record, Report, Request, ResumeOptions, Signer,
+    State, Store, Transport,
+};
+
+/// No command fails, or takes much longer, for lack of a spare connector.
+const SPARE_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The wallet of one account. Its calls may run concurrently, and their futures may be dropped at
+/// any time. A call that returns `Err` has sent nothing that can move money.
+pub struct Engine<S: Store, T, G> {
+    pub(crate) store: S,
+    pub(crate) transport: T,
+    pub(crate) signer: G,
+    pub(crate) base_payer: Option<Arc<dyn BasePayer>>,
+    pub(crate) address: Address,
+    pub(crate) rules: Rules,
+    pub(crate) pipeline: Pipeline<S::Lock>,
+}
+
+impl<S: Store, T: Transport, G: Signer> Engine<S, T, G> {
+    pub fn new(store: S, transport: T, signer: G) -> Self {
+        Self {
+            base_payer: transport.get_coin_wallet().map(|it| Arc::new(it.clone()) as _),
+            address: signer.get_address(),
+            rules: Rules::from_genesis(transport.get_genesis()),
+            pipeline: Pipeline::default(),
+            store,
+            transport,
+            signer,
+        }
+    }
+
+    /// Funds and follows base payments through `base_payer`, and not with the transport's coins.
+    #[must_use]
+    pub fn with_base_payer(self, base_payer: Arc<dyn BasePayer>) -> Self {
+        Self { base_payer: Some(base_payer), ..self }
+    }
+
+    pub fn get_store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn get_transport(&self) -> &T {
+        &self.transport
+    }
+
+    /// Makes every check of `request`, and computes its fees. It stores and sends nothing.
+    pub async fn prepare(&self, request: Request) -> Result<Plan, Error> {
+        self.start_call(request.kind == Kind::Exit, &|_| {})?.build_plan(request).await
+    }
+
+    /// Stores the payment of `plan`, and follows it until it is finished or cannot continue.
+    pub async fn execute(&self, plan: Plan, on_event: OnEvent<'_>) -> Result<Report, Error> {
+        let Plan { mut record, origin, account, .. } = plan;
+        let call = self.start_call(record.get_kind() == Kind::Exit, on_event)?;
+        let mut locks = Vec::new();
+        if !record.id.is_empty() {
+            locks.push(call.lock_payment(&record.id).await?);
+        }
+        // Another call may have stored it, or advanced it, since the plan.
+        let mut is_refreshed = true;
+        if let Some(stored) = self.store.load_record(&record.id).await? {
+            call.progress.lock().is_stored = true;
+            let stored = stored.match_rows(&record)?;
+            if !matches!(&origin, Origin::Store(planned) if **planned == stored) {
+                (record, is_refreshed) = (stored.apply_request(&record), false);
+            }
+        }
+        let is_stored = call.progress.lock().is_stored;
+        let result = async {
+            match (&record.method, origin) {
+                (_, Origin::Network) => call.pay_withdrawals(&mut record, false, false).await,
+                (Method::Salted { .. }, Origin::NewTransfer) if !is_stored => {
+                    call.start_salted(&mut record, account, &mut locks).await
+                }
+                _ if is_refreshed => call.pay_record(&mut record, account.0.nonce, true).await,
+                _ => call.resume_record(&mut record, true).await,
+            }
+        };
+        let result = result.await;
+        call.finish_call(record, result).await
+    }
+
+    pub async fn pay(&self, request: Request, on_event: OnEvent<'_>) -> Result<Report, Error> {
+        self.execute(self.prepare(request).await?, on_event).await
+    }
+
+    /// Continues a stored payment, or its cancellation. It waits while another call runs it.
+    pub async fn resume(
+        &self,
+        id: &str,
+        options: ResumeOptions,
+        on_event: OnEvent<'_>,
+    ) -> Result<Report, Error> {
+        let _lock = self.start_call(false, on_event)?.lock_payment(id).await?;
+        let mut record =
+            self.store.load_record(id).await?.ok_or(Error::UnknownId(id.to_owned()))?;
+        options.check_fields(record.get_kind())?;
+        match &mut record.method {
+            Method::Withdrawal { is_forced, .. } => *is_forced |= options.is_forced,
+            Method::Deposit { max_fee, .. } => *max_fee = options.max_fee.unwrap_or(*max_fee),
+            _ => {}
+        }
+        let call = self.start_call(record.get_kind() == Kind::Exit, on_event)?;
+        call.progress.lock().is_stored = true;
+        if let Some(fee) = options.fee {
+            call.raise_base_fee(&mut record, fee).await?;
+        }
+        let result = call.resume_record(&mut record, options.renews).await;
+        call.finish_call(record, result).await
+    }
+
+    /// Ends each row of the payment `id` that has not executed, for every device, and reports the
+    /// outcome: a row may execute first. It need not be stored here, nor have begun anywhere.
+    pub async fn cancel(&self, id: &str, on_event: OnEvent<'_>) -> Result<Report, Error> {
+        let call = self.start_call(false, on_event)?;
+        let Some(mut record) = self.store.load_record(id).await? else {
+            let mut record = call.build_unlisted(id)?;
+            record.is_cancelling = true;
+            let result = call.cancel_unlisted(&mut record).await;
+            return Ok(call.build_report(record, result.err()));
+        };
+        call.progress.lock().is_stored = true;
+        record.is_cancelling |= !record.is_finished();
+        call.save_record(&record).await?;
+        let result = call.cancel_record(&mut record).await;
+        call.finish_call(record, result).await
+    }
+
+    /// Reads the outcome of the payment `id` from the ledgers, and changes nothing. If it is not
+    /// stored here, the report has only the rows that have executed.
+    pub async fn lookup(&self, id: &str) -> Result<Report, Error> {
+        let call = self.start_call(false, &|_| {})?;
+        let record = match self.store.load_record(id).await? {
+            Some(mut record) => call.refresh_record(&mut record).await.map(|()| record)?,
+            None => call.read_unlisted(id).await?,
+        };
+        Ok(call.build_report(record, None))
+    }
+
+    /// Records that the user has seen the outcome of a finished payment. Until then it is listed
+    /// as unfinished, and an equal request without a key is refused.
+    pub async fn acknowledge(&self, id: &str) -> Result<(), Error> {
+        if let Some(record) = self.store.load_record(id).await?
+            && record.is_finished()
+            && !record.is_reported
+        {
+            self.store.save_record(&Record { is_reported: true, ..record }).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a call in any process is paying, resuming or reporting the payment `id`.
+    pub async fn is_running(&self, id: &str) -> Result<bool, Error> {
+        let call = self.start_call(false, &|_| {})?;
+        Ok(call.is_lock_held(&format_payment_lock(id)).await?
+            || call.is_lock_held(&format_origin_lock(id)).await?)
+    }
+
+    /// Returns a plan that follows the account's unpaid withdrawals which this store lacks, if there
+    /// are any. A node may have invented them, so they are never stored.
+    pub async fn list_untracked(&self, is_forced: bool) -> Result<Vec<Plan>, Error> {
+        let record = self.start_call(is_forced, &|_| {})?.find_untracked(is_forced).await?;
+        Ok(Vec::from_iter(record.map(Plan::for_untracked)))
+    }
+
+    /// Tries to keep `count` connectors ready. Each saves a withdrawal a wait of 6 base blocks.
+    pub async fn request_spares(&self, count: usize) {
+        let Ok(call) = self.start_call(false, &|_| {}) else { return };
+        let result = call.run_within(SPARE_REQUEST_TIMEOUT, call.replenish_spares(count)).await;
+        if let Some(Err(error)) = result {
+            tracing::debug!(%error, "cannot request a spare connector");
+        }
+    }
+
+    fn start_call<'a>(
+        &'a self,
+        is_forced: bool,
+        on_event: OnEvent<'a>,
+    ) -> Result<Call<'a, S, T, G>, Error> {
+        let transport = match is_forced {
+            true => self.transport.restrict_to_watchers()?,
+            false => self.transport.clone(),
+        };
+        Ok(Call { engine: self, transport, on_event, progress: Default::default() })
+    }
+}
+
+impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
+    /// Pays a record whose states and balance have just been checked.
+    async fn pay_record(&self, record: &mut Record, nonce: u64, renews: bool) -> Result<(), Error> {
+        if record.is_cancelling {
+            self.cancel_record(record).await?;
+        }
+        match record.method {
+            _ if record.is_finished() => self.save_record(record).await,
+            Method::Salted { .. } => {
+                self.save_record(record).await?;
+                self.resume_salted(record).await
+            }
+            Method::Chained { .. } => {
+                self.save_record(record).await?;
+                self.pay_chain(record, nonce).await
+            }
+            Method::LegacyTransfers { .. } => self.pay_legacy(record).await,
+            Method::Withdrawal { .. } => self.pay_withdrawals(record, renews, true).await,
+            Method::Deposit { .. } => Box::pin(self.pay_deposit(record)).await,
+            Method::BasePayment { .. } => Box::pin(self.pay_base(record)).await,
+        }
+    }
+
+    async fn resume_record(&self, record: &mut Record, renews: bool) -> Result<(), Error> {
+        let mut nonce = 0;
+        match record.get_kind() {
+            _ if record.is_finished() || record.is_cancelling => {}
+            Kind::Transfer => nonce = self.check_transfers(record).await?.1.nonce,
+            Kind::Withdrawal | Kind::Exit => self.try_refresh_withdrawals(record).await,
+            Kind::Deposit | Kind::BasePayment => {}
+        }
+        self.pay_record(record, nonce, renews).await
+    }
+
+    async fn cancel_record(&self, record: &mut Record) -> Result<(), Error> {
+        match record.method {
+            _ if record.is_finished() => Ok(()),
+            Method::Salted { .. } => self.resume_salted(record).await,
+            Method::Chained { .. } => self.cancel_chain(record).await,
+            Method::LegacyTransfers { .. } => self.pay_legacy(record).await,
+            Method::Withdrawal { .. } => self.cancel_withdrawals(record).await,
+            Method::Deposit { .. } | Method::BasePayment { .. } => {
+                Box::pin(self.cancel_transaction(record)).await
+            }
+        }
+    }
+
+    /// Returns a record without rows for a payment that is not stored here.
+    fn build_unlisted(&self, id: &str) -> Result<Record, Error> {
+        let is_local = [DEPOSIT_PREFIX, BASE_PAYMENT_PREFIX].map(|it| has_generated_form(id, it));
+        let method = match parse_transfer_id(id) {
+            Some((first_nonce, salt)) => Method::Salted { first_nonce, salt },
+            None if is_local.contains(&true) || !self.has_identities() => {
+                return Err(Error::UnknownId(id.to_owned()));
+            }
+            None => {
+                let chain = Chain { lists_rows: true, ..Chain::default() };
+                Method::Chained { key: IdempotencyKey::from_text(id)?, legacy_nonce: None, chain }
+            }
+        };
+        let record = Record::new(id.to_owned(), method, Vec::new());
+        Ok(Record { unlisted_state: Some(State::Open), ..record })
+    }
+
+    /// Returns what the ledgers show of a payment that is not stored here.
+    pub(crate) async fn read_unlisted(&self, id: &str) -> Result<Record, Error> {
+        let mut record = self.build_unlisted(id)?;
+        self.refresh_record(&mut record).await?;
+        self.list_recorded_rows(&mut record).await.map(|()| record)
+    }
+
+    async fn cancel_unlisted(&self, record: &mut Record) -> Result<(), Error> {
+        let found = self.read_unlisted(&record.id).await?;
+        // Only the hash chain of transfers does not show whether it has all of its rows.
+        if found.unlisted_state != Some(State::Open)
+            && !matches!(found.method, Method::Chained { .. })
+        {
+            *record = found;
+            return Ok(());
+        }
+        if found.rows.is_empty() && matches!(found.method, Method::Chained { .. }) {
+            self.check_key_spelling(&record.id).await?;
+        }
+        self.cancel_record(record).await?;
+        self.list_recorded_rows(record).await
+    }
+
+    /// Finds the withdrawals or the deposit under the key of a refreshed, unlisted `record`.
+    async fn list_recorded_rows(&self, record: &mut Record) -> Result<(), Error> {
+        match record.method {
+            Method::Chained { key, chain: Chain { foreign_nonce: Some(nonce), .. }, .. } => {
+                self.list_locked_withdrawals(record, key, nonce).await
+            }
+            Method::Chained { key, chain: Chain { end: None, .. }, .. } => {
+                Box::pin(self.find_unlisted_deposit(record, key)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a payment under the key `text`, which the store lacks, could repeat one under a key
+    /// that looks the same. A spelling that the ledger has keeps its meaning.
+    pub(crate) async fn check_key_spelling(&self, text: &str) -> Result<(), Error> {
+        let error = match (tovana_keys::check_key_spelling(text), tovana_keys::decompose_key(text))
+        {
+            (Err(error), _) => error.into(),
+            (Ok(()), Some(decomposed)) if self.is_key_used(&decomposed).await? => {
+                ClientError::DecomposedKey(text.to_owned())
+            }
+            (Ok(()), _) => return Ok(()),
+        };
+        self.is_key_used(text).await?.then_some(()).ok_or(error.into())
+    }
+
+    async fn is_key_used(&self, text: &str) -> Result<bool, Error> {
+        if self.engine.store.load_record(text).await?.is_some() {
+            return Ok(true);
+        }
+        match IdempotencyKey::from_text(text) {
+            Ok(key) if self.has_identities() => {
+                Ok(self.transport.read_key(key).await?.record.is_some())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Probes take turns, because each holds the lock for a moment itself.
+    pub(crate) async fn is_lock_held(&self, name: &str) -> Result<bool, Error> {
+        let _turn = self.acquire_lock("probes").await?;
+        let is_held = self.engine.store.try_lock(name).await?.is_none();
+        Ok(is_held)
+    }
+}

@@ -1,0 +1,71 @@
+//! Why a call did nothing, or why a payment is still open.
+
+use tovana_client::ClientError;
+use tovana_client::api::ErrorCode;
+use tovana_protocol::BaseHeight;
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("cannot use the wallet's store: {0}")]
+pub struct StoreError(pub String);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("a payment with several rows needs an idempotency key or a name")]
+    KeyRequired,
+    #[error("the equal payment {id:?} is unfinished, or has not been reported")]
+    Unreported { id: String },
+    #[error("the withdrawal {id:?} holds the account's next nonce; resume or cancel it first")]
+    NonceHeld { id: String },
+    #[error(
+        "the idempotency key or name {id:?} belongs to a payment with other rows, or with another \
+         payee, amount or reference"
+    )]
+    KeyReused { id: String },
+    #[error(
+        "the store shows payment {id:?} as paid, and the ledger proves that it has no such key; the \
+         network may have been recreated, so move the wallet's store away"
+    )]
+    OtherLedger { id: String },
+    #[error("no stored payment has the identifier {0:?}")]
+    UnknownId(String),
+    #[error("it has not executed, and nothing on the ledger has ended it")]
+    Unexecuted,
+    #[error("it has executed, and its base transaction is not final yet")]
+    Pending,
+    #[error(
+        "its signature expired at base height {deadline}; repeat it under its identifier as the \
+         idempotency key, or cancel it"
+    )]
+    Expired { deadline: BaseHeight },
+    #[error(
+        "another withdrawal has used its connector; repeat it under its identifier as the \
+         idempotency key, or cancel it"
+    )]
+    ConnectorUsed,
+    #[error("{0}")]
+    UncertainBalance(String),
+}
+
+impl Error {
+    /// Returns the API's code for the same condition, if it has one.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        Some(match self {
+            Self::Client(error) => return error.get_code(),
+            Self::Store(_) | Self::OtherLedger { .. } => ErrorCode::Internal,
+            Self::InvalidRequest(_) | Self::KeyRequired => ErrorCode::MalformedRequest,
+            Self::Unreported { .. } => ErrorCode::DuplicatePayment,
+            Self::KeyReused { .. } => ErrorCode::IdempotencyKeyReused,
+            Self::UnknownId(_) => ErrorCode::NotFound,
+            Self::Unexecuted | Self::Pending | Self::Expired { .. } | Self::ConnectorUsed => {
+                ErrorCode::Timeout
+            }
+            Self::NonceHeld { .. } | Self::UncertainBalance(_) => ErrorCode::Unavailable,
+        })
+    }
+}

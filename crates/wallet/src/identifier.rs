@@ -1,0 +1,37 @@
+//! The identifiers that the engine generates for payments without a key.
+
+use tovana_protocol::Salt;
+
+pub(crate) const WITHDRAWAL_PREFIX: &str = "withdrawal-";
+pub(crate) const DEPOSIT_PREFIX: &str = "deposit-";
+pub(crate) const BASE_PAYMENT_PREFIX: &str = "base-";
+const TRANSFER_PREFIX: &str = "transfer-";
+const LEGACY_PREFIX: &str = "legacy-";
+
+pub(crate) fn format_transfer_id(first_nonce: u64, salt: Salt) -> String {
+    format!("{TRANSFER_PREFIX}{first_nonce}-{salt}")
+}
+
+/// Accepts only the spelling of [`format_transfer_id`].
+pub(crate) fn parse_transfer_id(id: &str) -> Option<(u64, Salt)> {
+    let (nonce, salt) = id.strip_prefix(TRANSFER_PREFIX)?.split_once('-')?;
+    let (nonce, salt) = (nonce.parse().ok()?, parse_salt(salt)?);
+    (format_transfer_id(nonce, salt) == id).then_some((nonce, salt))
+}
+
+/// Whether `id` has `prefix`, and then a salt.
+pub(crate) fn has_generated_form(id: &str, prefix: &str) -> bool {
+    id.strip_prefix(prefix).and_then(parse_salt).is_some()
+}
+
+/// Whether the wallet has chosen `id`, so that the user may never have seen it.
+pub(crate) fn is_generated_id(id: &str) -> bool {
+    let prefixes = [WITHDRAWAL_PREFIX, DEPOSIT_PREFIX, BASE_PAYMENT_PREFIX];
+    id.starts_with(LEGACY_PREFIX)
+        || parse_transfer_id(id).is_some()
+        || prefixes.iter().any(|prefix| has_generated_form(id, prefix))
+}
+
+fn parse_salt(text: &str) -> Option<Salt> {
+    hex::FromHex::from_hex(text).ok().map(Salt)
+}

@@ -1,0 +1,310 @@
+//! What the ledgers show of a withdrawal's rows, and their cancellation.
+
+use std::collections::{HashMap, HashSet};
+
+use tovana_client::IdempotencyKey;
+use tovana_client::api::WithdrawalState;
+use tovana_protocol::{Amount, BaseHeight, Digest, PaymentIdentity, SignedAction};
+
+use super::keys::{derive_owner, get_lock, get_row_key, hash_terms, read_row};
+use crate::call::{Call, NONCE_LOCK, run_concurrently};
+use crate::chain::{build_transfer, is_marker};
+use crate::pipeline::BatchEnd;
+use crate::{
+    Attempt, Error, Failure, KeyRead, Method, Payee, Proof, Record, Row, Signer, State, Store,
+    Terms, Transport, UnpaidWithdrawal,
+};
+
+/// How many of the newest records are compared with the nodes' list of unpaid withdrawals. The
+/// ledger sees a Payout a few blocks after the wallet does.
+const RECENT_RECORD_COUNT: usize = 256;
+
+type LockReads = HashMap<IdempotencyKey, KeyRead>;
+
+impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
+    /// A row's key makes it safe to send without this read, which one lying watcher can fail.
+    pub(crate) async fn try_refresh_withdrawals(&self, record: &mut Record) {
+        let refresh = self.refresh_withdrawals(record);
+        if let Some(Err(error)) = self.run_within(self.get_exit_delay(), refresh).await {
+            tracing::warn!(%error, "cannot read the outcome of earlier attempts");
+        }
+    }
+
+    pub(crate) async fn refresh_withdrawals(&self, record: &mut Record) -> Result<(), Error> {
+        self.refresh_rows(record.rows.iter_mut().collect()).await.map(drop)
+    }
+
+    /// The locks are read first, so a row that then has no record did not execute before them.
+    pub(super) async fn refresh_rows(&self, mut rows: Vec<&mut Row>) -> Result<LockReads, Error> {
+        rows.retain(|row| row.state.is_open());
+        let due_rows = rows.iter().filter(|row| row.state.is_due());
+        let keys = Vec::from_iter(HashSet::<_>::from_iter(
+            due_rows.filter_map(|row| Some(get_lock(row)?.0)),
+        ));
+        let reads =
+            run_concurrently(keys.iter().map(|&key| self.transport.read_key(key)).collect()).await;
+        let locks = keys.into_iter().zip(reads).map(|(key, read)| Ok((key, read?)));
+        let locks = locks.collect::<Result<LockReads, Error>>()?;
+        let results =
+            run_concurrently(rows.into_iter().map(|row| self.refresh_row(row, &locks)).collect());
+        results.await.into_iter().collect::<Result<(), _>>().map(|()| locks)
+    }
+
+    async fn refresh_row(&self, row: &mut Row, locks: &LockReads) -> Result<(), Error> {
+        if row.state.is_due() {
+            match get_lock(row) {
+                Some((key, owner)) => {
+                    self.refresh_keyed_row(row, (key, owner), locks[&key]).await?
+                }
+                None => self.refresh_unkeyed_row(row).await?,
+            }
+        }
+        let State::Executed { nonce, attempt } = &mut row.state else { return Ok(()) };
+        let (nonce, tip) = (*nonce, self.transport.read_base_tip().await?);
+        let recorded = self.transport.read_withdrawal(nonce, attempt.is_none()).await?;
+        // Another device's attempt may have executed, and its connector is the one that is paid.
+        if let Some(signed) = recorded.as_ref().and_then(|it| it.signed.as_ref()) {
+            *attempt = read_attempt(signed, tip);
+            row.identity = read_row(&signed.action).and_then(|it| it.identity);
+        }
+        let payout = match attempt {
+            Some(attempt) => self.transport.find_payout(&attempt.withdrawal, tip).await?,
+            None => None,
+        };
+        let is_final = payout.is_some_and(|it| {
+            it.has_signature && it.confirmation_count >= self.get_parameters().confirmations
+        });
+        let (txid, fee) = (payout.map(|it| it.txid), attempt.as_ref().map(|it| it.withdrawal.fee));
+        let proof = Proof { nonce: Some(nonce), operation_id: None, txid, fee };
+        match recorded.map(|it| it.state) {
+            _ if is_final => row.state = State::Paid(proof),
+            Some(WithdrawalState::Paid) => row.state = State::Paid(proof),
+            Some(WithdrawalState::Refunded) => row.state = State::Failed(Failure::Refunded),
+            // The ledger has lost the block of its receipt, and no post can execute it any more.
+            None if let Some(expired) =
+                attempt.take_if(|it| it.withdrawal.connector_deadline <= tip) =>
+            {
+                row.state = State::Attempted(expired);
+            }
+            Some(WithdrawalState::Pending) | None => {}
+        }
+        Ok(())
+    }
+
+    async fn refresh_keyed_row(
+        &self,
+        row: &mut Row,
+        (lock_key, owner): (IdempotencyKey, Digest),
+        lock: KeyRead,
+    ) -> Result<(), Error> {
+        let (key, digest) = match get_row_key(row) {
+            Some(key) => (key, hash_terms(key, &row.terms)),
+            None => (lock_key, owner),
+        };
+        // A row takes its lock as it executes. Only a later version of a released wallet's file, or a
+        // row with a lock of its own, can have executed under another.
+        let is_unused = lock.record.is_none() && row.state == State::Open;
+        let read =
+            if key == lock_key || is_unused { lock } else { self.transport.read_key(key).await? };
+        let (key, record, is_proved) = match (read.record, lock.record) {
+            (Some(record), _) if record.chain_digest == digest => {
+                return self.mark_as_executed(row, record.nonce).await;
+            }
+            (Some(record), _) if key != lock_key => (key, record, read.is_proved),
+            (_, Some(record)) if record.chain_digest != owner => {
+                (lock_key, record, lock.is_proved && read.is_proved)
+            }
+            _ => return Ok(()),
+        };
+        // An unproved read may be older than the other, and the unsettled log may hold the row.
+        if is_proved {
+            let is_cancelled = [Digest::ZERO, owner]
+                .into_iter()
+                .any(|previous| is_marker(self.get_address(), key, previous, record.chain_digest));
+            let failure = Failure::KeyReused { nonce: record.nonce };
+            row.state = State::Failed(if is_cancelled { Failure::Cancelled } else { failure });
+        }
+        Ok(())
+    }
+
+    /// Keeps the row's attempt only if it is the one that executed.
+    async fn mark_as_executed(&self, row: &mut Row, nonce: u64) -> Result<(), Error> {
+        let mut attempt = row.state.get_attempt().cloned().map(Box::new);
+        if let Some(own) = &attempt {
+            let connector = own.withdrawal.connector.outpoint;
+            let use_nonce = self.transport.find_connector_nonce(connector).await?;
+            // The key's record may be newer than the nodes' answer.
+            attempt = attempt.filter(|_| use_nonce == Some(nonce));
+        }
+        row.state = State::Executed { nonce, attempt };
+        Ok(())
+    }
+
+    /// A row of era 1 executes only with the nonce of its attempt. A released wallet may have signed
+    /// it again after the upgrade, and that version is valid with any nonce until the deadline.
+    async fn refresh_unkeyed_row(&self, row: &mut Row) -> Result<(), Error> {
+        let State::Attempted(attempt) = &row.state else { return Ok(()) };
+        let (Attempt { withdrawal, nonce, .. }, transport) = (&**attempt, &self.transport);
+        let expiry =
+            withdrawal.connector_deadline.add_blocks(self.get_parameters().inclusion_timeout);
+        let is_expired = !self.has_identities() || transport.read_base_tip().await? >= expiry;
+        let is_nonce_used = transport.read_account(true).await?.nonce > *nonce;
+        let mut executed_nonce =
+            transport.find_connector_nonce(withdrawal.connector.outpoint).await?;
+        if executed_nonce.is_none() && is_nonce_used && row.identity.is_none() {
+            let is_own = match transport.read_nonce(*nonce).await? {
+                Some(executed) => {
+                    let other = executed.signed.action.get_withdrawal();
+                    Some(other.is_some_and(|it| it.connector == withdrawal.connector))
+                }
+                // It is an exit. Once that is paid, only the base ledger shows whose it was.
+                None => match transport.read_withdrawal(*nonce, false).await?.map(|it| it.state) {
+                    Some(WithdrawalState::Pending) => None,
+                    Some(WithdrawalState::Refunded) => Some(true),
+                    Some(WithdrawalState::Paid) | None => {
+                        let tip = transport.read_base_tip().await?;
+                        Some(transport.find_payout(withdrawal, tip).await?.is_some())
+                    }
+                },
+            };
+            executed_nonce = Some(*nonce).filter(|_| is_own == Some(true));
+            if is_own == Some(false) && is_expired {
+                row.state = State::Failed(Failure::Superseded);
+                return Ok(());
+            }
+        }
+        if let Some(nonce) = executed_nonce {
+            row.state = State::Executed { nonce, attempt: Some(attempt.clone()) };
+        }
+        Ok(())
+    }
+
+    /// Marks the lock of each row that has not executed, or else uses its nonce.
+    pub(crate) async fn cancel_withdrawals(&self, record: &mut Record) -> Result<(), Error> {
+        let mut start = self.transport.get_time();
+        let mut due_count = usize::MAX;
+        loop {
+            let locks = self.refresh_rows(record.rows.iter_mut().collect()).await?;
+            let due_rows: Vec<_> = record.rows.iter().filter(|row| row.state.is_due()).collect();
+            let Some(row) = due_rows.first() else { return Ok(()) };
+            if std::mem::replace(&mut due_count, due_rows.len()) > due_rows.len() {
+                start = self.transport.get_time();
+            }
+            let cause = match (get_lock(row), row.state.get_attempt()) {
+                (Some((key, owner)), _) => match locks[&key].record.map(|it| it.chain_digest) {
+                    Some(digest) if digest != owner => "no node proves the cancellation".to_owned(),
+                    previous => self.append_marker(key, previous.unwrap_or(Digest::ZERO)).await?,
+                },
+                (None, Some(attempt)) => self.revoke_nonce(attempt).await?,
+                (None, None) => return Ok(()),
+            };
+            self.wait_for_retry(start, &cause).await?;
+        }
+    }
+
+    async fn revoke_nonce(&self, attempt: &Attempt) -> Result<String, Error> {
+        let _lock = self.acquire_lock(NONCE_LOCK).await?;
+        let nonce = self.transport.read_account(true).await?.nonce;
+        if nonce > attempt.nonce && self.has_identities() {
+            return Err(Error::Unexecuted);
+        }
+        if nonce <= attempt.nonce {
+            let action = build_transfer(&self.build_cancellation(false), None);
+            let signed = self.sign_action(nonce, action, self.transport.generate_entropy()).await?;
+            if let BatchEnd::Stopped(error) =
+                self.submit_signed(vec![self.register_action(signed)]).await.end
+            {
+                return Err(error.into());
+            }
+        }
+        Ok(format!("no node shows which operation used nonce {}", attempt.nonce))
+    }
+
+    /// Lists the withdrawals that have taken the lock `key`, of which the last action has
+    /// `last_nonce`, for a device that does not hold them.
+    pub(crate) async fn list_locked_withdrawals(
+        &self,
+        record: &mut Record,
+        key: IdempotencyKey,
+        last_nonce: u64,
+    ) -> Result<(), Error> {
+        let (mut fee, mut rows) = (Amount::ZERO, Vec::new());
+        let mut add_row = |rows: &mut Vec<Row>, signed: &SignedAction, nonce| {
+            if let Some(row) =
+                read_row(&signed.action).filter(|row| get_lock(row).is_some_and(|it| it.0 == key))
+            {
+                fee = signed.action.get_withdrawal().map_or(fee, |it| it.fee);
+                rows.push(Row { state: State::Executed { nonce, attempt: None }, ..row });
+            }
+        };
+        if let Some(signed) =
+            self.transport.read_withdrawal(last_nonce, true).await?.and_then(|it| it.signed)
+        {
+            add_row(&mut rows, &signed, last_nonce);
+        }
+        let is_complete = |rows: &[Row]| match rows.first().and_then(|row| row.identity) {
+            Some(PaymentIdentity::Locked { owner, .. }) => {
+                owner == derive_owner(key, rows.iter().map(|row| &row.terms))
+            }
+            identity => identity.is_some(),
+        };
+        let mut end = self.transport.read_account(true).await?.nonce.min(last_nonce);
+        while end > 0 && !is_complete(&rows) {
+            for executed in self.transport.list_actions(end - 1).await? {
+                end = end.saturating_sub(1);
+                executed.into_iter().for_each(|it| add_row(&mut rows, &it.signed, end));
+            }
+        }
+        record.unlisted_state.take_if(|_| is_complete(&rows));
+        record.rows = rows.into_iter().rev().collect();
+        record.method = Method::Withdrawal { fee, is_forced: false };
+        self.refresh_withdrawals(record).await
+    }
+
+    /// Returns the unpaid withdrawals of the account that the store lacks.
+    pub(crate) async fn find_untracked(&self, is_forced: bool) -> Result<Option<Record>, Error> {
+        let (unpaid, store) = (self.transport.list_unpaid_withdrawals().await?, &self.engine.store);
+        if unpaid.is_empty() {
+            return Ok(None);
+        }
+        let mut records = store.list_unfinished().await?;
+        records.extend(store.list_records(None, RECENT_RECORD_COUNT).await?);
+        let (mut connectors, mut nonces) = (HashSet::new(), HashSet::new());
+        for state in records.iter().flat_map(Record::list_states) {
+            connectors.extend(state.get_attempt().map(|it| it.withdrawal.connector.outpoint));
+            if let State::Executed { nonce, .. } | State::Paid(Proof { nonce: Some(nonce), .. }) =
+                state
+            {
+                nonces.insert(*nonce);
+            }
+        }
+        let (tip, mut rows, mut fee) =
+            (self.transport.read_base_tip().await?, Vec::new(), Amount::ZERO);
+        for UnpaidWithdrawal { nonce, withdrawal, signed, is_debited } in unpaid {
+            if connectors.contains(&withdrawal.connector.outpoint)
+                || is_debited && nonces.contains(&nonce)
+            {
+                continue;
+            }
+            let terms = Terms::new(Payee::Base(withdrawal.destination), withdrawal.amount);
+            let row =
+                signed.as_ref().and_then(|it| read_row(&it.action)).unwrap_or(Row::new(terms));
+            fee = withdrawal.fee;
+            let is_watch_only = signed.is_none() || !is_debited;
+            let attempt = Box::new(Attempt { withdrawal, nonce, height: tip, is_watch_only });
+            let state = match is_debited {
+                true => State::Executed { nonce, attempt: Some(attempt) },
+                false => State::Attempted(attempt),
+            };
+            rows.push(Row { state, ..row });
+        }
+        let record =
+            Record::new("untracked".to_owned(), Method::Withdrawal { fee, is_forced }, rows);
+        Ok(Some(record).filter(|record| !record.rows.is_empty()))
+    }
+}
+
+fn read_attempt(signed: &SignedAction, height: BaseHeight) -> Option<Box<Attempt>> {
+    let withdrawal = signed.action.get_withdrawal()?.clone();
+    Some(Box::new(Attempt { withdrawal, nonce: signed.nonce, height, is_watch_only: false }))
+}
