@@ -14,8 +14,11 @@ from conftest import Devnet
 UNKNOWN_TXID = "ab" * 32
 
 
-def open_url(url: str, body: bytes | None = None) -> Any:
-    request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
+def open_url(url: str, body: bytes | None = None, custody: str | None = None) -> Any:
+    headers = {"Content-Type": "application/json"}
+    if custody is not None:
+        headers["Tovana-Custody"] = custody
+    request = urllib.request.Request(url, body, headers)
     try:
         return urllib.request.urlopen(request, timeout=30)
     except urllib.error.HTTPError as response:
@@ -32,7 +35,7 @@ def document(api_url: str) -> Any:
     return json.load(open_url(f"{api_url}/v1/openapi.json"))
 
 
-def check_response(document: Any, operation: Any, response: Any) -> Any:
+def check_response(document: Any, operation: Any, response: Any, has_custody: bool = False) -> Any:
     """Validates the body, or a stream's first event, against the operation's schema."""
     content = operation["responses"]["200" if response.status == 200 else "default"]["content"]
     media = content[response.headers.get_content_type()]
@@ -41,6 +44,7 @@ def check_response(document: Any, operation: Any, response: Any) -> Any:
         body, schema = json.loads(line.removeprefix(b"data:")), media["x-event-data"]
     else:
         body, schema = json.load(response), media["schema"]
+    schema = media["x-with-custody"] if has_custody else schema
     jsonschema.validate(body, schema | {"components": document["components"]})
     return body
 
@@ -70,6 +74,20 @@ def test_reads_match_their_schemas(document: Any, api_url: str, activity: Any) -
             if response.status != 200:
                 is_unknown_object = UNKNOWN_TXID in url or "vault_index" in path
                 assert is_unknown_object and "no route" not in body["message"], (url, body)
+
+
+def test_custody_matches_its_schema(document: Any, api_url: str, activity: Any) -> None:
+    payment = activity["payment"]
+    for path, url in {
+        "/v1/operations/{id}": f"/v1/operations/{payment['id']}",
+        "/v1/accounts/{address}/payments": f"/v1/accounts/{payment['recipient']}/payments?after=0",
+    }.items():
+        operation = document["paths"][path]["get"]
+        assert "tovana-custody" in [parameter["name"] for parameter in operation["parameters"]]
+        with open_url(api_url + url, custody="operators") as response:
+            assert check_response(document, operation, response, has_custody=True)["custody"]
+        error = json.load(open_url(api_url + url, custody="yes"))
+        assert error["code"] == "malformed_request" and '"yes"' in error["message"]
 
 
 class Parameters(dict[str, Any]):

@@ -3,8 +3,6 @@
 import copy
 import http.server
 import json
-import queue
-import socket
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -33,11 +31,11 @@ def client(devnet: Devnet, network_id: bytes) -> Client:
     return build_client(devnet, network_id)
 
 
-def build_client(devnet: Devnet, network_id: bytes, watcher_urls: Sequence[str] = ()) -> Client:
+def build_client(devnet: Devnet, network_id: bytes, watchers: Sequence[str] = ()) -> Client:
     members = devnet.network["genesis"]["members"]
     operators = [member["address"] for member in members if member["role"] == "operator"]
     api_url = devnet.list_nodes("operator")[0]["api_url"]
-    return Client(api_url, network_id, operators, watcher_urls=watcher_urls)
+    return Client(api_url, network_id, operators, watchers=watchers)
 
 
 @pytest.fixture
@@ -73,25 +71,28 @@ def test_transfer_is_paid_once(
     assert (account["balance"], account["nonce"]) == (700 - devnet.get_transfer_fee(), 1)
 
 
-def test_certificate_reaches_a_watcher_although_others_fail(
-    devnet: Devnet, network_id: bytes, key: Ed25519PrivateKey
+@pytest.mark.parametrize("watchers", ["live", "stale", "none"])
+def test_new_receipt_needs_its_unaltered_custody(
+    devnet: Devnet, network_id: bytes, monkeypatch: pytest.MonkeyPatch, watchers: str
 ) -> None:
-    posts: queue.Queue[tuple[str, Any]] = queue.Queue()
+    live = [node["address"] for node in devnet.list_nodes("cosigning_watcher")]
+    addresses = {"live": live, "stale": [*live, RECIPIENT], "none": []}[watchers]
+    client = build_client(devnet, network_id, addresses)
+    path = devnet.run_wallet("send", RECIPIENT, "1")["receipt_file"]
+    transfer = json.loads(Path(path).read_text())["receipt"]["operation"]
+    response = client._send_request("/v1/operations", transfer)
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self) -> None:
-            posts.put((self.path, json.loads(self.rfile.read(int(self.headers["Content-Length"])))))
-            self.send_error(502)
+    def submit_with_response(body: Any) -> Any:
+        monkeypatch.setattr(client, "_send_request", lambda *_: body)
+        return client.submit_transfer(transfer)
 
-    with (
-        http.server.HTTPServer(("127.0.0.1", 0), Handler) as server,
-        socket.create_server(("127.0.0.1", 0)) as silent_listener,
-    ):
-        threading.Thread(target=server.handle_request, daemon=True).start()
-        ports = [silent_listener.getsockname()[1], server.server_port]
-        client = build_client(devnet, network_id, [f"http://127.0.0.1:{port}/" for port in ports])
-        receipt = client.submit_transfer(sign_transfer(network_id, key, 0, RECIPIENT, 1))
-        assert posts.get(timeout=60) == ("/v1/certificates", receipt["certified_header"])
+    assert submit_with_response(response) == response["receipt"]
+    first, *others = response["custody"]["logs"]
+    incomplete = {"logs": [first | {"signatures": first["signatures"][1:]}, *others]}
+    custodies: list[Any] = [None, {"logs": []}, incomplete, *list_mutations(response["custody"])]
+    for body in [response["receipt"], *(response | {"custody": custody} for custody in custodies)]:
+        with pytest.raises(VerificationError):
+            submit_with_response(body)
 
 
 def test_stale_node_does_not_give_a_payment_the_receipt_of_an_earlier_one(

@@ -1,21 +1,15 @@
 """Requests to one node, whose receipts are verified and whose other answers are believed."""
 
-import http.client
 import json
-import threading
-import time
 import urllib.error
 import urllib.request
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Any
 
 from . import encoding, formats
 from .formats import Json, VerificationError
 
 TIMEOUT_SECONDS = 30
-# Waiting without a limit would let one watcher stop all payments.
-CERTIFICATE_TIMEOUT_SECONDS = 1
 MAX_RESPONSE_BYTES = 16 * 1024 * 1024
 
 
@@ -44,6 +38,7 @@ class Client:
         genesis_operators: list[str],
         *,
         accepts_takeovers: bool = False,
+        watchers: Sequence[str] = (),
         watcher_urls: Sequence[str] = (),
     ) -> None:
         """`network_id` and `genesis_operators` are trusted, so they must not come from the node.
@@ -51,10 +46,13 @@ class Client:
         Only era 2 needs `accepts_takeovers`, with which a third of a committee can name the next
         if every watcher of `watcher_urls` lists that takeover.
 
-        `watcher_urls` are the `api_url`s of the cosigning watchers, which get the certificate of
-        each verified receipt. An honest node posts it too, but a faulty one can withhold it.
+        `watchers` are the addresses of all live cosigning watchers, and `watcher_urls` their
+        `api_url`s. A new receipt needs the custody signatures of `watchers`, or those of a quorum
+        of operators, which take longer.
         """
         self._watcher_urls = [url.rstrip("/") for url in watcher_urls]
+        self._watchers = list(map(encoding.decode_address, watchers))
+        self._headers = {"Tovana-Custody": ",".join(watchers) or "operators"}
         self._accepts_takeovers = accepts_takeovers
         self._api_url = api_url.rstrip("/")
         self._network_id = network_id
@@ -72,52 +70,49 @@ class Client:
 
     def submit_transfer(self, transfer: Json) -> Json:
         """Returns the verified receipt. After any error, submitting it again is safe."""
-        receipt: Json = self._send_request("/v1/operations", transfer)
-        self.verify_receipt(receipt)
+        response = self._send_request("/v1/operations", transfer)
+        if not isinstance(response, dict) or response.keys() != {"receipt", "custody"}:
+            raise VerificationError(
+                "the receipt has no custody; the node's release may be older than this client's"
+            )
+        receipt: Json = response["receipt"]
+        self.verify_receipt(receipt, response["custody"] or {})
         if formats.compute_operation_id(receipt["operation"]) != formats.compute_operation_id(
             transfer
         ):
             raise VerificationError("the receipt is for another operation")
         return receipt
 
-    def verify_receipt(self, receipt: Json) -> None:
-        """Sends the node a request only if the known committee did not certify the receipt."""
+    def verify_receipt(self, receipt: Json, custody: Json | None = None) -> None:
+        """Sends the node a request only if the known committee did not certify the receipt.
+
+        Without `custody`, it shows that the block is certified, but not that it will settle.
+        """
         try:
             encoding.RECEIPT(receipt)
             formats.verify_inclusion(receipt)
-            self._verify_header(receipt["certified_header"])
+            committee = self._verify_header(receipt["certified_header"])
+            if custody is not None:
+                encoding.CUSTODY(custody)
+                formats.verify_custody(
+                    self._network_id, committee, self._watchers, receipt, custody
+                )
         except (IndexError, ValueError) as error:
             raise VerificationError(f"the receipt is malformed: {error}") from error
         if signed := receipt["operation"].get("signed"):
             sender, next_nonce = signed["sender"], signed["nonce"] + 1
             self._next_nonces[sender] = max(next_nonce, self._next_nonces.get(sender, 0))
-        self._post_certificate(receipt["certified_header"])
 
-    def _post_certificate(self, certified_header: Json) -> None:
-        """A watcher needs it to settle the receipt's block if the operators vanish."""
-
-        def post_to_watcher(url: str) -> None:
-            with suppress(ApiError, OSError, http.client.HTTPException):
-                _request_json(f"{url}/v1/certificates", certified_header)
-
-        threads = [
-            threading.Thread(target=post_to_watcher, args=[url], daemon=True)
-            for url in self._watcher_urls
-        ]
-        deadline = time.monotonic() + CERTIFICATE_TIMEOUT_SECONDS
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join(deadline - time.monotonic())
-
-    def _verify_header(self, certified_header: Json) -> None:
+    def _verify_header(self, certified_header: Json) -> list[bytes]:
+        """Returns the committee that certified it."""
         height = certified_header["header"]["height"]
         while True:
             committee = self._committees[
                 max(start for start in self._committees if start <= height)
             ]
             try:
-                return formats.verify_certificate(self._network_id, committee, certified_header)
+                formats.verify_certificate(self._network_id, committee, certified_header)
+                return committee
             except VerificationError:
                 if not self._learn_committees():
                     raise
@@ -145,18 +140,18 @@ class Client:
         if not self._watcher_urls:
             raise VerificationError(f"the takeover at height {height} needs watcher_urls")
         for url in self._watcher_urls:
-            changes = _request_json(f"{url}/v1/committees?from_height={height}", None)
+            changes = _request_json(f"{url}/v1/committees?from_height={height}", None, {})
             encoding.COMMITTEE_CHANGES(changes)
             if not changes or changes[0]["certified_header"]["header"] != header:
                 raise VerificationError(f"{url} does not list the takeover at height {height}")
 
     def _send_request(self, path: str, body: Json | None = None) -> Any:
-        return _request_json(self._api_url + path, body)
+        return _request_json(self._api_url + path, body, self._headers)
 
 
-def _request_json(url: str, body: Json | None) -> Any:
+def _request_json(url: str, body: Json | None, headers: dict[str, str]) -> Any:
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json", **headers})
     try:
         response = _OPENER.open(request, timeout=TIMEOUT_SECONDS)
     except urllib.error.HTTPError as error:

@@ -244,6 +244,9 @@ RECEIPT = _define_struct(
     proof=_define_struct(operation_proof=_MERKLE_PROOF, segment_proof=_MERKLE_PROOF),
     certified_header=_CERTIFIED_HEADER,
 )
+CUSTODY = _define_struct(
+    logs=_define_list(_define_struct(segment_proof=_MERKLE_PROOF, signatures=_SIGNATURES))
+)
 COMMITTEE = _define_list(decode_address)
 COMMITTEE_CHANGES = _define_list(
     _define_struct(certified_header=_CERTIFIED_HEADER, next_committee=COMMITTEE)

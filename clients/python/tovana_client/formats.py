@@ -15,6 +15,7 @@ from .encoding import decode_address
 Json = dict[str, Any]
 
 MAX_COMMITTEE_SIZE = 64
+MAX_CUSTODY_SIGNATURES = 80
 _TAKEOVER_VIEW = 0
 _FIELD_PRIME = 2**255 - 19
 _CURVE_D = -121665 * pow(121666, -1, _FIELD_PRIME)
@@ -94,13 +95,8 @@ def compute_operation_id(operation: Json) -> bytes:
 def verify_inclusion(receipt: Json) -> None:
     """Checks that the log under the receipt's header holds the receipt's operation."""
     header = receipt["certified_header"]["header"]
-    operation_proof, segment_proof = (
-        receipt["proof"]["operation_proof"],
-        receipt["proof"]["segment_proof"],
-    )
-    segment_root = _compute_root(operation_proof, compute_operation_id(receipt["operation"]))
-    summary = b"\x01" + encoding.U32(operation_proof["leaf_count"]) + segment_root
-    log_root = _compute_root(segment_proof, _compute_digest(Domain.SEGMENT, summary))
+    segment_proof = receipt["proof"]["segment_proof"]
+    log_root, _ = _compute_roots(segment_proof, _compute_segment_digest(receipt))
     if (log_root.hex(), segment_proof["leaf_count"]) != (
         header["log_root"],
         header["segment_count"],
@@ -108,12 +104,59 @@ def verify_inclusion(receipt: Json) -> None:
         raise VerificationError(f"the proof does not lead to log_root {header['log_root']}")
 
 
+def _compute_segment_digest(receipt: Json) -> bytes:
+    proof = receipt["proof"]["operation_proof"]
+    root, _ = _compute_roots(proof, compute_operation_id(receipt["operation"]))
+    return _compute_digest(Domain.SEGMENT, b"\x01" + encoding.U32(proof["leaf_count"]) + root)
+
+
+def verify_custody(
+    network_id: bytes, committee: list[bytes], watchers: list[bytes], receipt: Json, custody: Json
+) -> None:
+    """Checks that all `watchers`, or a quorum of `committee`, hold the verified receipt's log."""
+    logs = custody["logs"]
+    count = max(len(logs), sum(len(log["signatures"]) for log in logs))
+    if count > MAX_CUSTODY_SIGNATURES:
+        raise VerificationError(f"the custody has {count} logs or signatures")
+    segment, receipt_proof = _compute_segment_digest(receipt), receipt["proof"]["segment_proof"]
+    expected = receipt_proof["leaf_index"], _compute_roots(receipt_proof, segment)[1]
+    signatures: dict[bytes, tuple[bytes, bytes]] = {}
+    for log in logs:
+        proof = log["segment_proof"]
+        log_root, prefix_root = _compute_roots(proof, segment)
+        if (proof["leaf_index"], prefix_root) != expected:
+            raise VerificationError(f"the custody's log {log_root.hex()} is not the receipt's")
+        message = build_custody_message(network_id, proof["leaf_count"], log_root)
+        for signer, signature in log["signatures"]:
+            signatures[decode_address(signer)] = encoding.SIGNATURE(signature), message
+    signers = watchers
+    if not watchers or any(watcher not in signatures for watcher in watchers):
+        quorum = _compute_quorum(committee)
+        signers = [operator for operator in committee if operator in signatures][:quorum]
+        if len(signers) < quorum:
+            raise VerificationError(
+                f"the custody has neither every watcher nor {quorum} operators, but {len(signers)}"
+            )
+    for key in signers:
+        if not ed_verify(*signatures[key], key):
+            address = encoding.encode_address(key)
+            raise VerificationError(f"the custody signature of {address} is invalid")
+
+
+def build_custody_message(network_id: bytes, segment_count: int, log_root: bytes) -> bytes:
+    return b"tovana/v1/custody/" + network_id + encoding.U64(segment_count) + log_root
+
+
+def _compute_quorum(committee: list[bytes]) -> int:
+    return len(committee) - (len(committee) - 1) // 3
+
+
 def verify_certificate(network_id: bytes, committee: list[bytes], certified_header: Json) -> None:
     """Checks that a quorum of `committee`, which is sorted, voted for the header."""
     votes = certified_header["certificate"]["votes"]
     if not 1 <= len(committee) <= MAX_COMMITTEE_SIZE:
         raise VerificationError(f"the committee has {len(committee)} operators")
-    quorum = len(committee) - (len(committee) - 1) // 3
+    quorum = _compute_quorum(committee)
     if len(votes) < quorum:
         raise VerificationError(f"the certificate has {len(votes)} votes; the quorum is {quorum}")
     if any(left[0] >= right[0] for left, right in itertools.pairwise(votes)):
@@ -169,20 +212,23 @@ def _check_recipient(address: str) -> None:
         raise ValueError(f"recipient {address} is not an Ed25519 public key")
 
 
-def _compute_root(proof: Json, leaf: bytes) -> bytes:
+def _compute_roots(proof: Json, leaf: bytes) -> tuple[bytes, bytes]:
+    """Returns the root of the tree, and that of its prefix that ends with `leaf`."""
     index, last_index = proof["leaf_index"], proof["leaf_count"] - 1
     if not 0 <= index <= last_index < 2**64:
         raise VerificationError(f"leaf_index {index} is outside the tree")
     node, siblings = leaf, [encoding.BYTES_32(sibling) for sibling in reversed(proof["siblings"])]
+    prefix = leaf
     while last_index > 0:
         if index % 2 == 1:
+            prefix = _compute_digest(Domain.MERKLE_NODE, siblings[-1] + prefix)
             node = _compute_digest(Domain.MERKLE_NODE, siblings.pop() + node)
         elif index < last_index:
             node = _compute_digest(Domain.MERKLE_NODE, node + siblings.pop())
         index, last_index = index // 2, last_index // 2
     if siblings:
         raise VerificationError(f"the proof has {len(siblings)} siblings too many")
-    return node
+    return node, prefix
 
 
 def _compute_digest(domain: Domain, data: bytes) -> bytes:

@@ -6,34 +6,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
-use tovana_protocol::{Address, CertifiedHeader, DecodeError, decode, encode, merkle};
+use tovana_protocol::{CertifiedHeader, DecodeError, decode, encode, merkle};
 
-use super::{ApiError, MAX_RESPONSE_BYTES};
+use super::{ApiError, Custody, MAX_RESPONSE_BYTES};
 
 pub const MAX_BATCH_OPERATIONS: usize = 4_096;
 pub const MAX_BATCH_BYTES: usize = 2 * 1024 * 1024;
 const LENGTH_BYTES: usize = size_of::<u32>();
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
-pub struct BatchQuery {
-    /// The comma-separated addresses of the watchers to which the client posts each certificate
-    /// itself. The node posts it to the others.
-    #[serde(default)]
-    pub posted_watchers: String,
-}
-
-impl BatchQuery {
-    pub fn from_watchers(watchers: impl Iterator<Item = Address>) -> Self {
-        Self { posted_watchers: Vec::from_iter(watchers.map(|it| it.to_string())).join(",") }
-    }
-
-    /// Ignores a malformed address, which only makes the node post too.
-    pub fn list_watchers(&self) -> Vec<Address> {
-        self.posted_watchers.split(',').filter_map(|text| text.parse().ok()).collect()
-    }
-}
 
 /// Returns how many of the first encoded `operations` fit in one request.
 pub fn count_batch_prefix<'a>(operations: impl Iterator<Item = &'a [u8]>) -> usize {
@@ -50,6 +29,9 @@ pub enum BatchEvent {
     Included(Box<BlockReceipts>),
     /// The indexes in the request of operations that the node refuses, each with the reason.
     Refused(Vec<(u32, ApiError)>),
+    /// Replaces `Included` if the request has the header `Tovana-Custody`. The custody is that of
+    /// the last segment.
+    IncludedWithCustody(Box<BlockReceipts>, Custody),
 }
 
 /// The receipts of several operations under one header.

@@ -4,10 +4,10 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Address, Digest, OperationId};
+use tovana_protocol::{Address, Digest, OperationId, Receipt};
 
-use super::ApiError;
 use super::route::{self, Method, Route, Visitor};
+use super::{ApiError, CUSTODY_HEADER, ReceiptWithCustody};
 
 const JSON_TYPE: &str = "application/json";
 
@@ -35,19 +35,33 @@ pub fn build_openapi_document() -> Value {
     })
 }
 
+fn describe_custody_header() -> Value {
+    let description = "Adds the custody beside each receipt, as `x-with-custody` describes. The \
+        value is the comma-separated addresses of the live cosigning watchers, or `operators`.";
+    let schema = json!({ "type": "string" });
+    json!({ "name": CUSTODY_HEADER, "in": "header", "description": description, "schema": schema })
+}
+
 impl Visitor for DocumentBuilder {
     fn visit_route<Request: JsonSchema, Response: JsonSchema>(
         &mut self,
         route: &Route<Request, Response>,
     ) {
         let response = self.generator.subschema_for::<Response>();
-        let content = match route.method {
-            Method::Get | Method::Post => json!({ JSON_TYPE: { "schema": response } }),
-            Method::Subscribe => json!({ "text/event-stream": { "x-event-data": response } }),
+        let (media_type, mut media) = match route.method {
+            Method::Get | Method::Post => (JSON_TYPE, json!({ "schema": response })),
+            Method::Subscribe => ("text/event-stream", json!({ "x-event-data": response })),
         };
+        // A union in `schema` would change the types of generated clients that send no such header.
+        let returns_receipt = Response::schema_id() == Receipt::schema_id();
+        if returns_receipt {
+            media["x-with-custody"] = self.generator.subschema_for::<ReceiptWithCustody>().into();
+        }
+        let content = json!({ media_type: media });
         let mut operation =
             self.describe_operation(&route.name.to_lowercase(), route.description.trim(), &content);
         let mut parameters = self.list_path_parameters(route.path);
+        parameters.extend(returns_receipt.then(describe_custody_header));
         let method = if route.method == Method::Post {
             let schema = self.generator.subschema_for::<Request>();
             operation["requestBody"] =
@@ -69,8 +83,7 @@ impl DocumentBuilder {
         let content = json!({ "application/octet-stream": {} });
         let mut operation = self.describe_operation("submit_batch", description, &content);
         operation["requestBody"] = json!({ "required": true, "content": content });
-        operation["parameters"] =
-            Value::from_iter(self.list_query_parameters::<crate::batch::BatchQuery>());
+        operation["parameters"] = json!([describe_custody_header()]);
         self.paths[route::SUBMIT_BATCH_PATH]["post"] = operation;
     }
 

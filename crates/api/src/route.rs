@@ -78,8 +78,8 @@ routes! {
     GET_GENESIS: Get "/v1/genesis" (()) -> Genesis;
     /// Returns the start of the current era, or null if the network has never upgraded.
     GET_ERA: Get "/v1/era" (()) -> Option<EraStart>;
-    /// Submits an operation, and answers once it is final. Submitting an executed operation
-    /// again returns its receipt.
+    /// Submits an operation, and answers once it is final and has custody. Submitting an executed
+    /// operation again returns its receipt.
     SUBMIT_OPERATION: Post "/v1/operations" (Operation) -> Receipt;
     /// Gives a watcher the certified header of a receipt, after the operators have vanished. The
     /// watcher then settles that block and all before it. Returns the height of its log.

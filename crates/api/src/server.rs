@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{ApiError, ErrorCode, MAX_REQUEST_BYTES};
+use super::{ApiError, CUSTODY_HEADER, CustodyRequest, ErrorCode, MAX_REQUEST_BYTES};
 
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
 
@@ -65,6 +65,19 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         Ok(Self(axum::extract::Query::from_request_parts(parts, state).await?.0))
+    }
+}
+
+impl<S: Send + Sync> axum::extract::OptionalFromRequestParts<S> for CustodyRequest {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Option<Self>, ApiError> {
+        let value = parts.headers.get(CUSTODY_HEADER);
+        let request = value.map(|value| String::from_utf8_lossy(value.as_bytes()).parse());
+        request.transpose().map_err(|reason| {
+            let message = format_args!("header {CUSTODY_HEADER} is malformed: {reason}");
+            ApiError::new(ErrorCode::MalformedRequest, message)
+        })
     }
 }
 

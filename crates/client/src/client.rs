@@ -14,7 +14,7 @@ use tovana_protocol::{
 
 use crate::api::{CommitteeQuery, MAX_COMMITTEE_CHANGES, route};
 use crate::base_ledger::BaseLedger;
-use crate::certificates::CertificateSender;
+use crate::custody::SignatureCache;
 use crate::directory::Directory;
 use crate::registry::RegistryCache;
 use crate::takeovers::TakeoverScan;
@@ -36,7 +36,7 @@ pub struct Client {
     network: Arc<Network>,
     verifier: Arc<Verifier>,
     pub(crate) directory: Arc<Directory>,
-    pub(crate) certificates: Arc<CertificateSender>,
+    pub(crate) custody_signatures: Arc<SignatureCache>,
     pub(crate) base: Arc<BaseLedger>,
     pub(crate) certifications: TaskCounter,
     pub(crate) watchers: Arc<tokio::sync::Mutex<Watchers>>,
@@ -47,6 +47,7 @@ pub struct Client {
     pub(crate) trusts_quorum: bool,
     pub(crate) interrupts_requests: bool,
     pub(crate) requires_every_watcher: bool,
+    pub(crate) requires_custody: bool,
     timeout: Duration,
 }
 
@@ -59,7 +60,7 @@ impl Client {
         let committee = network.genesis.get_committee();
         Ok(Self {
             verifier: Arc::new(Verifier::new(&network.genesis)),
-            certificates: Arc::new(CertificateSender::new(&nodes)),
+            custody_signatures: Arc::default(),
             directory: Arc::new(Directory::new(nodes)),
             honest_threshold: committee.get_operators().len() - committee.get_quorum() + 1,
             base: Arc::new(BaseLedger::new(&network)),
@@ -70,6 +71,7 @@ impl Client {
             trusts_quorum: true,
             interrupts_requests: false,
             requires_every_watcher: false,
+            requires_custody: true,
             timeout: DEFAULT_TIMEOUT,
             network: Arc::new(network),
         })
@@ -134,6 +136,14 @@ impl Client {
     #[must_use]
     pub fn with_strict_timeout(self, timeout: Duration) -> Self {
         Self { timeout, interrupts_requests: true, ..self }
+    }
+
+    /// For the tests that drive the nodes of an earlier release, which sign no custody. Any node can
+    /// then make this client accept a receipt that never settles.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn allow_missing_custody(self) -> Self {
+        Self { requires_custody: false, ..self }
     }
 
     /// Returns a client that asks only watchers, of which one is honest. It is for exits,
@@ -204,6 +214,7 @@ impl Client {
         futures::future::join_all(self.get_nodes().iter().map(offer)).await;
     }
 
+    /// Checks the certificate and the inclusion, but no custody.
     pub(crate) async fn verify_receipt(
         &self,
         node: &NodeClient,
@@ -213,7 +224,6 @@ impl Client {
         let (id, header) = (receipt.operation.compute_id(), &receipt.certified_header.header);
         let inclusion = receipt.proof.verify(id, header.log_root, header.segment_count);
         inclusion.map_err(VerificationError::from)?;
-        self.certificates.send_certificate(&Arc::new(receipt.certified_header.clone())).await;
         Ok(receipt)
     }
 

@@ -5,8 +5,8 @@
 
 mod account;
 mod base_ledger;
-mod certificates;
 mod client;
+mod custody;
 mod directory;
 mod era;
 mod error;

@@ -12,11 +12,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
 use tovana_platform::http::{self, Response};
+use tovana_protocol::Receipt;
 use tovana_tls::client::Identity;
 
-use crate::api::batch::{BatchEvent, BatchQuery};
+use crate::api::batch::BatchEvent;
 use crate::api::route::{self, Method, Route};
-use crate::api::{ACCEPT_STALE_HEADER, ApiError, MAX_RESPONSE_BYTES};
+use crate::api::{
+    ACCEPT_STALE_HEADER, ApiError, CUSTODY_HEADER, CustodyRequest, MAX_RESPONSE_BYTES,
+    ReceiptResponse,
+};
 use crate::{NodeEntry, NodeError};
 
 /// One task drives each connection, and a lost packet stalls all of its requests.
@@ -85,6 +89,18 @@ impl NodeClient {
         read_json(send_request(request).await?).await
     }
 
+    /// Like [`Self::call`], but asks for the receipt's custody too.
+    pub async fn call_with_custody<Request: Serialize>(
+        &self,
+        route: &Route<Request, Receipt>,
+        parameters: PathParameters<'_>,
+        request: &Request,
+        custody: &CustodyRequest,
+    ) -> Result<ReceiptResponse, NodeError> {
+        let request = self.build_request(self.select_pool(), route, parameters, request);
+        read_json(send_request(request.header(CUSTODY_HEADER, custody.to_string())).await?).await
+    }
+
     /// Opens a route of server-sent events, on a connection of its own: unread events use up a
     /// connection's receive window, which would block its other requests.
     pub async fn subscribe<Request: Serialize, Event: DeserializeOwned>(
@@ -93,24 +109,20 @@ impl NodeClient {
         parameters: PathParameters<'_>,
         request: &Request,
     ) -> Result<impl Stream<Item = Result<Event, NodeError>> + use<Request, Event>, NodeError> {
+        open_events(self.build_request(&self.build_pool(), route, parameters, request)).await
+    }
+
+    /// Like [`Self::subscribe`], but asks for each receipt's custody too.
+    pub async fn subscribe_with_custody<Request: Serialize>(
+        &self,
+        route: &Route<Request, Receipt>,
+        parameters: PathParameters<'_>,
+        request: &Request,
+        custody: &CustodyRequest,
+    ) -> Result<impl Stream<Item = Result<ReceiptResponse, NodeError>> + use<Request>, NodeError>
+    {
         let request = self.build_request(&self.build_pool(), route, parameters, request);
-        let response = send_request(request).await?;
-        // The parser buffers until an event ends, so a stream that never ends one is cut off.
-        let unparsed_byte_count = Arc::new(AtomicUsize::new(0));
-        let counter = unparsed_byte_count.clone();
-        let chunks = stream::try_unfold(response, async |mut response| {
-            Ok(response.chunk().await?.map(|chunk| (chunk, response)))
-        });
-        let chunks = chunks.and_then(move |chunk| {
-            let byte_count = counter.fetch_add(chunk.len(), Ordering::Relaxed);
-            ready(check_response_size(byte_count).map(|()| chunk))
-        });
-        let events = SseByteStream::new(chunks).map_err(NodeError::from_invalid);
-        Ok(events.try_filter_map(move |event| {
-            unparsed_byte_count.store(0, Ordering::Relaxed);
-            let event = event.data.as_deref().map(serde_json::from_str).transpose();
-            ready(event.map_err(NodeError::from_invalid))
-        }))
+        open_events(request.header(CUSTODY_HEADER, custody.to_string())).await
     }
 
     /// `body` is the encoded request of the [batch route](crate::api::batch).
@@ -118,16 +130,19 @@ impl NodeClient {
         &self,
         body: Vec<u8>,
     ) -> impl Stream<Item = Result<BatchEvent, NodeError>> + use<> {
-        self.submit_batch_with_query(body, &BatchQuery::default())
+        self.submit_batch_with_custody(body, None)
     }
 
-    pub(crate) fn submit_batch_with_query(
+    /// With `custody`, the node answers with [`BatchEvent::IncludedWithCustody`].
+    pub fn submit_batch_with_custody(
         &self,
         body: Vec<u8>,
-        query: &BatchQuery,
+        custody: Option<&CustodyRequest>,
     ) -> impl Stream<Item = Result<BatchEvent, NodeError>> + use<> {
-        let request = self.select_pool().post(self.build_url(route::SUBMIT_BATCH_PATH));
-        let request = request.query(query);
+        let mut request = self.select_pool().post(self.build_url(route::SUBMIT_BATCH_PATH));
+        if let Some(custody) = custody {
+            request = request.header(CUSTODY_HEADER, custody.to_string());
+        }
         let read_frames = |response| stream::try_unfold((response, BytesMut::new()), read_frame);
         stream::once(send_request(request.body(body))).map_ok(read_frames).try_flatten()
     }
@@ -173,6 +188,28 @@ async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
         Ok(error) => error.into(),
         Err(_) => NodeError::from_invalid(format_args!("HTTP status {status}")),
     })
+}
+
+async fn open_events<Event: DeserializeOwned>(
+    request: RequestBuilder,
+) -> Result<impl Stream<Item = Result<Event, NodeError>> + use<Event>, NodeError> {
+    let response = send_request(request).await?;
+    // The parser buffers until an event ends, so a stream that never ends one is cut off.
+    let unparsed_byte_count = Arc::new(AtomicUsize::new(0));
+    let counter = unparsed_byte_count.clone();
+    let chunks = stream::try_unfold(response, async |mut response| {
+        Ok(response.chunk().await?.map(|chunk| (chunk, response)))
+    });
+    let chunks = chunks.and_then(move |chunk| {
+        let byte_count = counter.fetch_add(chunk.len(), Ordering::Relaxed);
+        ready(check_response_size(byte_count).map(|()| chunk))
+    });
+    let events = SseByteStream::new(chunks).map_err(NodeError::from_invalid);
+    Ok(events.try_filter_map(move |event| {
+        unparsed_byte_count.store(0, Ordering::Relaxed);
+        let event = event.data.as_deref().map(serde_json::from_str).transpose();
+        ready(event.map_err(NodeError::from_invalid))
+    }))
 }
 
 async fn read_json<Body: DeserializeOwned>(response: Response) -> Result<Body, NodeError> {

@@ -13,7 +13,7 @@ use tovana_protocol::{
     Address, Amount, MAX_SEGMENT_OPERATIONS, Operation, OperationId, Receipt, SignedAction,
 };
 
-use crate::api::{HistoryQuery, PaymentQuery, route};
+use crate::api::{CustodyRequest, HistoryQuery, PaymentQuery, ReceiptResponse, route};
 use crate::directory::compute_retry_delay;
 use crate::takeovers::Numbering::Positions;
 use crate::{Client, ClientError, NodeClient, NodeError, Takeovers};
@@ -47,7 +47,13 @@ struct Subscription {
     remembered_after: u64,
     /// The yielded payments that a takeover dropped, and that have yet to execute again.
     dropped: Option<DroppedPayments>,
-    connection: Option<(NodeClient, BoxStream<'static, Result<Receipt, NodeError>>)>,
+    connection: Option<Connection>,
+}
+
+struct Connection {
+    node: NodeClient,
+    custody: CustodyRequest,
+    responses: BoxStream<'static, Result<ReceiptResponse, NodeError>>,
 }
 
 struct DroppedPayments {
@@ -116,11 +122,15 @@ impl Client {
 impl Subscription {
     /// Returns `None` if it must be called again.
     async fn receive_payment(&mut self) -> Result<Option<Payment>, StreamError> {
-        let Some((node, receipts)) = &mut self.connection else {
+        let Some(Connection { node, custody, responses }) = &mut self.connection else {
             return self.connect().await.map(|()| None);
         };
-        let receipt = receipts.next().await.ok_or(StreamError::Transient)??;
-        let receipt = self.client.verify_receipt(node, receipt).await?;
+        let response = responses.next().await.ok_or(StreamError::Transient)??;
+        // A stream can outlive the registry with which it was opened.
+        if *custody != self.client.build_custody_request().await? {
+            return Err(StreamError::Transient);
+        }
+        let receipt = self.client.verify_receipt_response(node, custody, response).await?;
         // The node could have hidden a takeover.
         let epoch = Some(receipt.certified_header.header.epoch);
         if epoch > self.checked_epoch {
@@ -156,8 +166,11 @@ impl Subscription {
         let start = self.takeovers.remove_gaps(Positions, self.after.saturating_add(1));
         let after = start.expect("update_takeovers leaves a valid position").saturating_sub(1);
         let query = PaymentQuery { after: Some(after) };
-        let receipts = node.subscribe(&route::STREAM_PAYMENTS, &[&self.recipient], &query).await?;
-        self.connection = Some((node, receipts.boxed()));
+        let (route, custody) =
+            (&route::STREAM_PAYMENTS, self.client.build_custody_request().await?);
+        let responses =
+            node.subscribe_with_custody(route, &[&self.recipient], &query, &custody).await?.boxed();
+        self.connection = Some(Connection { node, custody, responses });
         Ok(())
     }
 

@@ -75,7 +75,7 @@ impl Client {
         nonce: u64,
     ) -> Result<Vec<SentAction>, ClientError> {
         // Starting at the nonce's own position skips any number of incoming transfers.
-        let position = match self.get_receipt_by_nonce(sender, nonce).await? {
+        let position = match self.find_certified_action(sender, nonce).await? {
             Some(receipt) => get_position(&receipt),
             None if self.get_withdrawal_state(sender, nonce).await.is_ok() => return Ok(Vec::new()),
             None => self.find_skip_position(sender, nonce).await?,
@@ -160,8 +160,9 @@ impl Client {
     }
 
     pub async fn get_receipt(&self, id: OperationId) -> Result<Option<Receipt>, ClientError> {
-        let is_requested = |operation: &Operation| operation.compute_id() == id;
-        self.find_receipt(&route::GET_RECEIPT, &[&id], is_requested).await
+        let fetch =
+            |node| async move { self.fetch_receipt(node, &route::GET_RECEIPT, &[&id]).await };
+        self.find_receipt(fetch, |operation| operation.compute_id() == id).await
     }
 
     pub async fn get_receipt_by_nonce(
@@ -169,11 +170,25 @@ impl Client {
         sender: Address,
         nonce: u64,
     ) -> Result<Option<Receipt>, ClientError> {
-        let is_requested = |operation: &Operation| match operation {
-            Operation::Signed(action) => (action.sender, action.nonce) == (sender, nonce),
-            _ => false,
+        let fetch = |node| async move {
+            self.fetch_receipt(node, &route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce]).await
         };
-        self.find_receipt(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], is_requested).await
+        self.find_receipt(fetch, |operation| has_nonce(operation, sender, nonce)).await
+    }
+
+    /// Like [`Self::get_receipt_by_nonce`], but needs no custody, which one watcher can withhold
+    /// while no quorum is up. The result shows what `sender` signed and a quorum certified. It does
+    /// not show that the action will settle, so never report it as a payment.
+    pub async fn find_certified_action(
+        &self,
+        sender: Address,
+        nonce: u64,
+    ) -> Result<Option<Receipt>, ClientError> {
+        let fetch = |node: NodeClient| async move {
+            let receipt = node.call(&route::GET_RECEIPT_BY_NONCE, &[&sender, &nonce], &()).await?;
+            self.verify_receipt(&node, receipt).await
+        };
+        self.find_receipt(fetch, |operation| has_nonce(operation, sender, nonce)).await
     }
 
     /// Returns a verified proof of the operation against one node's newest state root.
@@ -278,22 +293,39 @@ impl Client {
         Poll::for_read(self, vote_count).run(self, ask, Body::eq).await
     }
 
-    async fn find_receipt(
+    async fn fetch_receipt(
         &self,
+        node: NodeClient,
         route: &Route<(), Receipt>,
         parameters: PathParameters<'_>,
+    ) -> Result<Receipt, NodeError> {
+        let custody = self.build_custody_request().await?;
+        let response = node.call_with_custody(route, parameters, &(), &custody).await?;
+        self.verify_receipt_response(&node, &custody, response).await
+    }
+
+    async fn find_receipt<Answer: Future<Output = Result<Receipt, NodeError>>>(
+        &self,
+        fetch: impl Fn(NodeClient) -> Answer,
         is_requested: impl Fn(&Operation) -> bool + Copy,
     ) -> Result<Option<Receipt>, ClientError> {
-        let ask = |node: NodeClient| async move {
-            let receipt = node.call(route, parameters, &()).await?;
-            if !is_requested(&receipt.operation) {
-                return Err(NodeError::from_invalid("the receipt is for another operation"));
+        let ask = |node| {
+            let answer = fetch(node);
+            async move {
+                let receipt = answer.await?;
+                if !is_requested(&receipt.operation) {
+                    return Err(NodeError::from_invalid("the receipt is for another operation"));
+                }
+                Ok(receipt)
             }
-            self.verify_receipt(&node, receipt).await
         };
         match self.ask_until_valid(ask).await {
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(None),
             result => result.map(Some),
         }
     }
+}
+
+fn has_nonce(operation: &Operation, sender: Address, nonce: u64) -> bool {
+    matches!(operation, Operation::Signed(action) if (action.sender, action.nonce) == (sender, nonce))
 }

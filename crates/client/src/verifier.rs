@@ -16,7 +16,7 @@ use tovana_protocol::{
     Receipt, ReceiptError, SideHeight, StateCommitment,
 };
 
-use crate::api::{Account, AccountProof, CommitteeChange, StateProof};
+use crate::api::{Account, AccountProof, CommitteeChange, CustodyError, StateProof};
 
 const MAX_CACHED_HEADERS: usize = 64;
 
@@ -26,6 +26,8 @@ pub enum VerificationError {
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
+    #[error(transparent)]
+    Custody(#[from] CustodyError),
     #[error(transparent)]
     Path(#[from] tovana_state::ProofError),
     #[error("the header at height {height} names committee {expected}, not {actual}")]

@@ -74,7 +74,7 @@ impl Client {
             reported.iter().flat_map(|&nonce| [nonce.saturating_sub(1), nonce]).collect();
         let client = &self.clone().with_timeout(Duration::ZERO);
         let prove_use = |nonce: u64| async move {
-            let receipt = client.get_receipt_by_nonce(address, nonce).await.ok()??;
+            let receipt = client.find_certified_action(address, nonce).await.ok()??;
             // A quorum can certify any operation, but cannot forge the account's signature.
             let is_signed = matches!(receipt.operation, Operation::Signed(action)
                 if action.verify_signature(client.get_network_id()));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tovana_protocol::{Address, BaseHeight, Digest, Genesis, SecretKey, Segment};
+use tovana_protocol::{BaseHeight, Digest, Genesis, SecretKey, Segment};
 use tovana_state::Tree;
 use tovana_transport::peer::Peer;
 
@@ -30,8 +30,8 @@ pub struct Config {
     /// Called only if there is no usable snapshot on disk.
     pub load_genesis_state: GenesisLoader,
     pub data_directory: PathBuf,
-    /// The entry of `peers`, if any, that is this node.
-    pub own_address: Address,
+    /// Signs custody statements. Its address is the entry of `peers`, if any, that is this node.
+    pub identity_key: SecretKey,
     /// Operators and candidates for a seat.
     pub peers: watch::Receiver<Vec<Peer>>,
     /// `None` for a node that never votes.

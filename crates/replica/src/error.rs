@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tovana_api::CustodyError;
 use tovana_ledger::LedgerError;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{BaseHeight, DecodeError};
@@ -35,6 +36,8 @@ pub enum SubmitError {
     NotSynced,
     #[error("receipts are suspended: {0}")]
     ReceiptsSuspended(String),
+    #[error("the operation has executed, but too few nodes have signed that they hold it: {0}")]
+    NoCustody(CustodyError),
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -70,12 +70,10 @@ pub async fn update_index(chain: Arc<Chain>) -> StoreError {
 /// Makes the log durable, and notices a database whose background work has failed. Returns only then.
 pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
     loop {
-        let (header, start) = (chain.get_view().header.clone(), Instant::now());
-        match chain.run_write(|chain| chain.log.sync().and(chain.index.access(Index::flush))).await
-        {
-            Ok(()) => chain.durable_header.send_replace(Some(header)),
-            Err(error) => return error,
-        };
+        let start = Instant::now();
+        if let Err(error) = chain.sync_head(|chain| chain.index.access(Index::flush)).await {
+            return error;
+        }
         runtime::select! {
             () = pause_after_sync(start) => {}
             () = chain.sync_request.notified() => {}
@@ -84,6 +82,21 @@ pub async fn sync_log(chain: Arc<Chain>) -> StoreError {
 }
 
 impl Chain {
+    /// Runs `write`, and then makes the log durable up to the head.
+    pub async fn sync_head(
+        self: &Arc<Self>,
+        write: impl FnOnce(&Self) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let header = self.get_view().header.clone();
+        self.run_write(|chain| write(chain).and_then(|()| chain.log.sync())).await?;
+        // Concurrent syncs may end in any order.
+        self.durable_header.send_if_modified(|durable| {
+            let is_newer = durable.as_ref().is_none_or(|it| it.height < header.height);
+            is_newer.then(|| *durable = Some(header)).is_some()
+        });
+        Ok(())
+    }
+
     /// Returns once the first `segment_count` segments, which the log must hold, are durable.
     /// Concurrent callers share one sync.
     pub async fn sync_segments(&self, segment_count: u64) {

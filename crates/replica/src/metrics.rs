@@ -29,6 +29,8 @@ pub struct Metrics {
     pub conflicting_votes: Counter,
     pub certified_violations: Counter,
     pub overloaded_operations: Counter,
+    pub custody_fallbacks: Counter,
+    pub custody_timeouts: Counter,
 }
 
 /// From a quarter of a millisecond to two seconds.
@@ -91,6 +93,8 @@ impl Metrics {
             ("failed_operations", "Operations that failed in a block", &self.failed_operations),
             ("certified_violations", "Invalid certified blocks", &self.certified_violations),
             ("overloaded_operations", "Refusals by a full mempool", &self.overloaded_operations),
+            ("custody_fallbacks", "Waits for the operators' custody", &self.custody_fallbacks),
+            ("custody_timeouts", "Receipts withheld for lack of custody", &self.custody_timeouts),
         ] {
             registry.register(name, help, counter.clone());
         }

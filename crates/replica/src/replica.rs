@@ -16,7 +16,6 @@ use tovana_protocol::{
     Address, BaseHeight, Committee, Equivocation, Operation, OperationId, Receipt, Segment, encode,
 };
 
-use crate::api::CertificateSenders;
 use crate::chain::Chain;
 use crate::consensus::Participation;
 use crate::mempool::Submission;
@@ -38,7 +37,6 @@ pub struct Replica {
     pub(crate) chain: Arc<Chain>,
     pub(crate) participation: Arc<Participation>,
     pub(crate) peers: Peers,
-    pub(crate) certificate_senders: Arc<CertificateSenders>,
     failure: FailureSignal,
     tasks: TaskTracker,
     cancellation: CancellationToken,
@@ -49,13 +47,13 @@ impl Replica {
     /// Recovers from `config.data_directory`, and starts to follow or vote.
     pub async fn start(config: Config, base: Follower) -> Result<Self, Failure> {
         let chain = Chain::open(&config, base).await?;
-        let peers = Peers::new(config.peers, config.own_address, config.consensus.is_some());
+        let peers =
+            Peers::new(config.peers, config.identity_key.get_address(), config.consensus.is_some());
         let cancellation = CancellationToken::new();
         let replica = Self {
             chain: Arc::clone(&chain),
             participation: Arc::default(),
             peers: peers.clone(),
-            certificate_senders: Arc::default(),
             failure: FailureSignal::default(),
             tasks: TaskTracker::new(),
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
@@ -202,7 +200,7 @@ impl Replica {
     }
 
     /// Submits `operation`, and waits up to 30 seconds for its receipt. If it has already
-    /// executed, returns the receipt at once.
+    /// executed, returns the receipt at once. Call [`Self::wait_for_custody`] before a user sees it.
     pub async fn execute(&self, operation: Operation) -> Result<Receipt, SubmitError> {
         let mut submission = Submission::submit(&self.chain, vec![encode(&operation)]).await;
         let (_, result) = submission.receive().await.pop().ok_or(SubmitError::Timeout)?;

@@ -18,7 +18,7 @@ use crate::execution::preload_settled_ledgers;
 use crate::proposals::collect_proposals;
 use crate::runtime;
 use crate::sync::{self, Peers};
-use crate::{ConsensusConfig, Failure, StoreError, maintenance, mempool, statements};
+use crate::{ConsensusConfig, Failure, StoreError, custody, maintenance, mempool, statements};
 
 pub struct Tasks {
     pub chain: Arc<Chain>,
@@ -143,6 +143,8 @@ impl Tasks {
         tasks.spawn("statements", statements::build_statements(chain()));
         tasks.spawn("log sync", maintenance::sync_log(chain()));
         tasks.spawn("snapshots", write_snapshots(chain()));
+        tasks.spawn("custody signer", custody::sign_statements(chain(), self.peers.is_operator()));
+        tasks.spawn("custody collector", custody::collect_statements(chain(), peers()));
         if let Some(config) = self.consensus.clone() {
             tasks.spawn("settled ledgers", preload_settled_ledgers(chain()));
             let shared = (chain(), peers(), participation());
@@ -153,7 +155,7 @@ impl Tasks {
                 run_operator(config, directory, shared, failure, cancellation),
             );
         } else {
-            tasks.spawn("proposals", collect_proposals(chain(), peers()));
+            tasks.spawn("proposals", collect_proposals(chain(), peers(), participation()));
         }
     }
 }

@@ -21,7 +21,10 @@ const TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_BLOCK_COUNT: u32 = 2_000;
 
 /// Mines each block only after every guard has settled the last final one.
-async fn mine_until(devnet: &Devnet, condition: impl Fn(&SettlementStatus) -> bool) -> Result<()> {
+pub async fn mine_until(
+    devnet: &Devnet,
+    condition: impl Fn(&SettlementStatus) -> bool,
+) -> Result<()> {
     let first_member = devnet.connect_node(devnet.list_running_nodes()[1])?;
     let mut block_count = 0;
     loop {

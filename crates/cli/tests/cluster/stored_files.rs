@@ -218,8 +218,12 @@ async fn a_mirror_that_is_unmounted_or_unreadable_stops_only_signing() -> anyhow
 /// The watcher starts from what a released one left: only its mirror, or only its data directory.
 pub async fn defend_after_upgrade(released: PathBuf, uses_mirror: bool) -> anyhow::Result<()> {
     let fixture = Fixture::acquire_era_1().await;
-    let mut devnet =
-        Devnet::start(DevnetConfig { executable: released, ..build_config(&fixture) }).await?;
+    let mut devnet = Devnet::start(DevnetConfig {
+        executable: released,
+        predates_custody: true,
+        ..build_config(&fixture)
+    })
+    .await?;
     if uses_mirror {
         configure_mirror(&devnet).await?;
     }

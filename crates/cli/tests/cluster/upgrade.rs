@@ -26,7 +26,7 @@ const HONEST_OPERATOR: NodeId = NodeId::Operator(1);
 fn build_released_config(fixture: &Fixture, released: &Path) -> Result<DevnetConfig> {
     let executable = fixture.options.output_directory.join("tovana");
     symlink(released, &executable)?;
-    Ok(DevnetConfig { executable, ..fixture.options.build_devnet_config() })
+    Ok(DevnetConfig { executable, predates_custody: true, ..fixture.options.build_devnet_config() })
 }
 
 async fn run_wallet(run: &Run, arguments: &[&str]) -> Result<serde_json::Value> {

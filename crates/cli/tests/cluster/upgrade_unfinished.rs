@@ -211,6 +211,7 @@ pub async fn finish_work_across_commit(executable: PathBuf) -> Result<()> {
     let fixture = Fixture::acquire_era_1().await;
     let mut devnet = Devnet::start(DevnetConfig {
         executable,
+        predates_custody: true,
         block_interval: Some(BLOCK_INTERVAL),
         starting_balance: Amount(STARTING_BALANCE),
         ..fixture.options.build_devnet_config()

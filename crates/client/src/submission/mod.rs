@@ -39,7 +39,7 @@ const MAX_OVERLOADS_AT_SILENT_NODE: u32 = 2;
 const MAX_OVERLOADS_AT_WORKING_NODE: u32 = 10;
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// A verified receipt, without the operation.
+/// A verified receipt with custody, without the operation.
 #[derive(Clone, Debug)]
 pub struct Inclusion {
     pub certified_header: Arc<CertifiedHeader>,
@@ -58,8 +58,6 @@ pub struct Submission {
     client: Client,
     entries: Vec<Entry>,
     unresolved_count: usize,
-    /// Those whose certificate is on its way to the watchers.
-    held_resolutions: Option<Vec<Resolution>>,
     affinity: usize,
     rotation: Rotation,
     attempts: SelectAll<BoxStream<'static, AttemptItem>>,
@@ -108,7 +106,6 @@ impl Client {
             client: self.clone(),
             unresolved_count: operations.len(),
             entries: operations.into_iter().map(build_entry).collect(),
-            held_resolutions: None,
             affinity,
             rotation: self.directory.start_rotation(affinity),
             attempts: SelectAll::new(),
@@ -140,25 +137,12 @@ impl Submission {
     }
 
     pub fn list_unresolved(&self) -> impl Iterator<Item = usize> {
-        let held = self.held_resolutions.iter().flatten().map(|(index, _)| *index);
-        held.chain((0..self.entries.len()).filter(|&index| !self.entries[index].is_resolved))
+        (0..self.entries.len()).filter(|&index| !self.entries[index].is_resolved)
     }
 
     /// Returns the next resolutions, or `None` once every operation has had one. It retries
     /// without limit, and is cancellation safe, so callers put their own timeout around it.
     pub async fn receive_resolutions(&mut self) -> Option<Vec<Resolution>> {
-        if self.held_resolutions.is_none() {
-            self.held_resolutions = self.wait_for_answers().await;
-        }
-        let inclusions = self.held_resolutions.iter().flatten().flat_map(|(_, result)| result);
-        let headers = inclusions.map(|inclusion| &inclusion.certified_header);
-        if let Some(certified) = headers.max_by_key(|certified| certified.header.height).cloned() {
-            self.client.certificates.send_certificate(&certified).await;
-        }
-        self.held_resolutions.take()
-    }
-
-    async fn wait_for_answers(&mut self) -> Option<Vec<Resolution>> {
         while self.unresolved_count > 0 {
             while self.next_attempt_time <= Instant::now() {
                 self.start_due_attempt();
@@ -228,18 +212,9 @@ impl Submission {
         let entries = indexes.iter().map(|&index| &self.entries[index]);
         let body = encode(&entries.map(|entry| &entry.encoded).collect::<Vec<_>>());
         let node = directory.get_nodes()[selection.index].clone();
-        let query = self.client.certificates.build_batch_query();
-        // An operation whose receipt the client could not verify is not sent.
-        let (client, events) = (self.client.clone(), node.submit_batch_with_query(body, &query));
-        let events = stream::once(async move { client.refresh_registry().await.map(|()| events) })
-            .try_flatten();
         let requested = indexes.iter().map(|&index| (index, self.entries[index].id)).collect();
-        let attempt = Arc::new(Attempt { client: self.client.clone(), node, requested });
-        // An honest node answers each operation once, so this bounds what a liar can send.
-        let answers = events.take(indexes.len() + 1).and_then(move |event| {
-            let attempt = attempt.clone();
-            async move { attempt.verify_event(event).await }
-        });
+        let answers =
+            stream::once(Attempt::start(self.client.clone(), node, requested, body)).try_flatten();
         let items = answers.map(Some).chain(stream::iter([None]));
         self.attempt_count += 1;
         let number = self.attempt_count;

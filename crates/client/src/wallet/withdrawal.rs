@@ -228,7 +228,7 @@ impl Wallet {
         let signed_height = self.client.get_base_tip().await?;
         let recover = async |UnpaidWithdrawal { nonce, withdrawal }| {
             // Nodes could otherwise have the wallet sign a withdrawal to their own key.
-            let receipt = self.client.get_receipt_by_nonce(self.get_address(), nonce).await;
+            let receipt = self.client.find_certified_action(self.get_address(), nonce).await;
             let label = match receipt.ok().flatten().map(|receipt| receipt.operation) {
                 Some(Operation::Signed(signed))
                     if signed.action.get_withdrawal() == Some(&withdrawal)

@@ -308,7 +308,7 @@ impl Wallet {
     async fn list_later_exits(&self, first_nonce: u64) -> Result<ExecutedWithdrawals, ClientError> {
         let (client, sender, mut start_ms) = (&self.client, self.get_address(), 0);
         if let Some(nonce) = first_nonce.checked_sub(1)
-            && let Some(receipt) = client.get_receipt_by_nonce(sender, nonce).await?
+            && let Some(receipt) = client.find_certified_action(sender, nonce).await?
         {
             let timestamp_ms = receipt.certified_header.header.timestamp_ms;
             start_ms = timestamp_ms.saturating_sub(MAX_TIME_DIFFERENCE_MS);

@@ -236,7 +236,7 @@ impl<'a> WithdrawalTracker<'a> {
             return false;
         }
         let client = self.wallet.client.clone().with_timeout(Duration::ZERO);
-        let read = client.get_receipt_by_nonce(self.wallet.get_address(), self.pending.nonce);
+        let read = client.find_certified_action(self.wallet.get_address(), self.pending.nonce);
         let Some(Operation::Signed(signed)) = read.await.ok().flatten().map(|it| it.operation)
         else {
             return false;

@@ -47,8 +47,13 @@ impl Fixture {
         self.chain.lock().set_response(0..5, path, body);
     }
 
+    fn build_response(&self, receipt: &Receipt) -> serde_json::Value {
+        json!(self.chain.lock().attach_custody(receipt.clone()))
+    }
+
     fn set_payments(&self, receipts: &[&Receipt]) {
-        let events = receipts.iter().map(|receipt| format!("data: {}\n\n", json!(receipt)));
+        let events =
+            receipts.iter().map(|receipt| format!("data: {}\n\n", self.build_response(receipt)));
         self.set_response(route::STREAM_PAYMENTS.path, String::from_iter(events));
     }
 
@@ -84,8 +89,8 @@ async fn fetched_receipt_is_certified_included_and_for_the_requested_operation()
     let (id, sender) = (receipts[1].operation.compute_id(), fixture.get_sender());
     assert_eq!(client.get_receipt(id).await.unwrap(), None);
     let fetch_receipt = async |response: &Receipt| {
-        fixture.set_response(route::GET_RECEIPT.path, json!(response));
-        fixture.set_response(route::GET_RECEIPT_BY_NONCE.path, json!(response));
+        fixture.set_response(route::GET_RECEIPT.path, fixture.build_response(response));
+        fixture.set_response(route::GET_RECEIPT_BY_NONCE.path, fixture.build_response(response));
         [client.get_receipt(id).await, client.get_receipt_by_nonce(sender, 2).await]
     };
     let [uncertified, excluded] = fixture.forge_receipts();
@@ -183,7 +188,7 @@ async fn payment_stream_accepts_a_byte_order_mark_and_events_without_data() {
     let fixture = Fixture::start().await;
     let receipt = &fixture.receipts[0];
     for prefix in ["\u{feff}", "\u{feff}id: 7\r\n\r\n: comment\n\n"] {
-        let body = format!("{prefix}data: {}\n\n", json!(receipt));
+        let body = format!("{prefix}data: {}\n\n", fixture.build_response(receipt));
         fixture.set_response(route::STREAM_PAYMENTS.path, body);
         assert_eq!(&pin!(fixture.stream_payments()).next().await.unwrap().receipt, receipt);
     }

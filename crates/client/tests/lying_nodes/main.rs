@@ -1,5 +1,6 @@
 //! The SDK against nodes that lie, stall and lose answers.
 
+mod custody;
 mod deposits;
 mod eras;
 mod fixture;

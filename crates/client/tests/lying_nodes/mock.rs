@@ -19,6 +19,9 @@ use tovana_client::api::{
     DepositResponse, ErrorCode, MemberStatus, RelayResponse, SettlementStatus, Totals, VaultState,
     VaultStatus, WithdrawalState, WithdrawalStatus, route,
 };
+use tovana_client::api::{
+    Custody, CustodyRequest, CustodyStatement, ReceiptResponse, ReceiptWithCustody, SignedLog,
+};
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_keys::Keys;
 use tovana_ledger::get_account_key;
@@ -46,6 +49,8 @@ pub enum Behaviour {
     /// Answers with the receipt of the first operation in the log.
     ReplaysReceipts,
     SendsGarbage,
+    /// Executes an operation, and answers with its receipt alone.
+    WithholdsCustody,
     /// Has no room for any operation.
     Overloaded,
     /// Has no certified root, and reports accounts truthfully.
@@ -67,6 +72,8 @@ pub struct Chain {
     pub operators: Vec<SecretKey>,
     log: merkle::Tree,
     pub receipts: Vec<Receipt>,
+    /// By the height of a receipt's header, the committee that signs its custody.
+    custodians: HashMap<SideHeight, Vec<SecretKey>>,
     changes: Vec<CommitteeChange>,
     pub behaviours: Vec<Behaviour>,
     pub accounts: HashMap<Address, (Amount, u64)>,
@@ -79,7 +86,7 @@ pub struct Chain {
     pub imported_height: BaseHeight,
     pub forced_import_count: u32,
     /// Bodies that replace a node's own responses, by node index and route path.
-    responses: HashMap<(usize, String), String>,
+    responses: HashMap<(usize, String), Bytes>,
     pub replaced_response_count: usize,
     /// The index of each node that was asked to relay an exit.
     pub relay_indexes: Vec<usize>,
@@ -120,6 +127,7 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
         operators: derive_committee(0..behaviours.len() as u8 - 1),
         log: merkle::Tree::default(),
         receipts: Vec::new(),
+        custodians: HashMap::new(),
         changes: Vec::new(),
         behaviours: behaviours.to_vec(),
         accounts: HashMap::new(),
@@ -209,8 +217,27 @@ impl Chain {
         path: &str,
         body: impl ToString,
     ) {
-        self.responses
-            .extend(node_indexes.map(|index| ((index, path.to_owned()), body.to_string())));
+        self.set_binary_response(node_indexes, path, body.to_string().into());
+    }
+
+    pub fn set_binary_response(
+        &mut self,
+        node_indexes: std::ops::Range<usize>,
+        path: &str,
+        body: Bytes,
+    ) {
+        self.responses.extend(node_indexes.map(|index| ((index, path.to_owned()), body.clone())));
+    }
+
+    /// The operators that certified `receipt` sign its custody.
+    pub fn attach_custody(&self, receipt: Receipt) -> ReceiptWithCustody {
+        let keys = &self.custodians[&receipt.certified_header.header.height];
+        let custody = sign_custody(&self.genesis.compute_network_id(), &receipt, keys);
+        ReceiptWithCustody { receipt, custody }
+    }
+
+    pub fn prove_segment(&self, index: u64) -> merkle::Proof {
+        self.log.prove(index, self.log.get_leaf_count()).unwrap()
     }
 
     pub fn replace_committee(&mut self, indexes: std::ops::Range<u8>) {
@@ -297,6 +324,7 @@ impl Chain {
         };
         let committee: Committee = self.operators.iter().map(SecretKey::get_address).collect();
         let certified_header = self.certify_block(committee.compute_digest());
+        self.custodians.insert(self.height, self.operators.clone());
         Receipt { version: FormatVersion::V1, operation, proof, certified_header }
     }
 
@@ -377,9 +405,13 @@ async fn submit_batch(State(node): State<Node>, body: Bytes) -> Result<Vec<u8>, 
     }
     let mut frames = Vec::new();
     for (index, operation) in (0..).zip(decode::<Vec<Vec<u8>>>(&body).unwrap()) {
-        let event = match node.chain.lock().answer_operation(behaviour, decode(&operation).unwrap())
-        {
-            Ok(receipt) => build_event(index, receipt),
+        let mut chain = node.chain.lock();
+        let event = match chain.answer_operation(behaviour, decode(&operation).unwrap()) {
+            Ok(receipt) if behaviour == Behaviour::WithholdsCustody => build_event(index, receipt),
+            Ok(receipt) => {
+                let ReceiptWithCustody { receipt, custody } = chain.attach_custody(receipt);
+                BatchEvent::IncludedWithCustody(build_block_receipts(index, receipt), custody)
+            }
             Err(error) => BatchEvent::Refused(vec![(index, error)]),
         };
         frames.extend(event.encode_frame());
@@ -387,12 +419,27 @@ async fn submit_batch(State(node): State<Node>, body: Bytes) -> Result<Vec<u8>, 
     Ok(if behaviour == Behaviour::LosesAnswers { Vec::new() } else { frames })
 }
 
-pub fn build_event(index: u32, Receipt { proof, certified_header, .. }: Receipt) -> BatchEvent {
+pub fn sign_custody(network_id: &NetworkId, receipt: &Receipt, keys: &[SecretKey]) -> Custody {
+    let Header { segment_count, log_root, .. } = receipt.certified_header.header;
+    let message = CustodyStatement { segment_count, log_root }.build_message(network_id);
+    let signatures = keys.iter().map(|key| (key.get_address(), key.sign_message(&message)));
+    let segment_proof = receipt.proof.segment_proof.clone();
+    Custody { logs: vec![SignedLog { segment_proof, signatures: signatures.collect() }] }
+}
+
+pub fn build_event(index: u32, receipt: Receipt) -> BatchEvent {
+    BatchEvent::Included(build_block_receipts(index, receipt))
+}
+
+pub fn build_block_receipts(
+    index: u32,
+    Receipt { proof, certified_header, .. }: Receipt,
+) -> Box<BlockReceipts> {
     let segment = SegmentReceipts {
         segment_proof: proof.segment_proof,
         operation_proofs: vec![(index, proof.operation_proof)],
     };
-    BatchEvent::Included(Box::new(BlockReceipts { certified_header, segments: vec![segment] }))
+    Box::new(BlockReceipts { certified_header, segments: vec![segment] })
 }
 
 async fn get_account(State(node): State<Node>, Path(address): Path<Address>) -> ApiResult<Account> {
@@ -429,7 +476,8 @@ async fn prove_account(
 async fn get_receipt_by_nonce(
     State(node): State<Node>,
     Path(key): Path<(Address, u64)>,
-) -> ApiResult<Receipt> {
+    request: Option<CustodyRequest>,
+) -> ApiResult<ReceiptResponse> {
     let behaviour = node.admit_request().await?;
     let is_match = |receipt: &&Receipt| {
         behaviour == Behaviour::ReplaysReceipts
@@ -437,7 +485,11 @@ async fn get_receipt_by_nonce(
     };
     let receipt = node.chain.lock().receipts.iter().find(is_match).cloned();
     let receipt = receipt.filter(|_| !matches!(behaviour, Behaviour::MisreportsAccount(..)));
-    receipt.map(Json).ok_or(ApiError::new(ErrorCode::NotFound, key.1))
+    let receipt = receipt.ok_or(ApiError::new(ErrorCode::NotFound, key.1))?;
+    Ok(Json(match request {
+        Some(_) => ReceiptResponse::WithCustody(node.chain.lock().attach_custody(receipt)),
+        None => ReceiptResponse::Plain(receipt),
+    }))
 }
 
 async fn list_changes(

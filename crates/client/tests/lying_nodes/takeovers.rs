@@ -13,14 +13,15 @@ use serde_json::json;
 use tovana_client::api::server::Query;
 use tovana_client::api::{
     BalanceChange, BalanceQuery, CURSORS_PER_SEGMENT, Cause, CommitteeChange, CommitteeQuery,
-    EntryKind, PaymentQuery, StatementEntry, StatementPage, StatementQuery, route,
+    EntryKind, PaymentQuery, ReceiptWithCustody, StatementEntry, StatementPage, StatementQuery,
+    route,
 };
 use tovana_client::{Client, ClientError, Network, Payment, Statement, StatementFilter};
 use tovana_protocol::base::Takeover;
 use tovana_protocol::*;
 
 use crate::RECIPIENT;
-use crate::mock::{Behaviour, derive_keys, start_network};
+use crate::mock::{Behaviour, derive_keys, sign_custody, start_network};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -94,7 +95,9 @@ impl Log {
                 (self.sign_transfer(amount), certified_header.clone());
             let receipt =
                 Receipt { version: FormatVersion::V1, operation, proof, certified_header };
-            format!("data: {}\n\n", json!(receipt))
+            let custody =
+                sign_custody(&self.genesis.compute_network_id(), &receipt, &self.operators);
+            format!("data: {}\n\n", json!(ReceiptWithCustody { receipt, custody }))
         };
         let first_index = after / MAX_SEGMENT_OPERATIONS as u64 + 1;
         (0..).zip(&self.amounts).skip(first_index as usize).map(format_event).collect()

@@ -37,7 +37,7 @@ pub(super) async fn open_ledger(devnet: &Devnet, is_resumed: bool) -> anyhow::Re
 
 /// Only the machine that runs the base ledger drives the bootstrap. The others wait for it.
 async fn run_bootstrap(devnet: &Devnet, runs_base: bool, members: &[NodeId]) -> anyhow::Result<()> {
-    let client = Client::new(devnet.network.clone())?;
+    let client = devnet.build_client()?;
     if runs_base {
         let admin = &devnet.base_admin;
         wait_until("the base ledger answers", BOOTSTRAP_TIMEOUT, async || {

@@ -25,6 +25,8 @@ pub struct DevnetConfig {
     pub directory: PathBuf,
     /// The `tovana` binary that runs the nodes.
     pub executable: PathBuf,
+    /// Whether that binary is of a release whose nodes sign no custody.
+    pub predates_custody: bool,
     pub seed: u64,
     pub operator_count: usize,
     pub watcher_count: usize,
@@ -63,6 +65,7 @@ impl DevnetConfig {
         Self {
             directory: directory.into(),
             executable: executable.into(),
+            predates_custody: false,
             seed: 0,
             operator_count: 4,
             watcher_count: 1,

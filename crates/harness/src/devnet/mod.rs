@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal};
 use tovana_base::AdminClient;
 use tovana_chain::BaseClient;
-use tovana_client::{Network, NodeClient};
+use tovana_client::{Client, Network, NodeClient};
 use tovana_protocol::{Address, SecretKey};
 use tovana_transport::peer::{PeerRequest, Peers};
 
@@ -110,6 +110,11 @@ impl Devnet {
     }
 
     /// Returns a client of one node, which may be a spare that `network.toml` does not list.
+    pub fn build_client(&self) -> anyhow::Result<Client> {
+        let client = Client::new(self.network.clone())?;
+        Ok(if self.config.predates_custody { client.allow_missing_custody() } else { client })
+    }
+
     pub fn connect_node(&self, node: NodeId) -> anyhow::Result<NodeClient> {
         Ok(NodeClient::new(self.config.build_candidate(node, &self.addresses[&node]).build_entry()))
     }

@@ -83,7 +83,7 @@ impl Run {
         devnet.network.save(&directory.join(NETWORK_FILE_NAME))?;
         Ok(Self {
             options: options.clone(),
-            client: Client::new(devnet.network.clone())?,
+            client: devnet.build_client()?,
             base: devnet.base.clone(),
             chain: Mutex::new(ChainRecorder::create(directory)?),
             upgraded_geneses: Default::default(),

@@ -175,7 +175,7 @@ pub async fn open_replica(
         load_genesis_state: build_genesis_loader(genesis.clone(), (&config.balances_file).into()),
         genesis,
         data_directory: data_directory.clone(),
-        own_address: key.get_address(),
+        identity_key: key.clone(),
         peers,
         consensus: (config.p2p_listen).map(|listen_address| ConsensusConfig {
             key,

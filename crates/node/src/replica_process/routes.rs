@@ -137,12 +137,13 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
     (status, view)
 }
 
-/// Returns once the guard's next query will see the operation's effect.
+/// Returns once the receipt has custody, and the guard's next query will see its effect.
 async fn execute_operation(
     context: ReplicaContext,
     request: ExecuteOperation,
 ) -> anyhow::Result<Receipt> {
     let receipt = context.replica.execute(request.operation).await?;
+    context.replica.wait_for_custody(&receipt).await?;
     let height = receipt.certified_header.header.height;
     context.replica.wait_for_view(|view| view.header.height >= height).await;
     Ok(receipt)

@@ -183,6 +183,8 @@ async fn send_balance(
         && let id = sign_transfer(nonce).compute_id()
         && let Some(receipt) = context.replica.call(&GetReceipt { id }).await?
     {
+        // Only this call waits for the receipt's custody.
+        let receipt = context.replica.execute(receipt.operation).await?;
         return Ok(build_answer(receipt, true));
     }
     if stored_nonce.is_none() {

@@ -10,8 +10,9 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt as _, TryStreamExt, stream};
 use tovana_api::server::{ApiResult, Json, Path, Query};
 use tovana_api::{
-    Account, ApiError, DEFAULT_PAGE_ENTRIES, ErrorCode, HistoryEntry, HistoryPage, HistoryQuery,
-    MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery, PaymentRecord,
+    Account, ApiError, CustodyRequest, DEFAULT_PAGE_ENTRIES, ErrorCode, HistoryEntry, HistoryPage,
+    HistoryQuery, MAX_LISTED_ACCOUNTS, MAX_PAGE_ENTRIES, PaymentQuery, PaymentRecord,
+    ReceiptResponse,
 };
 use tovana_http_server::BodyOverhead;
 use tovana_ledger::Queries;
@@ -22,7 +23,7 @@ use super::event_id::EventId;
 use crate::chain::Chain;
 use crate::segment::Position;
 use crate::store::{Direction, Index};
-use crate::{Replica, StoreError, View};
+use crate::{Replica, StoreError, SubmitError, View};
 
 /// Each stream holds this many receipts in memory at most.
 const STREAM_PAGE_ENTRIES: usize = 32;
@@ -70,7 +71,8 @@ fn build_account_reader(source: &LedgerSource) -> Result<impl Fn(Address) -> Acc
 pub async fn get_receipt(
     State(replica): State<Replica>,
     Path((sender, nonce)): Path<(Address, u64)>,
-) -> ApiResult<Receipt> {
+    request: Option<CustodyRequest>,
+) -> ApiResult<ReceiptResponse> {
     let find = move |chain: &Chain, index: &Index, view: &View| {
         let Some(position) = index.find_nonce(&sender, nonce, view.get_end_position())? else {
             return Ok(None);
@@ -81,7 +83,8 @@ pub async fn get_receipt(
     };
     let message = format!("the log has no action by {sender} with nonce {nonce}");
     let position = replica.find_in_log(|| replica.chain.read_index(find), message).await?;
-    replica.release_receipt(replica.chain.build_receipt(position).await?).await
+    let receipt = replica.chain.build_receipt(position).await?;
+    Ok(Json(replica.release_receipt(receipt, request.as_ref()).await?))
 }
 
 pub async fn list_history(
@@ -163,6 +166,7 @@ pub async fn stream_payments(
     State(replica): State<Replica>,
     Path(address): Path<Address>,
     Query(query): Query<PaymentQuery>,
+    request: Option<CustodyRequest>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
     let last_id = headers.get("last-event-id").map(EventId::parse_header).transpose()?;
@@ -176,23 +180,44 @@ pub async fn stream_payments(
     // A client that reconnects with neither an id nor `after` would miss the payments in between.
     let first_event = (last_id.is_none() && query.after.is_none())
         .then(|| Ok(Event::default().id(id.to_string())));
-    let pages = stream::try_unfold((replica, id), move |(replica, id)| async move {
-        let (events, start) = read_payments(&replica, address, id).await?;
+    let pages = stream::try_unfold((replica.clone(), id), move |(replica, id)| async move {
+        let (payments, start) = read_payments(&replica, address, id.start).await?;
         // After a takeover the stream ends, so that the client's id is checked when it reconnects.
         let is_same_log = replica.chain.list_takeover_headers().len() == id.takeover_count;
         let next = (replica, EventId { start, ..id });
-        Ok::<_, ApiError>(is_same_log.then(|| (stream::iter(events), next)))
+        Ok::<_, ApiError>(is_same_log.then(|| (stream::iter(payments).map(Ok), next)))
     });
-    let events = stream::iter(first_event).chain(pages.try_flatten());
+    let events = pages.try_flatten().and_then(move |(position, receipt)| {
+        let id = EventId { start: position.0 + 1, ..id };
+        build_payment_event(replica.clone(), request.clone(), id, receipt)
+    });
+    let events = stream::iter(first_event).chain(events);
     Ok((Extension(STREAM_OVERHEAD), Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
-/// Waits until the log reaches `start`. Returns a page of events, and the start of the next page.
+/// The stream pauses for as long as `receipt` has no custody.
+async fn build_payment_event(
+    replica: Replica,
+    request: Option<CustodyRequest>,
+    id: EventId,
+    receipt: Receipt,
+) -> Result<Event, ApiError> {
+    let response = loop {
+        match replica.release_receipt(receipt.clone(), request.as_ref()).await {
+            Err(SubmitError::NoCustody(_)) => {}
+            result => break result?,
+        }
+    };
+    let event = Event::default().id(id.to_string()).json_data(response);
+    event.map_err(|error| ApiError::new(ErrorCode::Internal, error))
+}
+
+/// Waits until the log reaches `start`. Returns a page of payments, and the start of the next page.
 async fn read_payments(
     replica: &Replica,
     address: Address,
-    EventId { start, takeover_count }: EventId,
-) -> Result<(Vec<Result<Event, ApiError>>, u64), StoreError> {
+    start: u64,
+) -> Result<(Vec<(Position, Receipt)>, u64), StoreError> {
     let get_end = |chain: &Chain, view: &View| {
         chain.count_irrevocable_segments(view).map(|count| Position::new(count, 0).0)
     };
@@ -206,20 +231,10 @@ async fn read_payments(
         let positions: Vec<_> = positions.take(STREAM_PAGE_ENTRIES).collect::<Result<_, _>>()?;
         let next_start =
             positions.get(STREAM_PAGE_ENTRIES - 1).map_or(end, |last: &Position| last.0 + 1);
-        let build_event = |(position, receipt): (&Position, Receipt)| {
-            let id = EventId { start: position.0 + 1, takeover_count };
-            let event = Event::default().id(id.to_string()).json_data(receipt);
-            event.map_err(|error| ApiError::new(ErrorCode::Internal, error))
-        };
         let receipts = chain.build_receipts(&positions)?;
-        let certified = receipts.first().map(|receipt| receipt.certified_header.clone());
-        let payments = (positions.iter().zip(receipts))
+        let payments = (positions.into_iter().zip(receipts))
             .filter(|(_, it)| involves_account(&it.operation, &address, Direction::Received));
-        Ok((payments.map(build_event).collect(), next_start, certified))
+        Ok((payments.collect(), next_start))
     };
-    let (events, next_start, certified) = replica.chain.read_index(read_page).await?;
-    if let Some(certified) = certified {
-        replica.post_certificate(&certified, &[]).await;
-    }
-    Ok((events, next_start))
+    replica.chain.read_index(read_page).await
 }

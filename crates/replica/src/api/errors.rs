@@ -17,7 +17,9 @@ impl From<SubmitError> for ApiError {
             SubmitError::NoncePending { .. } => ErrorCode::RateLimited,
             SubmitError::Evicted(_) | SubmitError::Timeout => ErrorCode::Timeout,
             SubmitError::Overloaded | SubmitError::Throttled => ErrorCode::Overloaded,
-            SubmitError::NotSynced | SubmitError::ReceiptsSuspended(_) => ErrorCode::Unavailable,
+            SubmitError::NotSynced
+            | SubmitError::ReceiptsSuspended(_)
+            | SubmitError::NoCustody(_) => ErrorCode::Unavailable,
             SubmitError::Store(error) => return error.clone().into(),
         };
         Self::new(code, error)

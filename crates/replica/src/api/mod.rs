@@ -19,10 +19,10 @@ use tovana_api::server::{ApiResult, Json, Query};
 use tovana_api::{CommitteeChange, CommitteeQuery, MAX_COMMITTEE_CHANGES, Status, route};
 use tovana_protocol::{Equivocation, Genesis, MAX_OPERATION_BYTES};
 
-pub use self::certificates::CertificateSenders;
 pub use self::ledger_source::{LedgerSource, build_ledger_router};
 use crate::Replica;
-use crate::proposals::{PROPOSALS_PATH, stream_proposals};
+use crate::custody::{STATEMENTS_PATH, stream_statements};
+use crate::proposals::{CERTIFICATES_PATH, PROPOSALS_PATH, stream_certificates, stream_proposals};
 use crate::sync::build_sync_router;
 
 /// Returns the routes for clients, and those for other replicas.
@@ -51,6 +51,8 @@ pub fn build_router(replica: Replica) -> Router {
             post(certificates::submit_certificate).layer(operation_limit),
         )
         .route(PROPOSALS_PATH, get(stream_proposals))
+        .route(CERTIFICATES_PATH, get(stream_certificates))
+        .route(STATEMENTS_PATH, get(stream_statements))
         .merge(build_sync_router())
         .with_state(replica.clone())
         .merge(build_ledger_router(LedgerSource::from_replica(replica)))

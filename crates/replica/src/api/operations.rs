@@ -9,11 +9,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use bytes::Bytes;
+use futures::{StreamExt as _, stream};
 use tokio::time::{Instant, timeout, timeout_at};
-use tovana_api::batch::{BatchEvent, BatchQuery, MAX_BATCH_OPERATIONS};
-use tovana_api::server::{ApiResult, Json, Path, Query};
-use tovana_api::{ApiError, ErrorCode, StateProof};
-use tovana_protocol::{Address, CertifiedHeader, Operation, OperationId, Receipt, decode};
+use tovana_api::batch::{BatchEvent, BlockReceipts, MAX_BATCH_OPERATIONS};
+use tovana_api::server::{ApiResult, Json, Path};
+use tovana_api::{ApiError, CustodyRequest, ErrorCode, ReceiptResponse, StateProof};
+use tovana_protocol::{Operation, OperationId, decode};
 
 use crate::chain::Chain;
 use crate::mempool::Submission;
@@ -21,28 +22,38 @@ use crate::segment::Position;
 use crate::{Replica, SubmitError, run_blocking, run_unless_small};
 
 const MAX_INLINE_RECEIPTS: usize = 64;
+/// The blocks of one request that wait for custody at a time. Later ones then share a frame.
+const MAX_HELD_FRAMES: usize = 16;
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The response of the batch route, while some operations have no outcome.
 struct BatchStream {
-    replica: Replica,
-    posted_watchers: Vec<Address>,
+    chain: Arc<Chain>,
     submission: Submission,
     unanswered: BTreeSet<u32>,
     deadline: Instant,
 }
 
+/// What one wake-up of a [`BatchStream`] yields.
+struct Outcomes {
+    receipts: Option<BlockReceipts>,
+    refusals: Vec<(u32, ApiError)>,
+}
+
 pub async fn submit(
     State(replica): State<Replica>,
+    request: Option<CustodyRequest>,
     Json(operation): Json<Operation>,
-) -> ApiResult<Receipt> {
+) -> ApiResult<ReceiptResponse> {
+    replica.prepare_custody(request.as_ref());
     let result = timeout(RECEIPT_TIMEOUT, replica.execute(operation)).await;
-    replica.release_receipt(result.unwrap_or(Err(SubmitError::Timeout))?).await
+    let receipt = result.unwrap_or(Err(SubmitError::Timeout))?;
+    Ok(Json(replica.release_receipt(receipt, request.as_ref()).await?))
 }
 
 pub async fn submit_batch(
     State(replica): State<Replica>,
-    Query(query): Query<BatchQuery>,
+    request: Option<CustodyRequest>,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Body, ApiError> {
     replica.get_synced_view()?;
@@ -53,74 +64,85 @@ pub async fn submit_batch(
         let message = format!("batch has {count} operations; the limit is {MAX_BATCH_OPERATIONS}");
         return Err(ApiError::new(ErrorCode::RequestTooLarge, message));
     }
+    replica.prepare_custody(request.as_ref());
     let stream = BatchStream {
         deadline: Instant::now() + RECEIPT_TIMEOUT,
         unanswered: (0..count as u32).collect(),
         submission: Submission::submit(&replica.chain, operations).await,
-        replica,
-        posted_watchers: query.list_watchers(),
+        chain: Arc::clone(&replica.chain),
     };
-    Ok(Body::from_stream(futures::stream::unfold(stream, async |mut stream| {
-        Some((Ok::<_, Infallible>(stream.encode_next_frames().await?), stream))
-    })))
+    let outcomes =
+        stream::unfold(stream, async |mut stream| Some((stream.receive_outcomes().await?, stream)));
+    let frames = outcomes.map(move |it| encode_frames(replica.clone(), request.clone(), it));
+    Ok(Body::from_stream(frames.buffered(MAX_HELD_FRAMES).map(Ok::<_, Infallible>)))
 }
 
 impl BatchStream {
-    async fn encode_next_frames(&mut self) -> Option<Vec<u8>> {
+    async fn receive_outcomes(&mut self) -> Option<Outcomes> {
         self.unanswered.first()?;
         let received = timeout_at(self.deadline, self.submission.receive()).await;
         let outcomes = received.ok().filter(|outcomes| !outcomes.is_empty()).unwrap_or_else(|| {
             self.unanswered.iter().map(|&index| (index, Err(SubmitError::Timeout))).collect()
         });
-        let (mut included, mut refused) = (Vec::new(), Vec::new());
+        let (mut included, mut refusals) = (Vec::new(), Vec::new());
         for (index, result) in outcomes {
             self.unanswered.remove(&index);
             match result {
                 Ok(position) => included.push((index, position)),
-                Err(error) => refused.push((index, error.into())),
+                Err(error) => refusals.push((index, error.into())),
             }
         }
-        let chain = Arc::clone(&self.replica.chain);
-        let is_small = included.len() <= MAX_INLINE_RECEIPTS;
-        let (frames, certified) =
-            run_unless_small(is_small, move || encode_frames(&chain, included, refused)).await;
-        if let Some(certified) = certified {
-            self.replica.post_certificate(&certified, &self.posted_watchers).await;
+        if included.is_empty() {
+            return Some(Outcomes { receipts: None, refusals });
         }
-        Some(frames)
+        let (chain, is_small) = (Arc::clone(&self.chain), included.len() <= MAX_INLINE_RECEIPTS);
+        let build_outcomes = move || {
+            let receipts = chain.build_block_receipts(included.clone()).map_err(|error| {
+                refusals.extend(included.iter().map(|&(index, _)| (index, error.clone().into())));
+            });
+            Outcomes { receipts: receipts.ok(), refusals }
+        };
+        Some(run_unless_small(is_small, build_outcomes).await)
     }
 }
 
-/// Also returns the header of the receipts, if there are any.
-fn encode_frames(
-    chain: &Chain,
-    included: Vec<(u32, Position)>,
-    mut refused: Vec<(u32, ApiError)>,
-) -> (Vec<u8>, Option<CertifiedHeader>) {
-    let (mut frames, mut certified) = (Vec::new(), None);
-    if !included.is_empty() {
-        match chain.build_block_receipts(included.clone()) {
-            Ok(receipts) => {
-                certified = Some(receipts.certified_header.clone());
-                frames.extend(BatchEvent::Included(Box::new(receipts)).encode_frame());
+/// Waits for the custody of the receipts, and turns them into refusals if there is none in time.
+async fn encode_frames(
+    replica: Replica,
+    request: Option<CustodyRequest>,
+    Outcomes { receipts, mut refusals }: Outcomes,
+) -> Vec<u8> {
+    let mut frames = Vec::new();
+    if let Some(receipts) = receipts.map(Box::new)
+        && let Some(last) = receipts.segments.last()
+    {
+        let (header, segment_index) =
+            (&receipts.certified_header.header, last.segment_proof.leaf_index);
+        match replica.collect_custody(header, segment_index, request.as_ref()).await {
+            Ok(Some(custody)) => {
+                frames.extend(BatchEvent::IncludedWithCustody(receipts, custody).encode_frame());
             }
+            Ok(None) => frames.extend(BatchEvent::Included(receipts).encode_frame()),
             Err(error) => {
-                refused.extend(included.iter().map(|&(index, _)| (index, error.clone().into())));
+                let proofs = receipts.segments.iter().flat_map(|it| &it.operation_proofs);
+                let error = ApiError::from(error);
+                refusals.extend(proofs.map(|(index, _)| (*index, error.clone())));
             }
         }
     }
-    if !refused.is_empty() {
-        frames.extend(BatchEvent::Refused(refused).encode_frame());
+    if !refusals.is_empty() {
+        frames.extend(BatchEvent::Refused(refusals).encode_frame());
     }
-    (frames, certified)
+    frames
 }
 
 pub async fn get_receipt(
     State(replica): State<Replica>,
     Path(id): Path<OperationId>,
-) -> ApiResult<Receipt> {
-    let position = find_operation(&replica, id).await?;
-    replica.release_receipt(replica.chain.build_receipt(position).await?).await
+    request: Option<CustodyRequest>,
+) -> ApiResult<ReceiptResponse> {
+    let receipt = replica.chain.build_receipt(find_operation(&replica, id).await?).await?;
+    Ok(Json(replica.release_receipt(receipt, request.as_ref()).await?))
 }
 
 /// State roots trail by one block, so this may wait for the next one.
@@ -141,7 +163,7 @@ pub async fn get_state_proof(
     let message = format!("no certified state root covers operation {id} yet");
     let record = record.ok_or_else(|| ApiError::new(ErrorCode::Unavailable, message))?;
     let segment_count = record.parent_state.segment_count;
-    replica.post_certificate(&record.certified, &[]).await;
+    replica.collect_custody(&record.certified.header, position.get_segment_index(), None).await?;
     let proof =
         run_blocking(move || replica.chain.prove_operation(position, segment_count)).await?;
     Ok(Json(StateProof { certified_header: record.certified, state: record.parent_state, proof }))

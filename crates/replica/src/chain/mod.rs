@@ -18,12 +18,15 @@ use tovana_api::CommitteeChange;
 use tovana_chain::Follower;
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{LogPosition, TakeoverRecord};
-use tovana_protocol::{CertifiedHeader, Committee, Genesis, Header, NetworkId, SideHeight};
+use tovana_protocol::{
+    BaseHeight, CertifiedHeader, Committee, Genesis, Header, NetworkId, SideHeight,
+};
 
 use self::recovery::recover_state;
 use self::snapshots::Snapshots;
 pub use self::snapshots::write_snapshots;
 use crate::consensus::EquivocationLog;
+use crate::custody::{Collector, Signer};
 use crate::execution::{Executor, HeadState};
 use crate::mempool::{Carryover, Mempool, UnsettledData, list_action_sizes};
 use crate::metrics::Metrics;
@@ -37,6 +40,8 @@ use crate::{Config, GenesisLoader, SettledSegments, StoreError, Tuning, View, ru
 const MAX_QUEUED_CERTIFICATES: usize = 1_024;
 /// Clients accept a proved balance of this age too.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(5);
+/// Keeps the lag limit usable on test networks, whose windows are short and blocks fast.
+const MIN_LAG_LIMIT: u32 = 32;
 
 /// A peer's verified snapshot, from which the chain continues instead of from its head.
 pub struct Jump {
@@ -61,6 +66,8 @@ pub struct Chain {
     pub snapshots: Snapshots,
     pub proposal_feed: ProposalFeed,
     pub proposals: ProposalPool,
+    pub custody_signer: Signer,
+    pub custody_collector: Collector,
     pub equivocations: Arc<EquivocationLog>,
     /// The number of segments that `index` covers.
     pub indexed_count: watch::Sender<u64>,
@@ -83,7 +90,7 @@ pub struct Chain {
     pub min_takeover_height: AtomicU32,
     /// Verified certificates of blocks after the head, from clients and from checkpoints.
     pub posted_certificates: broadcast::Sender<CertifiedHeader>,
-    /// The highest epoch and segment count of a valid certificate that a client has submitted.
+    /// The highest epoch and segment count of a valid certificate that came without its block.
     pub submitted_log_end: Mutex<(u64, u64)>,
     pub settled_segments: SetOnce<SettledSegments>,
     /// Each write shares it, because a write outlives the cancellation of its task.
@@ -161,7 +168,9 @@ impl Chain {
             index,
             statements,
             snapshots,
-            proposal_feed: ProposalFeed::new(config.own_address),
+            proposal_feed: ProposalFeed::new(config.identity_key.get_address()),
+            custody_signer: Signer::new(config.identity_key.clone()),
+            custody_collector: Collector::default(),
             proposals: ProposalPool::open(config.data_directory.join("proposals")),
             commit_lock: Mutex::default(),
         };
@@ -211,6 +220,20 @@ impl Chain {
         runtime::timeout(timeout, self.wait_for_view(is_complete)).await.ok()
     }
 
+    /// Returns the number of final base blocks after `imported`. It includes those that this node
+    /// has not seen, in which forced progress may have begun.
+    pub fn estimate_base_lag(&self, imported: BaseHeight) -> u32 {
+        let base = &self.executor.base;
+        let missing_blocks = base.estimate_missing_blocks().unwrap_or(u32::MAX);
+        base.get_finalized_height().count_blocks_since(imported).saturating_add(missing_blocks)
+    }
+
+    /// The ledger sees forced progress coming only as far as it has imported. It reserves a
+    /// quarter of the availability window for the lag and the next checkpoint.
+    pub fn get_max_base_lag(&self) -> u32 {
+        (self.genesis.parameters.availability_window / 8).max(MIN_LAG_LIMIT)
+    }
+
     /// Returns the change that ended `epoch`.
     pub fn get_committee_change(&self, epoch: u64) -> Option<CommitteeChange> {
         let changes = self.committee_changes.read();
@@ -223,6 +246,11 @@ impl Chain {
             Some(previous) => self.get_committee_change(previous).map(|it| it.next_committee),
             None => Some(self.genesis.get_committee()),
         }
+    }
+
+    pub fn record_certified_log(&self, epoch: u64, segment_count: u64) {
+        let mut log_end = self.submitted_log_end.lock();
+        *log_end = (epoch, segment_count).max(*log_end);
     }
 
     pub fn read_committee_changes<T>(&self, read: impl FnOnce(&[CommitteeChange]) -> T) -> T {

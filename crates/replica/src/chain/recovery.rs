@@ -78,6 +78,8 @@ impl Chain {
         *self.start.lock() = Instant::now();
         self.lacks_headers.send_replace(!self.list_header_gaps()?.is_empty());
         self.durable_header.send_replace(None);
+        self.custody_signer.clear_statement();
+        self.custody_collector.clear_statements();
         self.publish_view(view);
         self.metrics.is_forked.set(0);
         Ok(())

@@ -26,8 +26,6 @@ use crate::{StoreError, get_unix_time_ms};
 const MAX_BLOCK_IMPORTS: u32 = 64;
 /// About 100 ms of work. A block that took longer than the timeouts would never be final.
 const MAX_IMPORT_WEIGHT: usize = 2_048;
-/// Keeps the lag limit usable on test networks, whose windows are short and blocks fast.
-const MIN_LAG_LIMIT: u32 = 32;
 /// Leaves room for the header and the imports.
 const MAX_OPERATION_BYTES_PER_BLOCK: usize = MAX_BLOCK_BYTES - 4_096;
 /// Blocks that become final together are one commit, which must fit in one response to a follower.
@@ -131,7 +129,8 @@ impl Application {
         let mut state = self.chain.executor.execute(parent.state.clone(), &segments).await?.state;
         let is_open = parent.check_receipts_allowed(&state).is_ok()
             && self.count_unfinalized_bytes(&parent.header) <= MAX_UNFINALIZED_BYTES / 2
-            && self.estimate_total_lag(state.tree.get_imported_height()) <= self.get_max_lag() / 2;
+            && self.chain.estimate_base_lag(state.tree.get_imported_height())
+                <= self.chain.get_max_base_lag() / 2;
         let has_operations =
             self.chain.mempool.count_operations() > 0 || self.chain.carryover.has_operations();
         let carried = (is_open && has_operations).then(|| self.chain.carryover.list_candidates());
@@ -209,24 +208,13 @@ impl Application {
         self.chain.executor.base.get_finalized_height().count_blocks_since(imported)
     }
 
-    /// Includes the blocks that this node has not seen, in which forced progress may have begun.
-    fn estimate_total_lag(&self, imported: BaseHeight) -> u32 {
-        let missing_blocks = self.chain.executor.base.estimate_missing_blocks();
-        self.count_lag(imported).saturating_add(missing_blocks.unwrap_or(u32::MAX))
-    }
-
-    /// The ledger sees forced progress coming only as far as it has imported. It reserves a
-    /// quarter of the availability window for the lag and the next checkpoint.
-    fn get_max_lag(&self) -> u32 {
-        (self.chain.genesis.parameters.availability_window / 8).max(MIN_LAG_LIMIT)
-    }
-
     /// Whether `block` may get a notarize vote. The answer changes with time, so it must not decide
     /// certification: operators that have certified a block can no longer vote to skip it, and the
     /// chain would halt for good if the others refused it after a long outage.
     pub fn is_fresh(&self, block: &Block) -> bool {
         !has_operations(block)
-            || (self.estimate_total_lag(block.header.base_height) <= self.get_max_lag()
+            || (self.chain.estimate_base_lag(block.header.base_height)
+                <= self.chain.get_max_base_lag()
                 && self.count_unfinalized_bytes(&block.header) <= MAX_UNFINALIZED_BYTES)
     }
 

@@ -17,7 +17,7 @@ use super::journal::Journal;
 use super::speculation::{Ancestry, Executed, Speculation};
 use crate::StoreError;
 use crate::execution::HeadState;
-use crate::runtime::{self, Instant};
+use crate::runtime;
 use crate::store::{Commit, HeaderRecord};
 
 /// The views below the head whose blocks are kept for peers that are slightly behind.
@@ -85,7 +85,7 @@ impl Delivery {
         let view = self.operator.chain.get_view();
         let head_view = self.speculation.get_head_id(&view).view;
         if head_view.checked_sub(id.view).is_some_and(|lag| lag <= MAX_DELIVERY_LAG) {
-            *self.operator.participation.last_delivery.lock() = Some(Instant::now());
+            self.operator.participation.record_delivery();
         }
         self.speculation.remove_below(head_view);
         self.blocks.remove_below(head_view.saturating_sub(RETAINED_VIEWS));
@@ -118,7 +118,7 @@ impl Delivery {
         let is_true = last.state.check_header(&last.header).is_ok();
         let Some(parent_state) = last.parent_state.clone().filter(|_| is_true) else {
             // A quorum certified a false header. The follower handles that.
-            *self.operator.participation.last_delivery.lock() = None;
+            self.operator.participation.report_stall();
             return Ok(true);
         };
         let certified = CertifiedHeader { header: last.header.clone(), certificate };

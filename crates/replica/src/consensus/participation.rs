@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::activity::VoteLog;
 use crate::Tuning;
@@ -20,8 +21,9 @@ pub struct Participation {
     is_engine_running: AtomicBool,
     /// Set once the log has the final blocks that the journal held at the start.
     pub has_recovered_journal: AtomicBool,
-    /// When consensus last delivered a block that was not far behind the chain.
-    pub(super) last_delivery: Mutex<Option<Instant>>,
+    /// When consensus, or a watcher's shards, last delivered a block that was not far behind the chain.
+    last_delivery: Mutex<Option<Instant>>,
+    stall_report: Notify,
     last_own_vote: Mutex<Option<Instant>>,
     last_peer_vote: Mutex<Option<Instant>>,
     /// The recent duration of a sync of the journal.
@@ -80,6 +82,17 @@ impl Participation {
         *average = if average.is_zero() { duration } else { (3 * *average + duration) / 4 };
     }
 
+    /// Keeps the follower idle, until its timeout.
+    pub fn record_delivery(&self) {
+        *self.last_delivery.lock() = Some(Instant::now());
+    }
+
+    /// Starts the follower at once.
+    pub fn report_stall(&self) {
+        *self.last_delivery.lock() = None;
+        self.stall_report.notify_one();
+    }
+
     pub fn is_stalled(&self, timeout: Duration) -> bool {
         self.last_delivery.lock().is_none_or(|delivery| delivery.elapsed() >= timeout)
     }
@@ -88,7 +101,7 @@ impl Participation {
     pub async fn wait_for_stall(&self, timeout: Duration) {
         let get_deadline = || self.last_delivery.lock().map(|delivery| delivery + timeout);
         while let Some(deadline) = get_deadline().filter(|deadline| *deadline > Instant::now()) {
-            runtime::sleep_until(deadline).await;
+            runtime::timeout_at(deadline, self.stall_report.notified()).await.ok();
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Streams this operator's shard of each valid proposal.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -11,13 +10,13 @@ use tovana_protocol::{Address, Committee, StateCommitment, encode};
 
 use super::Proposal;
 use crate::runtime;
+use crate::sync::KEEPALIVE_INTERVAL;
 use crate::{Block, Replica, run_unless_small};
 
 /// Eight terms. The stream of a subscriber that is further behind skips the oldest.
 const MAX_QUEUED_FRAMES: usize = 64;
 /// Coding a block of this size costs less than two thread switches.
 const MAX_INLINE_SEGMENTS: usize = 1;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct ProposalFeed {
     own_address: Address,

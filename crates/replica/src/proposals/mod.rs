@@ -2,17 +2,18 @@
 //!
 //! If all operators vanish, the last blocks with receipts have reached no follower. So each operator
 //! streams its own erasure-coded shard of a block before it votes to finalize it. Any `f + 1` shards
-//! rebuild the block, and a certificate has as many honest voters. A watcher only keeps the shards,
-//! until a receipt supplies the certificate for a block and for all before it.
+//! rebuild the block, and a certificate has as many honest voters. A watcher keeps the shards until an
+//! operator, a receipt or a checkpoint supplies the certificate for a block and for all before it.
 
+mod certificates;
 mod feed;
 mod pool;
 mod subscriber;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio_util::codec::LengthDelimitedCodec;
 use tovana_protocol::{Committee, Digest, Header, Segment, SideHeight, StateCommitment, encode};
 
+pub use self::certificates::{CERTIFICATES_PATH, stream_certificates};
 pub use self::feed::{ProposalFeed, stream_proposals};
 pub use self::pool::ProposalPool;
 pub use self::subscriber::collect_proposals;
@@ -57,9 +58,4 @@ impl<S: BorshSerialize> Proposal<S> {
 
 fn build_coding(committee: &Committee) -> Option<Coding> {
     Coding::new(committee.get_operators().len().max(1) as u16)
-}
-
-/// A frame is a Borsh list of bytes.
-fn build_codec() -> LengthDelimitedCodec {
-    LengthDelimitedCodec::builder().little_endian().max_frame_length(MAX_FRAME_BYTES).new_codec()
 }

@@ -25,6 +25,8 @@ pub struct ProposalPool {
     entries: Mutex<HashMap<Address, VecDeque<Entry>>>,
     /// Admits one certificate at a time, because each makes the node decode its blocks.
     pub commit_lock: tokio::sync::Mutex<()>,
+    /// Queues the certificates of clients, so that invalid ones never hold `commit_lock`.
+    pub verification_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -37,7 +39,8 @@ struct Entry {
 
 impl ProposalPool {
     pub fn open(path: PathBuf) -> Self {
-        let pool = Self { path, entries: Mutex::default(), commit_lock: Default::default() };
+        let (entries, commit_lock, verification_lock) = Default::default();
+        let pool = Self { path, entries, commit_lock, verification_lock };
         let decode_file = |bytes: Vec<u8>| {
             decode::<(FormatVersion, Vec<(Address, Vec<u8>)>)>(&bytes).map_err(io::Error::other)
         };

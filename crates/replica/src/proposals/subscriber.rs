@@ -2,36 +2,42 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::join_all;
-use tokio_util::codec::FramedRead;
-use tokio_util::io::StreamReader;
+use futures::future::{join, join_all};
 use tovana_protocol::Address;
 
-use super::{PROPOSALS_PATH, build_codec};
+use super::certificates::{Newest, commit_certificates, follow_certificates};
+use super::{MAX_FRAME_BYTES, PROPOSALS_PATH};
 use crate::chain::Chain;
+use crate::consensus::Participation;
 use crate::maintenance::pause_after_sync;
 use crate::runtime::{self, Instant};
-use crate::sync::Peers;
+use crate::sync::{Peers, RECONNECT_DELAY, read_frames};
 use crate::{Peer, StoreError};
 
-const RECONNECT_DELAY: Duration = Duration::from_millis(250);
-
 /// Returns only if the disk fails.
-pub async fn collect_proposals(chain: Arc<Chain>, peers: Peers) -> StoreError {
+pub async fn collect_proposals(
+    chain: Arc<Chain>,
+    peers: Peers,
+    participation: Arc<Participation>,
+) -> StoreError {
+    let newest = Newest::default();
     runtime::select! {
-        never = follow_committees(&chain, &peers) => never,
+        never = follow_committees(&chain, &peers, &newest) => never,
+        error = commit_certificates(&chain, &participation, &newest) => error,
         error = save_uncommitted(&chain) => error,
     }
 }
 
-async fn follow_committees(chain: &Chain, peers: &Peers) -> ! {
+async fn follow_committees(chain: &Chain, peers: &Peers, newest: &Newest) -> ! {
     loop {
         let committee = chain.get_view().committee.clone();
-        let feeds = committee.get_operators().iter().map(|it| follow_operator(chain, peers, *it));
+        let feeds = committee.get_operators().iter().map(|&operator| {
+            let certificates = follow_certificates(chain, peers, operator, newest);
+            join(follow_operator(chain, peers, operator), certificates)
+        });
         runtime::select! {
             _ = join_all(feeds), if !committee.get_operators().is_empty() => {}
             _ = chain.wait_for_view(|view| view.committee != committee) => {}
@@ -41,7 +47,7 @@ async fn follow_committees(chain: &Chain, peers: &Peers) -> ! {
 
 async fn follow_operator(chain: &Chain, peers: &Peers, operator: Address) -> ! {
     loop {
-        if let Some(peer) = peers.list_shuffled().into_iter().find(|peer| peer.address == operator)
+        if let Some(peer) = peers.find_peer(&operator)
             && let Err(error) = read_feed(chain, peers, &peer).await
         {
             tracing::debug!(url = peer.url, %error, "cannot read an operator's proposals");
@@ -52,12 +58,10 @@ async fn follow_operator(chain: &Chain, peers: &Peers, operator: Address) -> ! {
 
 async fn read_feed(chain: &Chain, peers: &Peers, peer: &Peer) -> std::io::Result<()> {
     let response = peers.subscribe(peer, PROPOSALS_PATH).await.map_err(std::io::Error::other)?;
-    let body = StreamReader::new(response.bytes_stream().map_err(std::io::Error::other));
-    let mut frames = FramedRead::new(body, build_codec());
+    let mut frames = Box::pin(read_frames(response, MAX_FRAME_BYTES));
     while let Some(frame) = frames.try_next().await? {
         // A slice would keep the whole read buffer.
         chain.proposals.insert(peer.address, Bytes::copy_from_slice(&frame));
-        tokio::task::coop::consume_budget().await;
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::{Database, Guard, Keyspace, KvSeparationOptions, PersistMode};
 use parking_lot::RwLock;
 use tokio::sync::{SetOnce, watch};
-use tovana_api::CommitteeChange;
+use tovana_api::{CommitteeChange, CustodyStatement};
 use tovana_chain::remove_directory;
 use tovana_protocol::{
     BaseHeight, CertifiedHeader, Committee, Digest, Segment, SideHeight, StateCommitment, encode,
@@ -26,6 +26,7 @@ use crate::segment::HashedSegment;
 pub(super) const HEAD_KEY: &[u8] = b"head";
 pub(super) const GAP_KEY: &[u8] = b"gap";
 const TAKEOVER_PREFIX: &[u8] = b"takeover";
+const CUSTODY_KEY: &[u8] = b"custody";
 const SETTLED_KEY: &[u8] = b"settled";
 /// A file with this extension, beside the directory, makes the next start read every row.
 const SUSPECT_EXTENSION: &str = "suspect";
@@ -92,8 +93,8 @@ pub struct Log {
     pub(super) headers: Keyspace,
     /// Epoch to the [`CommitteeChange`] that ended it.
     pub(super) epochs: Keyspace,
-    /// The head, the gap, the settled count, each takeover, and the index of each segment with an
-    /// invalid signature.
+    /// The head, the gap, the settled count, the last custody statement, each takeover, and the
+    /// index of each segment with an invalid signature.
     pub(super) metadata: Keyspace,
     /// Log root, segment count and index to the segment and its proof.
     forks: Keyspace,
@@ -237,8 +238,21 @@ impl Log {
     }
 
     pub fn set_settled_count(&self, segment_count: u64) -> Result<(), StoreError> {
+        self.set_metadata(SETTLED_KEY, &segment_count)
+    }
+
+    /// Returns the last log for which this node signed custody, or was about to.
+    pub fn get_custody_statement(&self) -> Result<Option<CustodyStatement>, StoreError> {
+        self.read_value(&self.metadata, CUSTODY_KEY)
+    }
+
+    pub fn set_custody_statement(&self, statement: &CustodyStatement) -> Result<(), StoreError> {
+        self.set_metadata(CUSTODY_KEY, statement)
+    }
+
+    fn set_metadata(&self, key: &[u8], value: &impl BorshSerialize) -> Result<(), StoreError> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
-        batch.insert(&self.metadata, SETTLED_KEY, encode(&segment_count));
+        batch.insert(&self.metadata, key, encode(value));
         self.continuity.commit_batch(batch)
     }
 
@@ -348,6 +362,13 @@ impl Log {
         let Some(index) = segment_count.checked_sub(1) else { return Ok(Digest::ZERO) };
         let proof = self.prove_segment(index, segment_count)?;
         Ok(proof.compute_root(self.read_node(0, index)?).unwrap_or(Digest::ZERO))
+    }
+
+    /// Whether the first `segment_count` segments are known to have the root `log_root`.
+    pub fn has_prefix(&self, segment_count: u64, log_root: Digest) -> Result<bool, StoreError> {
+        let extent = self.get_extent().clone();
+        let has_root = extent.has_root(segment_count) || segment_count <= extent.count_contiguous();
+        Ok(has_root && self.compute_root(segment_count)? == log_root)
     }
 
     fn read_node(&self, level: u32, index: u64) -> Result<Digest, StoreError> {

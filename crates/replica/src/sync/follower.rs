@@ -66,24 +66,35 @@ pub async fn commit_proposals(
     chain: &Arc<Chain>,
     certified: CertifiedHeader,
 ) -> Result<(), SyncError> {
-    let _exclusive = chain.proposals.commit_lock.lock().await;
+    let _exclusive = chain.proposals.verification_lock.lock().await;
     let (view, reader) = (chain.get_view(), Arc::clone(chain));
-    let committee = view.committee.clone();
     if certified.header.height <= view.header.height {
         return Ok(());
     }
-    let segment_count = view.header.segment_count;
-    let assemble = move || {
-        verify_certificates([&certified], &reader.network_id, &committee).map(|()| {
-            reader.posted_certificates.send(certified.clone()).ok();
-            let mut log_end = reader.submitted_log_end.lock();
-            *log_end = (certified.header.epoch, certified.header.segment_count).max(*log_end);
-            drop(log_end);
-            reader.proposals.assemble_commit(certified, &committee, segment_count)
-        })
+    let verify = move || {
+        verify_certificates([&certified], &reader.network_id, &view.committee).map(|()| certified)
     };
-    let Some((record, segments)) = run_blocking(assemble).await? else { return Ok(()) };
-    commit_encoded(chain, &view, EncodedCommit { record, segments }).await
+    commit_verified_proposals(chain, run_blocking(verify).await?).await.map(drop)
+}
+
+/// Like [`commit_proposals`], for a certificate that the caller has verified. Returns `false` if
+/// the block is not in the log, and the shards are not enough.
+pub async fn commit_verified_proposals(
+    chain: &Arc<Chain>,
+    certified: CertifiedHeader,
+) -> Result<bool, SyncError> {
+    let _exclusive = chain.proposals.commit_lock.lock().await;
+    let (view, reader) = (chain.get_view(), Arc::clone(chain));
+    let Header { height, epoch, segment_count: certified_count, .. } = certified.header;
+    if height <= view.header.height {
+        return Ok(true);
+    }
+    let (committee, segment_count) = (view.committee.clone(), view.header.segment_count);
+    chain.posted_certificates.send(certified.clone()).ok();
+    chain.record_certified_log(epoch, certified_count);
+    let assemble = move || reader.proposals.assemble_commit(certified, &committee, segment_count);
+    let Some((record, segments)) = run_blocking(assemble).await else { return Ok(false) };
+    commit_encoded(chain, &view, EncodedCommit { record, segments }).await.map(|()| true)
 }
 
 /// Commits the block of `certified` after `view`. `ancestors` are the segments between the two.

@@ -9,6 +9,7 @@ mod checkpoint;
 mod download;
 mod follower;
 mod forwarder;
+mod frames;
 mod headers;
 mod messages;
 mod peers;
@@ -23,8 +24,11 @@ use std::time::Duration;
 pub use self::backfill::fill_gaps;
 pub use self::carryover::collect_carryover;
 pub use self::download::{SyncError, verify_first_page};
-pub use self::follower::{commit_proposals, commit_segments, follow_peers};
+pub use self::follower::{
+    commit_proposals, commit_segments, commit_verified_proposals, follow_peers,
+};
 pub use self::forwarder::forward_operations;
+pub use self::frames::{KEEPALIVE_INTERVAL, RECONNECT_DELAY, read_frames, stream_latest};
 pub use self::headers::fill_header_gaps;
 pub use self::messages::MAX_RESPONSE_BYTES;
 pub use self::peers::Peers;

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
+use futures::{Stream, StreamExt as _};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
-use tovana_api::route::{SUBMIT_BATCH_PATH, SUBMIT_CERTIFICATE};
+use tovana_api::route::SUBMIT_BATCH_PATH;
 use tovana_api::{BodyError, read_body};
-use tovana_protocol::{Address, CertifiedHeader, DecodeError, decode};
+use tovana_protocol::{Address, DecodeError, decode};
 use tovana_transport::{MemberClients, PageError, decode_prefix};
 
+use super::frames::read_frames;
 use super::messages::{CARRYOVER_PATH, EpochQuery, MAX_RESPONSE_BYTES, VOTES_PATH, VoteQuery};
 use crate::consensus::guard::VoteReport;
 use crate::mempool::MAX_CARRYOVER_BYTES;
@@ -30,6 +32,8 @@ const MIN_BYTES_PER_SECOND: usize = 1_000_000;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const CARRYOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_REPORT_BYTES: usize = 4_096;
+/// Above a certified header with the votes of the largest committee.
+const MAX_VALUE_BYTES: usize = 8_192;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
@@ -48,6 +52,8 @@ pub enum RequestError {
 #[derive(Clone)]
 pub struct Peers {
     clients: MemberClients,
+    /// HTTP/2, so that a stream that is closed leaves its connection open for the next one.
+    stream_clients: MemberClients,
     pages: runtime::PageReader,
     directory: watch::Receiver<Vec<Peer>>,
     own_address: Address,
@@ -63,12 +69,19 @@ impl Peers {
         let clients = MemberClients::new(|identity| {
             identity.build_client().connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT)
         });
-        Self { clients, pages: runtime::PageReader::default(), directory, own_address, is_operator }
+        let stream_clients = MemberClients::new(|identity| {
+            (identity.build_http2_client())
+                .read_timeout(READ_TIMEOUT)
+                .http2_keep_alive_interval(READ_TIMEOUT)
+                .http2_keep_alive_timeout(READ_TIMEOUT)
+                .pool_idle_timeout(None)
+        });
+        let pages = runtime::PageReader::default();
+        Self { clients, stream_clients, pages, directory, own_address, is_operator }
     }
 
     fn build_request(&self, method: Method, peer: &Peer, path: &str) -> RequestBuilder {
-        let url = format!("{}{path}", peer.url.trim_end_matches('/'));
-        self.clients.get_client(peer.address).request(method, url)
+        self.clients.get_client(peer.address).request(method, build_url(peer, path))
     }
 
     /// Whether this node has a consensus key.
@@ -82,6 +95,15 @@ impl Peers {
 
     pub fn watch_directory(&self) -> watch::Receiver<Vec<Peer>> {
         self.directory.clone()
+    }
+
+    pub fn find_peer(&self, address: &Address) -> Option<Peer> {
+        self.directory.borrow().iter().find(|peer| peer.address == *address).cloned()
+    }
+
+    /// Whether `address` is this node or one of its peers.
+    pub fn is_known(&self, address: &Address) -> bool {
+        *address == self.own_address || self.find_peer(address).is_some()
     }
 
     /// Lists the other replicas in a random order, which spreads the load.
@@ -153,16 +175,23 @@ impl Peers {
         runtime::send_request(self.build_request(Method::GET, peer, path)).await?.error_for_status()
     }
 
-    /// Returns whether `watcher` has stored the block of `certified`.
-    pub async fn submit_certificate(&self, watcher: Address, certified: &CertifiedHeader) -> bool {
-        let peer = self.directory.borrow().iter().find(|peer| peer.address == watcher).cloned();
-        let Some(peer) = peer else { return false };
-        let request = self.build_request(Method::POST, &peer, SUBMIT_CERTIFICATE.path);
-        let Ok(response) = runtime::send_request(request.json(certified)).await else {
-            return false;
+    /// Opens a route of `address` that [`stream_latest`](super::stream_latest) serves. The stream
+    /// ends when that node announces another URL.
+    pub async fn subscribe_to_latest<T: BorshDeserialize>(
+        &self,
+        address: Address,
+        path: &str,
+    ) -> io::Result<impl Stream<Item = io::Result<T>> + use<T>> {
+        let peer = self.find_peer(&address).ok_or_else(|| io::Error::other("no URL is known"))?;
+        let request = self.stream_clients.get_client(address).get(build_url(&peer, path));
+        let response = runtime::send_request(request).await.and_then(|it| it.error_for_status());
+        let frames = read_frames(response.map_err(io::Error::other)?, MAX_VALUE_BYTES);
+        let mut directory = self.watch_directory();
+        let url_change = async move {
+            let has_moved = |it: &Peer| it.address == address && it.url != peer.url;
+            drop(directory.wait_for(|peers| peers.iter().any(has_moved)).await);
         };
-        // A response that is dropped unread closes its connection.
-        response.status().is_success() && read_body(response, MAX_REPORT_BYTES).await.is_ok()
+        Ok(frames.map(|frame| decode(&frame?).map_err(io::Error::other)).take_until(url_change))
     }
 
     /// Hands operations to `peer`, without waiting for their receipts.
@@ -171,6 +200,10 @@ impl Peers {
         runtime::send_request(request).await?.error_for_status()?;
         Ok(())
     }
+}
+
+fn build_url(peer: &Peer, path: &str) -> String {
+    format!("{}{path}", peer.url.trim_end_matches('/'))
 }
 
 /// Returns when the response ends, or when the receiver drops.

@@ -2,6 +2,7 @@
 //!
 //! A certificate does not show that: a retired or colluding committee can certify any fork.
 
+use tovana_api::compute_prefix_root;
 use tovana_protocol::{Digest, Header, merkle};
 
 use super::Peers;
@@ -59,18 +60,12 @@ pub async fn fetch_prefix(
         .ok_or(SyncError::Unproved { log_root: log.root, index: start })
 }
 
-/// Returns the prefix of `log` that ends with `leaf`. The left siblings cover its other leaves.
+/// Returns the prefix of `log` that ends with `leaf`.
 fn derive_prefix(log: LogId, leaf: Digest, proof: &merkle::Proof) -> Option<LogId> {
     if proof.leaf_count != log.segment_count || proof.compute_root(leaf)? != log.root {
         return None;
     }
-    let (index, last_index) = (proof.leaf_index, proof.leaf_count - 1);
-    let is_right_child = |level: u32| (index >> level) % 2 == 1;
-    let levels = (0..u64::BITS)
-        .filter(|&level| is_right_child(level) || index >> level < last_index >> level);
-    let left_siblings = levels.zip(&proof.siblings).filter(|(level, _)| is_right_child(*level));
-    let root = left_siblings.fold(leaf, |node, (_, sibling)| merkle::hash_node(sibling, &node));
-    Some(LogId { root, segment_count: index + 1 })
+    Some(LogId { root: compute_prefix_root(proof, leaf), segment_count: proof.leaf_index + 1 })
 }
 
 #[cfg(test)]

@@ -10,10 +10,12 @@ use tovana_ledger::schedule::{TakeoverRecord, build_takeover_state};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Takeover;
 use tovana_protocol::{
-    Action, Amount, Era, Header, Operation, Segment, SideHeight, encode, merkle,
+    Action, Amount, Era, FormatVersion, Header, InclusionProof, Operation, Receipt, Segment,
+    SideHeight, encode, merkle,
 };
 
 use crate::cluster::{Cluster, fail_as_expected, wait_for, wait_until};
+use crate::custody::{fetch_from_faulty_node, read_signed_count};
 use crate::damage::assert_unavailable;
 use crate::outage::stall_transfer;
 
@@ -168,7 +170,8 @@ async fn a_carried_action_that_fails_voids_no_later_receipt() {
     assert!(error.to_string().contains("only a leader proposes it"), "{error}");
 }
 
-/// Waiting for the watcher would let it stop all receipts.
+/// This breaks the assumption that an honest signer of a receipt's custody survives with its disk.
+/// Only a receipt that waits for the watcher needs less, and the watcher could then stop all payments.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "no surviving node has the block of the receipt")]
 async fn a_receipt_survives_the_loss_of_all_operators_while_the_watcher_is_unreachable() {
@@ -185,11 +188,48 @@ async fn a_receipt_survives_the_loss_of_all_operators_while_the_watcher_is_unrea
     }
 }
 
-/// Operators 2 and 3 could have issued the receipt. The settled transfer stands in for a forced exit.
+/// The watcher never gets the block, and of the operators only one signer of the custody survives.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the takeover voided the receipt")]
+async fn a_receipt_survives_on_any_signer_while_the_watcher_is_unreachable() {
+    let mut cluster = Cluster::start().await;
+    cluster.stop_node(4).await;
+    let receipt = cluster.build_client(0..5).submit(&cluster.sign_transfer(0, 1)).await.unwrap();
+    let segment_index = receipt.proof.segment_proof.leaf_index;
+    let has_synced =
+        |index: &usize| cluster.get_replica(*index).count_durable_segments() > segment_index;
+    let [_, _, survivor, ..] = Vec::from_iter((0..4).filter(has_synced))[..] else {
+        panic!("fewer than a quorum have synced the block of the receipt");
+    };
+    for index in 0..4 {
+        cluster.stop_node(index).await;
+    }
+    fs::remove_dir_all(cluster.get_directory(survivor).join("consensus")).unwrap();
+    for index in [survivor, 4] {
+        cluster.start_node(index).await;
+    }
+    let lookup =
+        cluster.build_client([4]).get_receipt_by_nonce(Actor::User(0).get_address(), 0).await;
+    assert_eq!(lookup.unwrap().unwrap().proof.segment_proof.leaf_index, segment_index);
+}
+
+/// Operators 2 and 3 complete the certificate, and serve a receipt that no other node can finalize.
+/// The settled transfer stands in for a forced exit.
+#[tokio::test(flavor = "multi_thread")]
 async fn a_receipt_whose_certificate_vanished_survives_a_conflicting_takeover() {
-    let (mut cluster, _) = stall_transfer().await;
+    let (mut cluster, header) = stall_transfer().await;
+    let mut quorum = cluster.ledger.quorum.clone();
+    quorum.header = header.clone();
+    let path = merkle::Proof { leaf_index: 0, leaf_count: 1, siblings: Vec::new() };
+    let receipt = Receipt {
+        version: FormatVersion::V1,
+        operation: cluster.sign_transfer(0, 1),
+        proof: InclusionProof { operation_proof: path.clone(), segment_proof: path },
+        certified_header: quorum.certify_header(header.view, header.parent_view),
+    };
+    for index in [0, 1, 4] {
+        assert_eq!(read_signed_count(&cluster, index).await, None, "node {index} signed the block");
+    }
+    let lookup = fetch_from_faulty_node(&cluster, receipt, &[2, 3].map(Actor::Operator)).await;
     for index in 0..5 {
         cluster.stop_node(index).await;
         cluster.nodes[index].interceptor = None;
@@ -204,7 +244,8 @@ async fn a_receipt_whose_certificate_vanished_survives_a_conflicting_takeover() 
     }
     cluster.execute_transfers(0, 1).await;
     let id = cluster.sign_transfer(0, 1).compute_id();
-    if cluster.get_replica(0).get_receipt(id).await.unwrap().is_none() {
-        fail_as_expected("the takeover voided the receipt");
-    }
+    let is_void = cluster.get_replica(0).get_receipt(id).await.unwrap().is_none();
+    assert!(is_void, "the takeover kept a block whose certificate no survivor has");
+    let error = lookup.expect_err("the takeover voided the receipt");
+    assert!(error.to_string().contains("the custody has 2 of the 3"), "{error}");
 }

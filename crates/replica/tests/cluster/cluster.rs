@@ -143,7 +143,7 @@ impl Cluster {
             genesis: Arc::new(self.ledger.genesis.clone()),
             load_genesis_state: Arc::new(move || Ok(genesis_state.clone())),
             data_directory: directory.clone(),
-            own_address: node.actor.get_address(),
+            identity_key: node.actor.derive_key(),
             peers: self.peers.subscribe(),
             consensus: node.p2p_address.map(|listen_address| ConsensusConfig {
                 key: node.actor.derive_key(),

@@ -160,6 +160,7 @@ async fn an_operator_leaves_its_own_fork_once_a_peer_follows_the_settled_log() {
     cluster.start_node(0).await;
     let receipts = cluster.execute_transfers(0, 1).await;
     let (replica, log) = (cluster.get_replica(0), build_log(&cluster, &[7]));
+    replica.wait_for_custody(&receipts[0]).await.unwrap();
     settle_log(&cluster, 0, &log);
     wait_until(|| cluster.read_metric(0, "is_forked") == 1).await;
     let error = replica.submit(cluster.sign_transfer(1, 1)).await.unwrap_err();

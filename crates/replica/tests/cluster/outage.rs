@@ -11,17 +11,19 @@ use futures::future::BoxFuture;
 use tokio::sync::{Semaphore, watch};
 use tovana_api::{ErrorCode, HeaderQuery, HistoryQuery, route};
 use tovana_client::NodeError;
-use tovana_ledger::Queries;
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::base::Checkpoint;
 use tovana_protocol::{Header, Operation, Parameters, Receipt, encode};
 use tovana_replica::{Block, Interceptor, Peer, View};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
+use crate::custody::{hide_operators, start_server};
 use crate::damage::assert_unavailable;
 use crate::resumption::broadcast_checkpoint;
 
 const WATCHER: usize = 4;
+const PROPOSALS_PATH: &str = "/v1/sync/proposals";
+const CERTIFICATES_PATH: &str = "/v1/sync/certificates";
 
 /// Proposes no operation, and never finishes its verdict on a block that has one, or on any
 /// later block.
@@ -185,24 +187,24 @@ async fn a_node_with_an_old_head_denies_nothing_that_a_later_block_may_hold() {
     node.call(&route::GET_RECEIPT, &[&receipts[0].operation.compute_id()], &()).await.unwrap();
 }
 
-/// Forwards only the proposals of the node at `url`. Returns its own URL.
-async fn start_proposal_proxy(url: &str, subscriptions: Arc<Semaphore>) -> String {
-    const PATH: &str = "/v1/sync/proposals";
-    let url = format!("{url}{PATH}");
-    let forward = async move || {
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let Ok(response) = client.get(url).send().await else { return Body::empty() };
-        subscriptions.add_permits(1);
-        Body::from_stream(response.bytes_stream())
-    };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let own_url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, Router::new().route(PATH, get(forward))).into_future());
-    own_url
+/// Forwards only the streams at `paths` of the node at `url`. Returns its own URL.
+async fn start_stream_proxy(url: &str, paths: &[&str], subscriptions: Arc<Semaphore>) -> String {
+    let mut router = Router::new();
+    for path in paths {
+        let (url, subscriptions) = (format!("{url}{path}"), Arc::clone(&subscriptions));
+        let forward = async move || {
+            let client = reqwest::Client::builder().no_proxy().build().unwrap();
+            let Ok(response) = client.get(url).send().await else { return Body::empty() };
+            subscriptions.add_permits(1);
+            Body::from_stream(response.bytes_stream())
+        };
+        router = router.route(path, get(forward));
+    }
+    start_server(router).await
 }
 
-/// Returns a cluster whose watcher gets only the shards of blocks, and the operators' peer directory.
-async fn start_without_follower() -> (Cluster, watch::Sender<Vec<Peer>>) {
+/// Returns a cluster whose watcher gets only the streams at `paths`, and the operators' peer directory.
+async fn start_without_follower(paths: &[&str]) -> (Cluster, watch::Sender<Vec<Peer>>) {
     let mut cluster = Cluster::configure(Parameters::default(), 4).await;
     for index in 0..WATCHER {
         cluster.start_node(index).await;
@@ -210,36 +212,71 @@ async fn start_without_follower() -> (Cluster, watch::Sender<Vec<Peer>>) {
     let (mut proxies, subscriptions) =
         (cluster.peers.borrow().clone(), Arc::new(Semaphore::new(0)));
     for peer in &mut proxies {
-        peer.url = start_proposal_proxy(&peer.url, Arc::clone(&subscriptions)).await;
+        peer.url = start_stream_proxy(&peer.url, paths, Arc::clone(&subscriptions)).await;
     }
     // This operator leads every fourth term, and withholds all blocks from the watcher.
     proxies[3].url += "/absent";
     let directory = std::mem::replace(&mut cluster.peers, watch::Sender::new(proxies));
     cluster.start_node(WATCHER).await;
-    wait_for(subscriptions.acquire_many(3)).await.unwrap().forget();
+    wait_for(subscriptions.acquire_many(3 * paths.len() as u32)).await.unwrap().forget();
     (cluster, directory)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_client_gives_the_certificate_of_its_receipt_to_the_watcher() {
-    let (cluster, _directory) = start_without_follower().await;
-    let client = cluster.build_client(0..=WATCHER);
-    // The client waits only briefly, so a busy machine may need several receipts.
+async fn a_watcher_commits_blocks_from_the_streams_of_shards_and_certificates() {
+    let (cluster, _directory) = start_without_follower(&[PROPOSALS_PATH, CERTIFICATES_PATH]).await;
+    let (client, watcher) = (cluster.build_client(0..WATCHER), cluster.get_replica(WATCHER));
     for nonce in 0..20 {
-        client.submit(&cluster.sign_transfer(nonce, 1)).await.unwrap();
-        if cluster.get_replica(WATCHER).get_view().header.segment_count > 0 {
-            return;
-        }
+        let receipt = client.submit(&cluster.sign_transfer(nonce, 1)).await.unwrap();
+        let height = receipt.certified_header.header.height;
+        wait_for(watcher.wait_for_view(|view| view.header.height >= height)).await;
     }
-    panic!("the watcher has no block after 20 receipts");
 }
 
-/// A plain HTTP client posts no certificate, so the node that answers it does.
+/// The watcher gets the streams 70 blocks late, and no operator is left to follow.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lagging_watcher_commits_the_last_certificate_that_the_operators_streamed() {
+    let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.start_node(0).await;
+    let (url, client) = (
+        cluster.peers.borrow()[0].url.clone(),
+        reqwest::Client::builder().no_proxy().build().unwrap(),
+    );
+    let mut feed = client.get(format!("{url}{PROPOSALS_PATH}")).send().await.unwrap();
+    let (receipt, mut shards) = (cluster.execute_transfers(0, 1).await.remove(0), Vec::new());
+    let last_height = receipt.certified_header.header.height.0 + 70;
+    let view = cluster.get_replica(0).wait_for_view(|view| view.header.height.0 >= last_height);
+    let read_until = async |shards: &mut Vec<u8>, feed: &mut reqwest::Response, digest: &[u8]| {
+        while memchr::memmem::find_iter(shards, digest).count() < 2 {
+            shards.extend(feed.chunk().await.unwrap().unwrap());
+        }
+    };
+    let certified = tokio::select! {
+        view = wait_for(view) => view.certified.clone().unwrap(),
+        () = read_until(&mut shards, &mut feed, &[u8::MAX; 32]) => unreachable!(),
+    };
+    wait_for(read_until(&mut shards, &mut feed, &certified.header.compute_digest().0)).await;
+    cluster.stop_node(0).await;
+
+    let certificate = encode(&encode(&certified));
+    let router = (Router::new().route(PROPOSALS_PATH, get(async || shards)))
+        .route(CERTIFICATES_PATH, get(async || certificate));
+    let url = start_server(router).await;
+    cluster.peers.send_modify(|peers| peers[0].url = url);
+    cluster.start_node(1).await;
+    wait_for(cluster.get_replica(1).wait_for_view(|view| view.header == certified.header)).await;
+}
+
+/// The operators cannot reach each other's statements, so only the watcher can give custody.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds() {
-    let (cluster, _directory) = start_without_follower().await;
+    let (cluster, directory) = start_without_follower(&[PROPOSALS_PATH, CERTIFICATES_PATH]).await;
+    for index in 0..WATCHER {
+        wait_until(|| cluster.get_replica(index).is_voting()).await;
+    }
+    hide_operators(&directory);
     wait_for(cluster.get_replica(0).wait_until_synced()).await;
-    let (node, mut nonces) = (cluster.build_client([0]).get_nodes()[0].clone(), 0..);
+    let node = cluster.build_client([0]).get_nodes()[0].clone();
     let http_client = reqwest::Client::builder().no_proxy().build().unwrap();
     let (sender, api_url) = (Actor::User(0).get_address(), &node.get_entry().api_url);
     let fetch_receipt = async |route_index, nonce| {
@@ -264,15 +301,12 @@ async fn a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds() {
             ),
         }
     };
-    'routes: for route_index in 0..6 {
-        // The node waits only briefly, so a busy machine may need several receipts.
-        for nonce in nonces.by_ref().take(50) {
-            fetch_receipt(route_index, nonce).await;
-            if cluster.get_replica(WATCHER).get_view().state.get_account(&sender).nonce > nonce {
-                continue 'routes;
-            }
-        }
-        panic!("the watcher lacks the block of each of 50 receipts from route {route_index}");
+    for (nonce, route_index) in (0..).zip((0..6).cycle().take(18)) {
+        fetch_receipt(route_index, nonce).await;
+        let watcher = cluster.get_replica(WATCHER);
+        let receipt = watcher.get_receipt(cluster.sign_transfer(nonce, 1).compute_id()).await;
+        let receipt = receipt.unwrap().expect("the watcher lacks the block of the receipt");
+        assert!(watcher.count_durable_segments() > receipt.proof.segment_proof.leaf_index);
     }
 }
 
@@ -292,7 +326,7 @@ async fn a_watcher_syncs_a_block_before_it_confirms_the_certificate() {
 
 /// Returns a cluster with no operator left, whose watcher has only the shards of the receipts' blocks.
 async fn stop_operators_after_receipts() -> (Cluster, Vec<Receipt>) {
-    let (mut cluster, _directory) = start_without_follower().await;
+    let (mut cluster, _directory) = start_without_follower(&[PROPOSALS_PATH]).await;
     let mut receipts = Vec::new();
     let mut leaders = HashSet::new();
     while receipts.len() < 60 || leaders.len() < WATCHER {
@@ -338,10 +372,9 @@ async fn the_last_receipt_lets_a_watcher_commit_blocks_that_no_operator_served()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn watcher_commits_a_checkpointed_block_whose_shards_arrive_after_its_scan() {
-    const PATH: &str = "/v1/sync/proposals";
     let mut cluster = Cluster::configure(Parameters::default(), 1).await;
     cluster.start_node(0).await;
-    let url = format!("{}{PATH}", cluster.peers.borrow()[0].url);
+    let url = format!("{}{PROPOSALS_PATH}", cluster.peers.borrow()[0].url);
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let (mut feed, mut frames) = (client.get(url).send().await.unwrap(), Vec::new());
     let header = cluster.execute_transfers(0, 1).await.remove(0).certified_header.header;
@@ -358,7 +391,8 @@ async fn watcher_commits_a_checkpointed_block_whose_shards_arrive_after_its_scan
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(
-        axum::serve(listener, Router::new().route(PATH, get(async || frames))).into_future(),
+        axum::serve(listener, Router::new().route(PROPOSALS_PATH, get(async || frames)))
+            .into_future(),
     );
     cluster.peers.send_modify(|peers| peers[0].url = url);
     wait_for(cluster.get_replica(1).wait_for_view(|view| view.header == header)).await;

@@ -14,11 +14,13 @@ use tovana_protocol::{
 };
 use tovana_replica::View;
 
-use crate::cluster::{Cluster, fail_as_expected, wait_for};
+use crate::cluster::{Cluster, wait_for};
+use crate::custody::fetch_from_faulty_node;
 use crate::damage::assert_unavailable;
 
 /// Returns an operator in forced progress, the receipt of a settled transfer, and an unsettled one.
-async fn start_forced_progress() -> (Cluster, Receipt, Receipt) {
+/// With `has_custody`, the operator signed both before the outage.
+async fn start_forced_progress(has_custody: bool) -> (Cluster, Receipt, Receipt) {
     let parameters = Parameters {
         availability_window: 16,
         max_availability_delay: 16,
@@ -29,6 +31,9 @@ async fn start_forced_progress() -> (Cluster, Receipt, Receipt) {
     cluster.start_node(0).await;
     let settled = cluster.execute_transfers(0, 1).await.remove(0);
     let unsettled = cluster.execute_transfers(0, 1).await.remove(0);
+    if has_custody {
+        cluster.get_replica(0).wait_for_custody(&unsettled).await.unwrap();
+    }
     let (replica, header) = (cluster.get_replica(0), &settled.certified_header.header);
     let mut log = merkle::Accumulator::default();
     for index in 0..header.segment_count {
@@ -50,7 +55,7 @@ async fn start_forced_progress() -> (Cluster, Receipt, Receipt) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_route_serves_a_block_that_a_takeover_may_drop() {
-    let (cluster, settled, unsettled) = start_forced_progress().await;
+    let (cluster, settled, unsettled) = start_forced_progress(true).await;
     let node = cluster.build_client([0]).get_nodes()[0].clone();
     let (id, sender) = (unsettled.operation.compute_id(), Actor::User(0).get_address());
     macro_rules! assert_refused {
@@ -97,7 +102,7 @@ async fn no_route_serves_a_block_that_a_takeover_may_drop() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_stream_pauses_until_settlement_rules_a_takeover_out() {
-    let (cluster, settled, unsettled) = start_forced_progress().await;
+    let (cluster, settled, unsettled) = start_forced_progress(true).await;
     let node = cluster.build_client([0]).get_nodes()[0].clone();
     let recipient = Actor::User(1).get_address();
     let after = Some(settled.proof.segment_proof.leaf_index * MAX_SEGMENT_OPERATIONS as u64);
@@ -132,13 +137,20 @@ async fn a_node_that_returns_after_a_long_outage_serves_no_unsettled_receipt_bef
 
 /// The node is faulty in that it ignores that a takeover is due.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the client accepts a receipt that a takeover may drop")]
 async fn a_client_accepts_no_revocable_receipt_from_a_faulty_node() {
-    let (cluster, _, unsettled) = start_forced_progress().await;
+    let (cluster, settled, unsettled) = start_forced_progress(false).await;
     let (replica, sender) = (cluster.get_replica(0), Actor::User(0).get_address());
     replica.get_receipt(unsettled.operation.compute_id()).await.unwrap_err();
     replica.set_min_takeover_height(BaseHeight(1_000));
-    if let Ok(Some(_)) = cluster.build_client([0]).get_receipt_by_nonce(sender, 1).await {
-        fail_as_expected("the client accepts a receipt that a takeover may drop");
-    }
+    let client = cluster.build_client([0]).with_timeout(Duration::ZERO);
+    let error = client.get_receipt_by_nonce(sender, 1).await.unwrap_err();
+    assert!(error.to_string().contains("the custody has 0 of the 1"), "{error}");
+    // The node may also bypass its own wait, and sign nothing.
+    let error = fetch_from_faulty_node(&cluster, unsettled, &[]).await.unwrap_err();
+    assert!(error.to_string().contains("the custody has 0 of the 1"), "{error}");
+
+    assert_eq!(
+        client.get_receipt_by_nonce(sender, 0).await.unwrap().unwrap().operation,
+        settled.operation
+    );
 }

@@ -100,7 +100,7 @@ impl Strangers {
         let operations: Vec<_> = tokio::task::block_in_place(|| nonce_offsets.map(sign).collect());
         let events: Vec<_> = node.submit_batch(encode(&operations)).try_collect().await?;
         match events.into_iter().min_by_key(|event| matches!(event, BatchEvent::Refused(_))) {
-            Some(BatchEvent::Included(_)) => Ok(()),
+            Some(BatchEvent::Included(_) | BatchEvent::IncludedWithCustody(..)) => Ok(()),
             Some(BatchEvent::Refused(mut refusals)) if !refusals.is_empty() => {
                 Err(refusals.swap_remove(0).1.into())
             }

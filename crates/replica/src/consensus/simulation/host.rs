@@ -74,7 +74,7 @@ impl Host {
             genesis: fixture.ledger.genesis.clone().into(),
             load_genesis_state: Arc::new(move || Ok(state.clone())),
             data_directory: self.directory.path().into(),
-            own_address: key.get_address(),
+            identity_key: key.clone(),
             peers: watch::channel((0..=FAULTY_HOST).map(describe_peer).collect()).1,
             consensus: Some(ConsensusConfig {
                 key,

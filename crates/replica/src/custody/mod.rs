@@ -1,0 +1,37 @@
+//! Holds each receipt back until other nodes have signed that they can settle its block.
+//!
+//! ```text
+//! operators ── shards, certificates ─► watcher: commit, sync, sign ── statements ─► every node
+//! operators: sync, sign ── statements, while a watcher is late ─► the node with the receipt
+//! ```
+//!
+//! Both directions are streams, so a receipt waits for one hop each way and for no request.
+
+mod collector;
+mod release;
+mod signer;
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tovana_api::CustodyStatement;
+use tovana_ledger::Queries;
+use tovana_protocol::{Address, Signature};
+
+pub use self::collector::{Collector, collect_statements};
+pub use self::signer::{Signer, sign_statements, stream_statements};
+use crate::View;
+
+/// A stream of frames, each a [`SignedStatement`]. A node signs only while it has a subscriber.
+pub const STATEMENTS_PATH: &str = "/v1/sync/custody";
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SignedStatement {
+    statement: CustodyStatement,
+    signature: Signature,
+}
+
+fn list_live_watchers(view: &View) -> BTreeSet<Address> {
+    let roster = view.state.get_roster(view.state.get_imported_height());
+    roster.into_iter().flat_map(|roster| roster.live_watchers).collect()
+}
