@@ -1,5 +1,6 @@
 //! Deposits on a real base ledger, with operators that all lie: they offer vaults by any signers,
-//! and certify any registration.
+//! and certify any registration. The tests of era 1 have watchers that join and renew as that era
+//! requires, and [`crate::registry`] has those of later eras.
 
 use std::time::{Duration, Instant};
 
@@ -12,9 +13,9 @@ use tovana_keys::ToBitcoin as _;
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::*;
 
-use crate::fixture::{Fixture, WATCHER, build_coin};
+use crate::fixture::{Fixture, WATCHER};
 use crate::mock::Behaviour::{Honest, MisreportsBridge, Refuses, Unavailable};
-use crate::mock::{build_member, derive_keys};
+use crate::mock::{build_coin, build_member, derive_keys};
 
 const OPERATORS: [(u8, Role); 3] = [(0, Role::Operator), (1, Role::Operator), (2, Role::Operator)];
 const SUCCESSOR: u8 = 50;
@@ -107,7 +108,7 @@ impl RunningDeposit {
 
 #[tokio::test]
 async fn vault_without_the_live_watcher_is_refused_despite_a_receipt() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     fixture.expect_refusal(&[], MISSING_WATCHER).await;
 
     // The genesis lease is over, and the operators forge the watcher's approval and departure.
@@ -122,7 +123,7 @@ async fn vault_without_the_live_watcher_is_refused_despite_a_receipt() {
 
 #[tokio::test]
 async fn retired_committee_cannot_appoint_the_only_watcher() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     // The genesis committee has retired, and its watcher is gone. It signs a history of its own,
     // in which it hands over to accomplices.
     fixture.chain.lock().replace_committee(10..14);
@@ -137,7 +138,7 @@ async fn retired_committee_cannot_appoint_the_only_watcher() {
 
 #[tokio::test]
 async fn approved_successor_is_required_and_replaces_a_watcher_that_left() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     fixture.publish_join(SUCCESSOR, &[(WATCHER, WATCHER)]);
     fixture.renew_lease(SUCCESSOR, SUCCESSOR).await;
     fixture.expect_refusal(&[WATCHER], MISSING_WATCHER).await;
@@ -151,7 +152,7 @@ async fn approved_successor_is_required_and_replaces_a_watcher_that_left() {
 
 #[tokio::test]
 async fn silent_watcher_is_passed_over_until_it_renews_its_lease() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     fixture.publish_join(SUCCESSOR, &[(WATCHER, WATCHER)]);
     fixture.expire_leases().await;
     fixture.renew_lease(IMPOSTOR, WATCHER).await;
@@ -166,7 +167,7 @@ async fn silent_watcher_is_passed_over_until_it_renews_its_lease() {
 
 #[tokio::test]
 async fn stale_certificate_is_never_broadcast() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();
     let resume_deposit = async || {
         let result = fixture.wallet.complete_deposit(&deposit, |_| panic!("expected no broadcast"));
@@ -236,7 +237,7 @@ async fn deposit_without_change_is_bumped_up_to_its_fee_limit() {
 
 /// The successor is the only honest node, and it does not answer.
 async fn start_with_hidden_successor() -> Fixture {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.chain.lock().behaviours.fill(MisreportsBridge);
     fixture.add_watcher(SUCCESSOR, Unavailable).await;
     fixture.publish_join(SUCCESSOR, &[(WATCHER, WATCHER)]);
@@ -277,7 +278,7 @@ async fn operators_cannot_change_the_url_of_a_watcher() {
 
 #[tokio::test]
 async fn listing_gives_a_watcher_neither_a_lease_nor_trust() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.add_watcher(IMPOSTOR, Honest).await;
     fixture.certify_deposit(&[WATCHER]).await.unwrap();
     fixture.expire_leases().await;
@@ -419,6 +420,7 @@ async fn certificate_expires_a_challenge_window_early_but_keeps_half_of_its_life
         let mut fixture = Fixture::start().await;
         let mut network = fixture.client.get_network().clone();
         network.genesis.parameters.challenge_window = challenge_window;
+        network.genesis.parameters.certificate_lifetime = 2_880;
         fixture.chain.lock().genesis = network.genesis.clone();
         fixture.restart_wallet(network);
         let deposit = fixture.certify_deposit(&[WATCHER]).await.unwrap();

@@ -13,7 +13,7 @@ use tovana_protocol::{
 
 use crate::fixture::{Fixture, WATCHER};
 use crate::mock::Behaviour::Honest;
-use crate::mock::{derive_keys, start_network};
+use crate::mock::{derive_keys, start_network_in_era};
 
 /// Mines a commit to `era_parameters` that `signers` have signed. Returns what a node says of it.
 async fn mine_commit(
@@ -47,10 +47,8 @@ async fn mine_commit(
 
 #[tokio::test]
 async fn client_of_era_2_follows_only_a_final_commit_that_the_watchers_signed() {
-    let fixture = Fixture::start().await;
-    let mut network = fixture.client.get_network().clone();
-    network.genesis.era_2 = Some(EraParameters::new(ERA_2_PROGRAM_ROOT));
-    let client = Client::new(network).unwrap();
+    let (client, chain) = start_network_in_era(Era::Two, &[Honest; 5]).await;
+    let fixture = Fixture::from_network((client.clone(), chain));
     let find_start = async |reported: &EraStart| {
         let response = serde_json::to_string(reported).unwrap();
         fixture.chain.lock().set_response(0..5, route::GET_ERA.path, &response);
@@ -85,7 +83,7 @@ async fn client_of_era_2_follows_only_a_final_commit_that_the_watchers_signed() 
 async fn era_is_unknown_until_the_watchers_or_enough_nodes_answer() {
     // A mock node refuses this route unless a response is set.
     for (answering_nodes, is_known) in [(0..0, false), (0..1, false), (0..2, true), (4..5, true)] {
-        let (client, chain) = start_network(&[Honest; 5]).await;
+        let (client, chain) = start_network_in_era(Era::One, &[Honest; 5]).await;
         chain.lock().set_response(answering_nodes.clone(), route::GET_ERA.path, "null");
         let timeout = if is_known { Duration::from_secs(60) } else { Duration::ZERO };
         match client.with_timeout(timeout).find_upgraded_network().await {

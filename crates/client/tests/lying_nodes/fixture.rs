@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Transaction, TxOut};
+use bitcoin::Transaction;
 use parking_lot::Mutex;
-use tovana_base::{AdminClient, BaseConfig, BaseNode, Congestion};
+use tovana_base::{AdminClient, Congestion};
 use tovana_client::{Client, Network, NodeEntry, Wallet};
-use tovana_protocol::Role;
+use tovana_protocol::{Era, Role};
 
 use crate::mock::Behaviour::{self, Honest};
-use crate::mock::{Chain, derive_keys, start_network, start_node};
+use crate::mock::{Chain, derive_keys, start_network, start_network_in_era, start_node};
 
 pub const WATCHER: u8 = 4;
 
@@ -19,23 +19,23 @@ pub struct Fixture {
     pub wallet: Wallet,
     pub chain: Arc<Mutex<Chain>>,
     pub admin: AdminClient,
-    _base: BaseNode,
-}
-
-pub fn build_coin(owner: u8, amount: u64) -> TxOut {
-    let script_pubkey = derive_keys(owner).payout.build_script();
-    TxOut { value: bitcoin::Amount::from_sat(amount), script_pubkey }
 }
 
 impl Fixture {
     pub async fn start() -> Self {
-        let coins = vec![build_coin(200, 1_000_000), build_coin(WATCHER, 1_000_000)];
-        let base = BaseNode::start(BaseConfig::for_test(coins)).await.unwrap();
-        let (client, chain) = start_network(&[Honest; 5]).await;
-        let network = Network { base_url: base.get_url(), ..client.get_network().clone() };
-        let client = Client::new(network).unwrap().with_timeout(Duration::from_secs(2));
+        Self::from_network(start_network(&[Honest; 5]).await)
+    }
+
+    /// For a test of the rules that only era 1 has.
+    pub async fn start_in_era_1() -> Self {
+        Self::from_network(start_network_in_era(Era::One, &[Honest; 5]).await)
+    }
+
+    pub fn from_network((client, chain): (Client, Arc<Mutex<Chain>>)) -> Self {
+        let client = client.with_timeout(Duration::from_secs(2));
+        let admin = chain.lock().base.get_admin();
         let wallet = Wallet::new(client.clone(), derive_keys(200));
-        Self { client, wallet, chain, admin: base.get_admin(), _base: base }
+        Self { client, wallet, chain, admin }
     }
 
     pub async fn confirm_transaction(&self, transaction: &Transaction) {

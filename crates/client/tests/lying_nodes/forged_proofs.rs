@@ -11,13 +11,13 @@ use tovana_client::api::{CommitteeChange, StateProof, route};
 use tovana_client::{Client, ClientError, Payment, VerificationError, Verifier};
 use tovana_protocol::base::Takeover;
 use tovana_protocol::{
-    Address, Amount, Committee, Digest, EraParameters, Genesis, Header, InclusionProof,
+    Address, Amount, Committee, Digest, Era, Genesis, Header, InclusionProof,
     MAX_SEGMENT_OPERATIONS, Receipt, SecretKey, Segment, SideHeight, StateCommitment, encode,
     merkle,
 };
 
 use crate::mock::Behaviour::{Honest, ServesFrozenState};
-use crate::mock::{Chain, start_network};
+use crate::mock::{Chain, start_network, start_network_in_era};
 use crate::{RECIPIENT, create_wallet};
 
 const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
@@ -272,7 +272,7 @@ pub fn sign_takeover(
 
 #[tokio::test]
 async fn network_of_era_1_has_no_takeover() {
-    let (client, chain) = start_network(&[Honest; 5]).await;
+    let (client, chain) = start_network_in_era(Era::One, &[Honest; 5]).await;
     let genesis = &client.get_network().genesis;
     let change = sign_takeover(genesis, SideHeight(1), chain.lock().operators[..2].to_vec());
     Verifier::new(genesis).apply_change(change).unwrap_err();
@@ -281,8 +281,7 @@ async fn network_of_era_1_has_no_takeover() {
 #[tokio::test]
 async fn takeover_needs_more_than_a_third_of_the_previous_committee() {
     let (client, chain) = start_network(&[Honest; 5]).await;
-    let era_2 = Some(EraParameters::new(Digest::ZERO));
-    let genesis = &Genesis { era_2, ..client.get_network().genesis.clone() };
+    let genesis = &client.get_network().genesis;
     // Of the four operators, `kept_count` join strangers in a committee of four.
     for (kept_count, vote_count, is_trusted, expected) in
         [(2, 4, false, true), (1, 4, false, false), (0, 3, true, true), (3, 2, true, false)]

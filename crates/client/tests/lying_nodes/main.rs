@@ -235,7 +235,7 @@ async fn unaffordable_payroll_pays_nobody() {
     let (client, chain) = start_network(&[Honest; 5]).await;
     let error =
         create_wallet(&client).pay_payroll(&mut build_payroll(&[1, 1_000]), |_| Ok(())).await;
-    assert!(matches!(error, Err(ClientError::InsufficientBalance { .. })));
+    assert!(matches!(error, Err(ClientError::InsufficientBalance { .. })), "{error:?}");
     assert!(chain.lock().receipts.is_empty());
 }
 

@@ -10,7 +10,9 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse as _, Response};
 use axum::routing::{any, get, post};
+use bitcoin::TxOut;
 use parking_lot::Mutex;
+use tovana_base::{BaseConfig, BaseNode};
 use tovana_bridge::SignerSet;
 use tovana_client::api::batch::{BatchEvent, BlockReceipts, SegmentReceipts};
 use tovana_client::api::server::{ApiResult, Json, Path, Query};
@@ -25,11 +27,13 @@ use tovana_client::api::{
 use tovana_client::{Client, Network, NodeEntry};
 use tovana_keys::Keys;
 use tovana_ledger::get_account_key;
+use tovana_ledger::testkit::build_test_era_parameters;
 use tovana_protocol::base::{BlockHash, OutPoint, OutputKey, Txid};
 use tovana_protocol::*;
 use tovana_state::{Store as _, Tree};
 use tovana_transport::serve_router;
 
+use crate::fixture::WATCHER;
 use crate::forged_proofs::sign_takeover;
 
 pub const STARTING_BALANCE: Amount = Amount(1_000);
@@ -68,6 +72,7 @@ pub enum Behaviour {
 /// Each operation is a block of its own.
 pub struct Chain {
     pub genesis: Genesis,
+    pub base: BaseNode,
     /// In committee order.
     pub operators: Vec<SecretKey>,
     log: merkle::Tree,
@@ -106,24 +111,41 @@ pub fn build_member(index: u8, role: Role) -> Member {
     derive_keys(index).build_member(role, OutPoint { txid: Txid([0; 32]), vout: index.into() })
 }
 
-/// Starts one operator for each behaviour but the last, which is the watcher's.
+pub fn build_coin(owner: u8, amount: u64) -> TxOut {
+    let script_pubkey = derive_keys(owner).payout.build_script();
+    TxOut { value: bitcoin::Amount::from_sat(amount), script_pubkey }
+}
+
+/// Starts one operator for each behaviour but the last, which is the watcher's, in the newest era.
 pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain>>) {
+    start_network_in_era(Era::NEWEST, behaviours).await
+}
+
+/// The base ledger is real, and gives one coin to the wallet and one to [`WATCHER`].
+pub async fn start_network_in_era(
+    era: Era,
+    behaviours: &[Behaviour],
+) -> (Client, Arc<Mutex<Chain>>) {
+    let coins = vec![build_coin(200, 1_000_000), build_coin(WATCHER, 1_000_000)];
+    let base = BaseNode::start(BaseConfig::for_test(coins)).await.unwrap();
+    let (base_url, parameters) = (base.get_url(), Parameters::default());
     let get_role =
         |index| if index + 1 < behaviours.len() { Role::Operator } else { Role::CosigningWatcher };
     let genesis = Genesis {
         version: FormatVersion::V1,
         base_genesis_hash: BlockHash([0; 32]),
         base_finality_key: OutputKey([0; 32]),
-        parameters: Parameters::default(),
+        parameters: if era > Era::One { parameters.extend_for_era_2() } else { parameters },
         allocation: Allocation::from_balances(&[]).unwrap(),
         members: (0..behaviours.len())
             .map(|index| build_member(index as u8, get_role(index)))
             .collect(),
-        era_2: None,
+        era_2: build_test_era_parameters(era),
         upgrade: None,
     };
     let chain = Arc::new(Mutex::new(Chain {
         genesis: genesis.clone(),
+        base,
         operators: derive_committee(0..behaviours.len() as u8 - 1),
         log: merkle::Tree::default(),
         receipts: Vec::new(),
@@ -152,8 +174,6 @@ pub async fn start_network(behaviours: &[Behaviour]) -> (Client, Arc<Mutex<Chain
             p2p_address: None,
         });
     }
-    // These tests never reach the base ledger.
-    let base_url = nodes[0].api_url.clone();
     let network = Network {
         version: FormatVersion::V1,
         base_url,
@@ -188,6 +208,7 @@ async fn serve_node(node: Node) -> String {
         .route(route::STREAM_PAYMENTS.path, report_not_found)
         .route(route::SUBMIT_BATCH_PATH, post(submit_batch))
         .route(route::GET_ACCOUNT.path, get(get_account))
+        .route(route::LIST_ACCOUNTS.path, post(list_accounts))
         .route(route::GET_ACCOUNT_PROOF.path, get(prove_account))
         .route(route::GET_RECEIPT_BY_NONCE.path, get(get_receipt_by_nonce))
         .route(route::LIST_COMMITTEE_CHANGES.path, get(list_changes))
@@ -291,13 +312,11 @@ impl Chain {
         if let Some(receipt) = self.receipts.iter().find(|receipt| receipt.operation == operation) {
             return Ok(receipt.clone());
         }
-        let Operation::Signed(SignedAction {
-            sender,
-            nonce,
-            action: Action::Transfer { amount, .. },
-            ..
-        }) = operation
-        else {
+        let Operation::Signed(SignedAction { sender, nonce, ref action, .. }) = operation else {
+            return Ok(self.append_operation(operation));
+        };
+        // The mock charges no fee in any era.
+        let Some((_, amount)) = action.get_transfer() else {
             return Ok(self.append_operation(operation));
         };
         let (balance, next_nonce) = self.get_account(sender);
@@ -451,6 +470,17 @@ async fn get_account(State(node): State<Node>, Path(address): Path<Address>) -> 
         _ => (Amount::ZERO, 77),
     };
     Ok(Json(Account { address, balance, nonce, height: SideHeight(0) }))
+}
+
+async fn list_accounts(
+    State(node): State<Node>,
+    Json(addresses): Json<Vec<Address>>,
+) -> ApiResult<Vec<Account>> {
+    let mut accounts = Vec::new();
+    for address in addresses {
+        accounts.push(get_account(State(node.clone()), Path(address)).await?.0);
+    }
+    Ok(Json(accounts))
 }
 
 async fn prove_account(

@@ -14,7 +14,7 @@ use tovana_protocol::*;
 use crate::fixture::{Fixture, WATCHER};
 use crate::forged_proofs::sign_takeover;
 use crate::mock::Behaviour::Honest;
-use crate::mock::{build_member, derive_keys, start_network, start_node};
+use crate::mock::{build_member, derive_keys, start_network_in_era, start_node};
 
 const OPERATORS: std::ops::Range<u8> = 0..40;
 const NEW_OPERATORS: std::ops::Range<u8> = 100..140;
@@ -31,19 +31,15 @@ fn get_address(index: u8) -> Address {
 }
 
 async fn start_fixture(era: Era) -> Fixture {
-    let (mut fixture, (client, chain)) =
-        (Fixture::start().await, start_network(&[Honest; 41]).await);
-    let mut network = client.get_network().clone();
-    network.base_url = fixture.client.get_network().base_url.clone();
-    network.genesis.era_2 = (era > Era::One).then(|| EraParameters::new(Digest::ZERO));
+    let mut fixture = Fixture::from_network(start_network_in_era(era, &[Honest; 41]).await);
+    let mut network = fixture.client.get_network().clone();
     network.genesis.parameters = Parameters {
         cosigner_lease: LEASE_BLOCKS,
         inclusion_timeout: LEASE_BLOCKS,
         availability_window: PASS_OVER_BLOCKS - LEASE_BLOCKS,
         ..Parameters::default()
     };
-    chain.lock().genesis = network.genesis.clone();
-    fixture.chain = chain;
+    fixture.chain.lock().genesis = network.genesis.clone();
     fixture.restart_wallet(network);
     fixture
 }

@@ -17,7 +17,15 @@ const EXPECTED_ACCOUNT: (Amount, u64) = (Amount(998), 2);
 const READ_COUNT: usize = 12;
 
 async fn start_with_liar(behaviour: Behaviour) -> Fixture {
-    let mut fixture = Fixture::start().await;
+    add_liar(Fixture::start().await, behaviour).await
+}
+
+/// Only in era 1 does an exit need the account's nonce, and the exact balance at that nonce.
+async fn start_era_1_with_liar(behaviour: Behaviour) -> Fixture {
+    add_liar(Fixture::start_in_era_1().await, behaviour).await
+}
+
+async fn add_liar(mut fixture: Fixture, behaviour: Behaviour) -> Fixture {
     fixture.client = fixture.client.with_timeout(tovana_client::DEFAULT_TIMEOUT);
     fixture.add_watcher(LYING_WATCHER, behaviour).await;
     fixture.reverse_node_list();
@@ -42,23 +50,25 @@ impl Fixture {
 #[tokio::test]
 async fn lying_watcher_neither_selects_the_nonce_of_an_exit_nor_lowers_the_balance() {
     for (balance, nonce) in [(998, 3), (998, u64::MAX), (1_000, 0), (999, 1), (0, 2)] {
-        let fixture = start_with_liar(MisreportsAccount(Amount(balance), nonce)).await;
-        for _ in 0..READ_COUNT {
-            assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
+        let behaviour = MisreportsAccount(Amount(balance), nonce);
+        for fixture in [start_with_liar(behaviour).await, start_era_1_with_liar(behaviour).await] {
+            for _ in 0..READ_COUNT {
+                assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
+            }
         }
     }
 }
 
 #[tokio::test]
 async fn nonce_after_a_forced_exit_is_read_although_it_has_no_receipt() {
-    let fixture = start_with_liar(MisreportsAccount(Amount(998), 4)).await;
+    let fixture = start_era_1_with_liar(MisreportsAccount(Amount(998), 4)).await;
     fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
     assert_eq!(fixture.read_exit_account().await, (Amount(500), 3));
 }
 
 #[tokio::test]
 async fn future_nonce_is_rejected_although_the_honest_watcher_lags() {
-    let mut fixture = start_with_liar(MisreportsAccount(Amount(998), 3)).await;
+    let mut fixture = start_era_1_with_liar(MisreportsAccount(Amount(998), 3)).await;
     fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
     let address = fixture.wallet.get_address();
     fixture.chain.lock().accounts.insert(address, (Amount(999), 1));
@@ -68,7 +78,7 @@ async fn future_nonce_is_rejected_although_the_honest_watcher_lags() {
 
 #[tokio::test]
 async fn unproved_nonce_waits_for_a_watcher_that_missed_a_request() {
-    let fixture = start_with_liar(MisreportsAccount(Amount(998), 3)).await;
+    let fixture = start_era_1_with_liar(MisreportsAccount(Amount(998), 3)).await;
     fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
     let restore_watcher = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -79,11 +89,14 @@ async fn unproved_nonce_waits_for_a_watcher_that_missed_a_request() {
 
 #[tokio::test]
 async fn watcher_that_is_gone_does_not_stop_an_exit() {
-    let mut fixture = start_with_liar(Unavailable).await;
-    assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
-    fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
-    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
-    assert_eq!(fixture.read_exit_account().await, (Amount(500), 3));
+    for mut fixture in
+        [start_with_liar(Unavailable).await, start_era_1_with_liar(Unavailable).await]
+    {
+        assert_eq!(fixture.read_exit_account().await, EXPECTED_ACCOUNT);
+        fixture.client = fixture.client.with_timeout(Duration::from_millis(200));
+        fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(500), 3));
+        assert_eq!(fixture.read_exit_account().await, (Amount(500), 3));
+    }
 }
 
 /// Without its receipt, a recovered withdrawal is never forced.

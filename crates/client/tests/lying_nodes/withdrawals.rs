@@ -1,4 +1,6 @@
 //! Forced exits on a real base ledger. No mock node relays, so the wallet posts with its own coins.
+//!
+//! Only in era 1 does an exit need its nonce, and is its outcome read by that nonce.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,9 +65,8 @@ impl Fixture {
         RunningExits { task, progress }
     }
 
-    fn adopt_era_2(&mut self, parameters: Parameters) {
+    fn set_parameters(&mut self, parameters: Parameters) {
         let mut network = self.client.get_network().clone();
-        network.genesis.era_2 = Some(EraParameters::new(Digest::ZERO));
         network.genesis.parameters = parameters;
         self.restart_wallet(network);
     }
@@ -123,7 +124,7 @@ impl Fixture {
 
 #[tokio::test]
 async fn lying_watcher_cannot_end_an_exit_although_the_honest_one_misses_a_request() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
     fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
     let mut exits = fixture.start_exits(1).await;
@@ -140,7 +141,7 @@ async fn lying_watcher_cannot_end_an_exit_although_the_honest_one_misses_a_reque
 
 #[tokio::test]
 async fn lying_watcher_cannot_end_an_exit_while_the_silent_one_has_a_lease() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
     fixture.chain.lock().behaviours[usize::from(WATCHER)] = Unavailable;
     let end_height = BaseHeight(8 * fixture.client.get_parameters().fronting_timeout);
@@ -187,7 +188,7 @@ async fn exit_without_coins_reaches_the_honest_relay_although_the_first_watcher_
 
 #[tokio::test]
 async fn refund_is_reported_although_a_watcher_is_gone() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.chain.lock().behaviours.fill(MisreportsBridge);
     fixture.add_watcher(SECOND_WATCHER, Unavailable).await;
     let results = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
@@ -196,7 +197,7 @@ async fn refund_is_reported_although_a_watcher_is_gone() {
 
 #[tokio::test]
 async fn exits_are_posted_in_order_of_nonce() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     let mut exits = fixture.start_exits(3).await;
     // Posts that start together compete for one coin, and may confirm in order by chance.
     let mut heights = Vec::new();
@@ -227,7 +228,7 @@ async fn running_exit_ends_at_its_deadline() {
 async fn exit_of_era_2_expires_only_once_the_log_has_passed_its_deadline() {
     let run_exit = async |(balance, forced_import_count, is_final)| {
         let mut fixture = Fixture::start().await;
-        fixture.adopt_era_2(Parameters { inclusion_timeout: 200, ..Parameters::default() });
+        fixture.set_parameters(Parameters { inclusion_timeout: 200, ..Parameters::default() });
         fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(balance), 0));
         let mut exits = fixture.start_exits(1).await;
         fixture.mine_until_posted(&mut exits).await;
@@ -246,7 +247,7 @@ async fn build_overdue_withdrawal(
     fixture: &mut Fixture,
     is_forced: bool,
 ) -> [PendingWithdrawal; 1] {
-    fixture.adopt_era_2(Parameters::default());
+    fixture.set_parameters(Parameters::default());
     let mut pending = PendingWithdrawal { is_forced, ..fixture.build_exits(1).await.remove(0) };
     pending.withdrawal.connector_deadline = BaseHeight(10);
     fixture.admin.mine_blocks(20).await.unwrap();
@@ -296,7 +297,7 @@ async fn watcher_that_reports_an_old_log_renews_no_expired_exit() {
 #[tokio::test]
 async fn unexecuted_exit_above_the_limit_of_era_2_is_refused() {
     let mut fixture = Fixture::start().await;
-    fixture.adopt_era_2(Parameters { max_vault_amount: Amount(99), ..Parameters::default() });
+    fixture.set_parameters(Parameters { max_vault_amount: Amount(99), ..Parameters::default() });
     let mut results = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
     assert_eq!(results.remove(0).unwrap_err().get_code(), Some(ErrorCode::InvalidAmount));
 }
@@ -305,7 +306,6 @@ async fn unexecuted_exit_above_the_limit_of_era_2_is_refused() {
 #[tokio::test]
 async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_2() {
     let mut fixture = Fixture::start().await;
-    fixture.adopt_era_2(Parameters::default());
     fixture.add_watcher(SECOND_WATCHER, MisreportsAccount(Amount::ZERO, 0)).await;
     let address = fixture.wallet.get_address();
     fixture.chain.lock().accounts.insert(address, (Amount(700), 1));
@@ -319,7 +319,7 @@ async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_2(
 #[tokio::test]
 #[should_panic(expected = "the liar has hidden the balance")]
 async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_1() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.add_watcher(SECOND_WATCHER, MisreportsAccount(Amount::ZERO, 0)).await;
     let address = fixture.wallet.get_address();
     fixture.chain.lock().accounts.insert(address, (Amount(700), 1));
@@ -329,7 +329,7 @@ async fn watcher_that_reports_an_earlier_nonce_cannot_hide_the_balance_in_era_1(
 
 #[tokio::test]
 async fn exit_after_an_unfunded_one_ends_without_a_refusal() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(1), 0));
     let mut exits = fixture.start_exits(2).await;
     fixture.mine_until_posted(&mut exits).await;
@@ -401,7 +401,7 @@ async fn failed_post_of_the_whole_balance_is_repeated() {
 
 #[tokio::test]
 async fn failed_lookup_of_a_used_nonce_does_not_end_an_exit() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_in_era_1().await;
     fixture.chain.lock().behaviours[usize::from(WATCHER)] = Overloaded;
     let mut exits = fixture.start_exits(1).await;
     fixture.mine_until_posted(&mut exits).await;
@@ -410,7 +410,7 @@ async fn failed_lookup_of_a_used_nonce_does_not_end_an_exit() {
 
 #[tokio::test]
 async fn failed_read_of_the_payout_does_not_let_a_lying_watcher_decide() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_in_era_1().await;
     fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
     let (sender, state) = (fixture.wallet.get_address(), WithdrawalState::Paid);
     let status = json!(WithdrawalStatus { sender, nonce: 0, state });
