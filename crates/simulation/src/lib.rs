@@ -12,7 +12,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::{env, thread};
 
-use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// A machine with this many cores runs a simulation's highest schedule count.
@@ -36,6 +37,16 @@ impl Coverage {
             self.record_case(name);
         }
     }
+}
+
+/// Returns the last of `versions` for three schedules in four, and otherwise any earlier one.
+///
+/// # Panics
+/// If `versions` has fewer than two elements.
+pub fn choose_version<T: Copy>(versions: &[T], random: &mut Random) -> T {
+    let (newest, earlier) = versions.split_last().expect("versions is empty");
+    let earlier = earlier.choose(random).expect("versions has one element");
+    *if random.random_ratio(3, 4) { newest } else { earlier }
 }
 
 /// Runs a number of schedules that follows the core count within `schedule_counts`, so that a small

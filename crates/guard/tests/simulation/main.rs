@@ -7,22 +7,24 @@ mod network;
 mod watcher;
 
 use rand::{RngExt, SeedableRng};
-use tovana_simulation::{Coverage, Random, run_schedules};
+use tovana_protocol::Era;
+use tovana_simulation::{Coverage, Random, choose_version, run_schedules};
 
 use crate::adversary::Adversary;
 use crate::checker::Checker;
 use crate::network::Network;
 use crate::watcher::Watcher;
 
-/// Three times `claim_timeout`. Only a watcher that has stopped signing vaults reaches it.
-const MAX_HEIGHT: u32 = 9_720;
-
 /// Returns the hash of the last block.
 fn run_schedule(mut random: Random, coverage: &Coverage) -> bitcoin::BlockHash {
     // Scripts are verified on the schedule's own thread, since waking a pool for each costs more.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     pool.install(|| {
-        let mut network = Network::new(random.random_range(1..=2));
+        let era = choose_version(&Era::ALL, &mut random);
+        coverage.record_case_if(era == Era::One, "era 1");
+        let mut network = Network::new(era, random.random_range(1..=2));
+        // Only a watcher that has stopped signing vaults reaches this height.
+        let max_height = 3 * network.genesis.parameters.claim_timeout;
         let (mut watcher, mut checker) = (Watcher::new(&mut random), Checker::default());
         let mut adversary = Adversary::new(&network, random, coverage);
         while !adversary.has_finished() || !checker.is_resolved(&network, adversary.get_targets()) {
@@ -30,7 +32,7 @@ fn run_schedule(mut random: Random, coverage: &Coverage) -> bitcoin::BlockHash {
             let store_status =
                 watcher.process.as_ref().map(|it| it.stores.store.check_redundancy());
             assert!(
-                height < MAX_HEIGHT,
+                height < max_height,
                 "no end by height {height}; the store has {store_status:?}"
             );
             adversary.play_turn(&mut network, &mut watcher);
@@ -44,6 +46,7 @@ fn run_schedule(mut random: Random, coverage: &Coverage) -> bitcoin::BlockHash {
 #[test]
 fn no_vault_or_game_is_lost_and_fees_stay_bounded() {
     let cases = [
+        "era 1",
         "Forfeit",
         "Dismiss",
         "Disprove",

@@ -10,19 +10,20 @@ use tovana_broadcaster::machine::ChainView as _;
 use tovana_broadcaster::testing::chain::Chain;
 use tovana_broadcaster::testing::node::Node;
 use tovana_chain::{BaseBlock, Confirmation, StoreError};
+use tovana_dispute::setup::{ChannelSeed, Offer, RootBond};
 use tovana_guard::dispute::{BaseChain, ChainView};
 use tovana_keys::{BaseKey, Keys, ToBitcoin, ToProtocol};
-use tovana_ledger::write_genesis_state;
+use tovana_ledger::{Rules, write_genesis_state};
 use tovana_protocol::base::{
     BlockHash, FinalizedBlock, OutPoint, Transaction, TransactionPosition, TxOut, Txid,
 };
 use tovana_protocol::game::Statement;
 use tovana_protocol::{
-    Allocation, Amount, BaseHeight, FormatVersion, Genesis, Member, Parameters, Role, Signature,
-    merkle,
+    Allocation, Amount, BaseHeight, Era, EraParameters, FormatVersion, Genesis, Member, Parameters,
+    Role, Signature, merkle,
 };
 use tovana_prover::{
-    Archive, ArchivedSegment, BlockOutline, History, HistoryError, State, find_network_program,
+    Archive, ArchivedSegment, BlockOutline, History, HistoryError, State, get_era_program,
 };
 use tovana_settlement::LogId;
 use tovana_state::Tree;
@@ -47,7 +48,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(operator_count: usize) -> Self {
+    pub fn new(era: Era, operator_count: usize) -> Self {
         let keys: Vec<_> = (0..=operator_count).map(derive_keys).collect();
         let build_root =
             |keys: &Keys| TxOut::to_key(keys.claim.get_output_key(), Amount::ZERO).to_bitcoin();
@@ -61,14 +62,16 @@ impl Network {
             keys.build_member(role, OutPoint { txid: first_block.txids[0].to_protocol(), vout })
         };
         let finality_key = BaseKey::from_secret(&[0xf1; 32]);
+        let era_2 = (era > Era::One).then(|| EraParameters::new(get_era_program(era).get_root()));
+        let parameters = Parameters::default();
         let genesis = Genesis {
             version: FormatVersion::V1,
             base_genesis_hash: BlockHash(first_block.hash.to_byte_array()),
             base_finality_key: finality_key.get_output_key(),
-            parameters: Parameters::default(),
+            parameters: if era > Era::One { parameters.extend_for_era_2() } else { parameters },
             allocation: Allocation::from_balances(&[]).unwrap(),
             members: keys.iter().enumerate().map(build_member).collect(),
-            era_2: None,
+            era_2,
             upgrade: None,
         };
         let mut ledger = Tree::default();
@@ -123,22 +126,39 @@ impl Network {
     }
 
     pub fn get_program_root(&self) -> tovana_protocol::Digest {
-        find_network_program(&self.genesis).unwrap().get_root()
+        Rules::from_genesis(&self.genesis).get_program_root()
     }
 
-    pub fn build_statement(
+    /// Returns the amount that the root of each channel holds.
+    pub fn get_root_amount(&self) -> Amount {
+        Rules::from_genesis(&self.genesis).get_root_amount(&self.genesis.parameters)
+    }
+
+    pub fn build_offer(
         &self,
         start: &State,
         channel_root: OutPoint,
         claimant: &Member,
-    ) -> Statement {
-        Statement {
+        challenger: &Keys,
+        seed: &ChannelSeed,
+    ) -> Offer {
+        let statement = Statement {
             program_root: self.get_program_root(),
             start_height: start.get_height(),
             start_state: start.compute_digest(),
             channel_root,
             claim_root: claimant.claim_root,
-        }
+        };
+        let (Config { network_id, parameters }, identity) = (&self.config, &challenger.identity);
+        let offer =
+            Offer::new(network_id, parameters, statement, claimant.claim_key, identity, seed);
+        let amount = self.get_root_amount();
+        let root_bond = (amount != Amount::ZERO).then(|| RootBond {
+            amount,
+            claimant_key: claimant.payout_key,
+            challenger_key: challenger.payout.get_output_key(),
+        });
+        Offer { root_bond, ..offer.unwrap() }
     }
 }
 

@@ -4,17 +4,18 @@
 //! is replayed from genesis with a new executor for every step.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::{Actor, TestChain, TestNetwork};
-use tovana_ledger::{Event, Ledger, Origin, Queries, write_genesis_state};
+use tovana_ledger::{Config, Event, FEE_ACCOUNT, Ledger, Origin, Queries, write_genesis_state};
 use tovana_protocol::base::{OutPoint, Tag, Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Address, Amount, DepositPurpose, Operation, Parameters, Segment, Vault, Withdrawal,
-    decode, encode,
+    Action, Address, Amount, DepositPurpose, Era, Operation, Parameters, Segment, Vault,
+    Withdrawal, decode, encode,
 };
 use tovana_simulation::{Random, run_schedules};
 use tovana_state::Tree;
@@ -29,13 +30,15 @@ struct Simulation {
     /// Submitted and not yet delivered, so that halves of a match arrive in either order.
     operations: Vec<Operation>,
     transactions: Vec<Transaction>,
+    /// Held until their timelock has passed.
+    forfeits: Vec<Transaction>,
     withdrawals: Vec<Withdrawal>,
     vaults: Vec<Vault>,
     spent: HashSet<OutPoint>,
 }
 
 impl Simulation {
-    fn new(random: Random) -> Self {
+    fn new(era: Era, random: Random) -> Self {
         let parameters = Parameters {
             availability_window: 13,
             max_availability_delay: 13,
@@ -45,7 +48,7 @@ impl Simulation {
             silence_timeout: 200,
             ..Parameters::default()
         };
-        let mut network = TestNetwork::from_parameters(parameters, 7, 2);
+        let mut network = TestNetwork::from_era(era, parameters, 7, 2);
         network.fund_genesis();
         Self {
             vaults: network.state.list_free_vaults().map(|record| record.vault).collect(),
@@ -53,6 +56,7 @@ impl Simulation {
             random,
             operations: Vec::new(),
             transactions: Vec::new(),
+            forfeits: Vec::new(),
             withdrawals: Vec::new(),
             spent: HashSet::new(),
         }
@@ -66,6 +70,11 @@ impl Simulation {
         }
     }
 
+    /// Whether to use an input that era 1 lacks. Always false in that era.
+    fn choose_era_2_input(&mut self) -> bool {
+        self.network.config.rules.get_era() > Era::One && self.random.random_bool(0.4)
+    }
+
     fn run_step(&mut self) {
         let (actor, other) = (self.choose_actor(), self.choose_actor());
         let amount = Amount(10u64.pow(self.random.random_range(0..10)));
@@ -76,7 +85,11 @@ impl Simulation {
                 let (withdrawal, connector) = self.network.build_withdrawal(actor, amount);
                 self.transactions.push(connector);
                 self.withdrawals.push(withdrawal.clone());
-                self.submit(actor, Action::Withdraw(withdrawal.into()));
+                let action = match self.choose_era_2_input() {
+                    true => TestNetwork::build_exit(&withdrawal),
+                    false => Action::Withdraw(withdrawal.into()),
+                };
+                self.submit(actor, action);
             }
             23..30 => self.spend_connector(actor),
             30..34 => self.prove_connector(),
@@ -85,7 +98,8 @@ impl Simulation {
             56..60 => self.change_membership(actor),
             60 => self.misbehave(actor, other),
             61..64 => self.corrupt_input(),
-            64..67 => self.network.settle_log(),
+            64..67 => settle_log(&mut self.network),
+            67 if self.choose_era_2_input() => self.advance_registry_or_time(actor),
             _ => self.deliver_input(),
         }
     }
@@ -136,15 +150,18 @@ impl Simulation {
     }
 
     fn advance_claim(&mut self) {
+        let is_release = self.choose_era_2_input();
         let network = &mut self.network;
         let assigned: Vec<_> = network.state.list_assigned_vaults().collect();
         let Some(record) = assigned.choose(&mut self.random) else { return };
         let member =
             network.state.get_member(&record.status.get_assignee().unwrap()).unwrap().member;
         let (claimant, index) = (Actor::from_member(&member), record.vault.index);
-        self.transactions.push(if !network.state.has_claimed(&member.claim_root, index) {
+        self.transactions.push(if is_release {
+            network.build_release(claimant, std::slice::from_ref(&record.vault))
+        } else if !network.state.has_claimed(&member.claim_root, index) {
             if self.random.random_bool(0.95) {
-                network.settle_log();
+                settle_log(network);
             }
             network.build_claim(claimant, index)
         } else if self.random.random_bool(0.7) {
@@ -156,6 +173,9 @@ impl Simulation {
 
     fn change_membership(&mut self, actor: Actor) {
         let action = match self.random.random_range(0..4) {
+            0 if self.choose_era_2_input() => {
+                self.network.build_join_with_proof(actor, &self.network.list_seated_actors())
+            }
             0 => Action::Join(build_application(&self.network, actor, &[]).into()),
             1 => Action::BondWatcher { endpoint: actor.build_endpoint() },
             2 => Action::Leave,
@@ -165,12 +185,31 @@ impl Simulation {
     }
 
     fn misbehave(&mut self, actor: Actor, other: Actor) {
+        if self.choose_era_2_input() {
+            let index = self.vaults.choose(&mut self.random).unwrap().index;
+            let challenge = self.network.build_challenge(actor, other);
+            self.forfeits.push(self.network.build_forfeit(&challenge));
+            let claim = self.network.build_claim(other, index);
+            return self.transactions.extend([claim, challenge]);
+        }
         let (network, vault) = (&mut self.network, self.vaults.choose(&mut self.random).unwrap());
         self.transactions.push(match self.random.random_range(0..12) {
             0 => network.build_spend(&[vault.outpoint], Vec::new()),
             1..5 => network.build_claim(actor, vault.index),
             _ => network.build_challenge(actor, other),
         });
+    }
+
+    /// Rarely, it passes the timeouts of games and assignments, which take thousands of blocks.
+    fn advance_registry_or_time(&mut self, actor: Actor) {
+        let Config { rules, parameters, .. } = &self.network.config;
+        match rules.get_assignment_timeout(parameters) {
+            Some(timeout) if self.random.random_ratio(1, 8) => {
+                self.network.mine_blocks(timeout);
+                self.transactions.append(&mut self.forfeits);
+            }
+            _ => self.transactions.push(self.network.build_renewal(actor)),
+        }
     }
 
     /// Adds a copy of a pending operation or tag with one byte changed.
@@ -223,7 +262,8 @@ impl Simulation {
         let (state, totals) = (&self.network.state, self.network.state.get_totals());
         let sum = |amounts: Vec<Amount>| Amount::checked_sum(amounts).unwrap();
         let actors = (0..9).flat_map(|index| [Operator(index), Watcher(index), User(index)]);
-        let addresses: BTreeSet<Address> = actors.map(Actor::get_address).collect();
+        let addresses: BTreeSet<Address> =
+            actors.map(Actor::get_address).chain([FEE_ACCOUNT]).collect();
         let balances = addresses.iter().map(|address| state.get_account(address).balance);
         assert_eq!(totals.balances, sum(balances.collect()));
         let bonds = state.list_standing_watchers().into_iter().map(|watcher| watcher.bond);
@@ -234,7 +274,9 @@ impl Simulation {
         let pending = state.list_pending_withdrawals().map(|pending| pending.get_total());
         assert_eq!(totals.pending_withdrawals, sum(pending.collect()));
         let assigned = state.list_assigned_vaults().map(|record| record.vault.amount);
-        assert_eq!(totals.assigned_vaults, sum(assigned.collect()));
+        let expired = addresses.iter().flat_map(|it| state.list_expired_assignments(*it));
+        let expired = expired.map(|index| state.get_vault(index).unwrap().vault.amount);
+        assert_eq!(totals.assigned_vaults, sum(assigned.chain(expired).collect()));
 
         let credited = events.iter().filter_map(|event| match event {
             Event::DepositCredited { vault } => Some(vault),
@@ -281,16 +323,37 @@ impl Simulation {
     }
 }
 
-#[test]
-fn invariant_holds_under_random_schedules() {
+/// The test kit's quorum never rotates. From era 2 on, its checkpoints are refused once too few of
+/// its operators are seated.
+fn settle_log(network: &mut TestNetwork) {
+    let (header, committee) =
+        (network.quorum.certify_header(1, 0), network.genesis.get_committee());
+    if !network.config.rules.lets_ledger_committee_resume()
+        || header.has_honest_voter(&committee, &network.state.get_committee())
+    {
+        network.settle_log();
+    }
+}
+
+fn check_random_schedules(era: Era, schedule_counts: RangeInclusive<u64>, event_kind_count: usize) {
     let event_kinds = Mutex::new(HashSet::new());
-    run_schedules(24..=500, &["22 kinds of event"], |random, coverage| {
-        let mut simulation = Simulation::new(random);
+    run_schedules(schedule_counts, &["enough kinds of event"], |random, coverage| {
+        let mut simulation = Simulation::new(era, random);
         (0..STEP_COUNT).for_each(|_| simulation.run_step());
         let events = simulation.replay_log();
         simulation.check_totals(&events);
         let mut event_kinds = event_kinds.lock().unwrap();
         event_kinds.extend(events.iter().map(std::mem::discriminant));
-        coverage.record_case_if(event_kinds.len() >= 22, "22 kinds of event");
+        coverage.record_case_if(event_kinds.len() >= event_kind_count, "enough kinds of event");
     });
+}
+
+#[test]
+fn invariant_holds_under_random_schedules() {
+    check_random_schedules(Era::Two, 100..=200, 21);
+}
+
+#[test]
+fn invariant_holds_under_random_schedules_in_era_1() {
+    check_random_schedules(Era::One, 24..=200, 22);
 }

@@ -2,7 +2,7 @@
 
 use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor;
-use tovana_protocol::{Action, Application, Parameters};
+use tovana_protocol::{Action, Era, Parameters};
 
 use crate::cluster::{Cluster, wait_for, wait_until};
 
@@ -10,8 +10,17 @@ const EPOCH_LENGTH: u32 = 20;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn newcomers_replace_operators_and_an_offline_client_verifies_their_receipts() {
+    replace_operators(Era::Two).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn newcomers_replace_operators_in_era_1() {
+    replace_operators(Era::One).await;
+}
+
+async fn replace_operators(era: Era) {
     let parameters = Parameters { epoch_length: EPOCH_LENGTH, ..Parameters::default() };
-    let mut cluster = Cluster::configure(parameters, 4).await;
+    let mut cluster = Cluster::configure_era(era, parameters, 4).await;
     cluster.tuning.snapshot_interval_operations = 1;
     cluster.start_all().await;
     let mut receipts = cluster.execute_transfers(2, 5).await;
@@ -20,10 +29,12 @@ async fn newcomers_replace_operators_and_an_offline_client_verifies_their_receip
         let (newcomer, index) = (Actor::User(5 + leaver), cluster.nodes.len());
         cluster.add_node(newcomer);
         cluster.start_node(index).await;
-        let (member, endpoint) = (newcomer.build_member(), newcomer.build_endpoint());
-        let application = Box::new(Application { member, endpoint, approvals: Vec::new() });
+        let mut approvers: Vec<_> =
+            (leaver..4).map(Actor::Operator).chain([Actor::Watcher(0)]).collect();
+        approvers.retain(|_| cluster.ledger.config.rules.verifies_applicants());
+        let join = cluster.ledger.build_join(newcomer, &approvers);
         let replica = cluster.get_replica(2).clone();
-        replica.execute(cluster.sign(newcomer, 0, Action::Join(application))).await.unwrap();
+        replica.execute(cluster.sign(newcomer, 0, join)).await.unwrap();
         replica.execute(cluster.sign(Actor::Operator(leaver), 0, Action::Leave)).await.unwrap();
 
         let admin = cluster.base.get_admin();

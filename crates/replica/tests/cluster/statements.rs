@@ -1,7 +1,7 @@
 //! Statements through the API, for new blocks and for a log that has to be replayed.
 
 use futures::{StreamExt as _, TryStreamExt as _};
-use tovana_client::api::{MAX_STATEMENT_ENTRIES, StatementEntry};
+use tovana_client::api::{EntryKind, MAX_STATEMENT_ENTRIES, StatementEntry};
 use tovana_client::{Client, StatementFilter};
 use tovana_ledger::testkit::{Actor, STARTING_BALANCE};
 use tovana_protocol::Amount;
@@ -67,7 +67,11 @@ async fn statement_is_paged_filtered_streamed_and_rebuilt_from_the_log() {
     assert_eq!(later, [StatementEntry { timestamp_ms: 0, ..streamed[0].clone() }]);
 
     let (expected, _) = read_statement(&client, StatementFilter::default()).await;
-    assert_eq!(expected.len() as u64, 2 * (COUNT + 1));
+    let (fees, transfers): (Vec<_>, Vec<_>) =
+        expected.iter().partition(|entry| entry.change.kind == EntryKind::Fees);
+    assert_eq!(transfers.len() as u64, 2 * (COUNT + 1));
+    let fee_total: u64 = fees.iter().map(|entry| entry.change.credit.0).sum();
+    assert_eq!(fee_total, (COUNT + 1) * cluster.ledger.config.rules.get_fees().transfer_fee.0);
     cluster.stop_node(0).await;
     std::fs::remove_dir_all(cluster.get_directory(0).join("index")).unwrap();
     cluster.start_node(0).await;

@@ -2,12 +2,12 @@
 
 use rand::RngExt;
 use tovana_dispute::graph::Graph;
-use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation, Offer};
+use tovana_dispute::setup::{Acceptance, ChannelSeed, Confirmation};
 use tovana_dispute::testing::{FrivolousChallenger, SetupMessages};
 use tovana_guard::dispute::{AcceptedChannel, Channel, ChannelKind};
 use tovana_keys::Keys;
+use tovana_protocol::Digest;
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Amount, Digest};
 
 use super::Context;
 use super::market::create_output;
@@ -47,24 +47,16 @@ impl FrivolousChallenge {
         watcher: &Watcher,
     ) {
         let (None, Some(process)) = (self.read_move_count, &watcher.process) else { return };
-        let key = self.seed.derive_key();
-        let root = *self.root.get_or_insert_with(|| create_output(network, &key, Amount::ZERO));
+        let (key, amount) = (self.seed.derive_key(), network.get_root_amount());
+        let root = *self.root.get_or_insert_with(|| create_output(network, &key, amount));
         if !network.is_final(root.txid) {
             return;
         }
         let channel = self.channel.get_or_insert_with(|| {
-            let (config, claimant) = (&network.config, &network.genesis.members[WATCHER_INDEX]);
-            let statement = network.build_statement(&context.history.get_head(), root, claimant);
-            let (network_id, identity) = (&config.network_id, &self.keys.identity);
-            let offer = Offer::new(
-                network_id,
-                &config.parameters,
-                statement,
-                claimant.claim_key,
-                identity,
-                &self.seed,
-            )
-            .unwrap();
+            let (network_id, claimant) =
+                (&network.config.network_id, &network.genesis.members[WATCHER_INDEX]);
+            let start = context.history.get_head();
+            let offer = network.build_offer(&start, root, claimant, &self.keys, &self.seed);
             let (acceptance, graph) = Acceptance::sign(&offer, &process.stores.keys).unwrap();
             let channel = Channel::new(ChannelKind::Primary, offer, &graph);
             let challenger_signature =

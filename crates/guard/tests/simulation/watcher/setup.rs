@@ -14,7 +14,7 @@ use tovana_guard::dispute::setup::{
 use tovana_keys::{ToBitcoin, ToProtocol};
 use tovana_protocol::base::{OutPoint, TxOut};
 use tovana_protocol::graph::ClaimTree;
-use tovana_protocol::{Amount, Digest, Member};
+use tovana_protocol::{Digest, Member};
 use tovana_simulation::Random;
 
 use super::state::Stores;
@@ -110,21 +110,12 @@ fn offer_channel(
     nonce: Digest,
 ) -> Option<OfferedChannel> {
     let seed = ChannelSeed::derive(&stores.keys, &nonce);
-    let output = TxOut::to_key(seed.derive_key().get_output_key(), Amount::ZERO);
+    let output = TxOut::to_key(seed.derive_key().get_output_key(), network.get_root_amount());
     let funded = broadcaster.machine.fund_outputs(vec![output.to_bitcoin()]).ok()?;
     let root = OutPoint { txid: funded.transaction.compute_txid().to_protocol(), vout: 0 };
     let broadcast = Broadcast::new(Class::Move, funded.transaction);
     broadcaster.submit_broadcasts(vec![broadcast.with_anchor(funded.change_vout, broadcaster.key)]);
-    let statement = network.build_statement(&stores.history.get_head(), root, claimant);
-    let (config, identity) = (&network.config, &stores.keys.identity);
-    let offer = Offer::new(
-        &config.network_id,
-        &config.parameters,
-        statement,
-        claimant.claim_key,
-        identity,
-        &seed,
-    )
-    .unwrap();
+    let offer =
+        network.build_offer(&stores.history.get_head(), root, claimant, &stores.keys, &seed);
     Some(OfferedChannel { claimant: claimant.address, kind: ChannelKind::Primary, nonce, offer })
 }

@@ -20,7 +20,7 @@ use tovana_chain::{BaseClient, Follower};
 use tovana_ledger::Queries;
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::OutputKey;
-use tovana_protocol::{Action, Amount, Receipt, SignedAction};
+use tovana_protocol::{Action, Amount, Era, Parameters, Receipt, SignedAction};
 use tovana_simulation::{Coverage, Random, run_schedules};
 
 use self::host::Host;
@@ -55,7 +55,9 @@ struct Schedule<'a> {
 
 impl Fixture {
     fn start() -> Self {
-        let (ledger, directory) = (TestNetwork::start(), tempfile::tempdir().unwrap());
+        let mut ledger = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        ledger.fund_genesis();
+        let directory = tempfile::tempdir().unwrap();
         let (runtime, config) =
             (tokio::runtime::Runtime::new().unwrap(), BaseConfig::for_test(Vec::new()));
         let (node, base) = runtime.block_on(async {
