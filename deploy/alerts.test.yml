@@ -111,3 +111,30 @@ tests:
           - { labels: '{alertname="TovanaReleasesBlocked",severity="ticket"}', value: 1 }
           - { labels: '{alertname="TovanaNotReady",severity="ticket"}', value: 1 }
           - { labels: '{alertname="TovanaServiceRestarts",severity="ticket"}', value: 2 }
+  - name: a volume that fills in 8 days warns more than 6 days before, and a stable one never
+    interval: 5m
+    input_series:
+      - { series: 'tovana_disk_available_bytes{volume="data"}', values: 230400000000-100000000x576 }
+      - { series: 'tovana_disk_available_bytes{volume="mirror"}', values: 1000000000x576 }
+    alert_rule_test:
+      - { alertname: TovanaDiskFilling, eval_time: 23h, exp_alerts: [] }
+      - alertname: TovanaDiskFilling
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: { severity: ticket, volume: data }
+            exp_annotations: { summary: The data volume will be full within 7 days }
+  - name: a volume that is full pages
+    interval: 1m
+    input_series:
+      - { series: 'tovana_duty_failing{duty="disk_space"}', values: 1x70 }
+      - { series: 'tovana_disk_available_bytes{volume="data"}', values: 0x70 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TovanaDutyFailing",severity="page"}', value: 1 }
+      - expr: *fired
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="TovanaDutyFailing",severity="page"}', value: 1 }
+          - { labels: '{alertname="TovanaDiskFilling",severity="ticket"}', value: 1 }

@@ -44,6 +44,12 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "Duty {{ $labels.duty }} is failing; `tovana status` names the file" }
+      # At the growth of the last 6 hours, the volume is full within 7 days (604,800 seconds).
+      - alert: TovanaDiskFilling
+        expr: predict_linear(tovana_disk_available_bytes[360m], 604800) <= 0
+        for: 60m
+        labels: { severity: ticket }
+        annotations: { summary: "The {{ $labels.volume }} volume will be full within 7 days" }
       - alert: TovanaReplicaRestarts
         expr: increase(tovana_replica_restarts_total[15m]) > 3
         labels: { severity: page }

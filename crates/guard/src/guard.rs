@@ -17,6 +17,7 @@ use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
 
 use crate::cosign::{Cosigner, GraphStore};
+use crate::disk_space::{DiskSpace, check_reserve_size};
 use crate::dispute::Channels;
 use crate::dispute::backup::import_backups;
 use crate::health::Health;
@@ -45,12 +46,15 @@ pub struct Config {
     pub keys: Keys,
     pub data_directory: PathBuf,
     pub mirror_directory: Option<PathBuf>,
+    /// The space on the volume of `data_directory` that only the guard may use.
+    pub disk_reserve_bytes: u64,
 }
 
 impl Config {
     /// Writes nothing, and opens no store.
     pub fn validate(&self) -> anyhow::Result<()> {
         self.network.genesis.validate()?;
+        check_reserve_size(self.disk_reserve_bytes)?;
         check_program(&self.network.genesis, &self.data_directory)?;
         check_upgraded_parameters(&self.network.genesis)?;
         self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
@@ -77,6 +81,7 @@ pub struct Shared {
     pub network_id: NetworkId,
     pub keys: Keys,
     pub data_directory: PathBuf,
+    pub disk_space: DiskSpace,
     /// For tables whose loss costs only time: a corrupt file is replaced with an empty one.
     pub database: Database,
     /// For what a signature relies on, or a move needs.
@@ -112,6 +117,10 @@ impl Guard {
     ) -> anyhow::Result<Self> {
         config.validate()?;
         let network_id = config.network.genesis.compute_network_id();
+        std::fs::create_dir_all(&config.data_directory).with_context(|| {
+            format!("cannot create data directory {}", config.data_directory.display())
+        })?;
+        let disk_space = block_in_place(|| DiskSpace::open(&config))?;
         let database = open_database(&config, network_id)?;
         apply_stored_era(&mut config.network.genesis, &database)?;
         let Config { network, keys, data_directory, .. } = &config;
@@ -147,6 +156,7 @@ impl Guard {
             channels: Channels::open(&database, &data_directory, &store)?,
             graphs: GraphStore::open(&data_directory, &store)?,
             data_directory,
+            disk_space,
             database,
             store,
             peer_store,
@@ -204,8 +214,6 @@ impl AsRef<Peers> for Guard {
 /// Refuses a data directory of another node or network, whose votes and labels are not ours.
 fn open_database(config: &Config, network_id: NetworkId) -> anyhow::Result<Database> {
     let directory = config.data_directory.display();
-    std::fs::create_dir_all(&config.data_directory)
-        .with_context(|| format!("cannot create data directory {directory}"))?;
     let database = Database::open_or_reset(&config.data_directory.join(DATABASE_FILE_NAME))?;
     let owner = (network_id, config.keys.get_address());
     match database.get(OWNER, &())? {

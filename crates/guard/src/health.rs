@@ -22,6 +22,7 @@ pub enum Duty {
     Takeover,
     Store,
     Mirror,
+    DiskSpace,
     Channels,
     Game,
     Rejects,

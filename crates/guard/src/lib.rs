@@ -6,6 +6,7 @@
 //! not trusted.
 
 pub mod cosign;
+pub mod disk_space;
 pub mod dispute;
 mod guard;
 pub mod health;

@@ -20,6 +20,8 @@ pub struct Config {
     pub data_directory: PathBuf,
     /// Gets a second copy of the data that cannot be recomputed. Keep it on another device.
     pub mirror_directory: Option<PathBuf>,
+    /// The space on the volume of `data_directory` that only the guard may use.
+    pub disk_reserve_bytes: u64,
     /// The initial balances that genesis commits to. Unused if there are none.
     pub balances_file: PathBuf,
     /// Serves clients and peers.
@@ -50,6 +52,7 @@ impl Config {
             keys: self.keys.clone(),
             data_directory: self.data_directory.clone(),
             mirror_directory: self.mirror_directory.clone(),
+            disk_reserve_bytes: self.disk_reserve_bytes,
         }
     }
 

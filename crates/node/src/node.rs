@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Context as _;
 use axum::Router;
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 use tovana_api::server::finish_router;
 use tovana_transport::{ServerLimits, serve_router};
 
@@ -24,7 +24,11 @@ pub struct Node {
 
 enum Ending {
     Shutdown,
-    NewEra { socket_name: Option<String> },
+    /// With `socket_name`, the replica process waits there for the next guard.
+    Restart {
+        reason: &'static str,
+        socket_name: Option<String>,
+    },
 }
 
 impl Node {
@@ -89,11 +93,13 @@ impl Node {
         Ok(())
     }
 
-    /// Runs until `shutdown` completes or the node cannot go on, as with a full disk. No failure
-    /// of the replica process ends it, except the discovery of a second node with the same key.
+    /// Runs until `shutdown` completes or the node cannot go on, as when its disk reserve is used
+    /// up. No failure of the replica process ends it, except the discovery of a second node with the
+    /// same key.
     ///
-    /// When a new era begins, the process replaces itself with a fresh one, which keeps its pid.
-    /// The replica process keeps running, so receipts do not pause.
+    /// When a new era begins, or a store has failed on a full volume, the process replaces itself
+    /// with a fresh one, which keeps its pid. At a new era the replica process keeps running, so
+    /// receipts do not pause.
     /// Calls `flush_log` before it replaces the process, which discards every queued line.
     pub async fn run(
         self,
@@ -131,23 +137,32 @@ impl Node {
         }
         let prepare_restart = async {
             context.wait_for_new_era().await?;
-            Ok(Ending::NewEra { socket_name: Supervisor::prepare_reconnection(&context).await })
+            let socket_name = Supervisor::prepare_reconnection(&context).await;
+            Ok(Ending::Restart { reason: "in the new era", socket_name })
+        };
+        let handle_failure = async {
+            let error = context.wait_for_failure().await;
+            if !block_in_place(|| context.disk_space.can_release_space()) {
+                return Err(error);
+            }
+            tracing::error!("a store failed on a full volume: {error:#}");
+            Ok(Ending::Restart { reason: "with reserved disk space", socket_name: None })
         };
         let result = tokio::select! {
             error = supervisor.supervise_replica() => Err(error),
             never = serve_admin => match never {},
-            error = context.wait_for_failure() => Err(error),
+            result = handle_failure => result,
             result = prepare_restart => result,
             () = shutdown => Ok(Ending::Shutdown),
         };
         tasks.shutdown().await;
-        if let Ok(Ending::NewEra { socket_name }) = result {
+        if let Ok(Ending::Restart { reason, socket_name }) = result {
             let mut command = build_own_command()?;
             supervisor.transfer_process(&mut command, socket_name).await;
-            tracing::info!("restarting the guard in the new era");
+            tracing::info!("restarting the guard {reason}");
             flush_log();
             let error = command.args(std::env::args_os().skip(1)).exec();
-            return Err(error).context("cannot restart in the new era");
+            return Err(error).with_context(|| format!("cannot restart {reason}"));
         }
         supervisor.reap_process().await;
         tracing::info!("node stopped");

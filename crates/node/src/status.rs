@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tovana_chain::ToProtocol;
+use tovana_guard::disk_space::DiskUsage;
 use tovana_guard::dispute::overview::{
     RecentFalseClaim, RunningGame, list_recent_false_claims, list_running_games,
 };
@@ -54,6 +55,12 @@ pub struct NodeStatus {
     /// The node has a `mirror_dir`.
     #[serde(default)]
     pub is_mirrored: bool,
+    /// The space on the volume of `data_dir`.
+    #[serde(default)]
+    pub disk: DiskUsage,
+    /// The free space on the volume of `mirror_dir`.
+    #[serde(default)]
+    pub mirror_free_bytes: Option<u64>,
     /// Live vaults that this node signed, and whose presigned transactions it cannot recover.
     #[serde(default)]
     pub missing_graph_count: usize,
@@ -146,6 +153,8 @@ impl Context {
             min_deadline_margin_blocks: coins.min_deadline_margin_blocks,
             is_signing: self.get_signer().is_some() && !self.is_slashed(),
             is_mirrored: self.is_mirrored(),
+            disk: self.disk_space.get_usage(),
+            mirror_free_bytes: self.disk_space.get_mirror_free_bytes(),
             missing_graph_count: self.count_missing_graphs(),
             failing_duties,
             running_games,

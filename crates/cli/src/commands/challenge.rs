@@ -11,6 +11,7 @@ use tovana_node::{Config, Node, NodeKind};
 use tovana_protocol::Address;
 use tovana_protocol::base::Txid;
 
+use super::node::compute_reserve_bytes;
 use crate::node_key::unlock_keys;
 use crate::output_queue::OutputQueue;
 use crate::process::{self, wait_for_shutdown};
@@ -32,6 +33,9 @@ pub struct Arguments {
     /// Holds both ledgers and the borrowed channel. Pass the same one again to resume.
     #[arg(long, value_name = "DIR", default_value = "challenge-data")]
     data_dir: PathBuf,
+    /// The space on the volume of --data-dir that is kept for the game. The default is 1024.
+    #[arg(long, value_name = "MIB", env = "TOVANA_DISK_RESERVE_MIB")]
+    disk_reserve_mib: Option<u32>,
     /// The cosigning watcher to borrow from. By default, the first that has a spare channel.
     #[arg(long, value_name = "ADDRESS")]
     lender: Option<Address>,
@@ -44,6 +48,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         keys: unlock_keys(&arguments.key_file, arguments.passphrase_file.as_deref())?,
         data_directory: arguments.data_dir,
         mirror_directory: None,
+        disk_reserve_bytes: compute_reserve_bytes(arguments.disk_reserve_mib),
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),
         api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
         tls_file: None,

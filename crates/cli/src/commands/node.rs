@@ -7,6 +7,7 @@ use anyhow::{Context as _, bail, ensure};
 use rustix::fs::{Access, access};
 use serde::Deserialize;
 use tovana_client::Network;
+use tovana_guard::disk_space::DEFAULT_RESERVE_BYTES;
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::{Config, Node, NodeKind, ReplicaProcess, Tuning};
 use tovana_protocol::Role;
@@ -58,6 +59,10 @@ struct Options {
     /// dispute channels. A sole watcher needs one.
     #[arg(long, value_name = "DIR")]
     mirror_dir: Option<PathBuf>,
+    /// The space on the volume of data_dir that only the guard may use, so that a full disk stops
+    /// no dispute. The replica stops when no more is left. The default is 1024.
+    #[arg(long, value_name = "MIB", env = "TOVANA_DISK_RESERVE_MIB")]
+    disk_reserve_mib: Option<u32>,
     /// Where to serve clients and peers.
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -129,6 +134,7 @@ impl Options {
             passphrase_file: self.passphrase_file.or(resolve(file.passphrase_file)),
             data_dir: self.data_dir.or(resolve(file.data_dir)),
             mirror_dir: self.mirror_dir.or(resolve(file.mirror_dir)),
+            disk_reserve_mib: self.disk_reserve_mib.or(file.disk_reserve_mib),
             listen: self.listen.or(file.listen),
             tls_file: self.tls_file.or(resolve(file.tls_file)),
             p2p_listen: self.p2p_listen.or(file.p2p_listen),
@@ -150,6 +156,7 @@ impl Options {
             keys: unlock_keys(&key_file, self.passphrase_file.as_deref())?,
             data_directory: require_option(self.data_dir, "data_dir")?,
             mirror_directory: self.mirror_dir,
+            disk_reserve_bytes: compute_reserve_bytes(self.disk_reserve_mib),
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),
             api_listen: require_option(self.listen, "listen")?,
             tls_file: self.tls_file,
@@ -162,6 +169,10 @@ impl Options {
             replica_arguments,
         })
     }
+}
+
+pub(super) fn compute_reserve_bytes(disk_reserve_mib: Option<u32>) -> u64 {
+    disk_reserve_mib.map_or(DEFAULT_RESERVE_BYTES, |mib| u64::from(mib) << 20)
 }
 
 /// The wrong command would start, and silently leave out the duties of the member's seat.

@@ -69,6 +69,12 @@ fn format_summary(status: &NodeStatus) -> String {
         "{} (spare {}, fee reserve {}, fee rate {})",
         status.base_balance, status.spare_coins, status.required_fee_reserve, status.base_fee_rate
     );
+    let disk = format!(
+        "{} MiB available (reserve left: {} of {} MiB)",
+        status.disk.available_bytes >> 20,
+        status.disk.remaining_reserve_bytes >> 20,
+        status.disk.reserve_bytes >> 20
+    );
     format_rows([
         ("ready", Some(readiness)),
         ("address", Some(status.address.to_string())),
@@ -78,6 +84,8 @@ fn format_summary(status: &NodeStatus) -> String {
         ("voting", Some(format_flag(status.is_voting))),
         ("signing", Some(format_flag(status.is_signing))),
         ("mirrored", Some(format_flag(status.is_mirrored))),
+        ("disk", Some(disk)),
+        ("mirror disk", status.mirror_free_bytes.map(|it| format!("{} MiB available", it >> 20))),
         ("lease", status.lease_remaining_blocks.map(|count| format!("{count} blocks left"))),
         ("side height", Some(status.side_height.to_string())),
         ("side balance", Some(status.side_balance.to_string())),

@@ -181,6 +181,7 @@ async fn check_shipped_config(shell: &Shell<'_>) {
         ("--mirror-dir absent", "mirror_dir: absent is not a directory"),
         ("--mirror-dir state/data/mirror", "is inside data_dir"),
         ("--data-dir base.key", "base.key is not a directory"),
+        ("--disk-reserve-mib 1", "disk_reserve_mib is 1; expected at least 32"),
         ("--network absent.toml", "absent.toml"),
     ] {
         shell.expect_error(&format!("{line} {arguments}"), expected).await;

@@ -64,8 +64,21 @@ async fn check_admin_port(devnet: &Devnet) -> Result<()> {
     Ok(())
 }
 
+/// Returns the first of `challenge_txids` that is broadcast. It needs no replica of the watcher.
+pub async fn wait_for_challenge(devnet: &Devnet, challenge_txids: &[Txid]) -> Result<Txid> {
+    wait_for("the watcher challenges", TIMEOUT, async || {
+        for txid in challenge_txids {
+            if devnet.base.get_transaction(*txid).await?.is_some() {
+                return Ok(Some(*txid));
+            }
+        }
+        Ok(None)
+    })
+    .await
+}
+
 /// Finalizes each move up to the watcher's Disprove.
-async fn play_game(devnet: &Devnet, challenge_txid: Txid) -> Result<()> {
+pub async fn play_game(devnet: &Devnet, challenge_txid: Txid) -> Result<()> {
     let observer = devnet.connect_node(OBSERVER)?;
     let disprove_output = OutPoint::new(challenge_txid, challenge::DISPROVE_VOUT);
     let get_commit =
@@ -106,20 +119,13 @@ async fn check_guarding(
     let vault = deposit_vault(devnet).await?;
     admin.set_block_interval(None).await?;
     let channels = devnet.connect_node(WATCHER)?.call(&route::LIST_CHANNELS, &[], &()).await?;
+    let txids: Vec<_> = channels.iter().map(|it| it.challenge_txid.to_bitcoin()).collect();
     let (guard_pid, _) = get_pids(devnet)?;
 
     let script = async {
         check_admin_port(devnet).await?;
         let [connector] = file_claims(devnet, [vault.index]).await?;
-        let challenge_txid = wait_for("the watcher challenges", TIMEOUT, async || {
-            for txid in channels.iter().map(|channel| channel.challenge_txid.to_bitcoin()) {
-                if devnet.base.get_transaction(txid).await?.is_some() {
-                    return Ok(Some(txid));
-                }
-            }
-            Ok(None)
-        })
-        .await?;
+        let challenge_txid = wait_for_challenge(devnet, &txids).await?;
         let parameters = &devnet.config.parameters;
         let end_height =
             admin.mine_blocks(parameters.confirmations).await? + parameters.game_timeout;

@@ -72,7 +72,7 @@ async fn wait_for_broadcast(devnet: &Devnet, txid: Txid) -> anyhow::Result<()> {
 /// Restarts the watcher with a new `mirror_dir`, and returns that.
 pub async fn configure_mirror(devnet: &Devnet) -> anyhow::Result<PathBuf> {
     let directory = devnet.config.get_node_directory(WATCHER);
-    fs::create_dir(directory.join("mirror"))?;
+    fs::create_dir_all(directory.join("mirror"))?;
     let config = fs::read_to_string(directory.join("node.toml"))?;
     fs::write(directory.join("node.toml"), format!("mirror_dir = \"mirror\"\n{config}"))?;
     devnet.restart_nodes(&[WATCHER])?;

@@ -298,6 +298,8 @@ impl Opener {
                 guard.channels.setup_scheduler.wait_for_turn(member_count).await;
             }
             while setup.get_action().is_some() {
+                // A channel takes megabytes, and defends no vault that the node has signed so far.
+                guard.disk_space.wait_until_available().await;
                 let permits = &permits[slot.kind as usize];
                 let attempt = || advance_setup(&guard, permits, root, slot, setup.clone());
                 setup = retry_with_backoff("channel setup", attempt).await;

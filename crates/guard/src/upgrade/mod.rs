@@ -450,6 +450,7 @@ mod tests {
             keys: Keys::from_seed([1; 32]),
             data_directory: directory.path().into(),
             mirror_directory: None,
+            disk_reserve_bytes: crate::disk_space::DEFAULT_RESERVE_BYTES,
         };
         let database = Database::open(&directory.path().join("node.redb")).unwrap();
         let store = Store::open(Arc::new(MemoryDisk::new(0)), None);

@@ -53,6 +53,8 @@ pub struct DevnetConfig {
     pub misbehaviours: BTreeMap<NodeId, String>,
     /// Without them only watchers challenge, and operators open no channels.
     pub has_challenging_operators: bool,
+    /// All nodes share one volume, so each reserves far less than a real node does.
+    pub disk_reserve_mib: u32,
     /// The hard limit of each process.
     pub open_file_limit: Option<u64>,
     /// Spreads the nodes over several machines. By default, all are on loopback.
@@ -82,6 +84,7 @@ impl DevnetConfig {
             capital: BTreeMap::new(),
             misbehaviours: BTreeMap::new(),
             has_challenging_operators: true,
+            disk_reserve_mib: 32,
             open_file_limit: None,
             hosts: None,
         }

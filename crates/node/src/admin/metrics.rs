@@ -51,6 +51,11 @@ fn build_status_gauges(context: &Context) -> Registry {
         ),
         ("required_fee_reserve", "The pending cost at 4x fees", status.required_fee_reserve.0),
         ("missing_graphs", "Signed live vaults with no graph", status.missing_graph_count as u64),
+        (
+            "disk_remaining_reserve_bytes",
+            "Space that the guard can write once the replica has stopped",
+            status.disk.remaining_reserve_bytes,
+        ),
     ] {
         add_gauge(name, help, value as f64);
     }
@@ -63,6 +68,12 @@ fn build_status_gauges(context: &Context) -> Registry {
     }
     let failures = status.failing_duties.keys().map(|duty| (duty, 1));
     registry.register("duty_failing", "1 while a duty is failing", build_family("duty", failures));
+    let volumes =
+        [("data", Some(status.disk.available_bytes)), ("mirror", status.mirror_free_bytes)];
+    let volumes =
+        volumes.into_iter().filter_map(|(name, bytes)| Some((name, bytes?.try_into().ok()?)));
+    let help = "Space until the replica stops, or until the mirror is full";
+    registry.register("disk_available_bytes", help, build_family("volume", volumes));
     let games =
         [("claimant", Party::Claimant), ("challenger", Party::Challenger)].map(|(name, party)| {
             (

@@ -1,4 +1,5 @@
-//! Starts the replica process, and starts it again whenever it exits or hangs.
+//! Starts the replica process, starts it again whenever it exits or hangs, and keeps it stopped
+//! while the guard needs the remaining disk space.
 
 use std::os::fd::OwnedFd;
 use std::process::Command;
@@ -12,6 +13,7 @@ use rustix::process::Pid;
 use tokio::net::UnixStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use tovana_guard::disk_space::DiskUsage;
 use tovana_guard::health::Duty;
 use tovana_transport::link::{LinkClient, nest_public_routes, route};
 use tovana_transport::serve_link;
@@ -82,6 +84,7 @@ impl Supervisor {
     pub async fn supervise_replica(&mut self) -> anyhow::Error {
         let mut outage_start = Instant::now();
         loop {
+            self.wait_for_disk_space().await;
             let (start, report) = (Instant::now(), Arc::new(OnceLock::new()));
             let error = self.run_process(&report).await.unwrap_or_else(|error| error);
             self.context.replica.mark_absent();
@@ -94,6 +97,9 @@ impl Supervisor {
                 Some(report) => anyhow!(report.reason.clone()),
                 None => error,
             };
+            if self.context.disk_space.get_usage().is_low() {
+                continue;
+            }
             let error = error.context("the replica process stopped, and the guard will restart it");
             self.context.health.report(Duty::Replica, Err(error));
             self.restart_count.inc();
@@ -102,6 +108,29 @@ impl Supervisor {
             }
             sleep(compute_restart_delay(outage_start.elapsed())).await;
         }
+    }
+
+    /// Returns at once unless the guard is using its reserve. No replica runs meanwhile.
+    async fn wait_for_disk_space(&mut self) {
+        let mut usages = self.context.disk_space.watch_usage();
+        let usage = *usages.borrow();
+        if !usage.is_low() {
+            return;
+        }
+        // The guard of the previous era may have left a process that waits for this one.
+        self.socket_name = None;
+        self.reap_process().await;
+        let (health, resumption_bytes) = (&self.context.health, usage.get_resumption_bytes());
+        let message = format!(
+            "the volume of data_dir {} is full, so the replica has stopped, and the guard is using \
+             its disk_reserve_mib of {}; the replica starts once {} MiB are free beyond that",
+            self.context.data_directory.display(),
+            usage.reserve_bytes >> 20,
+            resumption_bytes >> 20
+        );
+        health.report(Duty::DiskSpace, Err(message));
+        usages.wait_for(|usage| usage.available_bytes >= resumption_bytes).await.ok();
+        health.report(Duty::DiskSpace, anyhow::Ok(()));
     }
 
     /// Waits for the exit of a process whose link is closed, and kills it if that takes too long.
@@ -132,9 +161,11 @@ impl Supervisor {
         connections
             .spawn(serve_link(inbound, self.routes.clone().merge(route(report, record_failure))));
         let Context { replica, guard, .. } = &self.context;
+        let mut usages = guard.disk_space.watch_usage();
         let hang = tokio::select! {
             error = replica.poll_process(client, &guard.health) => Some(error),
             _ = connections.join_next() => None,
+            _ = usages.wait_for(DiskUsage::is_low) => None,
         };
         replica.mark_absent();
         connections.shutdown().await;

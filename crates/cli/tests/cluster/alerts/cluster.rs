@@ -213,7 +213,9 @@ impl Cluster {
         // Each later alert must come from its own fault. Blocks are irregular here.
         let lasting =
             list_rules().filter(|it| it.has_window && self.fired_alerts.contains(it.name));
-        let names: Vec<_> = lasting.map(|rule| rule.name).chain(["BaseStalled"]).collect();
+        // Other programs share the machine's volume, and may be filling it.
+        let names: Vec<_> =
+            lasting.map(|rule| rule.name).chain(["BaseStalled", "DiskFilling"]).collect();
         let query = format!(r#"ALERTS{{alertname!~".*({})"}}"#, names.join("|"));
         self.mine_during(wait_until("every alert has ended", TIMEOUT, async || {
             let alerts = self.prometheus.run_query(&query).await?;

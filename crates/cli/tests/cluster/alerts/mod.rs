@@ -70,6 +70,8 @@ async fn cause_each_fault(era_2: Option<EraParameters>) -> Result<()> {
     let mut expected: BTreeSet<_> = list_rules().map(|rule| rule.name).collect();
     expected.retain(|name| era_2.is_some() || *name != "ReleasesBlocked");
     expected.remove("InvalidCertifiedBlock");
+    // It reads days of samples, which only deploy/alerts.test.yml has.
+    expected.remove("DiskFilling");
     assert_eq!(cluster.fired_alerts, expected);
     Ok(())
 }
