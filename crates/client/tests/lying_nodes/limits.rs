@@ -14,9 +14,9 @@ use tovana_client::{NodeClient, NodeEntry, WithdrawalRow};
 use tovana_protocol::*;
 use tovana_transport::serve_router;
 
-use crate::fixture::{Fixture, build_coin};
+use crate::fixture::Fixture;
 use crate::mock::Behaviour::Honest;
-use crate::mock::start_network;
+use crate::mock::{build_coin, start_network};
 use crate::{RECIPIENT, create_wallet};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -98,7 +98,7 @@ async fn rows_above_one_vault_each_pay_a_whole_base_fee() {
 #[tokio::test]
 async fn wallet_downloads_few_outputs_of_strangers_and_reports_its_whole_balance() {
     let fixture = Fixture::start().await;
-    fixture.admin.request_coins(vec![crate::mock::build_coin(200, 1); 5_000]).await.unwrap();
+    fixture.admin.request_coins(vec![build_coin(200, 1); 5_000]).await.unwrap();
     fixture.admin.mine_blocks(1).await.unwrap();
     let client = fixture.client.clone().with_timeout(tovana_client::DEFAULT_TIMEOUT);
     let wallet = tovana_client::Wallet::new(client, fixture.wallet.get_keys().clone());

@@ -22,6 +22,7 @@ async fn start_node(header: &CertifiedHeader, page: &StatementPage, is_honest: b
     };
     let router = Router::new()
         .route(route::FIND_HEADER.path, get(find_header))
+        .route(route::LIST_COMMITTEE_CHANGES.path, get(async || "[]"))
         .route(route::GET_PAST_BALANCE.path, get(async move || Json(balance)))
         .route(route::GET_STATEMENT_DIGEST.path, get(async || Json(digest)))
         .route(route::LIST_STATEMENT_ENTRIES.path, get(async || Json(page)));

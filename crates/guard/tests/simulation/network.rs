@@ -19,11 +19,11 @@ use tovana_protocol::base::{
 };
 use tovana_protocol::game::Statement;
 use tovana_protocol::{
-    Allocation, Amount, BaseHeight, Era, EraParameters, FormatVersion, Genesis, Member, Parameters,
-    Role, Signature, merkle,
+    Allocation, Amount, BaseHeight, Era, FormatVersion, Genesis, Member, Parameters, Role,
+    Signature, merkle,
 };
 use tovana_prover::{
-    Archive, ArchivedSegment, BlockOutline, History, HistoryError, State, get_era_program,
+    Archive, ArchivedSegment, BlockOutline, History, HistoryError, State, build_era_parameters,
 };
 use tovana_settlement::LogId;
 use tovana_state::Tree;
@@ -62,7 +62,7 @@ impl Network {
             keys.build_member(role, OutPoint { txid: first_block.txids[0].to_protocol(), vout })
         };
         let finality_key = BaseKey::from_secret(&[0xf1; 32]);
-        let era_2 = (era > Era::One).then(|| EraParameters::new(get_era_program(era).get_root()));
+        let era_2 = build_era_parameters(era);
         let parameters = Parameters::default();
         let genesis = Genesis {
             version: FormatVersion::V1,

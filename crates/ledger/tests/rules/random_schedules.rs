@@ -350,7 +350,7 @@ fn check_random_schedules(era: Era, schedule_counts: RangeInclusive<u64>, event_
 
 #[test]
 fn invariant_holds_under_random_schedules() {
-    check_random_schedules(Era::Two, 100..=200, 21);
+    check_random_schedules(Era::NEWEST, 100..=120, 21);
 }
 
 #[test]

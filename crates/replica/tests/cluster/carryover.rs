@@ -135,7 +135,7 @@ async fn a_head_that_is_a_takeover_certifies_no_receipt_and_gives_no_past_balanc
 /// The settled log takes the funds of user 1's first transfer, but not of its second.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_carried_action_that_fails_voids_no_later_receipt() {
-    let mut cluster = Cluster::configure_era(Era::Two, Default::default(), 1).await;
+    let mut cluster = Cluster::configure_era(Era::NEWEST, Default::default(), 1).await;
     cluster.start_node(0).await;
     let (replica, recipient) = (cluster.get_replica(0), Actor::User(2).get_address());
     let [first, second] = [(0, STARTING_BALANCE.0 + 1_000), (1, 1)].map(|(nonce, amount)| {

@@ -83,7 +83,7 @@ impl Cluster {
 
     /// Configures the operators, and a watcher after them, without starting any.
     pub async fn configure(parameters: Parameters, operator_count: u32) -> Self {
-        Self::configure_era(Era::Two, parameters, operator_count).await
+        Self::configure_era(Era::NEWEST, parameters, operator_count).await
     }
 
     pub async fn configure_era(era: Era, parameters: Parameters, operator_count: u32) -> Self {

@@ -108,7 +108,7 @@ async fn proposals_with_extreme_parent_views_stop_no_operator() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_reports_two_finalize_votes_and_the_ledger_slashes_their_signer() {
-    let mut cluster = Cluster::configure_era(Era::Two, Default::default(), 4).await;
+    let mut cluster = Cluster::configure_era(Era::NEWEST, Default::default(), 4).await;
     cast_votes(&mut cluster, |scheme, view| {
         (0..2).map(|parent_view| sign_votes(scheme, view + 2, parent_view)[1].clone()).collect()
     })

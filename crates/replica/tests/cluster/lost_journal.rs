@@ -88,7 +88,7 @@ async fn collect_first_vote(cluster: &mut Cluster, leader_index: usize) -> (Vote
 
 /// Returns the leader's status after a report of its two votes, and of two of each liar.
 async fn report_double_vote(liar_count: usize) -> MemberStatus {
-    let mut cluster = Cluster::configure_era(Era::Two, Default::default(), 4).await;
+    let mut cluster = Cluster::configure_era(Era::NEWEST, Default::default(), 4).await;
     cluster.tuning.proposal_timeout_ms = 60_000;
     MockPeer::start(&cluster, Vec::new()).await;
     let leader_index = find_first_leader(&mut cluster).await;

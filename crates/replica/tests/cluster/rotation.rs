@@ -10,7 +10,7 @@ const EPOCH_LENGTH: u32 = 20;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn newcomers_replace_operators_and_an_offline_client_verifies_their_receipts() {
-    replace_operators(Era::Two).await;
+    replace_operators(Era::NEWEST).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -55,7 +55,7 @@ struct Schedule<'a> {
 
 impl Fixture {
     fn start() -> Self {
-        let mut ledger = TestNetwork::from_era(Era::Two, Parameters::default(), 4, 1);
+        let mut ledger = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
         ledger.fund_genesis();
         let directory = tempfile::tempdir().unwrap();
         let (runtime, config) =
