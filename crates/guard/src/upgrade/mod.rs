@@ -531,7 +531,10 @@ mod tests {
         let mut network = TestNetwork::start();
         network.mine_commit();
         let era_2 = network.genesis.to_upgraded(schedule::get_era_start(&network.state).unwrap());
+        // The next commit needs a settled roster of era 2.
+        network.mine_blocks(1);
         network.settle_log();
+        network.mine_blocks(1);
         network.mine_commit_to(Era::Three);
         let era_3 = era_2.to_upgraded(schedule::get_era_start(&network.state).unwrap());
         assert_eq!(era_3.get_era(), Era::Three);

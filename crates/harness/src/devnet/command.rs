@@ -50,6 +50,7 @@ impl DevnetConfig {
             Some(given) if given.starts_with("without:") => {
                 Some(format!("{given},{CHALLENGER_SERVICES}"))
             }
+            Some(given) if given == "claims-only" => Some(format!("{given}:{CHALLENGER_SERVICES}")),
             given => given.cloned(),
         }
     }
