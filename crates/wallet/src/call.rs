@@ -15,8 +15,8 @@ use tovana_protocol::{
 };
 
 use crate::{
-    AccountView, Engine, Error, Event, ExecutedAction, Method, OnEvent, Outcome, Proof, Record,
-    Report, Signer, State, Store, Transport,
+    AccountView, Engine, Error, Event, ExecutedAction, Kind, Method, OnEvent, Outcome, Proof,
+    Record, Report, Signer, State, Store, Transport,
 };
 
 /// Held while a nonce is selected and until its operation has an answer.
@@ -249,6 +249,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let outcome = match error {
             _ if record.is_finished() => failure.map_or(Outcome::Paid, Outcome::Failed),
             Some(error) => Outcome::Open(error),
+            None if record.unlisted_state.is_some() && record.get_kind() != Kind::Transfer => {
+                Outcome::Open(Error::Unlisted)
+            }
             None if record.list_states().any(State::is_due) => Outcome::Open(Error::Unexecuted),
             None => Outcome::Open(Error::Pending),
         };

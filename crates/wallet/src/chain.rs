@@ -127,9 +127,38 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         }
     }
 
+    /// Whether the last payment in `record`, which is that of `key`, is a marker.
+    pub(crate) async fn ends_with_marker(
+        &self,
+        key: IdempotencyKey,
+        record: PaymentRecord,
+    ) -> Result<bool, Error> {
+        let (address, digest) = (self.get_address(), Some(record.chain_digest));
+        if read_link(&build_marker(address, key, Digest::ZERO)).map(|(_, end)| end) == digest {
+            return Ok(true);
+        }
+        let executed = self.transport.read_nonce(record.nonce).await?;
+        Ok(executed.is_some_and(|ExecutedAction { signed, .. }| {
+            read_terms(&signed.action) == Some(build_marker_terms(address))
+                && read_link(&signed.action).map(|(_, end)| end) == digest
+        }))
+    }
+
     pub(crate) async fn refresh_chain(&self, record: &mut Record) -> Result<(), Error> {
         let Method::Chained { key, legacy_nonce, mut chain } = record.method else { return Ok(()) };
-        let Some(key_record) = self.transport.read_key(key).await?.record else {
+        let read = self.transport.read_key(key).await?;
+        // Without a proof, the record may be older than the receipts that the rows reflect.
+        let last_nonce = record
+            .rows
+            .iter()
+            .filter_map(|row| match row.state {
+                State::Paid(proof) => row.identity.and(proof.nonce),
+                _ => None,
+            })
+            .max();
+        let Some(key_record) =
+            read.record.filter(|it| read.is_proved || Some(it.nonce) >= last_nonce)
+        else {
             return self.apply_legacy_cancellation(record).await;
         };
         let (links, start) = self.read_links(key_record, chain.end).await?;
@@ -145,9 +174,11 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         chain.end = Some(key_record.chain_digest);
         record.method = Method::Chained { key, legacy_nonce, chain };
         match chain.foreign_nonce {
+            // The key is that of withdrawals, some of which have executed.
+            Some(_) if chain.lists_rows => {}
             _ if chain.has_marker => record.fail_due_rows(&Failure::Cancelled),
             // The other version of a file may yet pay a row of this one, so only a marker ends that.
-            Some(nonce) if record.rows.len() == 1 && !chain.lists_rows => {
+            Some(nonce) if record.rows.len() == 1 => {
                 record.fail_due_rows(&Failure::KeyReused { nonce });
             }
             _ => {}
@@ -245,16 +276,6 @@ pub(crate) fn read_terms(action: &Action) -> Option<Terms> {
 fn read_link(action: &Action) -> Option<(PaymentIdentity, Digest)> {
     let Action::Pay(payment) = action else { return None };
     Some((payment.identity, payment.compute_chain_digest()))
-}
-
-/// Whether `digest` is the record of `key` after a marker that followed `previous`.
-pub(crate) fn is_marker(
-    sender: Address,
-    key: IdempotencyKey,
-    previous: Digest,
-    digest: Digest,
-) -> bool {
-    read_link(&build_marker(sender, key, previous)).is_some_and(|(_, end)| end == digest)
 }
 
 fn build_marker(sender: Address, key: IdempotencyKey, previous: Digest) -> Action {

@@ -71,12 +71,20 @@ impl ClientTransport {
         Ok(None)
     }
 
-    /// A quorum can certify any operation, but cannot forge the account's signature.
     async fn find_logged(&self, nonce: u64) -> Result<Option<ExecutedAction>, ClientError> {
-        let Some(receipt) = self.get_client().get_receipt_by_nonce(self.address, nonce).await?
-        else {
-            return Ok(None);
-        };
+        self.verify_action(
+            nonce,
+            self.get_client().get_receipt_by_nonce(self.address, nonce).await?,
+        )
+    }
+
+    /// A quorum can certify any operation, but cannot forge the account's signature.
+    fn verify_action(
+        &self,
+        nonce: u64,
+        receipt: Option<Receipt>,
+    ) -> Result<Option<ExecutedAction>, ClientError> {
+        let Some(receipt) = receipt else { return Ok(None) };
         match receipt.operation.clone() {
             Operation::Signed(signed) if signed.verify_signature(self.get_network_id()) => {
                 Ok(Some(ExecutedAction {
@@ -286,7 +294,13 @@ impl Transport for ClientTransport {
         };
         let mut signed = None;
         if needs_action {
-            let logged = self.find_logged(nonce).await.ok().flatten().map(|it| it.signed);
+            // It only shows what the account has signed, so it needs no custody.
+            let receipt = self.get_client().find_certified_action(self.address, nonce).await;
+            let logged = self
+                .verify_action(nonce, receipt.ok().flatten())
+                .ok()
+                .flatten()
+                .map(|it| it.signed);
             signed = logged.filter(|it| it.action.get_withdrawal().is_some());
         }
         if needs_action && signed.is_none() {

@@ -9,9 +9,7 @@ use tovana_protocol::Address;
 
 use crate::call::{Call, format_origin_lock, format_payment_lock};
 use crate::chain::Chain;
-use crate::identifier::{
-    BASE_PAYMENT_PREFIX, DEPOSIT_PREFIX, has_generated_form, parse_transfer_id,
-};
+use crate::identifier::{is_local_id, parse_transfer_id};
 use crate::pipeline::Pipeline;
 use crate::plan::Origin;
 use crate::{
@@ -231,7 +229,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         match record.get_kind() {
             _ if record.is_finished() || record.is_cancelling => {}
             Kind::Transfer => nonce = self.check_transfers(record).await?.1.nonce,
-            Kind::Withdrawal | Kind::Exit => self.try_refresh_withdrawals(record).await,
+            Kind::Withdrawal | Kind::Exit => self.check_locks(record, true).await?,
             Kind::Deposit | Kind::BasePayment => {}
         }
         self.pay_record(record, nonce, renews).await
@@ -252,10 +250,9 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
 
     /// Returns a record without rows for a payment that is not stored here.
     fn build_unlisted(&self, id: &str) -> Result<Record, Error> {
-        let is_local = [DEPOSIT_PREFIX, BASE_PAYMENT_PREFIX].map(|it| has_generated_form(id, it));
         let method = match parse_transfer_id(id) {
             Some((first_nonce, salt)) => Method::Salted { first_nonce, salt },
-            None if is_local.contains(&true) || !self.has_identities() => {
+            None if is_local_id(id) || !self.has_identities() => {
                 return Err(Error::UnknownId(id.to_owned()));
             }
             None => {
@@ -317,7 +314,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         self.is_key_used(text).await?.then_some(()).ok_or(error.into())
     }
 
-    async fn is_key_used(&self, text: &str) -> Result<bool, Error> {
+    pub(crate) async fn is_key_used(&self, text: &str) -> Result<bool, Error> {
         if self.engine.store.load_record(text).await?.is_some() {
             return Ok(true);
         }

@@ -36,6 +36,8 @@ pub enum Error {
     UnknownId(String),
     #[error("it has not executed, and nothing on the ledger has ended it")]
     Unexecuted,
+    #[error("a row has executed, and only a repeat with its terms or its file shows all rows")]
+    Unlisted,
     #[error("it has executed, and its base transaction is not final yet")]
     Pending,
     #[error(
@@ -62,9 +64,11 @@ impl Error {
             Self::Unreported { .. } => ErrorCode::DuplicatePayment,
             Self::KeyReused { .. } => ErrorCode::IdempotencyKeyReused,
             Self::UnknownId(_) => ErrorCode::NotFound,
-            Self::Unexecuted | Self::Pending | Self::Expired { .. } | Self::ConnectorUsed => {
-                ErrorCode::Timeout
-            }
+            Self::Unexecuted
+            | Self::Unlisted
+            | Self::Pending
+            | Self::Expired { .. }
+            | Self::ConnectorUsed => ErrorCode::Timeout,
             Self::NonceHeld { .. } | Self::UncertainBalance(_) => ErrorCode::Unavailable,
         })
     }

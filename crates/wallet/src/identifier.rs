@@ -5,6 +5,8 @@ use tovana_protocol::Salt;
 pub(crate) const WITHDRAWAL_PREFIX: &str = "withdrawal-";
 pub(crate) const DEPOSIT_PREFIX: &str = "deposit-";
 pub(crate) const BASE_PAYMENT_PREFIX: &str = "base-";
+/// A withdrawal of era 1, which has no key.
+pub(crate) const UNKEYED_PREFIX: &str = "unkeyed-";
 const TRANSFER_PREFIX: &str = "transfer-";
 const LEGACY_PREFIX: &str = "legacy-";
 
@@ -19,17 +21,20 @@ pub(crate) fn parse_transfer_id(id: &str) -> Option<(u64, Salt)> {
     (format_transfer_id(nonce, salt) == id).then_some((nonce, salt))
 }
 
-/// Whether `id` has `prefix`, and then a salt.
-pub(crate) fn has_generated_form(id: &str, prefix: &str) -> bool {
+/// Whether the wallet has chosen `id` for a payment that no ledger knows under it. As a key in
+/// another store, it would pay again.
+pub(crate) fn is_local_id(id: &str) -> bool {
+    let prefixes = [UNKEYED_PREFIX, DEPOSIT_PREFIX, BASE_PAYMENT_PREFIX];
+    id.starts_with(LEGACY_PREFIX) || prefixes.iter().any(|prefix| has_generated_form(id, prefix))
+}
+
+fn has_generated_form(id: &str, prefix: &str) -> bool {
     id.strip_prefix(prefix).and_then(parse_salt).is_some()
 }
 
 /// Whether the wallet has chosen `id`, so that the user may never have seen it.
 pub(crate) fn is_generated_id(id: &str) -> bool {
-    let prefixes = [WITHDRAWAL_PREFIX, DEPOSIT_PREFIX, BASE_PAYMENT_PREFIX];
-    id.starts_with(LEGACY_PREFIX)
-        || parse_transfer_id(id).is_some()
-        || prefixes.iter().any(|prefix| has_generated_form(id, prefix))
+    is_local_id(id) || parse_transfer_id(id).is_some() || has_generated_form(id, WITHDRAWAL_PREFIX)
 }
 
 fn parse_salt(text: &str) -> Option<Salt> {

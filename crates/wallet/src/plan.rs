@@ -10,7 +10,8 @@ use tovana_protocol::{Amount, Salt};
 use crate::call::{Call, format_origin_lock};
 use crate::chain::Chain;
 use crate::identifier::{
-    BASE_PAYMENT_PREFIX, DEPOSIT_PREFIX, WITHDRAWAL_PREFIX, parse_transfer_id,
+    BASE_PAYMENT_PREFIX, DEPOSIT_PREFIX, UNKEYED_PREFIX, WITHDRAWAL_PREFIX, is_local_id,
+    parse_transfer_id,
 };
 use crate::{
     AccountView, Error, Failure, Kind, Method, Payee, Record, Request, Row, Signer, State, Store,
@@ -116,6 +117,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         if stored.is_none() {
             self.check_era(&request)?;
             if let Some(key) = &request.key {
+                // A released wallet may have paid under a user's key of this form.
+                if is_local_id(key) && !self.is_key_used(key).await? {
+                    return Err(Error::InvalidRequest(format!(
+                        "the idempotency key is {key:?}, which has the form of an identifier that only \
+                         its own wallet directory knows; resume it there, or choose another key"
+                    )));
+                }
                 self.check_key_spelling(key).await?;
             }
         }
@@ -183,7 +191,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let generate_id = |prefix| format!("{prefix}{}", self.generate_salt());
         let id = request.key.clone().unwrap_or_else(|| match request.kind {
             Kind::Transfer => String::new(),
-            Kind::Withdrawal | Kind::Exit => generate_id(WITHDRAWAL_PREFIX),
+            Kind::Withdrawal | Kind::Exit if self.has_identities() => {
+                generate_id(WITHDRAWAL_PREFIX)
+            }
+            Kind::Withdrawal | Kind::Exit => generate_id(UNKEYED_PREFIX),
             Kind::Deposit => generate_id(DEPOSIT_PREFIX),
             Kind::BasePayment => generate_id(BASE_PAYMENT_PREFIX),
         });

@@ -49,14 +49,14 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             locks.push(self.lock_payment(&record.id).await?);
         }
         self.save_record(record).await?;
-        self.submit_salted(record, first_nonce).await
+        self.submit_salted(record, first_nonce, true).await
     }
 
     /// Pays or cancels a transfer that has its identifier.
     pub(crate) async fn resume_salted(&self, record: &mut Record) -> Result<(), Error> {
         let _lock = self.acquire_lock(NONCE_LOCK).await?;
         let nonce = self.refresh_salted(record).await?;
-        self.submit_salted(record, nonce).await
+        self.submit_salted(record, nonce, false).await
     }
 
     /// Examines the used nonces of the window, and returns the first that may be unused.
@@ -71,7 +71,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
     }
 
     /// Other operations have used the nonces of the window below `nonce`.
-    async fn submit_salted(&self, record: &mut Record, mut nonce: u64) -> Result<(), Error> {
+    async fn submit_salted(
+        &self,
+        record: &mut Record,
+        mut nonce: u64,
+        is_new: bool,
+    ) -> Result<(), Error> {
         let Method::Salted { salt, .. } = record.method else { return Ok(()) };
         while !record.is_finished() {
             let terms = match record.rows.first() {
@@ -82,7 +87,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             let entropy =
                 identity.map_or(derive_entropy(salt), |_| self.transport.generate_entropy());
             let signed = self.sign_action(nonce, build_transfer(&terms, identity), entropy).await?;
-            let mut batch = self.submit_signed(vec![self.register_action(signed)]).await;
+            let sent = self.register_action(signed);
+            // In era 1 every call creates the same operation, so only the first counts it as its own.
+            if identity.is_none() && !is_new {
+                self.progress.lock().own_ids.clear();
+            }
+            let mut batch = self.submit_signed(vec![sent]).await;
             let executed = match batch.end {
                 BatchEnd::Conflict(error) | BatchEnd::Stopped(error) if !is_nonce_used(&error) => {
                     return Err(error.into());

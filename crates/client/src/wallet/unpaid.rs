@@ -34,7 +34,7 @@ impl Client {
         }
         unpaid.sort_by_key(|listed| listed.nonce);
         let add_action = async |listed: UnpaidWithdrawal| {
-            let receipt = self.get_receipt_by_nonce(sender, listed.nonce).await.ok().flatten();
+            let receipt = self.find_certified_action(sender, listed.nonce).await.ok().flatten();
             // Nodes could otherwise have the wallet sign a withdrawal to their own key.
             match receipt.map(|receipt| receipt.operation) {
                 Some(Operation::Signed(signed))

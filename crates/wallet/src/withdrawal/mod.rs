@@ -28,12 +28,10 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             return Err(Error::KeyReused { id: record.id.clone() });
         };
         let refresh = async {
-            match (is_new, is_forced) {
-                (true, _) => {}
-                (false, true) => self.try_refresh_withdrawals(record).await,
-                (false, false) => self.refresh_withdrawals(record).await?,
+            match is_new {
+                true => Ok(()),
+                false => self.check_locks(record, is_forced).await,
             }
-            Ok::<_, Error>(())
         };
         let (account, result) = join(self.transport.read_account(false), refresh).await;
         let mut account = result.and(account.map_err(Error::from))?;
@@ -64,6 +62,28 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             self.check_balance(&mut account, quote.total).await?;
         }
         Ok((quote, account))
+    }
+
+    /// Refreshes `record`, and fails if another version of it has the lock. A row's key makes it safe
+    /// to send without that read, which one lying watcher can fail, so `is_optional` ignores its errors.
+    pub(crate) async fn check_locks(
+        &self,
+        record: &mut Record,
+        is_optional: bool,
+    ) -> Result<(), Error> {
+        let refresh = self.refresh_all_rows(record);
+        let locks = match is_optional {
+            true => self
+                .run_within(self.get_exit_delay(), refresh)
+                .await
+                .and_then(Result::ok)
+                .unwrap_or_default(),
+            false => refresh.await?,
+        };
+        match record.rows.iter().any(|row| outcome::is_locked_out(row, &locks)) {
+            true => Err(Error::KeyReused { id: record.id.clone() }),
+            false => Ok(()),
+        }
     }
 
     /// Other users' bids set the quote, and a program does not confirm it. So only a `given` fee may

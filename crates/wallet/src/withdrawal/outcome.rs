@@ -8,7 +8,7 @@ use tovana_protocol::{Amount, BaseHeight, Digest, PaymentIdentity, SignedAction}
 
 use super::keys::{derive_owner, get_lock, get_row_key, hash_terms, read_row};
 use crate::call::{Call, NONCE_LOCK, run_concurrently};
-use crate::chain::{build_transfer, is_marker};
+use crate::chain::build_transfer;
 use crate::pipeline::BatchEnd;
 use crate::{
     Attempt, Error, Failure, KeyRead, Method, Payee, Proof, Record, Row, Signer, State, Store,
@@ -19,42 +19,65 @@ use crate::{
 /// ledger sees a Payout a few blocks after the wallet does.
 const RECENT_RECORD_COUNT: usize = 256;
 
-type LockReads = HashMap<IdempotencyKey, KeyRead>;
+type LockReads = HashMap<IdempotencyKey, LockRead>;
+
+#[derive(Clone, Copy)]
+pub(super) struct LockRead {
+    read: KeyRead,
+    is_marked: bool,
+}
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
-    /// A row's key makes it safe to send without this read, which one lying watcher can fail.
-    pub(crate) async fn try_refresh_withdrawals(&self, record: &mut Record) {
-        let refresh = self.refresh_withdrawals(record);
-        if let Some(Err(error)) = self.run_within(self.get_exit_delay(), refresh).await {
-            tracing::warn!(%error, "cannot read the outcome of earlier attempts");
-        }
+    pub(crate) async fn refresh_withdrawals(&self, record: &mut Record) -> Result<(), Error> {
+        self.refresh_all_rows(record).await.map(drop)
     }
 
-    pub(crate) async fn refresh_withdrawals(&self, record: &mut Record) -> Result<(), Error> {
-        self.refresh_rows(record.rows.iter_mut().collect()).await.map(drop)
+    pub(super) async fn refresh_all_rows(&self, record: &mut Record) -> Result<LockReads, Error> {
+        let is_file = is_file(record);
+        self.refresh_rows(record.rows.iter_mut().collect(), is_file).await
     }
 
     /// The locks are read first, so a row that then has no record did not execute before them.
-    pub(super) async fn refresh_rows(&self, mut rows: Vec<&mut Row>) -> Result<LockReads, Error> {
+    pub(super) async fn refresh_rows(
+        &self,
+        mut rows: Vec<&mut Row>,
+        is_file: bool,
+    ) -> Result<LockReads, Error> {
         rows.retain(|row| row.state.is_open());
         let due_rows = rows.iter().filter(|row| row.state.is_due());
         let keys = Vec::from_iter(HashSet::<_>::from_iter(
             due_rows.filter_map(|row| Some(get_lock(row)?.0)),
         ));
-        let reads =
-            run_concurrently(keys.iter().map(|&key| self.transport.read_key(key)).collect()).await;
+        let reads = run_concurrently(keys.iter().map(|&key| self.read_lock(key)).collect()).await;
         let locks = keys.into_iter().zip(reads).map(|(key, read)| Ok((key, read?)));
         let locks = locks.collect::<Result<LockReads, Error>>()?;
-        let results =
-            run_concurrently(rows.into_iter().map(|row| self.refresh_row(row, &locks)).collect());
+        let results = run_concurrently(
+            rows.into_iter().map(|row| self.refresh_row(row, &locks, is_file)).collect(),
+        );
         results.await.into_iter().collect::<Result<(), _>>().map(|()| locks)
     }
 
-    async fn refresh_row(&self, row: &mut Row, locks: &LockReads) -> Result<(), Error> {
+    async fn read_lock(&self, key: IdempotencyKey) -> Result<LockRead, Error> {
+        let read = self.transport.read_key(key).await?;
+        // The owner of a file's lock has the prefix of a generated key.
+        let is_marked =
+            match read.record.filter(|it| !IdempotencyKey(it.chain_digest).is_generated()) {
+                Some(record) => self.ends_with_marker(key, record).await?,
+                None => false,
+            };
+        Ok(LockRead { read, is_marked })
+    }
+
+    async fn refresh_row(
+        &self,
+        row: &mut Row,
+        locks: &LockReads,
+        is_file: bool,
+    ) -> Result<(), Error> {
         if row.state.is_due() {
             match get_lock(row) {
                 Some((key, owner)) => {
-                    self.refresh_keyed_row(row, (key, owner), locks[&key]).await?
+                    self.refresh_keyed_row(row, (key, owner), locks[&key], is_file).await?
                 }
                 None => self.refresh_unkeyed_row(row).await?,
             }
@@ -75,6 +98,7 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             it.has_signature && it.confirmation_count >= self.get_parameters().confirmations
         });
         let (txid, fee) = (payout.map(|it| it.txid), attempt.as_ref().map(|it| it.withdrawal.fee));
+        let fee = fee.filter(|_| payout.is_some_and(|it| it.has_signature));
         let proof = Proof { nonce: Some(nonce), operation_id: None, txid, fee };
         match recorded.map(|it| it.state) {
             _ if is_final => row.state = State::Paid(proof),
@@ -95,7 +119,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         &self,
         row: &mut Row,
         (lock_key, owner): (IdempotencyKey, Digest),
-        lock: KeyRead,
+        LockRead { read: lock, is_marked }: LockRead,
+        is_file: bool,
     ) -> Result<(), Error> {
         let (key, digest) = match get_row_key(row) {
             Some(key) => (key, hash_terms(key, &row.terms)),
@@ -106,24 +131,25 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let is_unused = lock.record.is_none() && row.state == State::Open;
         let read =
             if key == lock_key || is_unused { lock } else { self.transport.read_key(key).await? };
-        let (key, record, is_proved) = match (read.record, lock.record) {
+        // An unproved read may be older than the other, and the unsettled log may hold the row.
+        let is_proved = lock.is_proved && read.is_proved;
+        let (record, is_cancelled) = match (read.record, lock.record) {
             (Some(record), _) if record.chain_digest == digest => {
                 return self.mark_as_executed(row, record.nonce).await;
             }
-            (Some(record), _) if key != lock_key => (key, record, read.is_proved),
-            (_, Some(record)) if record.chain_digest != owner => {
-                (lock_key, record, lock.is_proved && read.is_proved)
+            (Some(record), _) if is_proved && key != lock_key => {
+                (record, self.ends_with_marker(key, record).await?)
+            }
+            // The other version of a file may yet pay a row of this one, so only a marker ends that.
+            (_, Some(record))
+                if is_proved && record.chain_digest != owner && (is_marked || !is_file) =>
+            {
+                (record, is_marked)
             }
             _ => return Ok(()),
         };
-        // An unproved read may be older than the other, and the unsettled log may hold the row.
-        if is_proved {
-            let is_cancelled = [Digest::ZERO, owner]
-                .into_iter()
-                .any(|previous| is_marker(self.get_address(), key, previous, record.chain_digest));
-            let failure = Failure::KeyReused { nonce: record.nonce };
-            row.state = State::Failed(if is_cancelled { Failure::Cancelled } else { failure });
-        }
+        let failure = Failure::KeyReused { nonce: record.nonce };
+        row.state = State::Failed(if is_cancelled { Failure::Cancelled } else { failure });
         Ok(())
     }
 
@@ -184,15 +210,15 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let mut start = self.transport.get_time();
         let mut due_count = usize::MAX;
         loop {
-            let locks = self.refresh_rows(record.rows.iter_mut().collect()).await?;
+            let locks = self.refresh_all_rows(record).await?;
             let due_rows: Vec<_> = record.rows.iter().filter(|row| row.state.is_due()).collect();
             let Some(row) = due_rows.first() else { return Ok(()) };
             if std::mem::replace(&mut due_count, due_rows.len()) > due_rows.len() {
                 start = self.transport.get_time();
             }
             let cause = match (get_lock(row), row.state.get_attempt()) {
-                (Some((key, owner)), _) => match locks[&key].record.map(|it| it.chain_digest) {
-                    Some(digest) if digest != owner => "no node proves the cancellation".to_owned(),
+                (Some((key, _)), _) => match locks[&key].read.record.map(|it| it.chain_digest) {
+                    _ if locks[&key].is_marked => "no node proves the cancellation".to_owned(),
                     previous => self.append_marker(key, previous.unwrap_or(Digest::ZERO)).await?,
                 },
                 (None, Some(attempt)) => self.revoke_nonce(attempt).await?,
@@ -255,7 +281,8 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
                 executed.into_iter().for_each(|it| add_row(&mut rows, &it.signed, end));
             }
         }
-        record.unlisted_state.take_if(|_| is_complete(&rows));
+        // A marker has ended the other rows, but an exit that has executed may be among them.
+        record.unlisted_state = (!is_complete(&rows)).then_some(State::Open);
         record.rows = rows.into_iter().rev().collect();
         record.method = Method::Withdrawal { fee, is_forced: false };
         self.refresh_withdrawals(record).await
@@ -302,6 +329,19 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             Record::new("untracked".to_owned(), Method::Withdrawal { fee, is_forced }, rows);
         Ok(Some(record).filter(|record| !record.rows.is_empty()))
     }
+}
+
+/// Whether several rows share one lock, so that another version of them may have taken it.
+pub(super) fn is_file(record: &Record) -> bool {
+    matches!(record.rows.as_slice(), [first, second, ..] if get_lock(first) == get_lock(second))
+}
+
+/// Whether `row` is due, and cannot execute because its lock has another owner or a marker.
+pub(super) fn is_locked_out(row: &Row, locks: &LockReads) -> bool {
+    let is_taken = |(key, owner)| {
+        locks.get(&key).and_then(|it| it.read.record).is_some_and(|it| it.chain_digest != owner)
+    };
+    row.state.is_due() && get_lock(row).is_some_and(is_taken)
 }
 
 fn read_attempt(signed: &SignedAction, height: BaseHeight) -> Option<Box<Attempt>> {

@@ -11,9 +11,10 @@ use futures::future::{Either, join, select};
 use parking_lot::Mutex;
 use tovana_client::{ClientError, WithdrawalProgress};
 use tovana_protocol::base::Txid;
-use tovana_protocol::{Amount, BaseHeight};
+use tovana_protocol::{Amount, BaseHeight, Withdrawal};
 
 use super::keys::{build_action, get_lock, has_record};
+use super::outcome::{is_file, is_locked_out};
 use crate::call::{Call, NONCE_LOCK, run_concurrently};
 use crate::identifier::is_generated_id;
 use crate::pipeline::{Batch, BatchEnd};
@@ -40,8 +41,8 @@ struct Track {
     error: Option<Error>,
     /// Whether the call may give it a new attempt.
     may_attempt: bool,
-    /// Whether the attempt that has executed, or may execute, is this call's.
-    is_own: bool,
+    /// The attempt that this call has signed, until the call sees its final Payout.
+    own_withdrawal: Option<Withdrawal>,
     /// Whether it may be posted. An exit waits until the log has had the chance to decide its key.
     is_postable: bool,
     /// Whether a confirmed transaction pays its attempt.
@@ -90,10 +91,13 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
             };
         let tracks;
         (*record, tracks) = run.shared.into_inner();
-        let rows = || record.rows.iter().zip(&tracks);
-        self.progress.lock().paid_count += rows()
-            .filter(|(row, track)| track.is_own && matches!(row.state, State::Paid(_)))
-            .count();
+        for (row, track) in record.rows.iter().zip(&tracks) {
+            if let (State::Paid(_), Some(own)) = (&row.state, &track.own_withdrawal)
+                && let Ok(Some(payout)) = self.transport.find_payout(own, BaseHeight(0)).await
+            {
+                self.progress.lock().paid_count += usize::from(payout.has_signature);
+            }
+        }
         let mut errors = record.rows.iter().zip(tracks).filter(|(row, _)| row.state.is_open());
         result.and(errors.find_map(|(_, track)| track.error).map_or(Ok(()), Err))
     }
@@ -124,7 +128,9 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 self.submit_exits(nonce_lock).await?;
             } else if tip < end
                 || !self
-                    .list_rows(|_, track| track.post_height.is_none() && track.is_own)
+                    .list_rows(|_, track| {
+                        track.post_height.is_none() && track.own_withdrawal.is_some()
+                    })
                     .is_empty()
             {
                 is_refused = !self.submit_rows(nonce_lock).await?;
@@ -177,7 +183,7 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
             self.update_row(index, |row, track| {
                 row.state = record.rows[index].state.clone();
                 *track = Track {
-                    is_own: true,
+                    own_withdrawal: row.state.get_attempt().map(|it| it.withdrawal.clone()),
                     is_postable: !self.is_forced,
                     may_attempt: track.may_attempt,
                     ..Track::default()
@@ -250,8 +256,6 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
             let attempt =
                 submitted.state.get_attempt().map(|it| Box::new(Attempt { nonce, ..it.clone() }));
             self.update_row(*index, |row, track| {
-                // A signature without entropy is the same operation in every call.
-                track.is_own |= get_lock(row).is_some();
                 (row.state, track.is_postable) = (State::Executed { nonce, attempt }, true);
             });
             if let Some(receipt) = executed.receipt {
@@ -287,25 +291,18 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 run_concurrently(rows.iter().map(|it| self.is_connector_used(&it.1)).collect())
                     .await;
         }
-        let (tip, previous) = (transport.read_base_tip().await?, rows.clone());
-        let locks = self.call.refresh_rows(rows.iter_mut().map(|(_, row)| row).collect()).await?;
+        let tip = transport.read_base_tip().await?;
+        let is_file = is_file(&self.shared.lock().0);
+        let locks =
+            self.call.refresh_rows(rows.iter_mut().map(|(_, row)| row).collect(), is_file).await?;
         for (position, entry @ (index, read)) in rows.iter().enumerate() {
-            let old_attempt = previous[position].1.state.get_attempt();
-            self.update_row(*index, |row, track| {
-                if let State::Executed { attempt, .. } = &read.state {
-                    track.is_own &= attempt.as_ref().map(|it| &it.withdrawal)
-                        == old_attempt.map(|it| &it.withdrawal);
-                }
-                row.clone_from(read);
-            });
+            self.update_row(*index, |row, _| row.clone_from(read));
             let State::Attempted(attempt) = &read.state else { continue };
             let required = read
                 .terms
                 .amount
                 .saturating_add(self.call.compute_row_fee(read, attempt.withdrawal.fee));
-            let is_lock_taken = get_lock(read).is_some_and(|(key, owner)| {
-                locks[&key].record.is_some_and(|it| it.chain_digest != owner)
-            });
+
             let id = self.shared.lock().0.id.clone();
             self.update_row(*index, |_, track| {
                 track.has_failed_post = track.post_height.is_some() && track.post_height < imported;
@@ -315,7 +312,7 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 if let Some(balance) = balance.filter(|_| track.unfunded_count > 1) {
                     track.error =
                         Some(ClientError::InsufficientBalance { balance, required }.into());
-                } else if is_lock_taken {
+                } else if is_locked_out(read, &locks) {
                     track.error = Some(Error::KeyReused { id });
                 }
             });
@@ -446,7 +443,10 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
         if row.state.is_due() {
             let (mut read, timeout) = (row.clone(), self.call.get_exit_delay());
             let check = async {
-                (self.is_connector_used(row).await, self.call.refresh_rows(vec![&mut read]).await)
+                (
+                    self.is_connector_used(row).await,
+                    self.call.refresh_rows(vec![&mut read], true).await,
+                )
             };
             let is_shared =
                 matches!(self.call.run_within(timeout, check).await, Some((true, Ok(_))));
@@ -460,7 +460,12 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 _ => {}
             }
         }
-        self.update_row(index, |row, _| row.state = State::Paid(proof));
+        self.update_row(index, |row, track| {
+            let paid = row.state.get_attempt().map(|it| &it.withdrawal);
+            let is_own = track.own_withdrawal.take_if(|own| Some(&*own) == paid).is_some();
+            self.call.progress.lock().paid_count += usize::from(is_own);
+            row.state = State::Paid(proof);
+        });
     }
 
     async fn post_row(
