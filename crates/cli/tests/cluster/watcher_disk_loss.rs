@@ -7,7 +7,6 @@ use anyhow::ensure;
 use bitcoin::{OutPoint, Txid};
 use tovana_bridge::compute_claim_txid;
 use tovana_chain::ToBitcoin;
-use tovana_client::Client;
 use tovana_client::api::route;
 use tovana_dispute::graph::challenge::VERDICT_VOUT;
 use tovana_harness::devnet::{Devnet, DevnetConfig};
@@ -44,7 +43,7 @@ pub fn build_config(fixture: &Fixture) -> DevnetConfig {
 
 /// Returns a new vault that the cheater signed.
 pub async fn deposit_vault(devnet: &Devnet) -> anyhow::Result<Vault> {
-    let client = Client::new(devnet.network.clone())?;
+    let client = devnet.build_client()?;
     let users = Users::new(&client, &HistoryWriter::create(&devnet.config.directory)?)?;
     wait_for("the cheater signs a deposit", TIMEOUT, async || {
         let mut record = users.deposit(0, Amount(1_000_000)).await?;

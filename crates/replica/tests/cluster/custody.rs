@@ -271,20 +271,21 @@ async fn a_node_signs_no_head_that_is_far_behind_the_base_ledger() {
 /// An exit reads the account's last action from the watchers, of which one may withhold its signature.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_with_no_quorum_serves_its_own_copy_only_to_a_request_without_custody() {
+    const SURVIVOR: usize = 2;
     let mut cluster = Cluster::configure(Parameters::default(), 1).await;
+    cluster.add_node(Actor::Watcher(1));
     cluster.start_all().await;
     let receipts = cluster.execute_transfers(0, 1).await;
-    cluster.assert_proved(1, &receipts).await;
-    for index in [0, 1] {
+    cluster.assert_proved(SURVIVOR, &receipts).await;
+    for index in 0..=SURVIVOR {
         cluster.stop_node(index).await;
     }
-    cluster.start_node(1).await;
-    let (client, sender) = (cluster.build_client([1]), Actor::User(0).get_address());
+    cluster.start_node(SURVIVOR).await;
+    let (client, sender) = (cluster.build_client([1, SURVIVOR]), Actor::User(0).get_address());
     assert!(client.find_certified_action(sender, 0).await.unwrap().is_some());
-    assert!(client.get_receipt_by_nonce(sender, 0).await.unwrap().is_some());
-    let (route, request) =
-        (&route::GET_RECEIPT_BY_NONCE, build_request(&[Actor::Watcher(0), Actor::Watcher(1)]));
-    let response =
-        client.get_nodes()[0].call_with_custody(route, &[&sender, &0], &(), &request).await;
-    assert_unavailable(&response.unwrap_err());
+    let client = client.with_timeout(Duration::ZERO);
+    client.get_receipt_by_nonce(sender, 0).await.unwrap_err();
+
+    cluster.start_node(1).await;
+    wait_for(async { while client.get_receipt_by_nonce(sender, 0).await.is_err() {} }).await;
 }
