@@ -1,4 +1,4 @@
-"""Devnets that tests share. TOVANA_EXECUTABLE overrides the debug build."""
+"""Devnets that the tests of one file share. TOVANA_EXECUTABLE overrides the debug build."""
 
 import json
 import os
@@ -75,7 +75,7 @@ def start_devnet(directory: Path, options: str) -> Iterator[Devnet]:
             process.terminate()
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
     with start_devnet(tmp_path_factory.mktemp("devnet"), DEVNET_OPTIONS) as devnet:
         yield devnet
@@ -92,7 +92,7 @@ def network_id(devnet: Devnet) -> bytes:
     return bytes.fromhex(devnet.run_wallet("address")["network_id"])
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def activity(devnet: Devnet) -> dict[str, Any]:
     """A finished payment and withdrawal of account 0."""
     recipient = devnet.list_nodes("operator")[0]["address"]
