@@ -5,10 +5,11 @@ use std::sync::Arc;
 use tokio::sync::Notify;
 use tovana_circuit::{Asserter, Statement};
 use tovana_dispute::{ChannelPhase, Claimant};
+use tovana_protocol::Genesis;
 
 use super::chain_view::ChainView;
 use super::games::{play_moves, prepare_game};
-use super::records::AcceptedChannel;
+use super::records::{AcceptedChannel, Channel};
 use super::tasks::TaskSet;
 use crate::{Guard, Service};
 
@@ -33,8 +34,8 @@ async fn watch_channels<A: Asserter + Send + 'static>(
             let channel = &accepted.channel;
             // A failed read is repeated after the next block, and must stop no other game.
             if !games.is_started(&channel.id)
-                && !channel.is_retired(&guard.genesis)
                 && matches!(chain.read_phase(channel), Ok(ChannelPhase::InPlay))
+                && needs_defence(&guard.genesis, &chain, channel)
             {
                 let asserter = build_asserter(&guard, channel.offer.terms.statement);
                 games.start(channel.id, defend_channel(guard.clone(), accepted, asserter));
@@ -45,6 +46,17 @@ async fn watch_channels<A: Asserter + Send + 'static>(
             result = channel_changes.changed() => result?,
         }
     }
+}
+
+/// A retired channel can reject only swept vaults, so its game decides only its bond. Its program
+/// is true up to the block of the commit that replaced it, so only an earlier Challenge is winnable.
+fn needs_defence(genesis: &Genesis, chain: &ChainView, channel: &Channel) -> bool {
+    let program_height = genesis.get_era_start().map(|start| start.program_height);
+    let is_winnable = || {
+        let challenge = chain.find_challenge(channel).ok().flatten();
+        challenge.is_some_and(|challenge| Some(challenge.height) <= program_height)
+    };
+    !channel.is_retired(genesis) || (channel.offer.root_bond.is_some() && is_winnable())
 }
 
 async fn defend_channel(
