@@ -9,7 +9,7 @@ These are arguments by a model, not proofs.
 | Against a colluding quorum, the honest watcher must be a cosigning one | **No, on this base ledger.** Scripts cannot restrict where an output goes. Only a signer's refusal keeps a vault inside its graph, so all signers together can spend it with no Claim to challenge. |
 | That watcher needs coins for fees | **No.** Blocks go to the highest bids, and a cheater can bid. A presigned fee is fixed, and so can be outbid. |
 | Exits are paid in two days only up to the honest members' capital | **No, on this base ledger.** A vault's spends are signed at its deposit, when its later owners are unknown, so it can repay only a member. That takes `claim_timeout` if any signer refuses a Release, and the Rejects of all false Claims need that long. |
-| A fork takes what an operator fronted | [**No**, while operators front.](bug-fork-takes-fronted-coins.md) |
+| A fork takes what an operator fronted | This entry first said no, which was wrong. [It is fixed.](bug-fork-takes-fronted-coins.md) |
 | Any signer can block an upgrade or a Release | **No.** Both spend a vault outside its graph. If all signers but one could do that, they could steal it when that one is the honest watcher. |
 | A cosigning watcher can stop deposits | **No.** The ledger cannot tell a watcher that refuses from an honest one that a quorum never asks. Presigning on the base ledger would show which, at a cost of several blocks and a transaction for each signer and round. |
 | A stranger who challenges trusts its lender | **Only in part.** The bond's return could be presigned. But a Reject needs the claimant's signature, and a guilty claimant signs none, so a latecomer must use a channel whose secrets another has held. A standing watcher trusts nobody. |

@@ -12,7 +12,7 @@ pub enum Class {
     Move,
     /// Rejects and the nodes of their trees.
     Reject,
-    /// Payouts, and the proofs, Redeems and Repays that they need.
+    /// Payouts, and the checkpoints, data, proofs, Redeems and Repays that they need.
     Exit,
     /// Everything else.
     Routine,

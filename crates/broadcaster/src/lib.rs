@@ -22,5 +22,5 @@ pub use broadcast::{Anchor, Broadcast, Outcome};
 pub use broadcaster::Broadcaster;
 pub use class::Class;
 pub use forecast::SlotForecast;
-pub use post::{Post, PostError, PostHandle, PostState};
+pub use post::{Bidding, Post, PostError, PostHandle, PostState};
 pub use status::{BroadcastFailure, BroadcasterStatus};

@@ -10,6 +10,18 @@ use crate::Class;
 use crate::driver::Request;
 use crate::machine::{Event, PostId};
 
+/// How a post's bid starts and rises. Its class still decides which coins and slots it may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bidding {
+    ByClass,
+    /// It starts as its class does, and rises as a move does once a block has outbid it. This suits
+    /// posts that fill most of a block: if those started above the market rate, they would double it
+    /// in every block.
+    Escalating,
+    /// It starts and rises as a move does, and takes the first slots and fees of its class.
+    Expedited,
+}
+
 /// Its versions conflict with each other. If a reorg destroys its coins, it is funded anew, so
 /// its effect must be idempotent or be guarded by `inputs`.
 #[derive(Clone, Debug)]
@@ -20,6 +32,7 @@ pub struct Post {
     pub outputs: Vec<TxOut>,
     pub deadline: Option<BaseHeight>,
     pub class: Class,
+    pub bidding: Bidding,
     /// The most that it may cost. At the cap it stays offered.
     pub fee_cap: Option<Amount>,
     /// Offered even while blocks have room, for an early position in the block.
@@ -28,7 +41,8 @@ pub struct Post {
 
 impl Post {
     pub fn new(class: Class, inputs: Vec<(TxIn, TxOut)>, outputs: Vec<TxOut>) -> Self {
-        Self { inputs, outputs, deadline: None, class, fee_cap: None, min_fee: Amount::ZERO }
+        let (bidding, min_fee) = (Bidding::ByClass, Amount::ZERO);
+        Self { inputs, outputs, deadline: None, class, bidding, fee_cap: None, min_fee }
     }
 
     pub fn from_outputs(class: Class, outputs: Vec<TxOut>) -> Self {
@@ -37,6 +51,11 @@ impl Post {
 
     pub fn from_tag(class: Class, tag: &Tag) -> Self {
         Self::from_outputs(class, vec![tag.to_output().to_bitcoin()])
+    }
+
+    #[must_use]
+    pub fn with_bidding(self, bidding: Bidding) -> Self {
+        Self { bidding, ..self }
     }
 
     #[must_use]

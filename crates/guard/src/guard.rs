@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use tovana_api::Network;
 use tovana_broadcaster::Broadcaster;
 use tovana_chain::{BaseClient, Follower, Keys, ToBitcoin};
-use tovana_protocol::{Address, Genesis, NetworkId};
+use tovana_protocol::{Address, Amount, Genesis, NetworkId};
 use tovana_storage::{Database, Store, Table};
 use tovana_transport::Metrics;
 use tovana_transport::peer::Peers;
@@ -48,6 +48,11 @@ pub struct Config {
     pub mirror_directory: Option<PathBuf>,
     /// The space on the volume of `data_directory` that only the guard may use.
     pub disk_reserve_bytes: u64,
+    /// An operator pays a withdrawal before a final checkpoint has it only if at most this much then
+    /// awaits settlement. That saves the user 6 blocks, but a quorum's fork can take the amount, so
+    /// the default is 0. Raise it only by what the operator can afford to lose. See
+    /// `journal/bug-fork-takes-fronted-coins.md`.
+    pub instant_fronting_limit: Amount,
 }
 
 impl Config {
@@ -55,6 +60,11 @@ impl Config {
     pub fn validate(&self) -> anyhow::Result<()> {
         self.network.genesis.validate()?;
         check_reserve_size(self.disk_reserve_bytes)?;
+        anyhow::ensure!(
+            self.kind == NodeKind::Operator || self.instant_fronting_limit == Amount::ZERO,
+            "instant_fronting_limit is {}, but a watcher fronts no withdrawal; remove the option",
+            self.instant_fronting_limit
+        );
         check_program(&self.network.genesis, &self.data_directory)?;
         check_upgraded_parameters(&self.network.genesis)?;
         self.mirror_directory.iter().try_for_each(|path| check_separate(path, &self.data_directory))
@@ -102,6 +112,7 @@ pub struct Shared {
     /// Held while a membership change runs, from its first check until its action is final.
     pub membership_lock: Arc<tokio::sync::Mutex<()>>,
     pub fronting_offers: FrontingOffers,
+    pub(crate) instant_fronting_limit: Amount,
     pub(crate) side_chain: Arc<dyn SideChain>,
     pub(crate) segments: Arc<dyn SegmentSource>,
     pub settlement: SettlementHandle,
@@ -146,7 +157,7 @@ impl Guard {
         let peer_store = open_peer_store(&config)?;
         import_backups(&peer_store, &config.data_directory, &network_id)?;
         let upgrader = Upgrader::open(&config, &database, &store)?;
-        let Config { kind, network, keys, data_directory, .. } = config;
+        let Config { kind, network, keys, data_directory, instant_fronting_limit, .. } = config;
         Ok(Self(Arc::new(Shared {
             kind,
             genesis: Arc::new(network.genesis.clone()),
@@ -173,6 +184,7 @@ impl Guard {
             segments,
             settlement,
             fronting_offers: FrontingOffers::default(),
+            instant_fronting_limit,
         })))
     }
 

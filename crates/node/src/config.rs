@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use tovana_api::Network;
 use tovana_chain::Keys;
 use tovana_guard::NodeKind;
+use tovana_protocol::Amount;
 use tovana_replica::Tuning;
 use tovana_transport::PublicCertificate;
 
@@ -22,6 +23,8 @@ pub struct Config {
     pub mirror_directory: Option<PathBuf>,
     /// The space on the volume of `data_directory` that only the guard may use.
     pub disk_reserve_bytes: u64,
+    /// See [`tovana_guard::Config::instant_fronting_limit`].
+    pub instant_fronting_limit: Amount,
     /// The initial balances that genesis commits to. Unused if there are none.
     pub balances_file: PathBuf,
     /// Serves clients and peers.
@@ -53,6 +56,7 @@ impl Config {
             data_directory: self.data_directory.clone(),
             mirror_directory: self.mirror_directory.clone(),
             disk_reserve_bytes: self.disk_reserve_bytes,
+            instant_fronting_limit: self.instant_fronting_limit,
         }
     }
 
@@ -67,6 +71,7 @@ impl Config {
             tls_file: self.tls_file.clone().map(Into::into),
             p2p_listen: self.p2p_listen,
             tuning: self.tuning.clone(),
+            fronts_instantly: self.instant_fronting_limit > Amount::ZERO,
             service_names: list_service_names(self.kind),
         }
     }

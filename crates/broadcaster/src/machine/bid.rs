@@ -4,7 +4,7 @@ use tovana_protocol::BaseHeight;
 
 use super::market::Market;
 use super::queue::Terms;
-use crate::Class;
+use crate::{Bidding, Class};
 
 /// From here, 23 doublings make one block cost an attacker 2.5 * 10^12. From 1, all 23 blocks would
 /// cost less than a vault.
@@ -61,9 +61,9 @@ impl Bid {
             std::mem::replace(&mut self.server_height, server_height) != server_height;
         let has_missed = self.height.replace(tip).is_some() && is_new_block;
         self.missed_block_count += u32::from(has_missed);
-        let first_rate = compute_first_rate(terms.class, market, is_urgent, ceiling);
+        let first_rate = compute_first_rate(terms, market, is_urgent, ceiling);
         let rate = match self.rate {
-            Some(rate) if has_missed => self.compute_next_rate(rate, terms.class, market),
+            Some(rate) if has_missed => self.compute_next_rate(rate, terms, market),
             // The node has caught up, and now knows the current market.
             Some(rate) if tip == server_height => rate.max(first_rate),
             Some(rate) => rate,
@@ -80,16 +80,19 @@ impl Bid {
 
     /// Except for a move, a bid rises only after a whole block has paid as much. A lost upload or a
     /// conflict costs an attacker little, and so raises nothing.
-    fn compute_next_rate(&self, rate: u64, class: Class, market: &Market) -> u64 {
+    fn compute_next_rate(&self, rate: u64, terms: &Terms, market: &Market) -> u64 {
         let is_outbid = market.has_outbid(rate);
         let (doubled, median_rate) =
             (rate.saturating_mul(2).max(1), round_up(market.get_median_rate()));
         let waits_in_tie = market.clearing_rate == Some(rate)
             && !self.missed_block_count.is_multiple_of(TIE_INTERVAL_BLOCKS);
-        match class {
+        match terms.class {
             Class::Move if is_outbid || self.is_delivered => doubled.max(compute_move_rate(market)),
             Class::Move => rate.max(compute_move_rate(market)),
             _ if !is_outbid => rate,
+            _ if terms.bidding != Bidding::ByClass => {
+                doubled.max(compute_move_rate(market)).max(MIN_MOVE_RATE)
+            }
             Class::Reject => doubled.max(median_rate),
             _ if waits_in_tie => rate.max(median_rate),
             _ => step_up(rate).max(median_rate),
@@ -97,9 +100,12 @@ impl Bid {
     }
 }
 
-fn compute_first_rate(class: Class, market: &Market, is_urgent: bool, ceiling: u64) -> u64 {
-    match class {
+fn compute_first_rate(terms: &Terms, market: &Market, is_urgent: bool, ceiling: u64) -> u64 {
+    match terms.class {
         Class::Move => compute_move_rate(market).max(MIN_MOVE_RATE.min(ceiling / MIN_MOVE_RATE)),
+        // With `MIN_MOVE_RATE`, a Payout in an empty block would cost more than the minimum fee earns.
+        // At 2 it still precedes a routine checkpoint, which decides between the two in era 1.
+        _ if terms.bidding == Bidding::Expedited => compute_move_rate(market).max(2),
         _ if is_urgent => round_up(market.get_median_rate()).max(1),
         // With time to spare, it pays a sudden rise only once a second block has confirmed it.
         _ => round_up(market.get_median_rate().min(market.get_sustained_rate().saturating_mul(2))),
@@ -126,7 +132,7 @@ mod tests {
     }
 
     fn build_terms(class: Class) -> Terms {
-        Terms { class, deadline: None, min_rate: 0, max_rate: u64::MAX }
+        Terms { class, bidding: Bidding::ByClass, deadline: None, min_rate: 0, max_rate: u64::MAX }
     }
 
     #[test]

@@ -25,12 +25,11 @@ pub fn compute_fixed_reserve(min_reserve: u64, peak_total: u64) -> u64 {
 }
 
 /// Returns the liquidity that a watcher keeps from exits, so that it can still raise a move's bid.
-/// `capital` includes the repayments under way.
 ///
 /// Outbidding a move costs about 300 times its sender's coins, so a third of a vault makes that 100
-/// vaults. Two vaults of capital are never reserved, because every exit needs them to be paid in the end.
-pub fn compute_bid_reserve(capital: u64, max_vault_amount: u64) -> u64 {
-    capital.saturating_sub(max_vault_amount.saturating_mul(2)).min(max_vault_amount / 3)
+/// vaults.
+pub fn compute_bid_reserve(max_vault_amount: u64) -> u64 {
+    max_vault_amount / 3
 }
 
 pub(super) struct Budget {

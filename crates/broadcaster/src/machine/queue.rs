@@ -10,7 +10,7 @@ use super::PostId;
 use super::bid::{Bid, round_down};
 use super::post_job::PostJob;
 use crate::class::ByClass;
-use crate::{Broadcast, Class, Post};
+use crate::{Bidding, Broadcast, Class, Post};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum JobId {
@@ -23,6 +23,7 @@ pub(super) enum JobId {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Terms {
     pub class: Class,
+    pub bidding: Bidding,
     pub deadline: Option<BaseHeight>,
     pub min_rate: u64,
     pub max_rate: u64,
@@ -42,12 +43,18 @@ pub(super) struct Job {
     sequence: u64,
 }
 
-/// Class, then deadline, then order of submission.
-type Priority = (Class, BaseHeight, u64);
+/// Class, then expedited jobs before the others, then deadline, then order of submission.
+type Priority = (Class, bool, BaseHeight, u64);
 
 impl Job {
     fn get_priority(&self) -> Priority {
-        (self.terms.class, self.terms.deadline.unwrap_or(BaseHeight(u32::MAX)), self.sequence)
+        let Terms { class, bidding, deadline, .. } = self.terms;
+        (
+            class,
+            bidding != Bidding::Expedited,
+            deadline.unwrap_or(BaseHeight(u32::MAX)),
+            self.sequence,
+        )
     }
 }
 
@@ -100,9 +107,10 @@ impl Queue {
         self.jobs.range(JobId::Consolidation..).map(|(id, _)| *id)
     }
 
-    /// Returns the jobs of `class`, earliest deadline first.
+    /// Returns the jobs of `class` in order of priority.
     pub fn list_class(&self, class: Class) -> impl Iterator<Item = JobId> {
-        let range = (class, BaseHeight(0), 0)..=(class, BaseHeight(u32::MAX), u64::MAX);
+        let range =
+            (class, false, BaseHeight(0), 0)..=(class, true, BaseHeight(u32::MAX), u64::MAX);
         self.order.range(range).map(|(_, id)| *id)
     }
 
@@ -144,14 +152,14 @@ impl Queue {
         }
         self.spends
             .extend(broadcast.transaction.input.iter().map(|input| (input.previous_output, txid)));
-        let terms = Terms { class, deadline, min_rate: 0, max_rate };
+        let terms = Terms { class, bidding: Bidding::ByClass, deadline, min_rate: 0, max_rate };
         self.insert_job(JobId::Broadcast(txid), Subject::Broadcast(broadcast), terms);
     }
 
     pub fn insert_post(&mut self, id: JobId, post: Post) {
-        let Post { class, deadline, fee_cap, min_fee, .. } = post;
+        let Post { class, bidding, deadline, fee_cap, min_fee, .. } = post;
         let max_rate = fee_cap.map_or(u64::MAX, Amount::to_sat);
-        let terms = Terms { class, deadline, min_rate: min_fee.to_sat(), max_rate };
+        let terms = Terms { class, bidding, deadline, min_rate: min_fee.to_sat(), max_rate };
         self.insert_job(id, Subject::Post(Box::new(PostJob::new(post))), terms);
     }
 

@@ -4,7 +4,7 @@ use bitcoin::Amount;
 use tovana_broadcaster::machine::{Event, compute_bid_reserve};
 use tovana_broadcaster::testing::chain::{Chain, build_open_output};
 use tovana_broadcaster::testing::node::{MIN_RESERVE, Node};
-use tovana_broadcaster::{Class, Post};
+use tovana_broadcaster::{Bidding, Class, Post};
 
 use crate::world::{CAPITAL, MOVE_TIMEOUT_BLOCKS, World};
 
@@ -202,7 +202,7 @@ fn exits_and_routine_posts_leave_the_reserve_at_any_fee_rate() {
 }
 
 /// Returns the mean fee of the posts of 40 nodes that each keep `quota` posts unconfirmed.
-fn measure_posting_fee(quota: usize, block_count: u32) -> u64 {
+fn measure_posting_fee(post: &Post, quota: usize, block_count: u32) -> u64 {
     let mut nodes: Vec<_> = (0..40).map(Node::new).collect();
     let mut chain =
         Chain::new(nodes.iter().flat_map(|node| node.build_coins(16, CAPITAL / 16)).collect());
@@ -213,9 +213,7 @@ fn measure_posting_fee(quota: usize, block_count: u32) -> u64 {
             node.run_rounds(&mut chain);
             let unconfirmed_count = node.posts.keys().filter(|id| !node.is_confirmed(**id)).count();
             for _ in unconfirmed_count..quota {
-                node.submit_post(
-                    build_data_post().with_deadline(chain.get_height().add_blocks(60)),
-                );
+                node.submit_post(post.clone().with_deadline(chain.get_height().add_blocks(60)));
             }
             node.run_rounds(&mut chain);
         }
@@ -232,31 +230,73 @@ fn measure_posting_fee(quota: usize, block_count: u32) -> u64 {
 
 #[test]
 fn nodes_that_share_a_slot_quota_never_outbid_each_other() {
-    assert!(measure_posting_fee(6, 30) <= TRAFFIC_RATE * 5 / 4);
+    assert!(measure_posting_fee(&build_data_post(), 6, 30) <= TRAFFIC_RATE * 5 / 4);
 }
 
 #[test]
 fn nodes_that_offer_two_blocks_of_posts_still_pay_the_outside_rate() {
-    assert!(measure_posting_fee(15, 30) <= TRAFFIC_RATE * 5 / 4);
+    assert!(measure_posting_fee(&build_data_post(), 15, 30) <= TRAFFIC_RATE * 5 / 4);
 }
 
-/// Exits take all liquidity but the bid reserve of a watcher with `capital`.
-fn check_outbidding_cost_after_exits(capital: u64) {
-    let mut world = World::new(16, 0);
-    let liquidity = world.node.machine.get_status().liquidity.to_sat();
-    let payout = world.build_payout(liquidity - compute_bid_reserve(capital, MAX_VAULT_AMOUNT));
-    world.node.submit_post(payout);
-    world.run_blocks(2);
-    world.submit_move();
+fn build_exit_post(bidding: Bidding) -> Post {
+    Post::from_outputs(Class::Exit, vec![build_open_output(0)]).with_bidding(bidding)
+}
+
+#[test]
+fn escalating_posts_of_many_nodes_pay_the_outside_rate_but_expedited_ones_would_not() {
+    let [escalating_fee, expedited_fee] = [Bidding::Escalating, Bidding::Expedited]
+        .map(|bidding| measure_posting_fee(&build_exit_post(bidding), 6, 15));
+    assert!(escalating_fee <= TRAFFIC_RATE * 5 / 4 && expedited_fee > 100 * TRAFFIC_RATE);
+}
+
+/// Outbids the highest bid in each of `block_count` blocks, and returns what that costs.
+fn outbid_node(world: &mut World, block_count: u32) -> u64 {
     let mut cost = 0;
-    for _ in 0..23 {
+    for _ in 0..block_count {
         world.run_node();
         let rate = world.chain.ledger.get_fee_market().bands[0].fee_rate;
         world.chain.bid_for_block(rate + 1);
         world.chain.mine_block();
         cost += 300 * rate;
     }
-    assert!(cost > 100 * 10_000_000_000, "outbidding the move costs only {cost}");
+    cost
+}
+
+#[test]
+fn keeping_an_escalating_post_out_of_60_blocks_costs_more_than_a_hundred_vaults() {
+    let mut world = World::new(16, 0);
+    let fee_cap = Amount::from_sat(MIN_RESERVE);
+    world.node.submit_post(build_exit_post(Bidding::Escalating).with_fee_cap(fee_cap));
+    let cost = outbid_node(&mut world, 60);
+    assert!(cost > 100 * MAX_VAULT_AMOUNT, "outbidding the post costs only {cost}");
+}
+
+#[test]
+fn expedited_post_confirms_in_the_next_block_despite_a_backlog_and_a_rising_market() {
+    let mut world = World::new(16, TRAFFIC_RATE);
+    world.submit_rejects(21_000, 1);
+    for _ in 0..1_000 {
+        let overdue = build_exit_post(Bidding::ByClass).with_deadline(world.chain.get_height());
+        world.node.submit_post(overdue);
+    }
+    world.run_blocks(3);
+    let post = build_exit_post(Bidding::Expedited).with_deadline(world.compute_deadline(10));
+    let id = world.node.submit_post(post);
+    world.traffic_rate = 2 * TRAFFIC_RATE;
+    world.run_blocks(1);
+    assert!(world.node.is_confirmed(id));
+}
+
+/// Exits take all liquidity but the bid reserve of a watcher with `capital`.
+fn check_outbidding_cost_after_exits(capital: u64) {
+    let mut world = World::with_capital(capital, 16, 0);
+    let liquidity = world.node.machine.get_status().liquidity.to_sat();
+    let payout = world.build_payout(liquidity - compute_bid_reserve(MAX_VAULT_AMOUNT));
+    world.node.submit_post(payout);
+    world.run_blocks(2);
+    world.submit_move();
+    let cost = outbid_node(&mut world, 23);
+    assert!(cost > 100 * MAX_VAULT_AMOUNT, "outbidding the move costs only {cost}");
 }
 
 #[test]
@@ -265,7 +305,6 @@ fn keeping_a_move_out_after_exits_costs_more_than_a_hundred_vaults() {
 }
 
 #[test]
-#[should_panic(expected = "outbidding the move costs only")]
 fn keeping_a_move_out_costs_more_than_a_hundred_vaults_with_the_minimum_capital() {
     check_outbidding_cost_after_exits(2 * MAX_VAULT_AMOUNT);
 }

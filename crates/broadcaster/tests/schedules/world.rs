@@ -22,8 +22,12 @@ pub struct World {
 
 impl World {
     pub fn new(coin_count: usize, traffic_rate: u64) -> Self {
+        Self::with_capital(CAPITAL, coin_count, traffic_rate)
+    }
+
+    pub fn with_capital(capital: u64, coin_count: usize, traffic_rate: u64) -> Self {
         let node = Node::new(0);
-        let chain = Chain::new(node.build_coins(coin_count, CAPITAL / coin_count as u64));
+        let chain = Chain::new(node.build_coins(coin_count, capital / coin_count as u64));
         let mut world = Self { chain, node, traffic_rate };
         world.add_traffic();
         world.chain.mine_block();

@@ -49,6 +49,7 @@ pub async fn run(arguments: Arguments, process: &process::Arguments) -> anyhow::
         data_directory: arguments.data_dir,
         mirror_directory: None,
         disk_reserve_bytes: compute_reserve_bytes(arguments.disk_reserve_mib),
+        instant_fronting_limit: Default::default(),
         balances_file: arguments.network.with_file_name(BALANCES_FILE_NAME),
         api_listen: (Ipv4Addr::LOCALHOST, 0).into(),
         tls_file: None,

@@ -149,11 +149,15 @@ fn check_stakes(genesis: &Genesis, capital: Amount) -> anyhow::Result<()> {
     ensure!(capital > stake, "--capital is {capital}; expected more than the stake of {stake}");
     let bond = Rules::from_genesis(genesis).get_root_amount(parameters);
     let bonds = Amount(bond.0.saturating_mul(genesis.members.len() as u64 - 1));
-    let required = watcher_stake.saturating_add(bonds).saturating_add(parameters.challenge_reward);
+    let working_capital = tovana_guard::payout::compute_min_watcher_capital(parameters);
+    let required = [bonds, parameters.challenge_reward, working_capital]
+        .into_iter()
+        .fold(watcher_stake, Amount::saturating_add);
     ensure!(
-        bonds == Amount::ZERO || capital > required,
+        capital > required,
         "--capital is {capital}; expected more than {required}, which a watcher needs for its \
-         stake, its channel bonds of {bonds} and its fee reserve"
+         stake, its channel bonds of {bonds}, its fee reserve, and {working_capital} for exits and \
+         the bids of its moves"
     );
     Ok(())
 }

@@ -10,7 +10,7 @@ use tovana_client::Network;
 use tovana_guard::disk_space::DEFAULT_RESERVE_BYTES;
 use tovana_node::genesis::BALANCES_FILE_NAME;
 use tovana_node::{Config, Node, NodeKind, ReplicaProcess, Tuning};
-use tovana_protocol::Role;
+use tovana_protocol::{Amount, Role};
 
 use crate::files::read_toml;
 use crate::node_key::unlock_keys;
@@ -75,6 +75,10 @@ struct Options {
     /// Where to serve metrics and the node's own status. Keep it private.
     #[arg(long, value_name = "IP:PORT")]
     admin_listen: Option<SocketAddr>,
+    /// Pay a withdrawal at once, without waiting 6 blocks for a final checkpoint, if at most AMOUNT
+    /// then awaits settlement. A quorum's fork can take that amount. Operators only [default: 0]
+    #[arg(long, value_name = "AMOUNT")]
+    instant_fronting_limit: Option<Amount>,
     #[arg(skip)]
     #[serde(default)]
     tuning: Tuning,
@@ -139,6 +143,7 @@ impl Options {
             tls_file: self.tls_file.or(resolve(file.tls_file)),
             p2p_listen: self.p2p_listen.or(file.p2p_listen),
             admin_listen: self.admin_listen.or(file.admin_listen),
+            instant_fronting_limit: self.instant_fronting_limit.or(file.instant_fronting_limit),
             tuning: file.tuning,
         })
     }
@@ -157,6 +162,7 @@ impl Options {
             data_directory: require_option(self.data_dir, "data_dir")?,
             mirror_directory: self.mirror_dir,
             disk_reserve_bytes: compute_reserve_bytes(self.disk_reserve_mib),
+            instant_fronting_limit: self.instant_fronting_limit.unwrap_or_default(),
             balances_file: network_file.with_file_name(BALANCES_FILE_NAME),
             api_listen: require_option(self.listen, "listen")?,
             tls_file: self.tls_file,

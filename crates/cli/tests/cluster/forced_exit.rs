@@ -115,11 +115,12 @@ async fn exit_beyond_capital(fixture: &Fixture) -> Report {
     let config = fixture.options.build_devnet_config();
     // A Release would return the watcher's capital while the operators still run.
     let mut config = configure_operators(config, "without:payer,release-signer");
-    // Enough for the stake, the channel bonds, the coins kept for fees, and two withdrawals.
+    // Enough for the stake, the channel bonds, the coins kept for fees and bids, and two withdrawals.
     let bond_count = config.era_2.map_or(0, |_| config.operator_count * (1 + SPARE_COUNT)) as u64;
     let capital = config.parameters.watcher_stake.0
         + config.parameters.channel_bond.0 * bond_count
         + config.parameters.challenge_reward.0 * 5 / 4
+        + config.parameters.max_vault_amount.0 / 3
         + AMOUNT.0 * 5 / 2;
     config.capital.insert(NodeId::Watcher(0), Amount(capital));
     let script = async |run: &Run| {

@@ -12,8 +12,8 @@ use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_protocol::base::{OutPoint, Tag, TxOut};
 use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, Connector, Operation, Signature, SignedAction, Withdrawal,
-    encode,
+    Action, Address, Amount, BaseHeight, Connector, Operation, Receipt, Signature, SignedAction,
+    Withdrawal, encode,
 };
 
 use crate::support::get_fees;
@@ -33,10 +33,62 @@ pub struct Request {
     pub signed: SignedAction,
 }
 
+fn build_connector_output(devnet: &Devnet, account: u64) -> bitcoin::TxOut {
+    let key = devnet.config.get_accounts().derive_account_keys(account).claim;
+    TxOut::to_key(key.get_output_key(), Amount::ZERO).to_bitcoin()
+}
+
 impl Request {
+    /// Signs a withdrawal against a connector that confirms in the next block.
+    pub async fn sign(
+        devnet: &Devnet,
+        account: u64,
+        amount: Amount,
+        lifetime_blocks: u32,
+    ) -> Result<Self> {
+        let output = build_connector_output(devnet, account);
+        let txid = devnet.base_admin.request_coins(vec![output]).await?.to_protocol();
+        let deadline = devnet.base.get_tip_height().await?.add_blocks(lifetime_blocks);
+        Ok(Self::from_connector(devnet, account, amount, OutPoint { txid, vout: 0 }, deadline))
+    }
+
+    fn from_connector(
+        devnet: &Devnet,
+        account: u64,
+        amount: Amount,
+        outpoint: OutPoint,
+        connector_deadline: BaseHeight,
+    ) -> Self {
+        let (keys, genesis) =
+            (devnet.config.get_accounts().derive_account_keys(account), &devnet.network.genesis);
+        let key = keys.claim;
+        let mut withdrawal = Withdrawal {
+            destination: keys.payout.get_output_key(),
+            amount,
+            fee: genesis.parameters.min_withdrawal_fee,
+            connector: Connector { outpoint, key: key.get_output_key(), amount: Amount::ZERO },
+            connector_deadline,
+            connector_signature: Signature([0; 64]),
+        };
+        withdrawal.connector_signature = key.sign_sighash(withdrawal.compute_sighash().unwrap());
+        let action = Action::Withdraw(Box::new(withdrawal.clone()));
+        let signed = SignedAction::sign(&genesis.compute_network_id(), &keys.identity, 0, action);
+        Self { key, withdrawal, signed }
+    }
+
     pub fn get_connector(&self) -> bitcoin::OutPoint {
         self.withdrawal.connector.outpoint.to_bitcoin()
     }
+}
+
+pub async fn list_mempool_tags(devnet: &Devnet) -> Result<Vec<Tag>> {
+    let url = format!("{}/mempool/txids", devnet.network.base_url);
+    let mut tags = Vec::new();
+    for txid in reqwest::get(url).await?.json::<Vec<_>>().await? {
+        let transaction = devnet.base.get_transaction(txid).await?;
+        tags.extend(transaction.and_then(|it| Tag::from_transaction(&it.to_protocol())));
+    }
+    Ok(tags)
 }
 
 impl Network {
@@ -62,48 +114,69 @@ impl Network {
         Ok(())
     }
 
-    /// Signs a withdrawal against a connector that confirms in the next block.
     pub async fn sign_request(&self, account: u64, lifetime_blocks: u32) -> Result<Request> {
-        let keys = self.devnet.config.get_accounts().derive_account_keys(account);
-        let (key, destination) = (keys.claim, keys.payout.get_output_key());
-        let output = TxOut::to_key(key.get_output_key(), Amount::ZERO).to_bitcoin();
-        let txid = self.devnet.base_admin.request_coins(vec![output]).await?.to_protocol();
-        let mut withdrawal = Withdrawal {
-            destination,
-            amount: AMOUNT,
-            fee: self.client.get_parameters().min_withdrawal_fee,
-            connector: Connector {
-                outpoint: OutPoint { txid, vout: 0 },
-                key: key.get_output_key(),
-                amount: Amount::ZERO,
-            },
-            connector_deadline: self
-                .devnet
-                .base
-                .get_tip_height()
-                .await?
-                .add_blocks(lifetime_blocks),
-            connector_signature: Signature([0; 64]),
-        };
-        withdrawal.connector_signature = key.sign_sighash(withdrawal.compute_sighash().unwrap());
-        let action = Action::Withdraw(Box::new(withdrawal.clone()));
-        let signed = SignedAction::sign(self.client.get_network_id(), &keys.identity, 0, action);
-        Ok(Request { key, withdrawal, signed })
+        Request::sign(&self.devnet, account, AMOUNT, lifetime_blocks).await
     }
 
-    /// The requests are acknowledged before their connectors confirm, so they share one Payout.
+    pub async fn wait_for_execution(&self, node: NodeId, receipt: &Receipt) -> Result<()> {
+        let (node, height) =
+            (self.devnet.connect_node(node)?, receipt.certified_header.header.height);
+        let has_executed =
+            async || Ok(node.call(&route::GET_STATUS, &[], &()).await?.height >= height);
+        wait_until("a node executes the operation", TIMEOUT, has_executed).await
+    }
+
+    /// Waits for a checkpoint of `receipt`, and returns the block that has it or else the next one.
+    pub async fn wait_for_checkpoint(&self, receipt: &Receipt) -> Result<u32> {
+        let (tip, index) =
+            (self.devnet.base.get_tip_height().await?.0, receipt.proof.segment_proof.leaf_index);
+        let has_operation = |tag: &Tag| matches!(tag, Tag::Checkpoint(it) if it.certified_header.header.segment_count > index);
+        for height in receipt.certified_header.header.base_height.0..=tip {
+            if self.list_tags(height).await?.iter().any(has_operation) {
+                return Ok(height);
+            }
+        }
+        let is_posted =
+            async || Ok(list_mempool_tags(&self.devnet).await?.iter().any(has_operation));
+        wait_until("a checkpoint of the operation is posted", TIMEOUT, is_posted).await?;
+        Ok(tip + 1)
+    }
+
+    /// Submits the withdrawal, and mines until its checkpoint is final. The next block can hold the
+    /// Payout.
+    pub async fn checkpoint_request(&self, request: &Request) -> Result<()> {
+        let receipt = self.client.submit(&request.signed.clone().into()).await?;
+        for node in self.devnet.list_operators() {
+            self.wait_for_execution(node, &receipt).await?;
+        }
+        // After two blocks every operator posts one, even if the one on turn had already posted.
+        self.mine_blocks(2).await?;
+        let final_tip = self.wait_for_checkpoint(&receipt).await? + 5;
+        self.mine_blocks(final_tip - self.devnet.base.get_tip_height().await?.0).await
+    }
+
+    /// The requests have a final checkpoint before their connectors confirm, so they share one Payout.
     pub async fn submit_requests<const N: usize>(
         &self,
         accounts: [u64; N],
     ) -> Result<[Request; N]> {
-        let mut requests = Vec::new();
-        for account in accounts {
-            let request = self.sign_request(account, 5_000).await?;
+        let outputs = accounts.map(|account| build_connector_output(&self.devnet, account));
+        let creation = self.build_transaction(Vec::new(), outputs.into(), 10).await?;
+        let (txid, tip) =
+            (creation.compute_txid().to_protocol(), self.devnet.base.get_tip_height().await?);
+        let requests = std::array::from_fn(|index| {
+            let (outpoint, deadline) =
+                (OutPoint { txid, vout: index as u32 }, tip.add_blocks(5_000));
+            Request::from_connector(&self.devnet, accounts[index], AMOUNT, outpoint, deadline)
+        });
+        let (last, others) = requests.split_last().unwrap();
+        for request in others {
             self.client.submit(&request.signed.clone().into()).await?;
-            requests.push(request);
         }
+        self.checkpoint_request(last).await?;
+        self.devnet.base.broadcast(&creation).await?;
         self.mine_blocks(1).await?;
-        Ok(requests.try_into().ok().unwrap())
+        Ok(requests)
     }
 
     /// Waits for a spend of the connector other than `previous`, and returns it and its payer.

@@ -8,14 +8,14 @@ use anyhow::Result;
 use bitcoin::{Transaction, TxIn};
 use rustix::process::{Signal, kill_process};
 use tovana_base::{Congestion, Reorg};
-use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_chain::ToBitcoin;
 use tovana_client::api::WithdrawalState;
 use tovana_client::{PendingWithdrawal, Wallet};
 use tovana_harness::devnet::NodeId;
 use tovana_harness::wait::wait_until;
 use tovana_protocol::base::Tag;
 
-use crate::payout_network::{AMOUNT, Network, STRANGER};
+use crate::payout_network::{AMOUNT, Network, STRANGER, list_mempool_tags};
 use crate::support::Fixture;
 
 async fn race_a_forced_exit_and_a_reorg(network: &Network) -> Result<()> {
@@ -86,12 +86,12 @@ async fn pay_ahead_of_the_withdrawal(network: &Network) -> Result<()> {
 /// In era 1, an operator pays only after a proof has removed the near deadline.
 async fn race_the_connector_deadline(network: &Network) -> Result<()> {
     let request = network.sign_request(7, 60).await?;
-    network.client.submit(&request.signed.clone().into()).await?;
-    network.mine_blocks(4).await?;
+    network.checkpoint_request(&request).await?;
     if network.devnet.config.era_2.is_none() {
+        network.mine_blocks(3).await?;
         assert_eq!(network.devnet.base.get_spend(request.get_connector()).await?, None);
     } else {
-        // This mines no block, so the Payout is sent within those 4.
+        // This mines no block, so the Payout is sent at the checkpoint's finality.
         network.wait_for_payout(&request, None).await?;
     }
     network.check_outcome(&request, WithdrawalState::Paid).await
@@ -134,7 +134,10 @@ async fn payout_waits_for_the_connector_proof_in_era_1() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<()> {
     let fixture = Fixture::acquire().await;
-    let network = Network::start(fixture.options.build_devnet_config()).await?;
+    // Only an instant offer can reach a guard that is behind, because the guard finds the checkpoints.
+    let mut config = fixture.options.build_devnet_config();
+    config.instant_fronting_limit = Some(AMOUNT);
+    let network = Network::start(config).await?;
     let signal_guards = |signal| {
         let mut operators = network.devnet.list_operators().into_iter();
         operators
@@ -153,6 +156,8 @@ async fn guard_that_lags_behind_its_replica_fronts_within_the_block() -> Result<
 async fn operator_without_coins_hands_over_within_the_block() -> Result<()> {
     let fixture = Fixture::acquire().await;
     let mut config = fixture.options.build_devnet_config();
+    // Under a checkpoint, all four operators would have the first turn.
+    config.instant_fronting_limit = AMOUNT.checked_mul(4);
     let capital = config.parameters.operator_stake.saturating_add(AMOUNT);
     config.capital.extend((1..4).map(|index| (NodeId::Operator(index), capital)));
     let network = Network::start(config).await?;
@@ -184,8 +189,9 @@ async fn delay_payout_past_deadline(fixture: Fixture) -> Result<()> {
     config.parameters.challenge_window = 30;
     let network = Network::start(config).await?;
     network.devnet.kill_nodes(&[NodeId::Watcher(0)]);
-    let request = network.sign_request(0, 40).await?;
+    let request = network.sign_request(0, 46).await?;
     network.mine_blocks(1).await?;
+    network.checkpoint_request(&request).await?;
     // No payer can afford this fee rate.
     let fee_rate = 100_000_000_000;
     let congestion = Congestion {
@@ -194,7 +200,6 @@ async fn delay_payout_past_deadline(fixture: Fixture) -> Result<()> {
         max_fee_rate: fee_rate,
     };
     network.devnet.base_admin.set_congestion(Some(congestion)).await?;
-    network.client.submit(&request.signed.clone().into()).await?;
     network.wait_for_payout(&request, None).await?;
     network.mine_blocks(50).await?;
     let spend = network.devnet.base.get_spend(request.get_connector()).await?;
@@ -221,11 +226,14 @@ async fn lone_withdrawal_at_the_minimum_fee_is_fronted_in_full_blocks() -> Resul
     };
     network.devnet.base_admin.set_congestion(Some(congestion)).await?;
     network.mine_blocks(3).await?;
-    network.client.submit(&request.signed.clone().into()).await?;
+    let timeout_blocks = network.devnet.config.parameters.fronting_timeout;
+    let deadline = network.devnet.base.get_tip_height().await?.add_blocks(timeout_blocks);
+    network.checkpoint_request(&request).await?;
     network.wait_for_payout(&request, None).await?;
-    network.mine_blocks(network.devnet.config.parameters.fronting_timeout).await?;
+    network.mine_blocks(timeout_blocks).await?;
     let spend = network.devnet.base.get_spend(request.get_connector()).await?;
-    assert!(spend.is_some_and(|spend| spend.height.is_some()));
+    let height = spend.and_then(|spend| spend.height);
+    assert!(height.is_some_and(|height| height <= deadline), "{height:?} is not by {deadline}");
     Ok(())
 }
 
@@ -248,16 +256,7 @@ async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() ->
     let wallet =
         Wallet::new(network.client.clone(), devnet.config.get_accounts().derive_account_keys(0));
     let is_posted = async || {
-        let url = format!("{}/mempool/txids", devnet.network.base_url);
-        for txid in reqwest::get(url).await?.json::<Vec<_>>().await? {
-            let transaction = devnet.base.get_transaction(txid).await?;
-            if let Some(Tag::Operations(_)) =
-                transaction.and_then(|it| Tag::from_transaction(&it.to_protocol()))
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(list_mempool_tags(devnet).await?.iter().any(|tag| matches!(tag, Tag::Operations(_))))
     };
     tokio::select! {
         result = wallet.complete_withdrawal(&exit, |_| {}) => panic!("the exit ended: {result:?}"),

@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use bitcoin::{Transaction, TxOut};
 use tovana_base::Reorg;
-use tovana_harness::devnet::{Devnet, DevnetConfig};
+use tovana_chain::ToProtocol;
+use tovana_harness::devnet::{BlockConsumer, Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
+use tovana_protocol::base::Tag;
 use tovana_protocol::{Amount, BaseHeight};
 
 use crate::support::Fixture;
@@ -23,6 +25,10 @@ async fn mine_block(devnet: &Devnet) -> Result<Vec<Transaction>> {
 
 fn is_connector(output: &TxOut) -> bool {
     output.value.to_sat() == 0 && output.script_pubkey.is_p2tr()
+}
+
+fn is_payout(transaction: &Transaction) -> bool {
+    matches!(Tag::from_transaction(&transaction.to_protocol()), Some(Tag::Payout { .. }))
 }
 
 async fn mine_until_exit(devnet: &Devnet, mut command: RunningCommand) -> Result<()> {
@@ -62,10 +68,17 @@ async fn only_a_final_spare_of_this_wallet_saves_the_wait() -> Result<()> {
     let mut copy_command = std::process::Command::new("cp");
     assert!(copy_command.arg("-r").args([&user.directory, &copy.directory]).status()?.success());
     let mut second = user.start_command(&["withdraw", "20000"]);
-    assert!(!second.wait_for_event("paid").await.contains(&"requesting_connector".to_owned()));
+    let events = second.wait_for_event("acknowledged").await;
+    assert!(!events.contains(&"requesting_connector".to_owned()));
 
     // The copy must not name that connector again, although the Payout has left the chain.
-    let dropped = mine_block(&devnet).await?.iter().map(Transaction::compute_txid).collect();
+    let dropped = wait_for("the Payout confirms", TIMEOUT, async || {
+        devnet.wait_for_final_block(NodeId::Operator(0), &BlockConsumer::ALL).await?;
+        let transactions = mine_block(&devnet).await?;
+        let has_payout = transactions.iter().any(is_payout);
+        Ok(has_payout.then(|| transactions.iter().map(Transaction::compute_txid).collect()))
+    })
+    .await?;
     admin.reorganize(&Reorg { depth: 1, dropped, ..Reorg::default() }).await?;
     let is_debited = async || Ok(copy.run_wallet(&["balance"]).await["balance"] == 968_000);
     wait_until("the copy sees the debit", TIMEOUT, is_debited).await?;

@@ -101,7 +101,11 @@ async fn has_left_first_era(devnet: &Devnet, node: NodeId) -> Result<bool> {
 #[tokio::test(flavor = "multi_thread")]
 async fn guard_reports_its_turn_to_restart_and_then_gets_its_offers_again() -> Result<()> {
     let fixture = Fixture::acquire().await;
-    let network = Network::start(fixture.options.build_devnet_config()).await?;
+    // No block follows the withdrawal, so only an instant offer can precede the restart. The limit
+    // covers the dropped Payout too.
+    let mut config = fixture.options.build_devnet_config();
+    config.instant_fronting_limit = crate::payout_network::AMOUNT.checked_mul(2);
+    let network = Network::start(config).await?;
     let (devnet, request) = (&network.devnet, network.sign_request(0, 5_000).await?);
     let era_parameters = devnet.network.genesis.era_2.context("the devnet is in era 1")?;
     for node in devnet.config.list_members() {

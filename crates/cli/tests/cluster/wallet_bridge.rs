@@ -53,6 +53,10 @@ async fn interrupted_withdrawal_is_debited_once_also_after_a_restore() {
         json!(["withdrawal of 10000"])
     );
     restored.expect_error(&["withdraw", "10000"], "an equal withdrawal with nonce 1").await;
+    // The withdrawal's Payout is then sent, and not final.
+    for _ in 0..9 {
+        devnet.mine_in_lockstep(1, &tovana_harness::devnet::BlockConsumer::ALL).await.unwrap();
+    }
     let mut exit = restored.start_command(&["exit"]);
     exit.wait_for_event("paid").await;
     resume_mining(&devnet).await;

@@ -6,8 +6,9 @@
 //! ```
 //!
 //! Every member pays what is pending in its settled ledger, which needs no replica and no quorum.
-//! An operator also fronts what its replica offers, up to a cap.
+//! An operator also fronts what its replica offers under a final checkpoint, up to a cap.
 
+mod capital;
 mod connector;
 #[cfg(test)]
 mod mass_exit;
@@ -15,14 +16,16 @@ mod offers;
 mod pacer;
 mod payer;
 mod proofs;
+mod recovery;
 mod service;
 mod spends;
 mod tracker;
 mod transaction;
 mod turns;
 
+pub use self::capital::{check_watcher_capital, compute_min_watcher_capital};
 pub use self::connector::{ConnectorCheck, ConnectorState, get_last_payable_height};
-pub use self::offers::{FrontingOffer, FrontingOffers, MAX_OFFER_COUNT};
+pub use self::offers::{FrontingOffer, FrontingOffers, MAX_OFFER_COUNT, compute_block_subsidy};
 pub use self::pacer::Pacer;
 pub use self::proofs::{MAX_PROOFS_PER_BLOCK, build_proof};
 pub use self::tracker::WithdrawalTracker;

@@ -5,21 +5,23 @@ use std::collections::{HashMap, HashSet};
 use anyhow::ensure;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::block_in_place;
-use tovana_broadcaster::PostHandle;
+use tovana_broadcaster::{Bidding, PostHandle};
 use tovana_chain::{StoreError, ToBitcoin, ToProtocol};
 use tovana_ledger::{MemberStatus, PendingWithdrawal, Queries, Rules};
 use tovana_protocol::{Amount, BaseHeight};
 use tovana_storage::Table;
 
+use super::capital::subtract_bid_reserve;
 use super::offers::Call;
 use super::payer::{
     FrontedPayout, FrontedPayoutKey, Liquidity, MAX_PAYOUT_LENGTH, Payer, Payout, PayoutId,
     PayoutProgress, Selection, Source,
 };
+use super::recovery::find_unsettled_payouts;
 use super::spends::fetch_spends;
 use super::{
     ConnectorCheck, ConnectorState, FrontingOffer, Pacer, WithdrawalTracker, build_payout,
-    compute_turn,
+    check_watcher_capital, compute_turn,
 };
 use crate::health::Duty;
 use crate::repayment::{IncomingRepayments, build_criteria};
@@ -38,7 +40,7 @@ struct Driver {
     tracker: WithdrawalTracker<ConnectorCheck>,
     incoming: IncomingRepayments,
     /// The value of [`UNSETTLED_PAYOUTS`].
-    stored_payouts: Vec<(BaseHeight, Amount)>,
+    stored_payouts: Option<Vec<(BaseHeight, Amount)>>,
     /// The keys of [`FRONTED_PAYOUTS`].
     stored_keys: HashSet<FrontedPayoutKey>,
     handles: HashMap<PayoutId, PostHandle>,
@@ -53,8 +55,10 @@ pub(super) fn build_service(guard: &Guard) -> Service {
 }
 
 async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Result<()> {
-    let stored_payouts =
-        block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?.unwrap_or_default();
+    guard.base.wait_until_synced().await;
+    let stored_payouts = block_in_place(|| guard.database.get(UNSETTLED_PAYOUTS, &()))?;
+    let unsettled_payouts = (stored_payouts.clone())
+        .map_or_else(|| block_in_place(|| find_unsettled_payouts(&guard)), Ok)?;
     let (stored_keys, fronted_payouts) =
         block_in_place(|| guard.database.list(FRONTED_PAYOUTS))?.into_iter().unzip();
     let mut driver = Driver {
@@ -62,7 +66,7 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
         payer: Payer::new(
             Rules::from_genesis(&guard.genesis).get_era(),
             guard.genesis.parameters.clone(),
-            stored_payouts.clone(),
+            unsettled_payouts,
         ),
         tracker: WithdrawalTracker::default(),
         incoming: IncomingRepayments::new(guard.keys.get_address()),
@@ -71,6 +75,7 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
         handles: HashMap::new(),
         scanned_height: guard.base.get_finalized_height(),
     };
+    driver.payer.instant_limit = guard.instant_fronting_limit;
     driver.payer.restore_fronted_payouts(fronted_payouts);
     let (mut heights, mut views) = (guard.base.subscribe(), guard.settlement.watch_view());
     let mut calls = guard.fronting_offers.receiver.lock().await;
@@ -83,11 +88,13 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
         let (offers, reply) = call.take().unzip();
         // Returning would drop the Payouts, which must outlive an outage of the base ledger.
         let result = driver.run_round(&view, offers.unwrap_or_default(), tip).await;
+        let capital_check = driver.check_watcher_capital(&view);
         drop(view);
         match driver.store_payouts(tip).and(result) {
             Ok((selection, has_posted)) => {
                 unaffordable_gauge.set(selection.unaffordable_count as i64);
-                guard.health.report(Duty::Payout, driver.check_capital(&selection, tip));
+                let check = driver.check_selection(&selection, tip).and(capital_check);
+                guard.health.report(Duty::Payout, check);
                 if let Some(reply) = reply {
                     let _ = reply.send(selection.declined);
                 }
@@ -112,13 +119,26 @@ async fn pay_withdrawals(guard: Guard, unaffordable_gauge: Gauge) -> anyhow::Res
 }
 
 impl Driver {
-    fn check_capital(&self, selection: &Selection, tip: BaseHeight) -> anyhow::Result<()> {
+    fn check_watcher_capital(&mut self, view: &SettledView) -> anyhow::Result<()> {
+        let guard = &self.guard;
+        let record = view.ledger.get_member(&guard.keys.get_address());
+        if guard.kind == NodeKind::Operator || !record.is_some_and(|record| record.has_seat()) {
+            return Ok(());
+        }
+        let receivables =
+            block_in_place(|| self.incoming.sum_receivables(&view.ledger, view.progress))
+                .saturating_add(self.payer.sum_unsettled_payouts());
+        let status = guard.broadcaster.get_status();
+        check_watcher_capital(&guard.genesis.parameters, &status, receivables)
+    }
+
+    fn check_selection(&self, selection: &Selection, tip: BaseHeight) -> anyhow::Result<()> {
         let max_vault_amount = self.guard.genesis.parameters.max_vault_amount;
         let loss = self.payer.sum_losses(tip);
         ensure!(
             loss < max_vault_amount,
             "the settled ledger did not credit fronted withdrawals of {loss}; \
-             check whether a quorum has certified a fork"
+             check whether a checkpoint was void, or a quorum has certified a fork"
         );
         // A watcher is the payer of last resort for any withdrawal of up to one vault.
         let Some(amount) = selection.min_unpayable_amount else { return Ok(()) };
@@ -135,7 +155,7 @@ impl Driver {
         let payouts: Vec<_> = self.payer.list_unsettled_payouts(tip).collect();
         let keys: HashSet<_> =
             self.payer.list_fronted_payouts().map(FrontedPayout::get_key).collect();
-        let is_stored = payouts == self.stored_payouts && keys == self.stored_keys;
+        let is_stored = self.stored_payouts.as_ref() == Some(&payouts) && keys == self.stored_keys;
         if self.guard.kind == NodeKind::Watcher || is_stored {
             return Ok(());
         }
@@ -152,7 +172,7 @@ impl Driver {
                 batch.put(UNSETTLED_PAYOUTS, &(), &payouts)
             })
         })?;
-        (self.stored_payouts, self.stored_keys) = (payouts, keys);
+        (self.stored_payouts, self.stored_keys) = (Some(payouts), keys);
         Ok(())
     }
 
@@ -247,7 +267,7 @@ impl Driver {
             self.guard.kind == NodeKind::Operator
                 && view.ledger.get_withdrawal(&offer.pending.id).is_none()
         });
-        for FrontingOffer { pending, turn } in offers {
+        for FrontingOffer { pending, turn, is_checkpointed } in offers {
             let withdrawal = &pending.withdrawal;
             if self.payer.is_queued(withdrawal)
                 || matches!(
@@ -255,7 +275,8 @@ impl Driver {
                     ConnectorState::Spendable { .. }
                 )
             {
-                self.payer.add_withdrawal(pending, Source::Offered, turn, tip);
+                let source = if is_checkpointed { Source::Checkpointed } else { Source::Offered };
+                self.payer.add_withdrawal(pending, source, turn, tip);
             }
         }
         Ok(())
@@ -271,9 +292,8 @@ impl Driver {
                     (build_criteria(guard), self.payer.sum_unsettled_payouts());
                 let incoming =
                     self.incoming.compute_total(&view.ledger, view.progress, &criteria, credit);
-                let small_credit = self.incoming.get_small_credit(&view.ledger, credit);
-                self.payer
-                    .subtract_bid_reserve(Liquidity { available, incoming, base_fee }, small_credit)
+                let liquidity = Liquidity { available, incoming, base_fee };
+                subtract_bid_reserve(&guard.genesis.parameters, liquidity)
             }),
             // One large withdrawal would otherwise stop all fronting for a repayment cycle.
             NodeKind::Operator => Liquidity { available, incoming: Amount::ZERO, base_fee },
@@ -285,7 +305,9 @@ impl Driver {
         let post = build_payout(self.guard.keys.get_address(), &payout.withdrawals)
             .with_deadline(tip.add_blocks(self.guard.genesis.parameters.fronting_timeout));
         let post = match payout.fee_cap {
-            Some(fee_cap) => post.with_fee_cap(fee_cap.to_bitcoin()),
+            Some(fee_cap) => {
+                post.with_bidding(Bidding::Expedited).with_fee_cap(fee_cap.to_bitcoin())
+            }
             None => post,
         };
         self.handles.insert(payout.id, self.guard.broadcaster.post(post));

@@ -80,6 +80,14 @@ impl<S: Default> WithdrawalTracker<S> {
         }
     }
 
+    /// The same, and the delay between the later visits starts again from one block.
+    pub fn restart_visits(&mut self, id: WithdrawalId, due_height: BaseHeight) {
+        self.schedule_visit(id, due_height);
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.first_due_height = due_height;
+        }
+    }
+
     pub fn get_state(&mut self, id: WithdrawalId) -> Option<&mut S> {
         self.entries.get_mut(&id).map(|entry| &mut entry.state)
     }

@@ -35,9 +35,9 @@ impl IncomingRepayments {
         self.assigned.get_total().saturating_add(if is_redeemable { credit } else { Amount::ZERO })
     }
 
-    /// Returns the credit that [`Self::compute_total`] omits because it is below `max_vault_amount`.
-    pub fn get_small_credit(&self, ledger: &impl Queries, unsettled_credit: Amount) -> Amount {
-        let credit = ledger.get_account(&self.claimant).balance.saturating_add(unsettled_credit);
-        if credit < ledger.get_config().parameters.max_vault_amount { credit } else { Amount::ZERO }
+    /// Returns the assigned vaults and all credit, whether or not it can be redeemed yet.
+    pub fn sum_receivables(&mut self, ledger: &impl Queries, progress: Progress) -> Amount {
+        self.assigned.update(ledger, progress);
+        self.assigned.get_total().saturating_add(ledger.get_account(&self.claimant).balance)
     }
 }

@@ -14,7 +14,8 @@ use bitcoin::hashes::siphash24;
 use futures::FutureExt as _;
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
-use tovana_broadcaster::{Class, Post};
+use tovana_broadcaster::machine::compute_bid_reserve;
+use tovana_broadcaster::{Bidding, Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
 use tovana_ledger::Queries;
 use tovana_ledger::schedule::{self, Availability, CheckpointRecord, MAX_POST_BYTES};
@@ -104,9 +105,12 @@ async fn is_fork(guard: &Guard, checkpoint: &CheckpointRecord) -> bool {
         && guard.side_chain.wait_until_synced().now_or_never().is_some()
 }
 
-/// Leaves the coins for the largest withdrawal, even if all unconfirmed posts pay their cap.
+/// Leaves the coins for the largest withdrawal and the bid reserve, even if all unconfirmed posts pay
+/// their cap.
 fn compute_watcher_fee_cap(parameters: &Parameters, liquidity: Amount) -> Amount {
-    let spare_amount = liquidity.saturating_sub(parameters.max_vault_amount);
+    let vault = parameters.max_vault_amount;
+    let spare_amount =
+        liquidity.saturating_sub(vault).saturating_sub(Amount(compute_bid_reserve(vault.0)));
     parameters.demand_price.min(Amount(spare_amount.0 / (2 * MAX_QUOTA as u64)))
 }
 
@@ -158,16 +162,27 @@ fn build_posts(
     while guard.base.get_tip_height() < deadline
         && let Some(post) = schedule::pack_post(checkpoint.index, &log, &mut segments)
     {
-        // Near a deadline a bid follows the last block, which here holds mostly other posters' bids.
-        let mut post = Post::from_tag(Class::Routine, &Tag::PostedSegments(post));
-        if guard.kind == NodeKind::Watcher {
-            let liquidity = guard.broadcaster.get_status().liquidity.to_protocol();
-            post.fee_cap =
-                Some(compute_watcher_fee_cap(&guard.genesis.parameters, liquidity).to_bitcoin());
-        }
-        sender.blocking_send((post, deadline))?;
+        sender.blocking_send((build_post(guard, &Tag::PostedSegments(post)), deadline))?;
     }
     Ok(())
+}
+
+/// The post has no deadline, because near one a bid follows the last block, which here holds mostly
+/// other posters' bids.
+fn build_post(guard: &Guard, tag: &Tag) -> Post {
+    let parameters = &guard.genesis.parameters;
+    match guard.kind {
+        // A void checkpoint takes what was fronted under it. Outbidding this cap for
+        // `max_availability_delay` blocks costs over 1,000 vaults at the default parameters.
+        NodeKind::Operator => Post::from_tag(Class::Exit, tag)
+            .with_bidding(Bidding::Escalating)
+            .with_fee_cap(parameters.challenge_reward.to_bitcoin()),
+        NodeKind::Watcher => {
+            let liquidity = guard.broadcaster.get_status().liquidity.to_protocol();
+            let fee_cap = compute_watcher_fee_cap(parameters, liquidity);
+            Post::from_tag(Class::Routine, tag).with_fee_cap(fee_cap.to_bitcoin())
+        }
+    }
 }
 
 /// A post that a reorg drops is missing in the next round, and is posted again.
@@ -266,7 +281,7 @@ mod tests {
         for _ in 0..100_000 {
             liquidity.0 -= MAX_QUOTA as u64 * compute_watcher_fee_cap(&parameters, liquidity).0;
         }
-        assert!(liquidity >= parameters.max_vault_amount);
+        assert!(liquidity.0 >= parameters.max_vault_amount.0 * 4 / 3);
     }
 
     #[test]

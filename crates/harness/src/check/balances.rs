@@ -1,6 +1,6 @@
 //! Every credit and debit happened exactly once: each user's requests add up to its account.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use tovana_client::api::WithdrawalState;
 use tovana_protocol::{Address, BaseHeight, OperationId, VaultIndex};
@@ -18,6 +18,8 @@ pub(super) struct FinalState {
     pub withdrawals: BTreeMap<OperationId, WithdrawalState>,
     /// Later segments of the certified log have not executed, or a settled fork replaces them.
     pub segment_count: u64,
+    /// The indexes of the segments that settlement skipped, or that a forced import overtook.
+    pub displaced_segments: BTreeSet<u64>,
     /// The error code of each operation that failed, by position.
     pub failures: BTreeMap<(u64, u64), &'static str>,
     /// The fees that each account paid into the fee account.

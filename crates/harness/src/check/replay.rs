@@ -4,13 +4,13 @@
 //! judges Claims. The head is the settled one as of the last resumption, plus the rest of the
 //! certified log. A node answers from the head while a quorum extends it.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use tovana_protocol::base::Tag;
-use tovana_protocol::{BaseHeight, Digest, Segment, decode, encode};
+use tovana_protocol::{BaseHeight, Digest, Role, Segment, decode, encode};
 
 use super::balances::FinalState;
 use super::log::{SIDE_LOG_FILE_NAME, VerifiedLog};
@@ -77,23 +77,34 @@ pub(super) fn replay_ledger(
         }
     }
     let fork_index = settled.find_fork_index();
+    report.operator_loss_total = Some(sum_operator_losses(run, &settled.model));
+    let mut displaced_segments = std::mem::take(&mut settled.displaced_segments);
     let mut audited = if is_head_audited {
         let imported_steps =
             &settled.model.schedule.steps[..=log.get_head().base_height.0 as usize];
         let resumption = imported_steps.iter().rposition(|step| step.is_resumption);
         drop(settled);
-        execute_head(run, log, BaseHeight(resumption.unwrap_or(0) as u32), report, |model| {
+        let resumption = BaseHeight(resumption.unwrap_or(0) as u32);
+        let head = execute_head(run, log, resumption, report, |model| {
             if model.segment_count >= start.segment_count {
                 readings.remove_matches(model);
             }
-        })?
+        })?;
+        displaced_segments.extend(head.displaced_segments);
+        head.model
     } else {
         settled.model
     };
     readings.report_mismatches(&audited, report);
     audited.repayment_blocks.sort_unstable();
     report.repayment_p99_blocks = get_percentile(&audited.repayment_blocks, 99);
-    Ok((build_final_state(run.evidence, audited, fork_index), true_claims))
+    Ok((build_final_state(run.evidence, audited, fork_index, displaced_segments), true_claims))
+}
+
+fn sum_operator_losses(run: &AuditedRun, settled: &Model) -> u64 {
+    let operators = run.ledger.members.iter().filter(|member| member.role == Role::Operator);
+    let honest = operators.filter(|member| !run.ledger.faulty_members.contains(&member.address));
+    honest.map(|member| settled.sum_uncredited_payments(member.address)).sum()
 }
 
 fn start_settlement<'a>(
@@ -121,7 +132,7 @@ fn execute_head<'a>(
     resumption: BaseHeight,
     report: &mut Report,
     mut observe: impl FnMut(&Model),
-) -> anyhow::Result<Model<'a>> {
+) -> anyhow::Result<Settlement<'a>> {
     let mut head = start_settlement(run, log)?;
     (0..resumption.0).try_for_each(|_| head.settle_next_height())?;
     observe(&head.model);
@@ -149,10 +160,15 @@ fn execute_head<'a>(
             ),
         );
     }
-    Ok(head.model)
+    Ok(head)
 }
 
-fn build_final_state(evidence: &Evidence, model: Model, fork_index: Option<u64>) -> FinalState {
+fn build_final_state(
+    evidence: &Evidence,
+    model: Model,
+    fork_index: Option<u64>,
+    displaced_segments: BTreeSet<u64>,
+) -> FinalState {
     // A request that was signed again names the same withdrawal, which is debited once.
     let mut seen_ids = HashSet::new();
     let withdrawals = evidence.list_withdrawal_requests().filter_map(|(sender, request)| {
@@ -165,6 +181,7 @@ fn build_final_state(evidence: &Evidence, model: Model, fork_index: Option<u64>)
         accounts: accounts.collect(),
         withdrawals: BTreeMap::from_iter(withdrawals),
         segment_count: fork_index.unwrap_or(model.segment_count),
+        displaced_segments,
         vault_indexes: model.get_vault_indexes().clone(),
         failures: model.failures,
         paid_fees: model.paid_fees,

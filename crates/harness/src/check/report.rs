@@ -77,6 +77,8 @@ pub struct Report {
     pub latency_p99_ms: Option<f64>,
     pub latency_max_ms: Option<f64>,
     pub longest_receipt_gap_ms: Option<f64>,
+    /// Receipts whose operation was dropped, skipped, or overtaken by a forced import.
+    pub reordered_receipt_count: Option<usize>,
 
     pub deposit_count: Option<usize>,
     pub deposits_credited: Option<usize>,
@@ -89,6 +91,8 @@ pub struct Report {
     pub fronting_p99_blocks: Option<u32>,
     pub fronting_max_blocks: Option<u32>,
     pub forced_exit_max_blocks: Option<u32>,
+    /// What honest operators paid in Payouts that the settled ledger imported without a credit.
+    pub operator_loss_total: Option<u64>,
 
     pub true_claim_count: Option<usize>,
     pub true_claims_repaid: Option<usize>,

@@ -1,12 +1,12 @@
 //! Executes in the model what its schedule settles: forced imports, and checkpoints of the
 //! certified log or of a fork.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Context as _, ensure};
 use rayon::prelude::*;
-use tovana_protocol::{Digest, Segment};
+use tovana_protocol::{BaseHeight, Digest, Segment};
 
 use super::log::{SIDE_LOG_FILE_NAME, VerifiedLog, read_commits};
 use super::model::Model;
@@ -19,6 +19,10 @@ pub(super) type ForkSource<'a> =
 
 pub(super) struct Settlement<'a> {
     pub model: Model<'a>,
+    /// The indexes of the segments that were skipped, or that a forced import overtook.
+    pub displaced_segments: BTreeSet<u64>,
+    /// The highest import among the segments that were read.
+    logged_height: BaseHeight,
     log: &'a VerifiedLog,
     certified_segments: Box<dyn Iterator<Item = anyhow::Result<Segment>>>,
     fork_source: ForkSource<'a>,
@@ -48,6 +52,8 @@ impl<'a> Settlement<'a> {
         });
         Ok(Self {
             model: Model::new(&run.network.genesis, &run.initial_balances, run.chain),
+            displaced_segments: BTreeSet::new(),
+            logged_height: BaseHeight(0),
             log,
             certified_segments: Box::new(segments),
             fork_source,
@@ -76,7 +82,13 @@ impl<'a> Settlement<'a> {
             None => self.certified_segments.next().transpose()?,
         };
         let is_verified = self.fork.is_none() && !self.log.forged_segments.contains(&index);
-        Ok((segment.with_context(|| format!("segment {index} is missing"))?, is_verified))
+        let segment = segment.with_context(|| format!("segment {index} is missing"))?;
+        if let Segment::Import(height) = segment {
+            self.logged_height = self.logged_height.max(height);
+        } else if self.model.height > self.logged_height {
+            self.displaced_segments.insert(index);
+        }
+        Ok((segment, is_verified))
     }
 
     /// Returns the index of the first settled segment that is not in the certified log.
@@ -120,6 +132,7 @@ impl<'a> Settlement<'a> {
                     self.used_bytes += SEGMENT_WEIGHT_BYTES + segment.count_bytes() as u64;
                     self.model.execute_segment(&segment, is_verified, imported_height.next());
                 } else {
+                    self.displaced_segments.insert(self.model.segment_count);
                     self.model.skip_segment(&segment);
                 }
             } else if next_height <= imported_height {

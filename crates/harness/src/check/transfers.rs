@@ -34,10 +34,16 @@ pub(super) fn check_inclusion(
 ) -> HashSet<OperationId> {
     let mut executed = find_unacknowledged_executions(run.evidence, log, state);
     check_used_nonces(run.evidence, &executed, report);
+    let mut reordered_count = 0;
     for Acknowledged { id, acknowledgement, .. } in list_acknowledged(run.evidence) {
         let position @ (segment_index, _) = acknowledgement.get_position();
         let is_logged = log.get_operation_id(position) == Some(id)
             && log.prefixes.find_segment_count(&acknowledgement.log_root) > Some(segment_index);
+        reordered_count += usize::from(
+            !is_logged
+                || segment_index >= state.segment_count
+                || state.displaced_segments.contains(&segment_index),
+        );
         let fault = if !is_logged {
             "is not at its position in the certified log".into()
         } else if segment_index >= state.segment_count {
@@ -52,6 +58,7 @@ pub(super) fn check_inclusion(
         };
         report.add_violation(format!("P2: acknowledged operation {id} {fault}"));
     }
+    report.reordered_receipt_count = Some(reordered_count);
     executed
 }
 

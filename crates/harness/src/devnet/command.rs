@@ -35,6 +35,9 @@ impl DevnetConfig {
         command.arg("--config").arg(directory.join("node.toml"));
         // An earlier release ignores the variable, and would refuse the option.
         command.env("TOVANA_DISK_RESERVE_MIB", self.disk_reserve_mib.to_string());
+        if let (NodeId::Operator(_), Some(limit)) = (node, self.instant_fronting_limit) {
+            command.args(["--instant-fronting-limit", &limit.to_string()]);
+        }
         if let Some(specification) = self.get_misbehaviour(node) {
             command.args(["--misbehave", &specification]);
         }

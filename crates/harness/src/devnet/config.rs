@@ -49,6 +49,8 @@ pub struct DevnetConfig {
     pub upgrades_on_resume: bool,
     /// Base coins of a node. By default, its stake and 8 times `max_vault_amount`.
     pub capital: BTreeMap<NodeId, Amount>,
+    /// The operators' option of that name.
+    pub instant_fronting_limit: Option<Amount>,
     /// Specifications for [`misbehaviour::open_node`](crate::misbehaviour::open_node).
     pub misbehaviours: BTreeMap<NodeId, String>,
     /// Without them only watchers challenge, and operators open no channels.
@@ -82,6 +84,7 @@ impl DevnetConfig {
             era_2: build_era_parameters(Era::NEWEST),
             upgrades_on_resume: false,
             capital: BTreeMap::new(),
+            instant_fronting_limit: None,
             misbehaviours: BTreeMap::new(),
             has_challenging_operators: true,
             disk_reserve_mib: 32,

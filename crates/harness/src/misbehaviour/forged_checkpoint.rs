@@ -1,13 +1,14 @@
 //! An operator that holds the keys of the whole committee, and checkpoints blocks that consensus
 //! never ordered.
 //!
-//! The forged log is the real one plus segments that the scenario supplies, and its header has a
+//! The forged log is a prefix of the real one plus segments that the scenario supplies, and its header has a
 //! state root that no execution gives.
 
 use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::task::block_in_place;
 use tovana_broadcaster::{Class, Post};
+use tovana_chain::ToBitcoin;
 use tovana_guard::settlement::VerifiedSegments;
 use tovana_guard::side_chain::{LogId, SegmentSource};
 use tovana_ledger::schedule::{self, Quorum};
@@ -27,13 +28,20 @@ pub struct ForgeCheckpoint {
     pub segments: Vec<Segment>,
     /// Whether no node can download `segments`.
     pub is_withheld: bool,
+    /// The number of real segments before `segments`. By default, all that the forger has.
+    pub real_count: Option<u64>,
+    /// By how much the header understates its `byte_count`.
+    pub missing_byte_count: u64,
+    /// A high one puts the checkpoint before the honest ones of its block.
+    pub min_fee: Amount,
 }
 
 impl ForgeCheckpoint {
     pub fn new(devnet: &Devnet, segments: Vec<Segment>, is_withheld: bool) -> Self {
         let derive_seed = |operator| devnet.config.derive_keys(operator).identity.to_seed();
         let committee_seeds = devnet.list_operators().into_iter().map(derive_seed).collect();
-        Self { committee_seeds, segments, is_withheld }
+        let (real_count, missing_byte_count, min_fee) = Default::default();
+        Self { committee_seeds, segments, is_withheld, real_count, missing_byte_count, min_fee }
     }
 
     fn build_quorum(&self, context: &Context) -> Quorum {
@@ -97,11 +105,13 @@ async fn forge_checkpoint(
 ) -> anyhow::Result<u64> {
     let mut real_log = request.build_quorum(&context);
     loop {
-        copy_real_log(&context, &mut real_log, context.replica.get_status().log.segment_count)
-            .await?;
+        let real_count =
+            request.real_count.unwrap_or(context.replica.get_status().log.segment_count);
+        context.replica.wait_for_status(|status| status.log.segment_count >= real_count).await;
+        copy_real_log(&context, &mut real_log, real_count).await?;
         let view = context.settlement.get_view();
         let start = schedule::get_admitted_position(&view.records).log.get_leaf_count();
-        if start > real_log.header.segment_count {
+        if request.real_count.is_none() && start > real_count {
             context.replica.wait_for_status(|status| status.log.segment_count >= start).await;
             continue;
         }
@@ -109,7 +119,8 @@ async fn forge_checkpoint(
         let post = Post::from_tag(
             Class::Routine,
             &Tag::Checkpoint(Box::new(quorum.sign_checkpoint(start))),
-        );
+        )
+        .with_min_fee(request.min_fee.to_bitcoin());
         let confirmation = context.broadcaster.post(post).wait_for_finality().await?;
         let view = context.settlement.wait_for_height(confirmation.position.height).await;
         if view.list_pending_checkpoints().any(|it| it.log_root == quorum.header.log_root) {
@@ -167,6 +178,7 @@ fn build_fork(
 ) -> anyhow::Result<Quorum> {
     request.segments.iter().for_each(|segment| quorum.append_segment(segment.clone()));
     quorum.header.parent_state_root = Digest([0xff; 32]);
+    quorum.header.byte_count -= request.missing_byte_count;
 
     if !request.is_withheld {
         let log: merkle::Tree = quorum.segments.iter().map(Segment::compute_digest).collect();

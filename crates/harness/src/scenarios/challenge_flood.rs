@@ -36,6 +36,7 @@ const WITHDRAWAL_COUNT: usize = 1_000;
 
 const MIN_MARGIN_BLOCKS: i64 = 20;
 const MIN_FULL_BLOCK_FRACTION: f64 = 0.95;
+const MIN_PROMPT_PERCENT: usize = 99;
 
 /// What else happens from the first false claim until the last is resolved.
 pub(super) trait Interference {
@@ -85,6 +86,14 @@ pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     report.require(
         count <= Some(limit),
         format_args!("the defence took {count:?} transactions; expected at most {limit}"),
+    );
+    let (prompt_count, count) = (report.withdrawals_paid_promptly, report.withdrawal_count);
+    report.require(
+        prompt_count >= count.map(|count| (count * MIN_PROMPT_PERCENT).div_ceil(100)),
+        format_args!(
+            "{prompt_count:?} of {count:?} withdrawals were paid within fronting_timeout; \
+             expected {MIN_PROMPT_PERCENT}%"
+        ),
     );
     Ok(report)
 }
@@ -168,6 +177,7 @@ impl Flood {
             report.withdrawals_paid == report.withdrawal_count,
             "a withdrawal was not paid",
         );
+        report.require(report.operator_loss_total == Some(0), "a Payout was not credited");
         if self.evicts_rejects {
             let eviction_count = measurements.eviction_count.get();
             report.add_measurement("eviction_count", eviction_count);

@@ -153,6 +153,8 @@ fn check_goals(options: &Options, report: &mut Report) {
             && measured.fronting_max_blocks <= Some(fronting_timeout),
         format_args!("a withdrawal was not fronted within {fronting_timeout} blocks"),
     );
+    report.require(measured.operator_loss_total == Some(0), "a Payout was not credited");
+    report.require(measured.reordered_receipt_count == Some(0), "a receipt lost its position");
     report.require(measured.false_claim_count == Some(0), "an honest operator made a false claim");
     report.require(
         measured.true_claim_count > Some(0)

@@ -10,7 +10,8 @@ use crate::load::{Load, LoadOptions, Request, RequestKind};
 const WITHDRAWALS_PER_BLOCK: usize = 174;
 const BLOCK_COUNT: usize = 30;
 const BLOCK_INTERVAL_MS: u64 = 2_000;
-const MAX_P99_BLOCKS: u32 = 3;
+/// Two blocks of slack, beyond the Payout's block and the 6 confirmations of its checkpoint.
+const MAX_P99_BLOCKS: u32 = 9;
 
 pub async fn run_scenario(options: &Options) -> anyhow::Result<Report> {
     let count = options.scale_count(WITHDRAWALS_PER_BLOCK * BLOCK_COUNT);

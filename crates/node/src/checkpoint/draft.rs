@@ -1,14 +1,19 @@
 //! Builds checkpoints in the replica process, for the guard to post.
 
 use anyhow::Context as _;
+use tovana_ledger::Queries;
 use tovana_ledger::schedule::LogPosition;
 use tovana_protocol::base::Checkpoint;
-use tovana_protocol::{Address, CertifiedHeader, merkle};
+use tovana_protocol::{Address, Amount, CertifiedHeader, merkle};
 use tovana_replica::{Replica, View};
 
 use super::Backlog;
+use super::expedited::WaitingWithdrawals;
 use crate::link::messages::{GetBacklog, ProveCheckpoint};
 use crate::replica_process::ReplicaContext;
+
+/// Bounds the work of one call during a mass exit.
+const MAX_SUMMED_FEE_COUNT: usize = 1_024;
 
 /// The longest checkpoint that the next base block could admit.
 struct Draft {
@@ -23,7 +28,27 @@ pub(crate) fn find_backlog(
     GetBacklog { start }: GetBacklog,
 ) -> anyhow::Result<Option<(Backlog, Vec<Address>)>> {
     let draft = draft_checkpoint(&context.replica, view, start)?;
-    Ok(draft.map(|draft| (draft.backlog, view.committee.get_operators().to_vec())))
+    Ok(draft.map(|Draft { backlog, .. }| {
+        let withdrawals = find_waiting_withdrawals(context, view, backlog.start_count);
+        (Backlog { withdrawals, ..backlog }, view.committee.get_operators().to_vec())
+    }))
+}
+
+fn find_waiting_withdrawals(
+    context: &ReplicaContext,
+    view: &View,
+    start_count: u64,
+) -> Option<WaitingWithdrawals> {
+    let samples = context.fronting.samples.lock();
+    let first_sequence = samples.count_withdrawals(start_count);
+    let arrival_height = samples.find_arrival_height(first_sequence);
+    drop(samples);
+    let fees = (view.state.list_newest_pending_withdrawals().take(MAX_SUMMED_FEE_COUNT))
+        .take_while(|pending| pending.sequence >= first_sequence)
+        .map(|pending| pending.withdrawal.fee)
+        .reduce(Amount::saturating_add)?;
+    let arrival_height = arrival_height.unwrap_or_else(|| context.base.get_tip_height());
+    Some(WaitingWithdrawals { arrival_height, fees })
 }
 
 /// Returns `None` if the replica's log does not extend `start`.
@@ -45,7 +70,8 @@ fn draft_checkpoint(
     // Only the committee that the previous checkpoint named can certify this one.
     let end = replica.get_epoch_end(first.epoch).map_or(newest, |end| end.certified_header);
     let end_count = end.header.segment_count;
-    let backlog = Backlog { start_count, end_count, oldest_height: first.base_height };
+    let backlog =
+        Backlog { start_count, end_count, oldest_height: first.base_height, withdrawals: None };
     Ok(Some(Draft { start, end, backlog }))
 }
 

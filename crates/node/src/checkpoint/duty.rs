@@ -1,4 +1,4 @@
-//! When this node posts a checkpoint, and what it bids.
+//! When this node posts a checkpoint for which no withdrawal waits, and what it bids.
 //!
 //! Anyone can checkpoint an old header. The schedule admits only the first checkpoint of a block,
 //! and a block is ordered by fee rate, so each block is an auction. The duty therefore follows the
@@ -8,6 +8,8 @@
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tovana_protocol::{Address, Amount, BaseHeight, Parameters};
+
+use super::expedited::WaitingWithdrawals;
 
 /// An operator's checkpoint has this long to confirm before the next operator posts one too.
 const TURN_BLOCKS: u32 = 2;
@@ -19,6 +21,7 @@ pub(crate) struct Backlog {
     pub end_count: u64,
     /// The imported height of its first side block.
     pub oldest_height: BaseHeight,
+    pub withdrawals: Option<WaitingWithdrawals>,
 }
 
 /// A backlog that became due, and that no checkpoint has covered yet.
@@ -52,7 +55,7 @@ impl CheckpointDuty {
     ) -> Option<Amount> {
         let parameters = &self.parameters;
         let previous = self.overdue.take();
-        let Backlog { start_count, end_count, oldest_height } = backlog?;
+        let Backlog { start_count, end_count, oldest_height, .. } = backlog?;
         let interval_blocks = (parameters.availability_window / 72).max(parameters.confirmations);
         let late_blocks = (tip.count_blocks_since(oldest_height))
             .checked_sub(parameters.confirmations + interval_blocks)?;
@@ -128,7 +131,7 @@ mod tests {
         for tip in (6..BLOCK_COUNT).map(BaseHeight) {
             let end_count = u64::from(tip.0 - 5) * SEGMENTS_PER_BLOCK;
             let oldest_height = BaseHeight((start_count / SEGMENTS_PER_BLOCK) as u32);
-            let backlog = Backlog { start_count, end_count, oldest_height };
+            let backlog = Backlog { start_count, end_count, oldest_height, withdrawals: None };
             record.max_lag_blocks = record.max_lag_blocks.max(tip.0 - oldest_height.0);
             let mut bids =
                 Vec::from_iter(get_stranger_fee(tip.0).map(|fee| (fee, start_count + 1)));

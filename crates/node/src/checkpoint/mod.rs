@@ -1,23 +1,25 @@
-//! Posts checkpoints of the replica's log, so that it settles before forced progress is near.
+//! Posts checkpoints of the replica's log, so that it settles before forced progress is near, and so
+//! that operators can front its withdrawals.
 
 pub(crate) mod draft;
 mod duty;
+mod expedited;
 pub(crate) mod takeover;
 
-use tovana_broadcaster::{Class, Post, PostHandle};
+use tovana_broadcaster::{Bidding, Class, Post, PostHandle};
 use tovana_chain::ToBitcoin;
 use tovana_guard::health::Duty;
 use tovana_guard::side_chain::SideChain;
 use tovana_ledger::schedule::{self, BlockContext, LogPosition, ScheduleError};
 use tovana_ledger::{Config, Queries};
 use tovana_protocol::base::{Checkpoint, Tag, Transaction};
-use tovana_protocol::{Address, BaseHeight};
+use tovana_protocol::{Address, Amount, BaseHeight};
 use tovana_state::Store;
 use tovana_transport::run_blocking;
 
 pub(crate) use self::duty::Backlog;
 use self::duty::CheckpointDuty;
-use crate::link::messages::{GetBacklog, ProveCheckpoint};
+use crate::link::messages::{GetBacklog, ProveCheckpoint, ReplicaStatus};
 use crate::{Context, NodeKind, Service};
 
 /// Above a checkpoint of the largest committee. It saves decoding posted data.
@@ -31,32 +33,99 @@ pub(crate) fn build_services(context: &Context) -> Vec<Service> {
     services
 }
 
+/// A checkpoint of this node that has not confirmed, with the position from which it starts.
+#[derive(Default)]
+struct UnconfirmedPost(Option<(LogPosition, PostHandle)>);
+
+impl UnconfirmedPost {
+    /// Cancels the post unless it is still unconfirmed and starts at `start`.
+    fn retain_start(&mut self, start: Option<&LogPosition>) {
+        self.0.take_if(|(posted_start, handle)| {
+            start != Some(posted_start) || handle.get_progress() != Ok(None)
+        });
+    }
+
+    /// Posts the longest checkpoint from `start`, unless the previous one is still unconfirmed.
+    async fn post_checkpoint(
+        &mut self,
+        context: &Context,
+        start: &LogPosition,
+        build_post: impl FnOnce(&Tag) -> Post,
+    ) -> anyhow::Result<()> {
+        if self.0.is_none() {
+            let tag = Tag::Checkpoint(Box::new(fetch_checkpoint(context, start.clone()).await?));
+            self.0 = Some((start.clone(), context.broadcaster.post(build_post(&tag))));
+        }
+        Ok(())
+    }
+}
+
 async fn post_checkpoints(context: Context) -> anyhow::Result<()> {
-    let parameters = &context.genesis.parameters;
-    let mut duty = CheckpointDuty::new(parameters.clone(), context.keys.get_address());
-    let mut unconfirmed: Option<(LogPosition, PostHandle)> = None;
+    let (parameters, address) = (&context.genesis.parameters, context.keys.get_address());
+    let mut duty = CheckpointDuty::new(parameters.clone(), address);
+    // An expedited post may be stuck at its fee cap, which must not delay the regular one.
+    let (mut regular, mut expedited) = (UnconfirmedPost::default(), UnconfirmedPost::default());
     loop {
         context.replica.wait_for_head().await;
-        context.settlement.wait_for_height(context.base.get_finalized_height()).await;
+        // The projection also covers the block that has just become final, which saves waiting for it.
+        let finalized_height = context.base.get_finalized_height();
+        context.settlement.wait_for_height(BaseHeight(finalized_height.0.saturating_sub(1))).await;
         let tip = context.base.get_tip_height();
         let start =
             run_blocking(&context, move |context| project_admitted_position(context, tip)).await?;
-        let (backlog, operators) =
-            context.replica.call(&GetBacklog { start: start.clone() }).await?.unzip();
-        unconfirmed = unconfirmed.filter(|(posted_start, handle)| {
-            backlog.is_some() && *posted_start == start && handle.get_progress() == Ok(None)
-        });
-        let min_fee = duty.process_tip(tip, backlog, &operators.unwrap_or_default());
+        let mut withdrawal_count = context.replica.get_status().withdrawal_count;
+        let (mut backlog, mut operators) = fetch_backlog(&context, &start).await?;
+        regular.retain_start(backlog.map(|_| &start));
+        expedited.retain_start(backlog.map(|_| &start));
+        let min_fee = duty.process_tip(tip, backlog, &operators);
         context.health.report(Duty::Checkpoint, duty.check_delay(tip));
-        if let (Some(min_fee), None) = (min_fee, &unconfirmed) {
-            let checkpoint = fetch_checkpoint(&context, start.clone()).await?;
-            let post = Post::from_tag(Class::Routine, &Tag::Checkpoint(Box::new(checkpoint)))
-                .with_deadline(tip.add_blocks(parameters.availability_window / 8))
-                .with_min_fee(min_fee.to_bitcoin());
-            unconfirmed = Some((start, context.broadcaster.post(post)));
+        if let Some(min_fee) = min_fee {
+            let build_post = |tag: &Tag| {
+                Post::from_tag(Class::Routine, tag)
+                    .with_deadline(tip.add_blocks(parameters.availability_window / 8))
+                    .with_min_fee(min_fee.to_bitcoin())
+            };
+            regular.post_checkpoint(&context, &start, build_post).await?;
         }
-        context.base.wait_for_tip(tip.next()).await;
+        // A withdrawal that arrives before the next block can still have its checkpoint in it.
+        loop {
+            let base_fee = Amount(context.broadcaster.get_status().fee_rate);
+            let waiting = backlog.and_then(|backlog| backlog.withdrawals);
+            if let Some(fee_cap) = waiting
+                .and_then(|it| it.find_fee_cap(parameters, (&operators, address), tip, base_fee))
+            {
+                let build_post = |tag: &Tag| {
+                    Post::from_tag(Class::Exit, tag)
+                        .with_bidding(Bidding::Expedited)
+                        .with_deadline(tip.next())
+                        .with_fee_cap(fee_cap.to_bitcoin())
+                };
+                expedited.0.iter().for_each(|(_, post)| post.raise_fee_cap(fee_cap.to_bitcoin()));
+                expedited.post_checkpoint(&context, &start, build_post).await?;
+            }
+            let has_arrival =
+                move |status: &ReplicaStatus| status.withdrawal_count != withdrawal_count;
+            let may_post = context.kind == NodeKind::Operator && waiting.is_none();
+            tokio::select! {
+                biased;
+                () = context.base.wait_for_tip(tip.next()) => break,
+                status = context.replica.wait_for_status(has_arrival), if may_post => {
+                    withdrawal_count = status.withdrawal_count;
+                }
+            }
+            (backlog, operators) = fetch_backlog(&context, &start).await?;
+        }
     }
+}
+
+/// Also returns the operators, or none if there is no backlog.
+async fn fetch_backlog(
+    context: &Context,
+    start: &LogPosition,
+) -> anyhow::Result<(Option<Backlog>, Vec<Address>)> {
+    let (backlog, operators) =
+        context.replica.call(&GetBacklog { start: start.clone() }).await?.unzip();
+    Ok((backlog, operators.unwrap_or_default()))
 }
 
 async fn fetch_checkpoint(context: &Context, start: LogPosition) -> anyhow::Result<Checkpoint> {

@@ -47,7 +47,7 @@ impl Inbox {
 
 pub(crate) fn build_routes(context: &ReplicaContext) -> Router {
     peer::route(context, async |context: ReplicaContext, _, Handover(ids)| {
-        context.handovers.insert_ids(ids)
+        context.fronting.handovers.insert_ids(ids)
     })
 }
 

@@ -1,9 +1,11 @@
-//! Offers the guard each acknowledged withdrawal whose turn has come for this operator.
+//! Offers the guard each withdrawal whose turn has come for this operator.
+//!
+//! Turns count from the finality of the withdrawal's checkpoint. An operator that fronts instantly
+//! also has a turn that counts from the withdrawal's receipt.
 
 use std::collections::HashSet;
 
 use tokio::task::block_in_place;
-use tovana_chain::StoreError;
 use tovana_guard::payout::{
     ConnectorCheck, ConnectorState, FrontingOffer, MAX_OFFER_COUNT, WithdrawalTracker, compute_turn,
 };
@@ -11,9 +13,14 @@ use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::BaseHeight;
 use tovana_replica::View;
 
+use super::audit::{Coverage, OwnLog as _};
 use super::handover::{extend_bounded, hand_over};
 use crate::link::messages::OfferWithdrawals;
 use crate::replica_process::ReplicaContext;
+
+/// The turns up to this one start at the checkpoint's finality, and all others one block later. That
+/// is four operators, because 10 blocks leave no time for more than one absent group.
+const LAST_IMMEDIATE_TURN: u32 = 1;
 
 #[derive(Default)]
 struct OfferState {
@@ -26,18 +33,27 @@ struct Turns {
     tracker: WithdrawalTracker<OfferState>,
     /// Handovers that arrived before the block with their withdrawal.
     early_handovers: HashSet<WithdrawalId>,
+    /// The turns have been scheduled for the withdrawals with a lower sequence.
+    covered_count: u64,
 }
 
 pub(crate) async fn offer_withdrawals(context: ReplicaContext) -> anyhow::Result<()> {
     let (mut heights, mut views) = (context.base.subscribe(), context.replica.watch_view());
-    let mut turns = Turns::default();
+    let (mut coverages, mut turns) = (context.fronting.coverage.subscribe(), Turns::default());
     loop {
         let (tip, view) = (heights.borrow_and_update().tip, views.borrow_and_update().clone());
+        // A checkpoint may be void by the time that a lagging settlement has caught up.
+        let max_lag_blocks = context.genesis.parameters.max_availability_delay / 2;
+        let coverage = coverages.borrow_and_update().filter(|coverage| {
+            tip.count_blocks_since(coverage.height) <= max_lag_blocks
+                && coverage.log.segment_count <= view.header.segment_count
+        });
         let mut offers = Vec::new();
         if may_front(&context, &view, tip) {
-            turns.schedule_withdrawals(&context, &view, context.handovers.take_ids(), tip);
+            turns.schedule_withdrawals(&context, &view, context.fronting.handovers.take_ids(), tip);
+            turns.schedule_covered_withdrawals(&context, &view, coverage, tip);
             if turns.tracker.has_due_withdrawal(tip) {
-                offers = block_in_place(|| turns.collect_offers(&context, &view, tip))?;
+                offers = block_in_place(|| turns.collect_offers(&context, &view, coverage, tip))?;
             }
         }
         drop(view);
@@ -45,7 +61,8 @@ pub(crate) async fn offer_withdrawals(context: ReplicaContext) -> anyhow::Result
             tokio::select! {
                 result = heights.changed() => result?,
                 result = views.changed() => result?,
-                () = context.handovers.arrival.notified() => {}
+                result = coverages.changed() => result?,
+                () = context.fronting.handovers.arrival.notified() => {}
             }
             continue;
         }
@@ -100,22 +117,61 @@ impl Turns {
         });
     }
 
+    fn schedule_covered_withdrawals(
+        &mut self,
+        context: &ReplicaContext,
+        view: &View,
+        coverage: Option<Coverage>,
+        tip: BaseHeight,
+    ) {
+        let end = coverage.map_or(0, |coverage| coverage.withdrawal_count);
+        let start = std::mem::replace(&mut self.covered_count, end);
+        if start >= end {
+            return;
+        }
+        let newest = view.state.list_newest_pending_withdrawals();
+        for pending in newest.take_while(|it| it.sequence >= start).filter(|it| it.sequence < end) {
+            let delay_blocks = u32::from(get_turn(context, view, &pending) > LAST_IMMEDIATE_TURN);
+            self.tracker.restart_visits(pending.id, tip.add_blocks(delay_blocks));
+            if let Some(state) = self.tracker.get_state(pending.id) {
+                state.is_handed_over = false;
+            }
+        }
+    }
+
     fn collect_offers(
         &mut self,
         context: &ReplicaContext,
         view: &View,
+        mut coverage: Option<Coverage>,
         tip: BaseHeight,
-    ) -> Result<Vec<FrontingOffer>, StoreError> {
+    ) -> anyhow::Result<Vec<FrontingOffer>> {
+        if let Some(Coverage { lineage, log, .. }) = coverage
+            && !(context.replica.has_prefix(log)?
+                && context.replica.find_lineage(view)? == Some(lineage))
+        {
+            coverage = None;
+        }
         let renewal_height = tip.add_blocks(context.genesis.parameters.fronting_timeout / 2);
         let mut offers = Vec::new();
         while offers.len() < MAX_OFFER_COUNT
-            && let Some((pending, state)) = self.tracker.visit_next(&view.state, tip)
+            && let Some((mut pending, state)) = self.tracker.visit_next(&view.state, tip)
         {
+            let coverage = coverage.filter(|it| pending.sequence < it.withdrawal_count);
+            match coverage {
+                // In era 1 a connector proof ends the expiry, and a fork can drop a later proof.
+                Some(coverage) => {
+                    pending.verified_height.take_if(|height| *height >= coverage.imported_height);
+                }
+                None if context.fronting.is_instant => {}
+                None => continue,
+            }
             // Unusable connectors are free, so they must not take up the guard's room for offers.
             let connector = state.connector.read_state(&context.base, &pending.withdrawal)?;
             if let ConnectorState::Spendable { .. } = connector {
                 self.tracker.schedule_visit(pending.id, renewal_height);
-                offers.push(FrontingOffer { turn: get_turn(context, view, &pending), pending });
+                let turn = get_turn(context, view, &pending);
+                offers.push(FrontingOffer { pending, turn, is_checkpointed: coverage.is_some() });
             }
         }
         Ok(offers)

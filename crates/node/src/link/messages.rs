@@ -23,6 +23,7 @@ use tovana_transport::peer::Peer;
 
 use crate::checkpoint::Backlog;
 use crate::exits::LedgerCheck;
+use crate::fronting::audit::SettlementSummary;
 use crate::membership::MembershipStatus;
 use crate::membership::rollover::Rollovers;
 use crate::treasury::positions::Positions;
@@ -80,7 +81,10 @@ define_requests! {
     GetConfig {} -> Vec<u8>;
     /// Is answered as soon as the status differs from `known`.
     GetGuardStatus { known: Option<GuardStatus> } -> GuardStatus, timeout_seconds: u64::MAX;
-    /// The connectors are spendable at `tip`. Returns those that the guard cannot afford.
+    /// Is answered as soon as the settled height differs from `known_height`.
+    GetSettlementSummary { known_height: Option<BaseHeight> } -> SettlementSummary,
+        timeout_seconds: u64::MAX;
+    /// The connectors are spendable at `tip`. Returns those that the guard declines to pay.
     OfferWithdrawals { offers: Vec<FrontingOffer>, tip: BaseHeight } -> Vec<WithdrawalId>,
         timeout_seconds: u64::MAX;
     /// Returns those whose presigned Repay the guard lacks. If there are none, it redeems all.
@@ -107,6 +111,8 @@ pub struct ReplicaConfig {
     pub tls_file: Option<OsString>,
     pub p2p_listen: Option<SocketAddr>,
     pub tuning: Tuning,
+    /// Whether the guard may pay a withdrawal that no final checkpoint has.
+    pub fronts_instantly: bool,
     pub service_names: Vec<String>,
 }
 
@@ -117,6 +123,8 @@ pub struct ReplicaStatus {
     pub imported_height: BaseHeight,
     pub next_vault_index: VaultIndex,
     pub vault_total: Amount,
+    /// It changes with each new withdrawal, which needs a checkpoint.
+    pub withdrawal_count: u64,
     /// Of the node's own account.
     pub balance: Amount,
     /// These four are those of [`tovana_replica::Replica`], and false while it does not answer.

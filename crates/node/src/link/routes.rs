@@ -21,11 +21,12 @@ use tovana_transport::link::route;
 use tovana_transport::run_blocking;
 
 use super::messages::{
-    FindUnsettledAccount, GetGuardStatus, GuardStatus, OfferVaults, OfferWithdrawals,
-    ReadSettledSegments, ReleaseStake, SETTLED_LEDGER_PATH, SettledPrecedence,
+    FindUnsettledAccount, GetGuardStatus, GetSettlementSummary, GuardStatus, OfferVaults,
+    OfferWithdrawals, ReadSettledSegments, ReleaseStake, SETTLED_LEDGER_PATH, SettledPrecedence,
 };
 use crate::Context;
 use crate::checkpoint::takeover::{get_min_takeover_height, has_admissible_backlog};
+use crate::fronting::audit::SettlementSummary;
 
 /// For the parts of the status that signal no change.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,6 +49,13 @@ pub(super) fn build_routes(context: &Context) -> Router {
         context.base.wait_for_tip(tip).await;
         Ok(context.fronting_offers.submit(offers).await)
     };
+    let wait_for_summary = async |context: Context, GetSettlementSummary { known_height }| {
+        let view = context.settlement.wait_for_view(|view| Some(view.height) != known_height).await;
+        let summarize = move |context: &Context| {
+            Ok(SettlementSummary::from_stores(&view.records, &view.ledger, &context.genesis))
+        };
+        run_blocking(&context, summarize).await
+    };
     let release_stake = async |context: Context, ReleaseStake {}| {
         context.execute_action(Action::ReleaseStake).await.map(drop)
     };
@@ -55,6 +63,7 @@ pub(super) fn build_routes(context: &Context) -> Router {
         .route(SETTLED_LEDGER_PATH, post(stream_settled_ledger))
         .with_state(context.clone())
         .merge(route(context, wait_for_status))
+        .merge(route(context, wait_for_summary))
         .merge(route(context, read_settled_segments))
         .merge(route(context, find_unsettled_account))
         .merge(route(context, accept_withdrawals))

@@ -7,6 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tovana_broadcaster::{Class, Post};
 use tovana_chain::{ToBitcoin, ToProtocol};
+use tovana_guard::payout::check_watcher_capital;
 use tovana_guard::registry;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Rules};
 use tovana_protocol::base::{OutPoint, TxOut};
@@ -95,6 +96,10 @@ async fn apply_change(
                 endpoint.consensus_address.is_some() == (context.kind == NodeKind::Operator),
                 "an operator must give a consensus address, and a watcher must not"
             );
+            if context.kind == NodeKind::Watcher {
+                let coins = context.broadcaster.fetch_status().await;
+                check_watcher_capital(&context.genesis.parameters, &coins, Amount::ZERO)?;
+            }
             approvals.sort_unstable_by_key(|approval| approval.approver);
             approvals.dedup_by_key(|approval| approval.approver);
             ensure!(

@@ -22,7 +22,7 @@ use tovana_transport::peer::Peers;
 use tovana_transport::{Metrics, serve_link};
 
 use crate::NodeKind;
-use crate::fronting::handover::Inbox;
+use crate::fronting::Fronting;
 use crate::genesis::build_genesis_loader;
 use crate::link::messages::{
     GetGuardStatus, GuardStatus, ReadSettledSegments, ReplicaConfig, SETTLED_LEDGER_PATH,
@@ -47,7 +47,7 @@ pub(crate) struct Shared {
     pub replica: Replica,
     pub peers: Peers,
     pub metrics: Metrics,
-    pub handovers: Inbox,
+    pub fronting: Fronting,
     pub guard: LinkClient,
     pub guard_status: watch::Sender<GuardStatus>,
     /// The first `stored_segment_count` that the guard reported to this process.
@@ -86,8 +86,8 @@ impl ReplicaContext {
             base,
             replica,
             peers,
+            fronting: Fronting::new(config.fronts_instantly, &metrics),
             metrics,
-            handovers: Inbox::default(),
             guard,
             first_stored_count: status.stored_segment_count.map(OnceLock::from).unwrap_or_default(),
             guard_status: watch::Sender::new(status),

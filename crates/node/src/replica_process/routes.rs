@@ -15,6 +15,7 @@ use tovana_transport::run_blocking;
 
 use super::ReplicaContext;
 use crate::checkpoint::draft;
+use crate::fronting::samples::count_withdrawals;
 use crate::link::messages::{
     CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
     GetPositions, GetReceipt, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments,
@@ -127,6 +128,7 @@ fn read_status(context: &ReplicaContext) -> (ReplicaStatus, Arc<View>) {
         imported_height: view.state.get_imported_height(),
         next_vault_index: view.state.get_next_vault_index(),
         vault_total: view.state.get_totals().vaults,
+        withdrawal_count: count_withdrawals(&view.state),
         balance: view.state.get_account(&context.address).balance,
         is_synced,
         is_current,

@@ -1,7 +1,7 @@
 //! The services of an honest replica process.
 
 use super::{ReplicaContext, ReplicaService, ledger_routes, stake_release};
-use crate::fronting::{handover, proofs, vaults, withdrawals};
+use crate::fronting::{coverage, handover, proofs, samples, vaults, withdrawals};
 use crate::{NodeKind, base_query, explorer};
 
 type BuildService = fn(&'static str, &ReplicaContext) -> ReplicaService;
@@ -22,6 +22,8 @@ const SERVICES: &[(&str, BuildService)] = &[
     ("stake-release", |name, _| ReplicaService::from_task(name, stake_release::release_stake)),
 ];
 const OPERATOR_SERVICES: &[(&str, BuildService)] = &[
+    ("state-samples", |name, _| ReplicaService::from_task(name, samples::record_samples)),
+    ("checkpoint-audit", |name, _| ReplicaService::from_task(name, coverage::audit_checkpoints)),
     ("withdrawal-offers", |name, _| {
         ReplicaService::from_task(name, withdrawals::offer_withdrawals)
     }),

@@ -4,6 +4,7 @@ use tokio::task::block_in_place;
 use tovana_broadcaster::BroadcasterStatus;
 use tovana_chain::ToProtocol;
 use tovana_guard::dispute::overview::list_running_games;
+use tovana_guard::payout::compute_min_watcher_capital;
 use tovana_guard::side_chain::LedgerSummary;
 use tovana_ledger::schedule::{self, Mode};
 use tovana_ledger::{MemberStatus, Queries};
@@ -59,7 +60,9 @@ fn compute_seat_capital(role: Role, parameters: &Parameters, pending_exits: Amou
     let vault = parameters.max_vault_amount;
     match role {
         Role::Operator => vault,
-        Role::CosigningWatcher => vault.saturating_add(vault.max(pending_exits)),
+        // The minimum includes one vault for exits.
+        Role::CosigningWatcher => compute_min_watcher_capital(parameters)
+            .saturating_add(pending_exits.saturating_sub(vault)),
     }
 }
 
@@ -114,12 +117,13 @@ mod tests {
         let (parameters, left) =
             (&network.config.parameters, MemberStatus::Left { height: network.get_height() });
         let in_vaults = |count| Amount(count * parameters.max_vault_amount.0);
+        let with_bids = |count| Amount(in_vaults(count).0 + parameters.max_vault_amount.0 / 3);
         let (operator, watcher) = (Actor::Operator(0), Actor::Watcher(0));
         for (actor, status, stake, assignment_count, exits, expected) in [
             (operator, MemberStatus::Seated, 1, 0, 5, Reserve::FeesAnd(in_vaults(1))),
             (operator, MemberStatus::Leaving, 1, 0, 0, Reserve::FeesAnd(in_vaults(1))),
-            (watcher, MemberStatus::Seated, 1, 0, 0, Reserve::FeesAnd(in_vaults(2))),
-            (watcher, MemberStatus::Seated, 1, 0, 5, Reserve::FeesAnd(in_vaults(6))),
+            (watcher, MemberStatus::Seated, 1, 0, 0, Reserve::FeesAnd(with_bids(2))),
+            (watcher, MemberStatus::Seated, 1, 0, 5, Reserve::FeesAnd(with_bids(6))),
             (operator, left, 1, 0, 0, Reserve::FEES),
             (operator, left, 0, 1, 0, Reserve::FEES),
             (operator, left, 0, 0, 0, Reserve::None),

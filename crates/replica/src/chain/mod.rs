@@ -342,6 +342,7 @@ impl Chain {
         previous: &View,
         jump: &Jump,
     ) -> Result<(), StoreError> {
+        self.log.record_peer_snapshot(jump.cursor.log.get_segment_count())?;
         self.snapshots.install_snapshot(&jump.snapshot)?;
         self.metrics.installed_snapshots.inc();
         batch.insert_peaks(&jump.cursor.log.accumulator);

@@ -19,15 +19,17 @@ use tovana_storage::{FileAccess, write_file_atomically};
 
 use super::continuity::{Continuity, MARKER_PREFIX};
 use super::{build_keyspace_options, decode_entry, open_database, read_value};
-use crate::StoreError;
 use crate::execution::LogState;
 use crate::segment::HashedSegment;
+use crate::{AuditCursor, StoreError};
 
 pub(super) const HEAD_KEY: &[u8] = b"head";
 pub(super) const GAP_KEY: &[u8] = b"gap";
 const TAKEOVER_PREFIX: &[u8] = b"takeover";
 const CUSTODY_KEY: &[u8] = b"custody";
 const SETTLED_KEY: &[u8] = b"settled";
+const PEER_SNAPSHOT_KEY: &[u8] = b"installed-snapshot";
+const AUDIT_KEY: &[u8] = b"audit";
 /// A file with this extension, beside the directory, makes the next start read every row.
 const SUSPECT_EXTENSION: &str = "suspect";
 
@@ -253,6 +255,30 @@ impl Log {
     fn set_metadata(&self, key: &[u8], value: &impl BorshSerialize) -> Result<(), StoreError> {
         let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
         batch.insert(&self.metadata, key, encode(value));
+        self.continuity.commit_batch(batch)
+    }
+
+    /// Returns at least the segment count of the last snapshot that was taken from a peer, or else 0.
+    /// Each such snapshot raises it.
+    pub fn get_peer_snapshot_end(&self) -> Result<u64, StoreError> {
+        Ok(self.read_value(&self.metadata, PEER_SNAPSHOT_KEY)?.unwrap_or(0))
+    }
+
+    /// It is durable on return, and so before the snapshot is.
+    pub fn record_peer_snapshot(&self, segment_count: u64) -> Result<(), StoreError> {
+        let segment_count = segment_count.max(self.get_peer_snapshot_end()? + 1);
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        batch.insert(&self.metadata, PEER_SNAPSHOT_KEY, encode(&segment_count));
+        self.continuity.commit_batch(batch)
+    }
+
+    pub fn get_audit_cursor(&self) -> Result<Option<AuditCursor>, StoreError> {
+        self.read_value(&self.metadata, AUDIT_KEY)
+    }
+
+    pub fn set_audit_cursor(&self, cursor: &AuditCursor) -> Result<(), StoreError> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+        batch.insert(&self.metadata, AUDIT_KEY, encode(cursor));
         self.continuity.commit_batch(batch)
     }
 

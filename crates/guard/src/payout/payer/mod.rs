@@ -11,14 +11,13 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use tovana_broadcaster::machine::compute_bid_reserve;
 use tovana_ledger::{PendingWithdrawal, Queries, WithdrawalId};
 use tovana_protocol::base::{OutPoint, Txid};
 use tovana_protocol::{Amount, BaseHeight, Era, Parameters, Withdrawal};
 
 use self::exposure::Exposure;
 pub(super) use self::exposure::{FrontedPayout, FrontedPayoutKey};
-use super::{MAX_OFFER_COUNT, get_last_payable_height};
+use super::{MAX_OFFER_COUNT, compute_block_subsidy, get_last_payable_height};
 
 pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
 /// The longest Payout for withdrawals that were in 0, 1, and 2 or more failed Payouts. Shrinking it
@@ -26,16 +25,22 @@ pub(super) const MAX_PAYOUT_LENGTH: usize = 128;
 const PAYOUT_LENGTHS: [usize; 3] = [MAX_PAYOUT_LENGTH, 8, 1];
 /// Ten times the rate at which 2,000,000 exits are paid in 2 days, with one round in a block.
 const MAX_ROUND_LENGTH: usize = 64 * MAX_PAYOUT_LENGTH;
-/// In era 1, whose first wallets ignore the base fee, an operator adds at most `challenge_reward`
-/// to the fees of offers in this many blocks. In era 2 it never fronts at a loss.
-const SUBSIDY_BLOCKS: u64 = 1_440;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// The payer is certain to be credited, and pays at any base fee.
     Settled,
-    /// Only the quorum's log has it. It is paid within the cap, out of its fee and the subsidy.
+    /// A final checkpoint has it, so no fork can drop it. It is paid within the cap, out of its fee
+    /// and the subsidy.
+    Checkpointed,
+    /// Only the quorum's log has it. It is also paid only within [`Payer::instant_limit`].
     Offered,
+}
+
+impl Source {
+    fn is_offer(self) -> bool {
+        self != Self::Settled
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +57,7 @@ pub(super) struct Liquidity {
 pub(super) struct Selection {
     pub connectors: Vec<OutPoint>,
     pub unaffordable_count: usize,
-    /// The offers among the unaffordable withdrawals.
+    /// The offers that are unaffordable or exceed [`Payer::instant_limit`].
     pub declined: Vec<WithdrawalId>,
     /// The smallest settled withdrawal that exceeds all of the liquidity.
     pub min_unpayable_amount: Option<Amount>,
@@ -113,6 +118,9 @@ struct OpenPayout {
 pub(super) struct Payer {
     /// The settled ledger's era. It refunds by the rules of era 1 until it has imported the commit.
     pub settled_era: Era,
+    /// A withdrawal that no final checkpoint has is paid only if at most this much then awaits
+    /// settlement.
+    pub instant_limit: Amount,
     parameters: Parameters,
     queue: BTreeMap<Rank, Candidate>,
     /// Covers the queue and the open Payouts. Anyone can name any connector, but it is spent once.
@@ -124,7 +132,9 @@ pub(super) struct Payer {
     /// The subsidy that is left at `subsidy_height`.
     subsidy: Amount,
     subsidy_height: Option<BaseHeight>,
-    subsidy_per_block: Amount,
+    /// The first wallets of era 1 ignore the base fee, so there the subsidy may cover a part of it.
+    /// Later it only raises the bid of a Payout whose fees cover the base fee.
+    subsidizes_base_fee: bool,
 }
 
 impl Payer {
@@ -135,12 +145,9 @@ impl Payer {
         unsettled_payouts: Vec<(BaseHeight, Amount)>,
     ) -> Self {
         let (queue, ranks, queued_offer_count, open_payouts, payout_count) = Default::default();
-        let subsidy_per_block = match era {
-            Era::One => Amount(parameters.challenge_reward.0 / SUBSIDY_BLOCKS),
-            _ => Amount::ZERO,
-        };
         Self {
             settled_era: era,
+            instant_limit: Amount::ZERO,
             parameters,
             queue,
             ranks,
@@ -150,7 +157,7 @@ impl Payer {
             exposure: Exposure::new(unsettled_payouts),
             subsidy: Amount::ZERO,
             subsidy_height: None,
-            subsidy_per_block,
+            subsidizes_base_fee: era == Era::One,
         }
     }
 
@@ -173,7 +180,7 @@ impl Payer {
     ) {
         let mut last_payable_height =
             get_last_payable_height(&pending, &self.parameters, self.settled_era);
-        if source == Source::Offered {
+        if source.is_offer() {
             last_payable_height =
                 last_payable_height.min(tip.add_blocks(self.parameters.fronting_timeout));
         }
@@ -190,7 +197,7 @@ impl Payer {
                 // It is in an open Payout.
                 None => return,
             },
-            None if source == Source::Offered && self.queued_offer_count >= MAX_OFFER_COUNT => {
+            None if source.is_offer() && self.queued_offer_count >= MAX_OFFER_COUNT => {
                 return;
             }
             None => Candidate {
@@ -294,43 +301,26 @@ impl Payer {
         sum_amounts(self.list_unsettled_payouts(BaseHeight(0)).map(|(_, total)| total))
     }
 
-    /// Returns the part of a watcher's `liquidity` that exits may take. `small_credit` is the credit
-    /// that `liquidity.incoming` omits.
-    pub fn subtract_bid_reserve(&self, liquidity: Liquidity, small_credit: Amount) -> Liquidity {
-        let Liquidity { available, incoming, base_fee } = liquidity;
-        let capital = available.saturating_add(incoming).saturating_add(small_credit);
-        let max_vault_amount = self.parameters.max_vault_amount;
-        // A withdrawal of era 1 has no upper limit, and may need all of the capital. It can still be
-        // pending after the upgrade.
-        let may_need_reserve = |candidate: &Candidate| {
-            candidate.withdrawal.amount > max_vault_amount && candidate.withdrawal.amount <= capital
-        };
-        if self.settled_era == Era::One || self.queue.values().any(may_need_reserve) {
-            return liquidity;
-        }
-        let reserve = Amount(compute_bid_reserve(capital.0, max_vault_amount.0));
-        // Repayments first refill the part of `reserve` that the coins lack.
-        let incoming = incoming.saturating_sub(reserve.saturating_sub(available));
-        Liquidity { available: available.saturating_sub(reserve), incoming, base_fee }
-    }
-
     /// Selects the affordable withdrawals, in order of rank. One that incoming repayments will
     /// cover holds back all later ones. One that they will not cover is passed over.
     pub fn select_withdrawals(&mut self, liquidity: Liquidity, tip: BaseHeight) -> Selection {
         let Liquidity { mut available, incoming, base_fee } = liquidity;
         if self.subsidy_height < Some(tip) {
             self.subsidy_height = Some(tip);
-            self.subsidy = self.subsidy_per_block;
+            self.subsidy = compute_block_subsidy(&self.parameters);
         }
         let mut fronting_allowance = self.compute_fronting_allowance(available);
+        let mut instant_allowance = self.instant_limit.saturating_sub(self.sum_unsettled_payouts());
         let (mut selection, mut offers, mut lapsed) =
             (Selection::default(), Vec::new(), Vec::new());
         for (index, (rank, candidate)) in self.order_candidates(base_fee).enumerate() {
-            let (amount, is_offer) = (candidate.withdrawal.amount, rank.source == Source::Offered);
+            let (amount, is_offer) = (candidate.withdrawal.amount, rank.source.is_offer());
             if selection.connectors.len() + offers.len() == MAX_ROUND_LENGTH {
                 break;
             } else if tip > candidate.last_payable_height {
                 lapsed.push(rank.connector);
+            } else if rank.source == Source::Offered && amount > instant_allowance {
+                selection.declined.push(candidate.id);
             } else if is_offer && amount > available.min(fronting_allowance) {
                 selection.unaffordable_count += 1;
                 selection.declined.push(candidate.id);
@@ -345,15 +335,14 @@ impl Payer {
                 available = available.saturating_sub(amount);
                 if is_offer {
                     fronting_allowance = fronting_allowance.saturating_sub(amount);
+                    instant_allowance = instant_allowance.saturating_sub(amount);
                     offers.push(&candidate.withdrawal);
                 } else {
                     selection.connectors.push(rank.connector);
                 }
             }
         }
-        if sum_amounts(offers.iter().map(|offer| offer.fee)).saturating_add(self.subsidy)
-            >= base_fee
-        {
+        if self.covers_base_fee(sum_amounts(offers.iter().map(|offer| offer.fee)), base_fee) {
             selection.connectors.extend(offers.iter().map(|offer| offer.connector.outpoint));
         }
         lapsed.iter().for_each(|connector| self.remove_connector(connector));
@@ -364,7 +353,7 @@ impl Payer {
     /// each unit of amount. Those may never be paid, and must not use up the allowance of others.
     fn order_candidates(&self, base_fee: Amount) -> impl Iterator<Item = (&Rank, &Candidate)> {
         let is_underpriced = move |(rank, candidate): &(&Rank, &Candidate)| {
-            rank.source == Source::Offered && candidate.withdrawal.fee < base_fee
+            rank.source.is_offer() && candidate.withdrawal.fee < base_fee
         };
         let offers = self.queue.iter().rev().take(self.queued_offer_count);
         let mut underpriced: Vec<_> = offers.filter(is_underpriced).collect();
@@ -375,8 +364,8 @@ impl Payer {
         self.queue.iter().filter(move |entry| !is_underpriced(entry)).chain(underpriced)
     }
 
-    /// `spends` has the selected connectors. Offers whose fees and the subsidy do not cover
-    /// `base_fee` stay queued, until more of them share a Payout.
+    /// `spends` has the selected connectors. Offers that do not cover `base_fee` stay queued, until
+    /// more of them share a Payout.
     pub fn build_payouts(
         &mut self,
         spends: impl IntoIterator<Item = (OutPoint, Option<Spend>)>,
@@ -385,7 +374,7 @@ impl Payer {
     ) -> Vec<Payout> {
         let mut payouts = Vec::new();
         for ((source, _, mut length), mut ranks) in self.group_candidates(spends, tip) {
-            if source == Source::Offered {
+            if source.is_offer() {
                 ranks.sort_by_key(|rank| Reverse(self.queue[rank].withdrawal.fee));
                 // A short last Payout may not cover `base_fee` where equal ones do.
                 let equal_length = ranks.len().div_ceil(ranks.len().div_ceil(length));
@@ -408,13 +397,18 @@ impl Payer {
         sum_amounts(ranks.iter().map(|rank| self.queue[rank].withdrawal.fee))
     }
 
+    fn covers_base_fee(&self, fees: Amount, base_fee: Amount) -> bool {
+        let subsidy = if self.subsidizes_base_fee { self.subsidy } else { Amount::ZERO };
+        fees.saturating_add(subsidy) >= base_fee
+    }
+
     /// The subsidy raises the cap toward twice `base_fee`, which may rise before the next block.
     fn reserve_fee_cap(&mut self, ranks: &[Rank], base_fee: Amount) -> Option<Amount> {
-        let fees = self.sum_fees(ranks);
+        let fees =
+            Some(self.sum_fees(ranks)).filter(|fees| self.covers_base_fee(*fees, base_fee))?;
         let subsidy = base_fee.saturating_add(base_fee).saturating_sub(fees).min(self.subsidy);
-        let fee_cap = Some(fees.saturating_add(subsidy)).filter(|fee_cap| *fee_cap >= base_fee)?;
         self.subsidy = self.subsidy.saturating_sub(subsidy);
-        Some(fee_cap)
+        Some(fees.saturating_add(subsidy))
     }
 
     /// Withdrawals share a Payout only if they have the same source, conflict and length limit.
@@ -456,7 +450,7 @@ impl Payer {
         let id = PayoutId(self.payout_count);
         self.payout_count += 1;
         let offers = (candidates.iter())
-            .filter(|(rank, _)| rank.source == Source::Offered)
+            .filter(|(rank, _)| rank.source.is_offer())
             .map(|(_, candidate)| (candidate.id, candidate.withdrawal.amount));
         let fronted = FrontedPayout {
             first_connector: ranks[0].connector,
@@ -468,8 +462,9 @@ impl Payer {
         Payout { id, withdrawals, fee_cap }
     }
 
-    /// A fork that never settles takes whatever was fronted on it. So at most half of the capital
-    /// awaits settlement, or else the one vault's worth that every operator is expected to front.
+    /// A final checkpoint is still void if its data is demanded and every post of it is outbid. So at
+    /// most half of the capital awaits settlement, or else the one vault's worth that every operator
+    /// is expected to front.
     fn compute_fronting_allowance(&self, available: Amount) -> Amount {
         let unsettled = self.sum_unsettled_payouts();
         let half_capital = Amount(available.saturating_add(unsettled).0 / 2);
@@ -477,7 +472,7 @@ impl Payer {
     }
 
     fn enqueue_candidate(&mut self, rank: Rank, candidate: Candidate) {
-        self.queued_offer_count += usize::from(rank.source == Source::Offered);
+        self.queued_offer_count += usize::from(rank.source.is_offer());
         self.ranks.insert(rank.connector, rank);
         self.queue.insert(rank, candidate);
     }
@@ -485,7 +480,7 @@ impl Payer {
     /// The connector stays taken.
     fn dequeue_candidate(&mut self, rank: Rank) -> Option<Candidate> {
         let candidate = self.queue.remove(&rank)?;
-        self.queued_offer_count -= usize::from(rank.source == Source::Offered);
+        self.queued_offer_count -= usize::from(rank.source.is_offer());
         Some(candidate)
     }
 }

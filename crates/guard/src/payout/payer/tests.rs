@@ -1,8 +1,11 @@
+use tovana_chain::{BaseKey, ToBitcoin};
 use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Action, Address, Connector, Signature};
 
 use super::*;
+use crate::payout::capital::subtract_bid_reserve;
+use crate::payout::recovery::sum_paid_coins;
 
 const TIP: BaseHeight = BaseHeight(100);
 const FEE: u64 = 1_000;
@@ -80,9 +83,9 @@ fn withdrawal_beyond_all_capital_blocks_nobody_and_is_counted_in_every_round() {
 #[test]
 fn offers_wait_until_their_fees_and_the_subsidy_cover_the_base_fee() {
     let (mut payer, liquidity) =
-        (build_payer(Source::Offered, &[1, 2]), build_liquidity(9, 0, 3 * FEE + SUBSIDY));
+        (build_payer(Source::Checkpointed, &[1, 2]), build_liquidity(9, 0, 3 * FEE + SUBSIDY));
     assert!(run_round(&mut payer, liquidity, TIP).1.is_empty());
-    payer.add_withdrawal(build_pending(2, 3), Source::Offered, 0, TIP);
+    payer.add_withdrawal(build_pending(2, 3), Source::Checkpointed, 0, TIP);
     let (_, payouts) = run_round(&mut payer, liquidity, TIP);
     assert_eq!(
         (list_amounts(&payouts), payouts[0].fee_cap),
@@ -91,21 +94,21 @@ fn offers_wait_until_their_fees_and_the_subsidy_cover_the_base_fee() {
 }
 
 #[test]
-fn no_offer_is_fronted_at_a_loss_in_era_2() {
+fn subsidy_only_raises_the_bid_from_era_2_on() {
     let mut payer = Payer::new(Era::NEWEST, Parameters::default(), Vec::new());
-    payer.add_withdrawal(build_pending(0, 1), Source::Offered, 0, TIP);
+    payer.add_withdrawal(build_pending(0, 1), Source::Checkpointed, 0, TIP);
     assert!(run_round(&mut payer, build_liquidity(9, 0, FEE + 1), TIP).1.is_empty());
     let (_, payouts) = run_round(&mut payer, build_liquidity(9, 0, FEE), TIP);
-    assert_eq!(payouts[0].fee_cap, Some(Amount(FEE)));
+    assert_eq!(payouts[0].fee_cap, Some(Amount(2 * FEE)));
 }
 
 #[test]
 fn stream_of_lone_offers_takes_one_subsidy_in_each_block() {
-    let (mut payer, mut indexes) = (build_payer(Source::Offered, &[]), 0..);
+    let (mut payer, mut indexes) = (build_payer(Source::Checkpointed, &[]), 0..);
     for (tip, base_fee) in [(TIP, 10 * FEE), (TIP.next(), 20 * FEE)] {
         let mut subsidy = 0;
         for index in indexes.by_ref().take(100) {
-            payer.add_withdrawal(build_pending(index, 1), Source::Offered, 0, tip);
+            payer.add_withdrawal(build_pending(index, 1), Source::Checkpointed, 0, tip);
             for payout in run_round(&mut payer, build_liquidity(VAULT, 0, base_fee), tip).1 {
                 subsidy += payout.fee_cap.unwrap().0 - FEE * payout.withdrawals.len() as u64;
             }
@@ -116,23 +119,23 @@ fn stream_of_lone_offers_takes_one_subsidy_in_each_block() {
 
 #[test]
 fn settled_withdrawal_is_paid_at_any_base_fee_whatever_is_offered() {
-    let mut payer = build_payer(Source::Offered, &[1; 2 * MAX_OFFER_COUNT]);
+    let mut payer = build_payer(Source::Checkpointed, &[1; 2 * MAX_OFFER_COUNT]);
     assert_eq!(payer.queue.len(), MAX_OFFER_COUNT);
     payer.add_withdrawal(build_pending(0, 7), Source::Settled, 3, TIP);
-    payer.add_withdrawal(build_pending(0, 1), Source::Offered, 0, TIP);
+    payer.add_withdrawal(build_pending(0, 1), Source::Checkpointed, 0, TIP);
     let (_, payouts) = run_round(&mut payer, build_liquidity(100, 0, u64::MAX), TIP);
     assert_eq!((list_amounts(&payouts), payouts[0].fee_cap), (vec![7], None));
 }
 
 #[test]
 fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
-    let mut payer = build_payer(Source::Offered, &[VAULT; 10]);
+    let mut payer = build_payer(Source::Checkpointed, &[VAULT; 10]);
     let (selection, payouts) = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), TIP);
     assert_eq!((list_amounts(&payouts).len(), selection.declined.len()), (5, 5));
 
     let mut payer =
         Payer::new(Era::One, Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
-    payer.add_withdrawal(build_pending(5, VAULT), Source::Offered, 0, TIP);
+    payer.add_withdrawal(build_pending(5, VAULT), Source::Checkpointed, 0, TIP);
     assert!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.is_empty());
     let mut settled = TestNetwork::start();
     settled.mine_until(TIP.next());
@@ -142,7 +145,9 @@ fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
 
 #[test]
 fn lapsed_offer_and_expiring_withdrawal_are_not_paid() {
-    for (source, last_height) in [(Source::Offered, TIP.0 + 10), (Source::Settled, 5_000 - 480)] {
+    for (source, last_height) in
+        [(Source::Checkpointed, TIP.0 + 10), (Source::Settled, 5_000 - 480)]
+    {
         for (tip, payout_count) in [(last_height, 1), (last_height + 1, 0)] {
             let mut payer = build_payer(source, &[1]);
             let (_, payouts) = run_round(&mut payer, build_liquidity(1, 0, 0), BaseHeight(tip));
@@ -194,7 +199,7 @@ fn mass_exit_is_paid_in_order_at_8192_withdrawals_a_round() {
 #[test]
 fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
     let (mut settled, user) = (TestNetwork::start(), Actor::User(0));
-    let mut payer = build_payer(Source::Offered, &[]);
+    let mut payer = build_payer(Source::Checkpointed, &[]);
     // Only the first is in the log that settles. A fork has given its identifier to the second.
     for (nonce, amount) in [(0, 7), (0, 2 * VAULT), (1, 2 * VAULT)] {
         let (mut withdrawal, _) = settled.build_withdrawal(user, Amount(amount));
@@ -204,7 +209,7 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
         }
         let id = WithdrawalId { sender: user.get_address(), nonce };
         let pending = PendingWithdrawal { id, withdrawal, ..build_pending(0, 0) };
-        payer.add_withdrawal(pending, Source::Offered, 0, TIP);
+        payer.add_withdrawal(pending, Source::Checkpointed, 0, TIP);
     }
     let payout = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), TIP).1.remove(0);
     let transaction = settled.build_payout(Actor::Operator(0), &payout.withdrawals);
@@ -215,7 +220,7 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
     let mut payer =
         Payer::new(Era::One, Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
     for index in 0..3 {
-        payer.add_withdrawal(build_pending(index, VAULT), Source::Offered, 0, TIP);
+        payer.add_withdrawal(build_pending(index, VAULT), Source::Checkpointed, 0, TIP);
     }
     let (_, payouts) = run_round(&mut payer, build_liquidity(6 * VAULT, 0, 0), TIP);
     assert_eq!((list_amounts(&payouts), payer.sum_losses(TIP)), (vec![VAULT], Amount(4 * VAULT)));
@@ -225,7 +230,7 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
 fn restart_before_the_import_hides_no_loss_and_invents_none() {
     for is_final in [false, true] {
         let (mut settled, user) = (TestNetwork::start(), Actor::User(0));
-        let (mut payer, tip) = (build_payer(Source::Offered, &[]), settled.get_height());
+        let (mut payer, tip) = (build_payer(Source::Checkpointed, &[]), settled.get_height());
         for (nonce, amount) in [(0, 7), (1, VAULT)] {
             let (mut withdrawal, _) = settled.build_withdrawal(user, Amount(amount));
             withdrawal.connector_deadline = BaseHeight(5_000);
@@ -235,7 +240,7 @@ fn restart_before_the_import_hides_no_loss_and_invents_none() {
             }
             let id = WithdrawalId { sender: user.get_address(), nonce };
             let pending = PendingWithdrawal { id, withdrawal, ..build_pending(0, 0) };
-            payer.add_withdrawal(pending, Source::Offered, 0, tip);
+            payer.add_withdrawal(pending, Source::Checkpointed, 0, tip);
         }
         let payout = run_round(&mut payer, build_liquidity(10 * VAULT, 0, 0), tip).1.remove(0);
         let transaction = settled.build_payout(Actor::Operator(0), &payout.withdrawals);
@@ -280,10 +285,10 @@ fn withdrawal_is_queued_up_to_its_last_payable_height() {
 
 #[test]
 fn repeated_offer_takes_the_new_identifier_and_expiry() {
-    let mut payer = build_payer(Source::Offered, &[1]);
+    let mut payer = build_payer(Source::Checkpointed, &[1]);
     let mut repeated = build_pending(0, 1);
     repeated.id.nonce = 7;
-    payer.add_withdrawal(repeated.clone(), Source::Offered, 0, TIP.next());
+    payer.add_withdrawal(repeated.clone(), Source::Checkpointed, 0, TIP.next());
     let selection = payer.select_withdrawals(build_liquidity(0, 0, 0), TIP.add_blocks(11));
     assert_eq!(selection.declined, [repeated.id]);
     assert_eq!(selection.unaffordable_count, 1);
@@ -291,10 +296,10 @@ fn repeated_offer_takes_the_new_identifier_and_expiry() {
 
 #[test]
 fn removed_offer_makes_room_for_one_more() {
-    let mut payer = build_payer(Source::Offered, &[1; MAX_OFFER_COUNT]);
+    let mut payer = build_payer(Source::Checkpointed, &[1; MAX_OFFER_COUNT]);
     payer.remove_connector(&build_pending(0, 1).withdrawal.connector.outpoint);
     for (index, is_expected) in [(0, true), (u32::MAX, false)] {
-        payer.add_withdrawal(build_pending(index, 1), Source::Offered, 0, TIP);
+        payer.add_withdrawal(build_pending(index, 1), Source::Checkpointed, 0, TIP);
         assert_eq!(payer.is_queued(&build_pending(index, 1).withdrawal), is_expected);
     }
 }
@@ -347,10 +352,10 @@ fn round_is_limited_in_length() {
 
 #[test]
 fn offers_with_the_highest_fees_share_the_first_payout() {
-    let mut payer = build_payer(Source::Offered, &[1; MAX_PAYOUT_LENGTH]);
+    let mut payer = build_payer(Source::Checkpointed, &[1; MAX_PAYOUT_LENGTH]);
     let mut last = build_pending(u32::MAX, 1);
     last.withdrawal.fee = Amount(100 * FEE);
-    payer.add_withdrawal(last, Source::Offered, 0, TIP);
+    payer.add_withdrawal(last, Source::Checkpointed, 0, TIP);
     let (_, payouts) = run_round(&mut payer, build_liquidity(999, 0, 200 * FEE), TIP);
     let fees = payouts.iter().map(|payout| sum_amounts(payout.withdrawals.iter().map(|it| it.fee)));
     assert_eq!(Vec::from_iter(fees), [Amount(227 * FEE)]);
@@ -361,8 +366,8 @@ fn only_an_uncredited_offer_is_a_loss_and_it_counts_for_four_inclusion_timeouts(
     let loss = (TIP.add_blocks(4 * 2_640), Amount(1));
     for (era, source, expected) in [
         (Era::One, Source::Settled, vec![]),
-        (Era::One, Source::Offered, vec![loss]),
-        (Era::Two, Source::Offered, vec![loss]),
+        (Era::One, Source::Checkpointed, vec![loss]),
+        (Era::Two, Source::Checkpointed, vec![loss]),
     ] {
         let settled = TestNetwork::from_era(era, Parameters::default(), 4, 1);
         let mut payer = build_payer(source, &[1]);
@@ -383,7 +388,7 @@ fn build_offers(offers: &[(u64, u64)]) -> Payer {
     for (index, (amount, fee)) in (0..).zip(offers) {
         let mut pending = build_pending(index, *amount);
         pending.withdrawal.fee = Amount(*fee);
-        payer.add_withdrawal(pending, Source::Offered, 0, TIP);
+        payer.add_withdrawal(pending, Source::Checkpointed, 0, TIP);
     }
     payer
 }
@@ -410,7 +415,6 @@ fn last_rows_of_a_file_share_a_payout_that_covers_the_base_fee() {
 
 /// The quorum certifies the withdrawal on a fork, and settles a log in which its sender has no funds.
 #[test]
-#[should_panic(expected = "the operator has lost what it fronted")]
 fn operator_is_credited_for_a_withdrawal_that_only_a_fork_holds() {
     let mut settled = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 4, 1);
     settled.fund_genesis();
@@ -434,35 +438,78 @@ fn operator_is_credited_for_a_withdrawal_that_only_a_fork_holds() {
     assert!(settled.get_balance(operator) >= fronted, "the operator has lost what it fronted");
 }
 
-/// Returns the settled `amounts` that a watcher with three vaults of coins pays.
-fn list_watcher_payments(settled_era: Era, amounts: &[u64]) -> Vec<u64> {
+#[test]
+fn offers_without_a_checkpoint_are_paid_only_within_the_instant_limit() {
+    let (mut payer, liquidity) =
+        (build_payer(Source::Offered, &[6, 5, 4]), build_liquidity(VAULT, 0, 0));
+    payer.instant_limit = Amount(10);
+    let (selection, payouts) = run_round(&mut payer, liquidity, TIP);
+    assert_eq!(list_amounts(&payouts), [6, 4]);
+    assert_eq!((selection.declined.len(), selection.unaffordable_count), (1, 0));
+    assert!(run_round(&mut payer, liquidity, TIP.next()).1.is_empty());
+    payer.add_withdrawal(build_pending(1, 5), Source::Checkpointed, 1, TIP.next());
+    assert_eq!(list_amounts(&run_round(&mut payer, liquidity, TIP.next()).1), [5]);
+}
+
+#[test]
+fn offer_without_a_checkpoint_cannot_alter_a_checkpointed_one() {
+    let mut payer = build_payer(Source::Checkpointed, &[1]);
+    payer.add_withdrawal(build_pending(0, 9), Source::Offered, 0, TIP);
+    assert_eq!(list_amounts(&run_round(&mut payer, build_liquidity(99, 0, 0), TIP).1), [1]);
+}
+
+/// Returns the settled `amounts` that a watcher with `coins` pays.
+fn list_watcher_payments(settled_era: Era, coins: u64, amounts: &[u64]) -> Vec<u64> {
     let mut payer = build_payer(Source::Settled, amounts);
     payer.settled_era = settled_era;
-    let liquidity = payer.subtract_bid_reserve(build_liquidity(3 * VAULT, 0, 0), Amount::ZERO);
+    let liquidity = subtract_bid_reserve(&payer.parameters, build_liquidity(coins, 0, 0));
     list_amounts(&run_round(&mut payer, liquidity, TIP).1)
 }
 
 #[test]
-fn exits_leave_the_bid_reserve_only_in_era_2() {
-    // The first exceeds the capital, so the reserve would not help to pay it.
-    let amounts = [3 * VAULT + 1, VAULT, VAULT, VAULT - VAULT / 3, 1];
-    assert_eq!(list_watcher_payments(Era::One, &amounts), amounts[1..]);
-    assert_eq!(list_watcher_payments(Era::Two, &amounts), amounts[1..4]);
+fn exits_leave_the_bid_reserve_in_every_era_and_with_any_capital() {
+    for era in Era::ALL {
+        // Only era 1 accepts the first, which may still be pending after an upgrade.
+        let amounts = [3 * VAULT, VAULT, VAULT, VAULT - VAULT / 3, 1];
+        assert_eq!(list_watcher_payments(era, 3 * VAULT, &amounts), amounts[1..4]);
+        assert_eq!(list_watcher_payments(era, VAULT, &amounts), amounts[3..4]);
+    }
 }
 
 #[test]
-fn exit_of_era_1_can_take_the_bid_reserve_after_the_upgrade() {
-    assert_eq!(list_watcher_payments(Era::Two, &[3 * VAULT]), [3 * VAULT]);
+fn watcher_with_the_minimum_capital_pays_the_largest_exit_beside_unredeemable_credit() {
+    let capital = crate::payout::compute_min_watcher_capital(&Parameters::default()).0;
+    assert_eq!(
+        list_watcher_payments(Era::NEWEST, capital, &[VAULT - 1, VAULT]),
+        [VAULT - 1, VAULT]
+    );
+}
+
+/// Returns what the base chain shows of `payout`, if `funder` has paid it from a coin of ten vaults.
+fn recover_payout(payout: &Payout, funder: &BaseKey, own_key: &BaseKey) -> Amount {
+    let address = Address([1; 32]);
+    let post = crate::payout::build_payout(address, &payout.withdrawals);
+    let outpoint = OutPoint { txid: Txid([1; 32]), vout: 0 }.to_bitcoin();
+    let amount = Amount(10 * VAULT).to_bitcoin();
+    let (inputs, outputs, fee) = (post.inputs, post.outputs, bitcoin::Amount::ZERO);
+    let coins = [tovana_chain::Coin { outpoint, amount, height: None }];
+    let funded = tovana_chain::wallet::Draft { inputs, outputs, fee }.sign(funder, &coins, 2);
+    let get_output = |spent: &_| Ok(funded.spent.last().cloned().filter(|_| *spent == outpoint));
+    sum_paid_coins(&funded.transaction, address, &own_key.build_script(), get_output).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "the fronting cap was reset")]
 fn fronting_cap_survives_the_loss_of_the_stored_payouts() {
-    let mut available = 8 * VAULT;
+    let [own_key, stranger] = [1, 2].map(|byte| BaseKey::from_secret(&[byte; 32]));
+    let (mut available, mut recovered) = (8 * VAULT, Vec::new());
     for _ in 0..2 {
         let mut payer = build_offers(&[(VAULT, FEE); 8]);
-        let (_, payouts) = run_round(&mut payer, build_liquidity(available, 0, 0), TIP);
-        available -= list_amounts(&payouts).iter().sum::<u64>();
+        payer.exposure = Exposure::new(recovered.clone());
+        for payout in run_round(&mut payer, build_liquidity(available, 0, 0), TIP).1 {
+            available -= payout.withdrawals.iter().map(|it| it.amount.0).sum::<u64>();
+            recovered.push((TIP.next(), recover_payout(&payout, &own_key, &own_key)));
+            assert_eq!(recover_payout(&payout, &stranger, &own_key), Amount::ZERO);
+        }
     }
     assert_eq!(available, 4 * VAULT, "the fronting cap was reset");
 }

@@ -37,6 +37,8 @@ pub(super) struct Withdrawals {
     deferred_spends: VecDeque<(OutPoint, Spend)>,
     /// The payer and payment of each connector that a Payout spent, and in era 2 its height.
     payouts: HashMap<OutPoint, (Address, TxOut, Option<BaseHeight>)>,
+    /// The connectors for which a payer was credited.
+    credited_connectors: HashSet<OutPoint>,
 }
 
 /// What the transaction that spends a connector does for it.
@@ -107,6 +109,17 @@ impl Model<'_> {
         Some((id, withdrawals.states[&id]))
     }
 
+    /// Sums the payments in the imported Payouts of `payer` for which it has no credit.
+    pub fn sum_uncredited_payments(&self, payer: Address) -> u64 {
+        let Withdrawals { payouts, credited_connectors, .. } = &self.withdrawals;
+        (payouts.iter())
+            .filter(|(connector, payout)| {
+                payout.0 == payer && !credited_connectors.contains(connector)
+            })
+            .map(|(_, (_, payment, _))| payment.amount.0)
+            .sum()
+    }
+
     pub(super) fn has_used_connector(&self, sender: Address, withdrawal: &Withdrawal) -> bool {
         self.withdrawals.used_connectors.contains_key(&(sender, withdrawal.connector.outpoint))
     }
@@ -152,6 +165,7 @@ impl Model<'_> {
         }
         if let Some((payer, ..)) = payout {
             withdrawals.states.insert(id, WithdrawalState::Paid);
+            withdrawals.credited_connectors.insert(connector.outpoint);
             self.credit_account(payer, total);
         } else {
             withdrawals.states.insert(id, WithdrawalState::Pending);
@@ -281,7 +295,9 @@ impl Model<'_> {
         if spend.payment != self.withdrawals.pending[&id].withdrawal.build_payment() {
             return self.refund_withdrawal(id);
         }
-        let total = self.withdrawals.close_withdrawal(id, WithdrawalState::Paid).total;
+        let Pending { total, withdrawal, .. } =
+            self.withdrawals.close_withdrawal(id, WithdrawalState::Paid);
+        self.withdrawals.credited_connectors.insert(withdrawal.connector.outpoint);
         let Some(payer) = spend.payer else {
             self.reserve += total;
             return;
