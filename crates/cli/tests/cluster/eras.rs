@@ -408,7 +408,9 @@ async fn cancel_during_a_replay_does_not_fail_for_an_earlier_commit() -> Result<
         }
     });
     result.await??;
-    let network = devnet.connect_admin(ABSENT).get_network().await?;
-    assert_eq!(network.genesis.get_era_height(), height, "the command ended during the replay");
+    // The guard alone answers this. The replica may not have started yet.
+    let era_parameters = build_era_parameters(Era::Two).unwrap();
+    let status = devnet.connect_admin(ABSENT).get_upgrade_status(era_parameters).await?;
+    assert_eq!(status.era_height, height, "the command ended during the replay");
     Ok(())
 }
