@@ -15,4 +15,6 @@ The fix is not enough on every machine. These are the scenario's first 100 s, wi
 | `2ed60bf` | 137,757, 0, 0 | 10,000, 314, 414 | 10,000, 3,436, 2,450 | 2,872, 2,681, 2,771 | 202, 3, 1 |
 | `56b20a6` with this fix | 10,664, 393, 0 | 1,225, 571, 433 | 10,000, 4,293, 3,757 | 2,963, 2,955, 2,705 | 63, 3, 2 |
 
+Setups between operators have since been made to [yield to receipts](channel-setup-priority.md).
+
 The interruption cut off the load in the first two runs of the second row, so their counts can include transfers that were still in flight.

@@ -27,3 +27,6 @@ and the signer would have blamed the claimant for the timeout.
 
 The claimant compiled the graph for the offer, and again for the confirmation. It now keeps the last four graphs, by the digest of the offer.
 A setup thus has two compilations in place of three, and derives the labels' hashes once in place of twice.
+
+In a profile of a devnet that opened its 32 channels, the scripts' SHA-256 and RIPEMD-160 fell from 13.5 to 8.3 CPU seconds.
+That is one run of each build, side by side on a loaded machine.

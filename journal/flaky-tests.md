@@ -34,6 +34,7 @@ either copy is known to be incomplete. A page that the primary copy lost unnotic
 | Test | Cause |
 |---|---|
 | `a_watcher_restored_from_before_a_setup…` | Test. It stopped all peers until the restored watcher had opened a second channel, which now needs their log. They now withhold only the backups. |
+| `cancel_during_a_replay…`, once | Test. It read the era through a route that needs the replica, which had not started yet. |
 | `exits_beyond_the_capital…`, twice; `data_withholding_passes`, once | Not established. Each missed a deadline in blocks at a load average of about 1,000. In the one log that was kept, the watcher missed up to 9 blocks at a time. |
 
 ## Tests that had become weaker

@@ -1,0 +1,53 @@
+# The time that CI takes
+
+## Problem
+
+`.ci/run` took 43 minutes on 32 cores. Its stages ran in a row, the test binaries ran in a row, and about 200 devnets ran five at a time,
+because each reserved six cores.
+
+## Measurements
+
+All are from a shared 32-core machine with a load average of 90 to 800. CPU times are meaningful there, and wall times are too long.
+
+| What | CPU time |
+|---|---|
+| Building the workspace with its tests | 57 minutes |
+| 63 process tests, drawn at random | 66 s on average; 18 s for the shortest with a devnet |
+| 1,295 other tests | 56 minutes, of which seeded simulations take about two thirds |
+| A devnet's 32 channels | About 20 s |
+| An idle devnet, with a base block every 200 ms | 0.27 core |
+| The proofs of the gates | 2 minutes, on one core |
+
+The 63 tests used 1.2 cores each, and all passed. So the machine was mostly idle, and the remedy is scheduling more than cheaper devnets.
+
+## What changed
+
+| Change | Its own gain |
+|---|---|
+| nextest, with two cores for a devnet | 16 devnets at once in place of 5, and the other test binaries beside them |
+| Stages start when their inputs exist | Lints, the proofs, the earlier releases, the alerts, the upgrade tests and `e2e` leave the critical path |
+| A claimant [compiles a channel once](channel-setup-priority.md#one-compilation-less) | 39% of the channels' hashing: 5 CPU seconds in a devnet that opens all 32 |
+| `e2e` files in four workers, each file with its own devnet | A file's result no longer depends on which files ran before it |
+| CPU priorities in place of reserved cores | None in time. They let the stages overlap the tests of deadlines. |
+| A network namespace for each test | None in time. A block of ports is reserved only while its devnet exists, so another process could take it before a resumption. |
+
+## What did not help
+
+One dispute test ran in four variants side by side.
+
+| Variant | User and system CPU, s |
+|---|---|
+| Unchanged | 77 + 25 |
+| Directories on tmpfs | 78 + 22 |
+| No huge pages | 79 + 24 |
+| Two threads in the test process | 80 + 25 |
+
+The last variant did not reach the nodes, because the devnet sets their thread counts itself. Fewer threads in the nodes were not measured.
+Context switches are about 15% of an idle devnet's samples, which bounds that gain.
+
+- **No channels between operators by default.** It would save half of the channels, but every test would silently lose the operators' bonds and
+  challengers. A test opts out by itself.
+- **Lockstep for speed.** `Devnet::mine_in_lockstep` replaced five private loops, and keeps their polling interval. A node reacts to a block after it has
+  processed it, so faster polling would take time from those reactions. No test with a free-running clock was converted.
+- **A range of ports for each nextest slot.** The binaries of earlier releases would ignore it.
+- **`SCHED_IDLE` for the simulations** was not tried. At nice 19, one with 24 s of CPU time already took 428 s on the loaded machine.
