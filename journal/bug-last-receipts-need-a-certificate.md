@@ -12,8 +12,7 @@
 - **Remains.** Nobody waits for a watcher whose last request failed, or it could stop all payments. A faulty node can withhold the
   certificate if its client posts none. Waiting for a quorum of operators in place of a watcher would cover only a takeover, and
   take up to 1,560 requests a block while the watcher is down; it was not built.
-- **Tests.** `a_client_gives_the_certificate_of_its_receipt_to_the_watcher`, `a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds`,
-  `a_watcher_syncs_a_block_before_it_confirms_the_certificate`, `test_certificate_reaches_a_watcher_although_others_fail`,
-  `a_surviving_operator_commits_a_block_whose_certificate_a_client_posts`.
-  Expected to fail: `a_receipt_survives_the_loss_of_all_operators_while_the_watcher_is_unreachable`,
-  `a_receipt_whose_certificate_vanished_survives_a_conflicting_takeover`.
+- **Replaced.** [Custody](custody.md) removed these posts. It waits for a quorum of operators after all, over streams in place of requests.
+- **Tests.** `a_watcher_has_the_block_of_a_receipt_that_a_plain_http_client_holds`, `a_watcher_syncs_a_block_before_it_confirms_the_certificate`,
+  `a_surviving_operator_commits_a_block_whose_certificate_a_client_posts`, `a_receipt_whose_certificate_vanished_survives_a_conflicting_takeover`.
+  Expected to fail: `a_receipt_survives_the_loss_of_all_operators_while_the_watcher_is_unreachable`.

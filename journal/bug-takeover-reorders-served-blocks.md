@@ -10,8 +10,8 @@
   refusals and fronting stop there. It is the settled length, unless the head rules out forced progress at the present base height, or settlement
   is at most 11 blocks behind and has no takeover due. Refusing to finalize such blocks would halt the chain if the takeover never got its votes.
 - **Cost:** Unsettled data is `unavailable` while a takeover is due, and after a start until the base ledger has answered.
-- **Remains:** A faulty node can still serve such a block, and its certificate is valid. A node that cannot reach the base ledger
+- **Remains:** A faulty node can still serve such a block with a valid certificate, but without its [custody](custody.md), so only clients that skip that check accept it. A node that cannot reach the base ledger
   assumes one block a minute, so it underestimates a faster devnet.
 - **Tests:** `blocks_of_a_quorum_that_returns_during_a_takeover_are_not_served`, `no_route_serves_a_block_that_a_takeover_may_drop`,
   `a_payment_stream_pauses_until_settlement_rules_a_takeover_out`, `a_node_that_returns_after_a_long_outage_serves_no_unsettled_receipt_before_settlement`.
-  `a_client_accepts_no_revocable_receipt_from_a_faulty_node` is expected to fail.
+  `a_client_accepts_no_revocable_receipt_from_a_faulty_node` covers a faulty node.
