@@ -15,8 +15,9 @@ use tovana_signatures::verify_certificates;
 
 use crate::chain::Chain;
 use crate::consensus::Participation;
+use crate::runtime::{self, Instant};
 use crate::sync::{Peers, RECONNECT_DELAY, SyncError, commit_verified_proposals, stream_latest};
-use crate::{Replica, StoreError, View, runtime};
+use crate::{Replica, StoreError, View};
 
 /// A stream of frames, each the [`CertifiedHeader`] of the node's head.
 pub const CERTIFICATES_PATH: &str = "/v1/sync/certificates";
@@ -85,11 +86,12 @@ pub(super) async fn commit_certificates(
     participation: &Participation,
     newest: &Newest,
 ) -> StoreError {
-    let mut certificates = newest.subscribe();
+    let (mut certificates, mut attempt_time) = (newest.subscribe(), Instant::now());
     loop {
         let is_new = runtime::timeout(STALL_TIMEOUT, certificates.changed()).await.is_ok();
         let Some(certified) = certificates.borrow_and_update().clone() else { continue };
-        if !should_commit(chain, &certified.header, is_new) {
+        let may_retry = attempt_time.elapsed() >= STALL_TIMEOUT;
+        if !should_commit(chain, &certified.header, is_new, may_retry) {
             continue;
         }
         match commit_certificate(chain, certified).await {
@@ -97,20 +99,19 @@ pub(super) async fn commit_certificates(
             Err(SyncError::Store(error)) => return error,
             Ok(false) | Err(_) => participation.report_stall(),
         }
+        attempt_time = Instant::now();
     }
 }
 
-fn should_commit(chain: &Chain, header: &Header, is_new: bool) -> bool {
+fn should_commit(chain: &Chain, header: &Header, is_new: bool, may_retry: bool) -> bool {
     let (view, settled_position) = (chain.get_view(), chain.settled_position.borrow());
     let settled_count = settled_position.as_ref().map_or(0, |it| it.log.get_leaf_count());
     // Below the settled log, only the follower checks that a block is not on the abandoned fork.
     let may_be_fork = chain.has_rolled_back() && view.header.segment_count < settled_count;
-    let is_due = match header.height.0.saturating_sub(view.header.height.0) {
-        0 => false,
-        _ if !is_new => view.commit_time.elapsed() >= STALL_TIMEOUT,
-        lag_blocks => lag_blocks <= MAX_LAG_BLOCKS,
-    };
-    is_due && !may_be_fork
+    let lag_blocks = header.height.0.saturating_sub(view.header.height.0);
+    let is_stalled = view.commit_time.elapsed() >= STALL_TIMEOUT;
+    let is_due = (is_new && lag_blocks <= MAX_LAG_BLOCKS) || (may_retry && is_stalled);
+    lag_blocks > 0 && is_due && !may_be_fork
 }
 
 /// Returns whether the shards were enough.

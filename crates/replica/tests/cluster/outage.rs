@@ -22,6 +22,8 @@ use crate::damage::assert_unavailable;
 use crate::resumption::broadcast_checkpoint;
 
 const WATCHER: usize = 4;
+/// A watcher that is this far behind prefers its follower to the streams.
+const LAG_BLOCKS: u64 = 70;
 const PROPOSALS_PATH: &str = "/v1/sync/proposals";
 const CERTIFICATES_PATH: &str = "/v1/sync/certificates";
 
@@ -216,6 +218,11 @@ async fn start_without_follower(paths: &[&str]) -> (Cluster, watch::Sender<Vec<P
     }
     // This operator leads every fourth term, and withholds all blocks from the watcher.
     proxies[3].url += "/absent";
+    // With no follower to catch up through, the watcher must use the streams at any lag.
+    if paths.contains(&CERTIFICATES_PATH) {
+        wait_for(cluster.get_replica(0).wait_for_view(|view| view.header.height.0 > LAG_BLOCKS))
+            .await;
+    }
     let directory = std::mem::replace(&mut cluster.peers, watch::Sender::new(proxies));
     cluster.start_node(WATCHER).await;
     wait_for(subscriptions.acquire_many(3 * paths.len() as u32)).await.unwrap().forget();
@@ -233,7 +240,7 @@ async fn a_watcher_commits_blocks_from_the_streams_of_shards_and_certificates() 
     }
 }
 
-/// The watcher gets the streams 70 blocks late, and no operator is left to follow.
+/// The watcher gets the streams late, and no operator is left to follow.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lagging_watcher_commits_the_last_certificate_that_the_operators_streamed() {
     let mut cluster = Cluster::configure(Parameters::default(), 1).await;
@@ -244,7 +251,7 @@ async fn a_lagging_watcher_commits_the_last_certificate_that_the_operators_strea
     );
     let mut feed = client.get(format!("{url}{PROPOSALS_PATH}")).send().await.unwrap();
     let (receipt, mut shards) = (cluster.execute_transfers(0, 1).await.remove(0), Vec::new());
-    let last_height = receipt.certified_header.header.height.0 + 70;
+    let last_height = receipt.certified_header.header.height.0 + LAG_BLOCKS;
     let view = cluster.get_replica(0).wait_for_view(|view| view.header.height.0 >= last_height);
     let read_until = async |shards: &mut Vec<u8>, feed: &mut reqwest::Response, digest: &[u8]| {
         while memchr::memmem::find_iter(shards, digest).count() < 2 {

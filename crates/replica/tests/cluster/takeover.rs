@@ -11,6 +11,8 @@ use tovana_protocol::base::Takeover;
 use tovana_protocol::{Action, Amount, Header, Parameters, Segment, SideHeight, encode, merkle};
 
 use crate::api::open_payment_stream;
+use tovana_replica::{StoreError, SubmitError};
+
 use crate::cluster::{Cluster, wait_for};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -90,6 +92,9 @@ async fn replicas_leave_their_own_log_for_the_settled_one_and_keep_it_across_res
                 let stored = replica.get_receipt(receipt.operation.compute_id()).await.unwrap();
                 assert_eq!(stored.is_some(), *receipt != abandoned);
             }
+            // The signatures of the new log are long enough for the abandoned receipt.
+            let error = replica.wait_for_custody(&abandoned).await.unwrap_err();
+            assert!(matches!(error, SubmitError::Store(StoreError::Revocable { .. })), "{error}");
         }
         // The takeover keeps `segment_count` segments, and reuses the positions after them.
         let [kept_id, dropped_id] = [1, 0].map(|offset| (segment_count * 256 - offset).to_string());
