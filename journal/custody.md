@@ -38,6 +38,23 @@ A model measured the first three in a prototype without signatures, in the setti
   A node opens those streams at submission if the watchers were late for the last block, so only the first receipts of an outage wait for the 100 ms.
   Lateness is measured apart from receipts. Judging it by who completes a receipt first would keep the operators on for ever wherever they are the faster group.
 
+## Measured
+
+Release builds on an idle machine with 32 cores: 13 operators behind a delay proxy, in three regions with round trips of 80, 140 and 200 ms, the watcher in the central one,
+and 3,000 transfers a second. The commits ran alternately, three times each, and no transfer failed. `03bd4967` also has other changes, so no part was timed by itself.
+
+| ms | `c4f46e39` | `03bd4967` |
+|---|---|---|
+| Healthy, p50 | 374, 400, 394 | 276, 277, 270 |
+| Healthy, p99 | 677, 683, 655 | 414, 416, 416 |
+| First 5 s, p99 | 960, 928, 1,261 | 723, 1,057, 1,050 |
+| The 12 s in which 4 operators are killed, p99 | 988, 1,177, 974 | 837, 845, 937 |
+| With those 4 down, p50 | 505, 533, 512 | 417, 416, 416 |
+| With those 4 down, p99 | 945, 935, 944 | 841, 843, 849 |
+| Processor time of a run, in seconds | 808, 818, 799 | 801, 818, 767 |
+
+The first 5 s did not clearly improve. A watcher that is far away or down has not been timed, and neither have 40 operators.
+
 ## What changed from the first design
 
 The first design signed a header's digest, while `check_receipts_allowed` held. Attacking it on paper, and then the existing tests, changed these.
@@ -50,12 +67,15 @@ The first design signed a header's digest, while `check_receipts_allowed` held. 
 | The client's registry is an hour old, and names a watcher that has left. The node's custody is then complete, and useless. | The request names the client's watchers. The node needs those and its own, or else the operators. |
 | With no quorum, one faulty watcher withholds its signature. Exits read receipts as evidence of what the account signed, so it could block them. | That read asks for no custody. With no quorum, a watcher answers such a request from its own synced log. |
 | The operators complete the custody while the watcher lags, and then vanish. The client no longer posts the certificate. | The watcher keeps the newest streamed certificate, and commits it from shards once its log stalls, however far behind it is. |
-| A takeover replaces the log during the wait, and new signatures reach the old receipt's length. | The node checks after the wait that the receipt's log is still its own. No test forces this race. |
+| A takeover replaces the log during the wait, and new signatures reach the old receipt's length. | The node checks after the wait that the receipt's log is still its own. |
 | An operator that started from a snapshot cannot build a checkpoint. | It signs nothing until it has the skipped log. No test covers this. |
 | New routes would answer `not_found` on an older node, which a client would read as "no such operation". | A header on the existing routes asks for custody. |
 
 Two wrong guesses showed in tests. A union of both response types in the OpenAPI document broke the explorer's generated types, as it would any generated client, so the
 custody has its own extension field. And streams outlived a peer's change of URL, so a test of the follower never saw it run; they now end at that change.
+
+One of ten runs of a test on a loaded machine showed a third. A watcher that was over 64 blocks behind tried its shards only after a second with no new certificate. Without a
+peer to download from, it then never caught up while the chain ran. It now tries them once a second while its own log is stalled.
 
 The first design also had the watcher's guard store the block before the signature. That puts a second process and a second sync on every receipt, and protects only against the loss of the replica's
 store in the minutes before the next checkpoint, together with the loss of all operators. It was not built.
