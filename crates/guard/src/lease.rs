@@ -111,13 +111,13 @@ fn is_seated_in_any(ledgers: [Arc<LedgerSummary>; 2], address: &Address) -> bool
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::VaultIndex;
+    use tovana_protocol::{Era, VaultIndex};
 
     use super::*;
 
     #[test]
     fn watcher_that_only_a_fork_has_slashed_keeps_renewing() {
-        let (mut fork, watcher) = (TestNetwork::start(), Actor::Watcher(0));
+        let (mut fork, watcher) = (TestNetwork::start(Era::NEWEST), Actor::Watcher(0));
         let settled = Arc::new(LedgerSummary::from_ledger(&fork.state));
         fork.mine_block(vec![fork.build_claim(watcher, VaultIndex(0))]);
         let head = Arc::new(LedgerSummary::from_head(&fork.state));

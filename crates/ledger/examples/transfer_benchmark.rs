@@ -13,7 +13,7 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Account, Config, Host, Ledger, Origin, get_account_key, list_transfer_keys};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, FormatVersion, MAX_SEGMENT_OPERATIONS, NetworkId,
+    Action, Address, Amount, BaseHeight, Era, FormatVersion, MAX_SEGMENT_OPERATIONS, NetworkId,
     Operation, Signature, SignedAction,
 };
 use tovana_state::{Overlay, Store, Tree};
@@ -97,7 +97,7 @@ fn main() {
     let account_count = argument.map_or(2_000_000, |text| text.parse().expect("ACCOUNT_COUNT"));
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut accounts: Vec<_> = (0..account_count).map(|_| (Address(random.random()), 0)).collect();
-    let TestNetwork { config, state, .. } = TestNetwork::start();
+    let TestNetwork { config, state, .. } = TestNetwork::start(Era::NEWEST);
     let (mut overlay, account) =
         (Overlay::new(state), Account { balance: Amount(1 << 32), nonce: 0 });
     for (address, _) in &accounts {

@@ -15,8 +15,8 @@ use tovana_ledger::testkit::{Actor, TestNetwork};
 use tovana_ledger::{Account, Queries, get_account_key, write_genesis_state};
 use tovana_protocol::game::Statement;
 use tovana_protocol::{
-    Action, Address, Amount, BaseHeight, ERA_1_PROGRAM_ROOT, MAX_SEGMENT_OPERATIONS, Operation,
-    Segment, SignedAction, encode,
+    Action, Address, Amount, BaseHeight, ERA_1_PROGRAM_ROOT, Era, MAX_SEGMENT_OPERATIONS,
+    Operation, Segment, SignedAction, encode,
 };
 use tovana_prover::{History, Prover, State};
 use tovana_state::{Store, Tree};
@@ -63,7 +63,7 @@ fn append_checkpoint(network: &mut TestNetwork, addresses: &[Address], checkpoin
 fn main() -> Result<(), Box<dyn Error>> {
     let minutes: u64 = std::env::args().nth(1).map_or(Ok(30), |text| text.parse())?;
     let checkpoint_count = minutes.div_ceil(CHECKPOINT_MINUTES).max(2);
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let addresses: Vec<_> = (0..ACCOUNT_COUNT as u32)
         .into_par_iter()
         .map(|index| Actor::User(index).get_address())

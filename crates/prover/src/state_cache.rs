@@ -90,7 +90,7 @@ impl StateCache {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{BaseHeight, Digest, Domain, Parameters};
+    use tovana_protocol::{BaseHeight, Digest, Domain, Era, Parameters};
     use tovana_settlement::Cursor;
     use tovana_state::Store;
 
@@ -98,7 +98,7 @@ mod tests {
 
     /// Returns states at heights 1 to 8, each of which rewrites `write_count` entries of 10,000.
     fn build_states(write_count: u32) -> Vec<State> {
-        let network = TestNetwork::start();
+        let network = TestNetwork::start(Era::NEWEST);
         let mut state = State::from_genesis(&network.genesis, network.state);
         let finished = borsh::to_vec(&state.settlement.cursor).unwrap();
         let build_next = |height: u32| {

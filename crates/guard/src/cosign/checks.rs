@@ -95,7 +95,7 @@ mod tests {
 
     #[test]
     fn claimant_is_excluded_if_either_ledger_has_slashed_it_or_has_other_keys() {
-        let record = TestNetwork::start().get_member(Operator(0));
+        let record = TestNetwork::start(Era::NEWEST).get_member(Operator(0));
         let with_status = |status| Some(MemberRecord { status, ..record.clone() });
         let member = build_with_other_key(Operator(0));
         for (other_record, expected) in [
@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn only_a_seated_member_reserves_vault_indexes() {
-        let record = TestNetwork::start().get_member(Operator(0));
+        let record = TestNetwork::start(Era::NEWEST).get_member(Operator(0));
         for (status, expected) in [
             (MemberStatus::Seated, true),
             (MemberStatus::Leaving, true),
@@ -143,7 +143,7 @@ mod tests {
 
     #[test]
     fn quorum_counts_distinct_operators_with_their_registered_keys() {
-        let network = TestNetwork::start();
+        let network = TestNetwork::start(Era::NEWEST);
         for (second_signer, expected) in [
             (Operator(1).build_member(), true),
             (Operator(0).build_member(), false),

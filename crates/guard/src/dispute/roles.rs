@@ -237,7 +237,7 @@ mod tests {
     use tovana_ledger::MAX_STANDING_WATCHERS;
     use tovana_ledger::testkit::{Actor, TestNetwork};
     use tovana_protocol::base::Txid;
-    use tovana_protocol::{Action, MAX_COSIGNING_WATCHERS};
+    use tovana_protocol::{Action, Era, MAX_COSIGNING_WATCHERS};
 
     use super::*;
 
@@ -253,7 +253,7 @@ mod tests {
 
     #[test]
     fn turnover_of_a_lower_role_leaves_capacity_for_every_watcher() {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let endpoint = Actor::User(0).build_endpoint();
         network.execute_action(Actor::User(0), Action::BondWatcher { endpoint }).unwrap();
         let settled = LedgerSummary::from_ledger(&network.state);

@@ -318,7 +318,7 @@ mod tests {
 
     #[test]
     fn standing_watcher_is_released_after_its_notice_and_not_before_its_bond_has_settled() {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let (watcher, root_height) = (Actor::User(0), network.state.get_imported_height().next());
         let is_deleted = |network: &TestNetwork| {
             is_record_deleted(&network.state, &watcher.get_address(), root_height)

@@ -93,7 +93,7 @@ mod tests {
     use super::*;
 
     fn build_withdrawal() -> Withdrawal {
-        TestNetwork::start().build_withdrawal(Actor::User(0), Amount(50_000)).0
+        TestNetwork::start(Era::NEWEST).build_withdrawal(Actor::User(0), Amount(50_000)).0
     }
 
     fn build_confirmation(height: u32, is_final: bool) -> Confirmation {

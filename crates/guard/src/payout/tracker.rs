@@ -102,7 +102,7 @@ impl<S: Default> WithdrawalTracker<S> {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{Action, Amount};
+    use tovana_protocol::{Action, Amount, Era};
 
     use super::*;
 
@@ -124,7 +124,8 @@ mod tests {
 
     #[test]
     fn unpayable_withdrawal_is_visited_rarely_and_forgotten_after_its_refund() {
-        let (mut network, mut tracker) = (TestNetwork::start(), WithdrawalTracker::default());
+        let (mut network, mut tracker) =
+            (TestNetwork::start(Era::One), WithdrawalTracker::default());
         withdraw_amount(&mut network, 0, 1);
         let visits = (0..5_280).flat_map(|tip| visit_amounts(&mut tracker, &network, tip));
         let visit_count = visits.count();
@@ -137,7 +138,8 @@ mod tests {
 
     #[test]
     fn withdrawal_that_a_rollback_inserts_before_a_known_one_is_found() {
-        let (mut fork, mut tracker) = (TestNetwork::start(), WithdrawalTracker::default());
+        let (mut fork, mut tracker) =
+            (TestNetwork::start(Era::NEWEST), WithdrawalTracker::default());
         let mut network = fork.clone();
         withdraw_amount(&mut fork, 0, 2);
         assert_eq!(visit_amounts(&mut tracker, &fork, 0), [2]);

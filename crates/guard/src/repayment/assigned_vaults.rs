@@ -98,7 +98,7 @@ mod tests {
 
     #[test]
     fn assignment_is_returned_once_after_it_settles_and_counted_until_it_is_repaid() {
-        let (mut network, claimant) = (TestNetwork::start(), Actor::Watcher(0));
+        let (mut network, claimant) = (TestNetwork::start(Era::One), Actor::Watcher(0));
         let [first, _, second] =
             [(claimant, 1), (Actor::Operator(0), 2), (claimant, 4)].map(|(actor, amount)| {
                 let vault = network.deposit(actor, Amount(amount));

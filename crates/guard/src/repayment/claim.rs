@@ -135,13 +135,13 @@ async fn submit_claims(
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{Action, Amount};
+    use tovana_protocol::{Action, Amount, Era};
 
     use super::*;
 
     #[test]
     fn overdue_repay_is_reported_until_it_is_imported() {
-        let (mut network, claimant) = (TestNetwork::start(), Actor::Watcher(0));
+        let (mut network, claimant) = (TestNetwork::start(Era::One), Actor::Watcher(0));
         let vault = network.deposit(claimant, Amount(1));
         network
             .execute_action(claimant, Action::Redeem { vault_indexes: vec![vault.index] })

@@ -98,7 +98,7 @@ mod tests {
 
     #[test]
     fn claimant_without_spare_capital_takes_releasable_vaults_first() {
-        let (mut network, mut vaults) = (TestNetwork::start(), build_index(0));
+        let (mut network, mut vaults) = (TestNetwork::start(Era::NEWEST), build_index(0));
         let [old, new] = deposit_both_kinds(&mut network);
         assert_eq!(
             select_indexes(&mut vaults, &network.state, 40_000, 0),
@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn a_quarter_of_the_spare_capital_drains_unreleasable_vaults_at_a_time() {
-        let (mut network, mut vaults) = (TestNetwork::start(), build_index(60_000));
+        let (mut network, mut vaults) = (TestNetwork::start(Era::NEWEST), build_index(60_000));
         let [old, new] = deposit_both_kinds(&mut network);
         let vault_indexes = select_indexes(&mut vaults, &network.state, 20_000, 0);
         assert_eq!(vault_indexes, old[..1]);

@@ -102,7 +102,7 @@ fn post_redeems(redeemer: &mut Redeemer, network: &mut TestNetwork, redeems: Vec
 #[test]
 fn one_post_redeems_more_vaults_than_one_redeem_holds() {
     let (mut network, mut redeemer) =
-        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+        (TestNetwork::start(Era::One), Redeemer::new(WATCHER.get_address(), 0));
     deposit_equal_vaults(&mut network, WATCHER, 1_000);
     let redeems = plan_redeems(&mut redeemer, &network, Mode::Normal);
     assert!(plan_redeems(&mut redeemer, &network, Mode::Normal).is_empty());
@@ -117,7 +117,7 @@ fn rival_must_take_hundreds_of_vaults_to_stall_four_posts() {
         [(1, 200, 1), (64, 1, 1), (200, 1, 2), (64, 300, 4)]
     {
         let (mut network, mut redeemer) =
-            (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+            (TestNetwork::start(Era::One), Redeemer::new(WATCHER.get_address(), 0));
         deposit_equal_vaults(&mut network, WATCHER, vault_count);
         deposit_equal_vaults(&mut network, RIVAL, rival_vault_count);
         let mut stalled_count = 0;
@@ -137,7 +137,7 @@ fn rival_must_take_hundreds_of_vaults_to_stall_four_posts() {
 
 #[test]
 fn replica_gets_a_grace_period_unless_progress_is_forced() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     deposit_equal_vaults(&mut network, WATCHER, 1);
     let [mut normal, mut forced] = [(); 2].map(|()| Redeemer::new(WATCHER.get_address(), 3));
     assert!(!plan_redeems(&mut forced, &network, Mode::Forced { since: BaseHeight(0) }).is_empty());
@@ -149,7 +149,8 @@ fn replica_gets_a_grace_period_unless_progress_is_forced() {
 
 #[test]
 fn vault_that_is_not_worth_its_base_fees_is_left() {
-    let (mut network, mut vaults) = (TestNetwork::start(), FreeVaults::new(WATCHER.get_address()));
+    let (mut network, mut vaults) =
+        (TestNetwork::start(Era::One), FreeVaults::new(WATCHER.get_address()));
     let signers = network.list_seated_actors();
     let indexes = deposit_vaults(&mut network, RIVAL, [1, 5_000, 500_000], &signers);
     assert_eq!(select_indexes(&mut vaults, &network.state, 600_000, 0), [indexes[2], indexes[1]]);
@@ -158,7 +159,7 @@ fn vault_that_is_not_worth_its_base_fees_is_left() {
 
 #[test]
 fn vault_rolls_over_once_no_seated_watcher_has_signed_it() {
-    let mut network = TestNetwork::from_parameters(Parameters::default(), 4, 2);
+    let mut network = TestNetwork::from_era(Era::One, Parameters::default(), 4, 2);
     network.fund_genesis();
     // The other watcher's lease lapses, so the vault does not need its signature.
     network.mine_until(BaseHeight(network.config.parameters.cosigner_lease + 20));
@@ -183,7 +184,7 @@ fn vault_rolls_over_once_no_seated_watcher_has_signed_it() {
 
 #[test]
 fn leaver_keeps_its_balance_while_a_seated_signer_can_redeem() {
-    let mut network = TestNetwork::from_parameters(Parameters::default(), 5, 1);
+    let mut network = TestNetwork::from_era(Era::NEWEST, Parameters::default(), 5, 1);
     network.fund_genesis();
     let indexes = deposit_equal_vaults(&mut network, RIVAL, 1);
     let mut vaults = FreeVaults::new(RIVAL.get_address());
@@ -195,7 +196,7 @@ fn leaver_keeps_its_balance_while_a_seated_signer_can_redeem() {
 
 /// A block credits, assigns and frees vaults. The index must equal a new one, after few reads.
 fn check_incremental_update(vault_count: u64) {
-    let (mut network, address) = (TestNetwork::start(), WATCHER.get_address());
+    let (mut network, address) = (TestNetwork::start(Era::NEWEST), WATCHER.get_address());
     let signers = network.list_seated_actors();
     let indexes = deposit_vaults(
         &mut network,
@@ -244,7 +245,7 @@ fn update_reads_only_the_vaults_that_changed_among_200_000() {
 fn stranger_that_executes_the_smallest_alternatives_delays_no_repayment() {
     const LARGE_AMOUNT: u64 = 1_000_000_000;
     let (mut network, mut redeemer) =
-        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+        (TestNetwork::start(Era::One), Redeemer::new(WATCHER.get_address(), 0));
     let signers = network.list_seated_actors();
     deposit_vaults(&mut network, WATCHER, [LARGE_AMOUNT; 4], &signers);
     deposit_vaults(&mut network, Actor::User(0), [1_000; 4], &signers);
@@ -267,7 +268,7 @@ fn stranger_that_executes_the_smallest_alternatives_delays_no_repayment() {
 #[test]
 fn credit_is_incoming_only_while_a_vault_can_repay_it() {
     let (mut network, mut incoming) =
-        (TestNetwork::start(), IncomingRepayments::new(WATCHER.get_address()));
+        (TestNetwork::start(Era::NEWEST), IncomingRepayments::new(WATCHER.get_address()));
     let parameters = network.config.parameters.clone();
     let vault = network.deposit(WATCHER, parameters.max_vault_amount);
     let has_repay = Box::new(|index| index == vault.index);
@@ -283,7 +284,8 @@ fn credit_is_incoming_only_while_a_vault_can_repay_it() {
 
 #[test]
 fn vault_must_hold_twelve_base_fees() {
-    let (mut network, mut vaults) = (TestNetwork::start(), FreeVaults::new(WATCHER.get_address()));
+    let (mut network, mut vaults) =
+        (TestNetwork::start(Era::NEWEST), FreeVaults::new(WATCHER.get_address()));
     let signers = network.list_seated_actors();
     let indexes = deposit_vaults(&mut network, RIVAL, [23_999, 24_000], &signers);
     assert_eq!(select_indexes(&mut vaults, &network.state, 50_000, 2_000), [indexes[1]]);
@@ -291,7 +293,7 @@ fn vault_must_hold_twelve_base_fees() {
 
 #[test]
 fn only_a_signer_that_is_not_slashed_selects_a_vault() {
-    let (mut network, slashed) = (TestNetwork::start(), Actor::Operator(1));
+    let (mut network, slashed) = (TestNetwork::start(Era::NEWEST), Actor::Operator(1));
     let mut signers = network.list_seated_actors();
     signers.retain(|signer| *signer != RIVAL);
     deposit_vaults(&mut network, RIVAL, [VAULT_AMOUNT], &signers);
@@ -305,7 +307,8 @@ fn only_a_signer_that_is_not_slashed_selects_a_vault() {
 
 #[test]
 fn selection_fills_one_redeem_whose_vaults_are_then_read_once() {
-    let (mut network, mut vaults) = (TestNetwork::start(), FreeVaults::new(RIVAL.get_address()));
+    let (mut network, mut vaults) =
+        (TestNetwork::start(Era::NEWEST), FreeVaults::new(RIVAL.get_address()));
     let indexes = deposit_equal_vaults(&mut network, RIVAL, 65);
     let vault_indexes = select_indexes(&mut vaults, &network.state, 65 * VAULT_AMOUNT, 0);
     assert_eq!(vault_indexes, indexes[..64]);
@@ -320,7 +323,7 @@ fn selection_fills_one_redeem_whose_vaults_are_then_read_once() {
 fn alternatives_are_the_groups_vaults_and_then_those_of_later_groups() {
     let cases: [(_, &[&[usize]]); 2] = [(3, &[&[1], &[2]]), (128, &[&[2, 3], &[2], &[3], &[4]])];
     for (vault_count, expected) in cases {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let indexes = deposit_equal_vaults(&mut network, WATCHER, vault_count);
         let list_offsets = |redeem: &Redeem| {
             Vec::from_iter(redeem.vault_indexes.iter().map(|it| indexes.binary_search(it).unwrap()))
@@ -335,7 +338,7 @@ fn alternatives_are_the_groups_vaults_and_then_those_of_later_groups() {
 #[test]
 fn nonce_count_shrinks_after_a_stalled_post_and_recovers_after_a_complete_one() {
     let (mut network, mut redeemer) =
-        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 0));
+        (TestNetwork::start(Era::One), Redeemer::new(WATCHER.get_address(), 0));
     for (new_vault_count, expected_nonce_count, is_complete) in
         [(64, 64, false), (63, 16, true), (64, 64, true)]
     {
@@ -351,7 +354,7 @@ fn nonce_count_shrinks_after_a_stalled_post_and_recovers_after_a_complete_one() 
 #[test]
 fn grace_period_restarts_when_the_account_uses_a_nonce() {
     let (mut network, mut redeemer) =
-        (TestNetwork::start(), Redeemer::new(WATCHER.get_address(), 1));
+        (TestNetwork::start(Era::One), Redeemer::new(WATCHER.get_address(), 1));
     let indexes = deposit_equal_vaults(&mut network, WATCHER, 2);
     assert!(plan_redeems(&mut redeemer, &network, Mode::Normal).is_empty());
     network.execute_action(WATCHER, Action::Redeem { vault_indexes: vec![indexes[0]] }).unwrap();

@@ -433,7 +433,7 @@ mod tests {
 
     #[test]
     fn cancellation_makes_the_abort_due_at_once_and_after_a_restart() {
-        let (mut network, directory) = (TestNetwork::start(), tempfile::tempdir().unwrap());
+        let (mut network, directory) = (TestNetwork::start(Era::One), tempfile::tempdir().unwrap());
         network.mine_commit();
         let EraStart { terms, commit_txid, height, .. } =
             schedule::get_era_start(&network.state).unwrap();
@@ -473,7 +473,7 @@ mod tests {
 
     #[test]
     fn altered_upgrade_in_a_network_file_is_refused() {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let replayed_state = network.state.clone();
         network.mine_commit();
         network.mine_blocks(1);
@@ -529,7 +529,7 @@ mod tests {
 
     #[test]
     fn era_renews_itself_and_then_alerts_long_before_a_channel_expires() {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         network.mine_commit();
         let era_2 = network.genesis.to_upgraded(schedule::get_era_start(&network.state).unwrap());
         // The next commit needs a settled roster of era 2.

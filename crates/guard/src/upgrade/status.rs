@@ -198,12 +198,13 @@ fn sanitize_reason(reason: &str) -> String {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::Era;
 
     use super::*;
 
     #[test]
     fn commit_waits_for_a_watcher_that_only_the_head_has() {
-        let (mut network, newcomer) = (TestNetwork::start(), Actor::Watcher(1));
+        let (mut network, newcomer) = (TestNetwork::start(Era::One), Actor::Watcher(1));
         let is_ready = |network: &TestNetwork, signers: &[Actor]| {
             let is_signer = |address| signers.iter().any(|it| it.get_address() == address);
             check_watchers_included(&LedgerSummary::from_head(&network.state), is_signer).is_ok()

@@ -49,21 +49,13 @@ pub struct TestNetwork {
 
 impl TestNetwork {
     /// Returns an open ledger with four operators, one watcher and the default parameters.
-    pub fn start() -> Self {
-        let mut network = Self::from_parameters(Parameters::default(), 4, 1);
+    pub fn start(era: Era) -> Self {
+        let mut network = Self::from_era(era, Parameters::default(), 4, 1);
         network.fund_genesis();
         network
     }
 
-    /// Returns a ledger of era 1 at genesis, before any funding.
-    pub fn from_parameters(
-        parameters: Parameters,
-        operator_count: u32,
-        watcher_count: u32,
-    ) -> Self {
-        Self::from_era(Era::One, parameters, operator_count, watcher_count)
-    }
-
+    /// Returns a ledger at genesis, before any funding.
     pub fn from_era(
         era: Era,
         parameters: Parameters,

@@ -5,7 +5,7 @@ use tovana_ledger::testkit::{Actor, STARTING_BALANCE, TestNetwork};
 use tovana_ledger::{LedgerError, MAX_QUEUE_LENGTH, MAX_STANDING_WATCHERS, MemberStatus, Queries};
 use tovana_protocol::base::{LeaseRenewal, Tag};
 use tovana_protocol::{
-    Action, Amount, Application, BaseHeight, Committee, MAX_COSIGNING_WATCHERS, Operation,
+    Action, Amount, Application, BaseHeight, Committee, Era, MAX_COSIGNING_WATCHERS, Operation,
     Parameters, VaultIndex,
 };
 
@@ -47,14 +47,14 @@ fn assert_committee(network: &TestNetwork, indexes: impl IntoIterator<Item = u32
 }
 
 pub fn start_network(operator_count: u32) -> TestNetwork {
-    let mut network = TestNetwork::from_parameters(Parameters::default(), operator_count, 1);
+    let mut network = TestNetwork::from_era(Era::One, Parameters::default(), operator_count, 1);
     network.fund_genesis();
     network
 }
 
 #[test]
 fn newcomer_takes_the_seat_of_a_leaver_at_the_boundary() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     fund_and_join(&mut network, Operator(4));
     finish_epoch(&mut network);
     assert_committee(&network, 0..4);
@@ -107,7 +107,7 @@ fn one_boundary_seats_no_more_newcomers_than_tolerated_faults() {
 
 #[test]
 fn slashed_operator_is_replaced_from_the_queue() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     fund_and_join(&mut network, Operator(4));
     assert!(!mine_claim(&mut network, Operator(0), VaultIndex(0)));
     finish_epoch(&mut network);
@@ -116,7 +116,7 @@ fn slashed_operator_is_replaced_from_the_queue() {
 
 #[test]
 fn operator_is_replaced_only_after_the_silence_timeout() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     fund_and_join(&mut network, Operator(4));
     let stale = Operation::Heartbeat(network.sign_renewal(Operator(1)));
     network.mine_until(BaseHeight(network.config.parameters.silence_timeout));
@@ -136,7 +136,7 @@ fn operator_is_replaced_only_after_the_silence_timeout() {
 
 #[test]
 fn cosigning_watcher_needs_a_quorum_and_every_live_watcher() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     network.deposit(Watcher(1), network.config.parameters.watcher_stake);
     let approvers = [Watcher(0), Operator(0), Operator(1), Operator(2)];
     assert_refused(apply_for_seat(&mut network, Watcher(1), &approvers[..3]), "no_quorum");
@@ -160,7 +160,7 @@ fn cosigning_watcher_needs_a_quorum_and_every_live_watcher() {
 
 #[test]
 fn each_invalid_application_has_its_own_code() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     assert!(!mine_claim(&mut network, Operator(9), VaultIndex(0)));
     let changes: [(fn(&mut Application), _); 7] = [
         (|it| it.member.address = User(1).get_address(), "invalid_application"),
@@ -181,7 +181,7 @@ fn each_invalid_application_has_its_own_code() {
 
 #[test]
 fn standing_watcher_bonds_without_a_vote_and_pays_for_frivolous_challenges() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let (watcher, parameters) = (User(0), network.config.parameters.clone());
     let bond = |network: &mut TestNetwork, actor: Actor| {
         network.execute_action(actor, Action::BondWatcher { endpoint: actor.build_endpoint() })
@@ -212,7 +212,7 @@ fn standing_watcher_bonds_without_a_vote_and_pays_for_frivolous_challenges() {
 #[test]
 fn queue_and_watcher_list_are_bounded() {
     let mut network =
-        TestNetwork::from_parameters(Parameters::default(), 4, MAX_COSIGNING_WATCHERS as u32);
+        TestNetwork::from_era(Era::One, Parameters::default(), 4, MAX_COSIGNING_WATCHERS as u32);
     network.fund_genesis();
     (4..).take(MAX_QUEUE_LENGTH).for_each(|index| fund_and_join(&mut network, Operator(index)));
     assert_refused(apply_for_seat(&mut network, User(0), &[]), "limit_reached");
@@ -222,7 +222,7 @@ fn queue_and_watcher_list_are_bounded() {
 
 #[test]
 fn each_invalid_heartbeat_has_its_own_code() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     fund_and_join(&mut network, Operator(4));
     let (valid, key) = (network.sign_renewal(Operator(0)), Operator(0).derive_key());
     network.execute_operation(&Operation::Heartbeat(valid.clone())).unwrap();

@@ -5,7 +5,7 @@ use tovana_ledger::testkit::{Actor, TestChain, TestNetwork};
 use tovana_ledger::{Event, Host, Ledger, LedgerError, Origin, Queries, Totals, VaultStatus};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, DepositPurpose, MAX_COSIGNING_WATCHERS, Parameters, VaultIndex,
+    Action, Amount, BaseHeight, DepositPurpose, Era, MAX_COSIGNING_WATCHERS, Parameters, VaultIndex,
 };
 
 const USER: Actor = Actor::User(0);
@@ -32,14 +32,14 @@ fn vault_is_claimable_once_its_assignment_has_settled() {
 
 #[test]
 fn next_vault_index_follows_the_last_registered_one() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let vault = network.deposit(USER, Amount(1));
     assert_eq!(network.state.get_next_vault_index(), VaultIndex(vault.index.0 + 1));
 }
 
 #[test]
 fn certificate_for_the_block_that_posts_it_is_early_and_not_expired() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let (vault, _) = network.build_deposit(USER.get_address(), Amount(1), DepositPurpose::Balance);
     let height = network.get_height().next();
     let registration = network.certify_vault(&vault, &network.list_seated_actors(), height);
@@ -54,27 +54,29 @@ fn certificate_for_the_block_that_posts_it_is_early_and_not_expired() {
 
 #[test]
 fn ledger_opens_once_when_its_last_unfunded_member_is_slashed() {
-    let parameters =
-        Parameters { max_vault_amount: Amount(40_000_000_000), ..Parameters::default() };
-    let mut network = TestNetwork::from_parameters(parameters, 4, 1);
-    let (members, amount) =
-        (network.list_seated_actors(), network.state.get_totals().unfunded_allocation);
-    let (vault, deposit) =
-        network.build_deposit(USER.get_address(), amount, DepositPurpose::Allocation);
-    network.execute_operation(&network.certify_vault(&vault, &members, BaseHeight(0))).unwrap();
-    let claims = members.iter().map(|member| network.build_claim(*member, vault.index));
-    let transactions: Vec<_> = [deposit].into_iter().chain(claims).collect();
-    let opens_ledger = |transaction| {
-        network.mine_block(vec![transaction]);
-        network.take_events().contains(&Event::LedgerOpened)
-    };
-    let results: Vec<_> = transactions.into_iter().map(opens_ledger).collect();
-    assert_eq!(results, [false, false, false, false, false, true]);
+    for era in Era::ALL {
+        let parameters =
+            Parameters { max_vault_amount: Amount(40_000_000_000), ..Parameters::default() };
+        let mut network = TestNetwork::from_era(era, parameters, 4, 1);
+        let (members, amount) =
+            (network.list_seated_actors(), network.state.get_totals().unfunded_allocation);
+        let (vault, deposit) =
+            network.build_deposit(USER.get_address(), amount, DepositPurpose::Allocation);
+        network.execute_operation(&network.certify_vault(&vault, &members, BaseHeight(0))).unwrap();
+        let claims = members.iter().map(|member| network.build_claim(*member, vault.index));
+        let transactions: Vec<_> = [deposit].into_iter().chain(claims).collect();
+        let opens_ledger = |transaction| {
+            network.mine_block(vec![transaction]);
+            network.take_events().contains(&Event::LedgerOpened)
+        };
+        let results: Vec<_> = transactions.into_iter().map(opens_ledger).collect();
+        assert_eq!(results, [false, false, false, false, false, true]);
+    }
 }
 
 #[test]
 fn queued_watchers_count_toward_the_limit_and_start_with_an_endpoint_and_a_lease() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let (approvers, stake) =
         (network.list_seated_actors(), network.config.parameters.watcher_stake);
     let mut submit_application = |index| {
@@ -111,11 +113,13 @@ impl Host for CountingHost {
 /// Otherwise a transaction would cost settlement its size times the number of its operations.
 #[test]
 fn import_reads_a_transaction_once_for_all_of_its_steps() {
-    let mut network = TestNetwork::start();
-    let post = network.build_posted(&vec![network.sign_action(USER, Action::Leave); 3]);
-    let height = network.chain.append_block(vec![post]);
-    let mut host = CountingHost { chain: network.chain, read_count: 0 };
-    let mut ledger = Ledger::new(&network.config, &mut network.state, &mut host);
-    ledger.import_block(Origin::ForcedImport(height), height).unwrap();
-    assert_eq!(host.read_count, 1);
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let post = network.build_posted(&vec![network.sign_action(USER, Action::Leave); 3]);
+        let height = network.chain.append_block(vec![post]);
+        let mut host = CountingHost { chain: network.chain, read_count: 0 };
+        let mut ledger = Ledger::new(&network.config, &mut network.state, &mut host);
+        ledger.import_block(Origin::ForcedImport(height), height).unwrap();
+        assert_eq!(host.read_count, 1);
+    }
 }

@@ -4,7 +4,7 @@ use tovana_ledger::testkit::Actor::{Operator, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Ledger, Queries, write_genesis_state};
 use tovana_protocol::base::OutPoint;
-use tovana_protocol::{Action, Amount, Vault, VaultIndex};
+use tovana_protocol::{Action, Amount, Era, Vault, VaultIndex};
 use tovana_state::Tree;
 
 use crate::assert_refused;
@@ -37,7 +37,7 @@ fn stake_is_released_only_after_the_delay_and_the_claims() {
 
 #[test]
 fn rollover_pays_its_fee_and_unlocks_the_leavers() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let (survivor, parameters) = (Watcher(0), network.config.parameters.clone());
     let old_vaults: Vec<_> = network.state.list_free_vaults().collect();
     for index in 0..2 {
@@ -92,38 +92,42 @@ fn leaving_before_or_after_a_false_claim_saves_no_stake() {
 /// A Repay moves a whole vault to a member, and looks like a deposit to that member's key.
 #[test]
 fn moving_a_vault_mints_nothing_even_with_a_certificate_for_its_new_output() {
-    let (mut network, survivor) = (TestNetwork::start(), Watcher(0));
-    let totals = network.state.get_totals();
-    let old_vault = assign_vault(&mut network, survivor);
-    network.settle_log();
-    assert!(mine_claim(&mut network, survivor, old_vault.index));
+    for era in Era::ALL {
+        let (mut network, survivor) = (TestNetwork::start(era), Watcher(0));
+        let totals = network.state.get_totals();
+        let old_vault = assign_vault(&mut network, survivor);
+        network.settle_log();
+        assert!(mine_claim(&mut network, survivor, old_vault.index));
 
-    let repay = network.build_repay(survivor, &old_vault);
-    let moved = Vault {
-        index: VaultIndex(1_000),
-        outpoint: OutPoint { txid: repay.compute_txid(), vout: 0 },
-        key: repay.outputs[0].get_key().unwrap(),
-        amount: repay.outputs[0].amount,
-        ..old_vault
-    };
-    assert_eq!(moved.amount, old_vault.amount);
-    let certificate =
-        network.certify_vault(&moved, &network.list_seated_actors(), network.get_height());
-    network.execute_operation(&certificate).unwrap();
-    network.mine_block(vec![repay]);
-    assert_eq!(network.state.get_totals(), totals);
+        let repay = network.build_repay(survivor, &old_vault);
+        let moved = Vault {
+            index: VaultIndex(1_000),
+            outpoint: OutPoint { txid: repay.compute_txid(), vout: 0 },
+            key: repay.outputs[0].get_key().unwrap(),
+            amount: repay.outputs[0].amount,
+            ..old_vault
+        };
+        assert_eq!(moved.amount, old_vault.amount);
+        let certificate =
+            network.certify_vault(&moved, &network.list_seated_actors(), network.get_height());
+        network.execute_operation(&certificate).unwrap();
+        network.mine_block(vec![repay]);
+        assert_eq!(network.state.get_totals(), totals);
 
-    let mut rescanned = Tree::default();
-    let config = write_genesis_state(&mut rescanned, &network.genesis, &network.balances).unwrap();
-    for (index, segment) in (0..).zip(&network.quorum.segments) {
-        Ledger::new(&config, &mut rescanned, &mut network.chain).execute_segment(index, segment);
+        let mut rescanned = Tree::default();
+        let config =
+            write_genesis_state(&mut rescanned, &network.genesis, &network.balances).unwrap();
+        for (index, segment) in (0..).zip(&network.quorum.segments) {
+            Ledger::new(&config, &mut rescanned, &mut network.chain)
+                .execute_segment(index, segment);
+        }
+        assert_eq!(rescanned.compute_root(), network.state.compute_root());
     }
-    assert_eq!(rescanned.compute_root(), network.state.compute_root());
 }
 
 #[test]
 fn leaver_earns_no_rollover_fee() {
-    let (mut network, leaver) = (TestNetwork::start(), Operator(0));
+    let (mut network, leaver) = (TestNetwork::start(Era::One), Operator(0));
     let vault = network.deposit(leaver, Amount(70_000));
     for index in 0..2 {
         fund_and_join(&mut network, Operator(4 + index));

@@ -6,8 +6,8 @@ use tovana_ledger::{
 };
 use tovana_protocol::base::{OutputKey, Tag, TransactionPosition, TxOut};
 use tovana_protocol::{
-    Action, Amount, BaseHeight, MAX_SEGMENT_OPERATIONS, Operation, Segment, Signature, Withdrawal,
-    encode,
+    Action, Amount, BaseHeight, Era, MAX_SEGMENT_OPERATIONS, Operation, Segment, Signature,
+    Withdrawal, encode,
 };
 
 use crate::assert_refused;
@@ -49,74 +49,83 @@ fn mine_payout(
 
 #[test]
 fn payer_is_credited_in_either_order() {
-    for is_paid_first in [false, true] {
-        let mut network = TestNetwork::start();
-        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
-        if is_paid_first {
-            mine_payout(&mut network, PAYER, &withdrawal);
-            network.mine_until(withdrawal.connector_deadline.next());
+    for era in Era::ALL {
+        for is_paid_first in [false, true] {
+            let mut network = TestNetwork::start(era);
+            let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+            if is_paid_first {
+                mine_payout(&mut network, PAYER, &withdrawal);
+                network.mine_until(withdrawal.connector_deadline.next());
+            }
+            withdraw(&mut network, OWNER, &withdrawal).unwrap();
+            if !is_paid_first {
+                mine_payout(&mut network, PAYER, &withdrawal);
+            }
+            assert_eq!(network.get_balance(PAYER), TOTAL);
+            assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
+            assert_eq!(network.state.list_pending_withdrawals().count(), 0);
         }
-        withdraw(&mut network, OWNER, &withdrawal).unwrap();
-        if !is_paid_first {
-            mine_payout(&mut network, PAYER, &withdrawal);
-        }
-        assert_eq!(network.get_balance(PAYER), TOTAL);
-        assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
-        assert_eq!(network.state.list_pending_withdrawals().count(), 0);
     }
 }
 
 #[test]
 fn batch_longer_than_a_step_pays_every_withdrawal() {
-    let mut network = TestNetwork::start();
-    let withdrawals: Vec<_> = (0..100).map(|_| network.build_withdrawal(OWNER, AMOUNT).0).collect();
-    let (early, late) = withdrawals.split_at(50);
-    late.iter().for_each(|withdrawal| withdraw(&mut network, OWNER, withdrawal).unwrap());
-    assert!(network.state.list_pending_withdrawals().map(|it| it.sequence).eq(0..50));
-    let payout = network.build_payout(PAYER, &withdrawals);
-    network.mine_block(vec![payout]);
-    early.iter().for_each(|withdrawal| withdraw(&mut network, OWNER, withdrawal).unwrap());
-    assert_eq!(network.get_balance(PAYER), Amount(100 * TOTAL.0));
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let withdrawals: Vec<_> =
+            (0..100).map(|_| network.build_withdrawal(OWNER, AMOUNT).0).collect();
+        let (early, late) = withdrawals.split_at(50);
+        late.iter().for_each(|withdrawal| withdraw(&mut network, OWNER, withdrawal).unwrap());
+        assert!(network.state.list_pending_withdrawals().map(|it| it.sequence).eq(0..50));
+        let payout = network.build_payout(PAYER, &withdrawals);
+        network.mine_block(vec![payout]);
+        early.iter().for_each(|withdrawal| withdraw(&mut network, OWNER, withdrawal).unwrap());
+        assert_eq!(network.get_balance(PAYER), Amount(100 * TOTAL.0));
+    }
 }
 
 #[test]
 fn replayed_withdrawal_is_debited_and_paid_once() {
-    let mut network = TestNetwork::start();
-    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
-    let original = network.sign_action(OWNER, Action::Withdraw(Box::new(withdrawal.clone())));
-    network.execute_operation(&original).unwrap();
-    let postponed = Withdrawal { connector_deadline: BaseHeight(9_000), ..withdrawal.clone() };
-    let signed_again = network.sign_action(OWNER, Action::Withdraw(Box::new(postponed)));
-    for is_paid in [false, true] {
-        if is_paid {
-            mine_payout(&mut network, PAYER, &withdrawal);
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        let original = network.sign_action(OWNER, Action::Withdraw(Box::new(withdrawal.clone())));
+        network.execute_operation(&original).unwrap();
+        let postponed = Withdrawal { connector_deadline: BaseHeight(9_000), ..withdrawal.clone() };
+        let signed_again = network.sign_action(OWNER, Action::Withdraw(Box::new(postponed)));
+        for is_paid in [false, true] {
+            if is_paid {
+                mine_payout(&mut network, PAYER, &withdrawal);
+            }
+            assert_refused(network.execute_operation(&original), "nonce_used");
+            assert_refused(network.execute_operation(&signed_again), "duplicate_withdrawal");
+            let posted = network.build_posted(&[original.clone(), signed_again.clone()]);
+            network.mine_block(vec![posted]);
         }
-        assert_refused(network.execute_operation(&original), "nonce_used");
-        assert_refused(network.execute_operation(&signed_again), "duplicate_withdrawal");
-        let posted = network.build_posted(&[original.clone(), signed_again.clone()]);
-        network.mine_block(vec![posted]);
+        assert_eq!(network.get_balance(PAYER), TOTAL);
+        assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
     }
-    assert_eq!(network.get_balance(PAYER), TOTAL);
-    assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
 }
 
 #[test]
 fn paid_withdrawal_is_never_refunded() {
-    let mut network = TestNetwork::start();
-    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
-    withdraw(&mut network, OWNER, &withdrawal).unwrap();
-    network.mine_until(BaseHeight(withdrawal.connector_deadline.0 - 1));
-    let position = mine_payout(&mut network, PAYER, &withdrawal);
-    assert_refused(prove_connector(&mut network, position), "withdrawal_not_pending");
-    network.mine_block(Vec::new());
-    assert!(matches!(get_state(&network), WithdrawalState::Paid { payer: Some(_), .. }));
-    assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+        network.mine_until(BaseHeight(withdrawal.connector_deadline.0 - 1));
+        let position = mine_payout(&mut network, PAYER, &withdrawal);
+        assert_refused(prove_connector(&mut network, position), "withdrawal_not_pending");
+        network.mine_block(Vec::new());
+        assert!(matches!(get_state(&network), WithdrawalState::Paid { payer: Some(_), .. }));
+        assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
+    }
 }
 
 #[test]
 fn stranger_cannot_block_a_withdrawal_or_take_its_payout() {
     for is_paid_first in [false, true] {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         // The same payment, of which the stranger claims that the connector supplies almost all.
         let mut understated = Withdrawal { amount: Amount(1), ..withdrawal.clone() };
@@ -139,7 +148,7 @@ fn stranger_cannot_block_a_withdrawal_or_take_its_payout() {
 #[test]
 fn spend_that_does_not_pay_refunds_in_either_order() {
     for is_spent_first in [false, true] {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         // The payment at another index belongs to another input.
         let outputs = vec![TxOut::to_anchor(), withdrawal.build_payment().unwrap()];
@@ -160,19 +169,21 @@ fn spend_that_does_not_pay_refunds_in_either_order() {
 
 #[test]
 fn payment_without_a_tag_is_not_refunded() {
-    let mut network = TestNetwork::start();
-    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
-    withdraw(&mut network, OWNER, &withdrawal).unwrap();
-    let outputs = vec![withdrawal.build_payment().unwrap()];
-    let payment = network.build_spend(&[withdrawal.connector.outpoint], outputs);
-    network.mine_block(vec![payment]);
-    assert!(matches!(get_state(&network), WithdrawalState::Paid { payer: None, .. }));
-    assert_eq!(network.state.get_totals().reserve, TOTAL);
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+        let outputs = vec![withdrawal.build_payment().unwrap()];
+        let payment = network.build_spend(&[withdrawal.connector.outpoint], outputs);
+        network.mine_block(vec![payment]);
+        assert!(matches!(get_state(&network), WithdrawalState::Paid { payer: None, .. }));
+        assert_eq!(network.state.get_totals().reserve, TOTAL);
+    }
 }
 
 #[test]
 fn unverified_withdrawal_expires_at_its_deadline_and_can_be_retried() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     let (mut withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
     withdraw(&mut network, OWNER, &withdrawal).unwrap();
     network.mine_until(BaseHeight(withdrawal.connector_deadline.0 - 1));
@@ -189,7 +200,7 @@ fn unverified_withdrawal_expires_at_its_deadline_and_can_be_retried() {
 #[test]
 fn premium_starts_after_the_fronting_timeout_and_is_capped() {
     for (block_count, premium) in [(9, 0), (10, 0), (11, 100), (13, 300), (500, 10_000)] {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
         let position = network.mine_block(vec![connector]);
         withdraw(&mut network, OWNER, &withdrawal).unwrap();
@@ -207,50 +218,57 @@ fn premium_starts_after_the_fronting_timeout_and_is_capped() {
 
 #[test]
 fn connector_proof_checks_the_transaction_and_the_signature() {
-    let mut network = TestNetwork::start();
-    let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
-    let (_, lookalike) = network.build_withdrawal(OWNER, AMOUNT);
-    withdrawal.amount.0 += 1;
-    let position = network.mine_block(vec![connector, lookalike]);
-    withdraw(&mut network, OWNER, &withdrawal).unwrap();
-    for (position, code) in [
-        (position, "invalid_connector_signature"),
-        (TransactionPosition { index: 2, ..position }, "unrelated_transaction"),
-        (TransactionPosition { index: u32::MAX, ..position }, "unrelated_transaction"),
-        (TransactionPosition { height: position.height.next(), index: 1 }, "height_not_imported"),
-    ] {
-        assert_refused(prove_connector(&mut network, position), code);
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+        let (_, lookalike) = network.build_withdrawal(OWNER, AMOUNT);
+        withdrawal.amount.0 += 1;
+        let position = network.mine_block(vec![connector, lookalike]);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+        for (position, code) in [
+            (position, "invalid_connector_signature"),
+            (TransactionPosition { index: 2, ..position }, "unrelated_transaction"),
+            (TransactionPosition { index: u32::MAX, ..position }, "unrelated_transaction"),
+            (
+                TransactionPosition { height: position.height.next(), index: 1 },
+                "height_not_imported",
+            ),
+        ] {
+            assert_refused(prove_connector(&mut network, position), code);
+        }
+        network.mine_until(network.get_height().add_blocks(50));
+        mine_payout(&mut network, Watcher(0), &withdrawal);
+        assert_eq!(network.get_balance(Watcher(0)), Amount(TOTAL.0 + 1), "no premium is due");
     }
-    network.mine_until(network.get_height().add_blocks(50));
-    mine_payout(&mut network, Watcher(0), &withdrawal);
-    assert_eq!(network.get_balance(Watcher(0)), Amount(TOTAL.0 + 1), "no premium is due");
 }
 
 #[test]
 fn each_invalid_withdrawal_has_its_own_code() {
-    let mut network = TestNetwork::start();
-    let (valid, _) = network.build_withdrawal(OWNER, AMOUNT);
-    let changes: [(fn(&mut Withdrawal), _); 5] = [
-        (|it| it.amount = Amount::ZERO, "zero_amount"),
-        (|it| it.fee.0 -= 1, "fee_too_low"),
-        (|it| it.fee = Amount(u64::MAX), "amount_overflow"),
-        (|it| it.connector.amount = Amount(u64::MAX), "amount_overflow"),
-        (|it| it.amount = STARTING_BALANCE, "insufficient_balance"),
-    ];
-    for (change, code) in changes {
-        let mut withdrawal = valid.clone();
-        change(&mut withdrawal);
-        assert_refused(withdraw(&mut network, OWNER, &withdrawal), code);
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (valid, _) = network.build_withdrawal(OWNER, AMOUNT);
+        let changes: [(fn(&mut Withdrawal), _); 5] = [
+            (|it| it.amount = Amount::ZERO, "zero_amount"),
+            (|it| it.fee.0 -= 1, "fee_too_low"),
+            (|it| it.fee = Amount(u64::MAX), "amount_overflow"),
+            (|it| it.connector.amount = Amount(u64::MAX), "amount_overflow"),
+            (|it| it.amount = STARTING_BALANCE, "insufficient_balance"),
+        ];
+        for (change, code) in changes {
+            let mut withdrawal = valid.clone();
+            change(&mut withdrawal);
+            assert_refused(withdraw(&mut network, OWNER, &withdrawal), code);
+        }
+        mine_payout(&mut network, PAYER, &valid);
+        let larger = Withdrawal { amount: TOTAL, ..valid };
+        assert_refused(withdraw(&mut network, OWNER, &larger), "connector_spent");
     }
-    mine_payout(&mut network, PAYER, &valid);
-    let larger = Withdrawal { amount: TOTAL, ..valid };
-    assert_refused(withdraw(&mut network, OWNER, &larger), "connector_spent");
 }
 
 #[test]
 fn failed_proofs_count_toward_the_limit_on_both_routes() {
     for is_posted in [false, true] {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let (withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
         let position = network.mine_block(vec![connector]);
         withdraw(&mut network, OWNER, &withdrawal).unwrap();
@@ -279,42 +297,45 @@ fn failed_proofs_count_toward_the_limit_on_both_routes() {
 /// under another nonce, deadline or connector signature.
 #[test]
 fn no_other_encoding_of_a_withdrawal_debits_again_on_either_route() {
-    let mut network = TestNetwork::start();
-    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
-    let original = encode(&network.sign_action(OWNER, Action::Withdraw(withdrawal.clone().into())));
-    withdraw(&mut network, OWNER, &withdrawal).unwrap();
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        let original =
+            encode(&network.sign_action(OWNER, Action::Withdraw(withdrawal.clone().into())));
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
 
-    let flip_bit = |index: usize| {
-        let mut bytes = original.clone();
-        bytes[index / 8] ^= 1 << (index % 8);
-        bytes
-    };
-    let mut encodings: Vec<_> = (0..8 * original.len()).map(flip_bit).collect();
-    encodings.push([original.as_slice(), &[0]].concat());
-    for terms in [
-        withdrawal.clone(),
-        Withdrawal { connector_deadline: BaseHeight(9_000), ..withdrawal.clone() },
-        Withdrawal { connector_signature: Signature([1; 64]), ..withdrawal.clone() },
-    ] {
-        encodings.push(encode(&network.sign_action(OWNER, Action::Withdraw(terms.into()))));
-    }
-
-    mine_payout(&mut network, PAYER, &withdrawal);
-    for chunk in encodings.chunks(MAX_SEGMENT_OPERATIONS) {
-        for bytes in chunk {
-            assert!(network.execute_segment(Segment::Operations(vec![bytes.clone()])).is_err());
+        let flip_bit = |index: usize| {
+            let mut bytes = original.clone();
+            bytes[index / 8] ^= 1 << (index % 8);
+            bytes
+        };
+        let mut encodings: Vec<_> = (0..8 * original.len()).map(flip_bit).collect();
+        encodings.push([original.as_slice(), &[0]].concat());
+        for terms in [
+            withdrawal.clone(),
+            Withdrawal { connector_deadline: BaseHeight(9_000), ..withdrawal.clone() },
+            Withdrawal { connector_signature: Signature([1; 64]), ..withdrawal.clone() },
+        ] {
+            encodings.push(encode(&network.sign_action(OWNER, Action::Withdraw(terms.into()))));
         }
-        let posted = network.build_tagged(Vec::new(), &Tag::Operations(chunk.to_vec()));
-        network.mine_block(vec![posted]);
+
+        mine_payout(&mut network, PAYER, &withdrawal);
+        for chunk in encodings.chunks(MAX_SEGMENT_OPERATIONS) {
+            for bytes in chunk {
+                assert!(network.execute_segment(Segment::Operations(vec![bytes.clone()])).is_err());
+            }
+            let posted = network.build_tagged(Vec::new(), &Tag::Operations(chunk.to_vec()));
+            network.mine_block(vec![posted]);
+        }
+        assert_eq!(network.get_balance(PAYER), TOTAL);
+        assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
     }
-    assert_eq!(network.get_balance(PAYER), TOTAL);
-    assert_eq!(network.get_balance(OWNER), STARTING_BALANCE.saturating_sub(TOTAL));
 }
 
 #[test]
 fn payment_to_another_destination_credits_no_payer_in_either_order() {
     for is_paid_first in [false, true] {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         let redirected = Withdrawal { destination: OutputKey([9; 32]), ..withdrawal.clone() };
         if is_paid_first {
@@ -330,30 +351,35 @@ fn payment_to_another_destination_credits_no_payer_in_either_order() {
 
 #[test]
 fn proof_of_an_output_with_another_amount_is_refused() {
-    let mut network = TestNetwork::start();
-    let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
-    withdrawal.connector.amount.0 += 1;
-    let position = network.mine_block(vec![connector]);
-    withdraw(&mut network, OWNER, &withdrawal).unwrap();
-    assert_refused(prove_connector(&mut network, position), "unrelated_transaction");
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (mut withdrawal, connector) = network.build_withdrawal(OWNER, AMOUNT);
+        withdrawal.connector.amount.0 += 1;
+        let position = network.mine_block(vec![connector]);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+        assert_refused(prove_connector(&mut network, position), "unrelated_transaction");
+    }
 }
 
 #[test]
 fn payment_past_payment_count_has_no_payer() {
-    let mut network = TestNetwork::start();
-    let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
-    withdraw(&mut network, OWNER, &withdrawal).unwrap();
-    let mut payout = network.build_payout(PAYER, &[withdrawal]);
-    payout.outputs[1] = Tag::Payout { payer: PAYER.get_address(), payment_count: 0 }.to_output();
-    let txid = payout.compute_txid();
-    network.mine_block(vec![payout]);
-    assert_eq!(get_state(&network), WithdrawalState::Paid { payer: None, txid });
+    for era in Era::ALL {
+        let mut network = TestNetwork::start(era);
+        let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
+        withdraw(&mut network, OWNER, &withdrawal).unwrap();
+        let mut payout = network.build_payout(PAYER, &[withdrawal]);
+        payout.outputs[1] =
+            Tag::Payout { payer: PAYER.get_address(), payment_count: 0 }.to_output();
+        let txid = payout.compute_txid();
+        network.mine_block(vec![payout]);
+        assert_eq!(get_state(&network), WithdrawalState::Paid { payer: None, txid });
+    }
 }
 
 #[test]
 fn premium_is_paid_only_up_to_max_vault_amount() {
     for (excess, has_premium) in [(0, true), (1, false)] {
-        let mut network = TestNetwork::start();
+        let mut network = TestNetwork::start(Era::One);
         let limit = network.deposit(OWNER, network.config.parameters.max_vault_amount).amount;
         let (withdrawal, connector) = network.build_withdrawal(OWNER, Amount(limit.0 + excess));
         let position = network.mine_block(vec![connector]);
@@ -368,7 +394,7 @@ fn premium_is_paid_only_up_to_max_vault_amount() {
 
 #[test]
 fn every_withdrawal_with_the_same_deadline_is_refunded() {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::One);
     for _ in 0..2 {
         let (withdrawal, _) = network.build_withdrawal(OWNER, AMOUNT);
         withdraw(&mut network, OWNER, &withdrawal).unwrap();

@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn pending_withdrawal_is_relayed_with_any_deadline() {
-        let (mut network, user) = (TestNetwork::start(), Actor::User(0));
+        let (mut network, user) = (TestNetwork::start(Era::NEWEST), Actor::User(0));
         network.deposit(user, Amount(100_000));
         let [(mut pending, _), (other, _)] =
             [(); 2].map(|()| network.build_withdrawal(user, Amount(5_000)));

@@ -31,13 +31,13 @@ fn check_role(ledger: &LedgerSummary, address: &Address, role: Role) -> anyhow::
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::Action;
+    use tovana_protocol::{Action, Era};
 
     use super::*;
 
     #[test]
     fn role_must_be_that_of_the_ledgers_record() {
-        let (mut network, standing) = (TestNetwork::start(), Actor::User(0));
+        let (mut network, standing) = (TestNetwork::start(Era::One), Actor::User(0));
         let endpoint = standing.build_endpoint();
         network.execute_action(standing, Action::BondWatcher { endpoint }).unwrap();
         let ledger = LedgerSummary::from_head(&network.state);

@@ -108,12 +108,13 @@ impl Context {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::{Actor, TestNetwork};
+    use tovana_protocol::Era;
 
     use super::*;
 
     #[test]
     fn reserve_follows_the_role_and_ends_with_the_last_duty() {
-        let network = TestNetwork::start();
+        let network = TestNetwork::start(Era::NEWEST);
         let (parameters, left) =
             (&network.config.parameters, MemberStatus::Left { height: network.get_height() });
         let in_vaults = |count| Amount(count * parameters.max_vault_amount.0);

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use tovana_circuit::Trace;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::game::compute_verdict_key;
-use tovana_protocol::{BaseHeight, Digest};
+use tovana_protocol::{BaseHeight, Digest, Era};
 use tovana_prover::{History, Prover};
 use tovana_storage::{Disk, FailureRates, MemoryDisk};
 
@@ -26,7 +26,7 @@ fn list_results(history: &History) -> Vec<(Digest, u64)> {
 
 /// Any replay fails, because the archive has no block.
 fn open_without_archive(fixture: &Fixture) -> History {
-    let mut network = TestNetwork::start();
+    let mut network = TestNetwork::start(Era::NEWEST);
     network.chain.blocks.clear();
     fixture.open_history_with(Arc::new(TestArchive::new(&network, true)))
 }

@@ -9,7 +9,7 @@ use tovana_prover::{
 fn find_root(program_root: Option<Digest>) -> Result<Digest, String> {
     let genesis = Genesis {
         era_2: program_root.map(EraParameters::new),
-        ..TestNetwork::from_parameters(Parameters::default(), 1, 1).genesis
+        ..TestNetwork::from_era(Era::One, Parameters::default(), 1, 1).genesis
     };
     find_network_program(&genesis).map(|it| it.get_root()).map_err(|error| error.to_string())
 }

@@ -195,14 +195,14 @@ mod tests {
     use commonware_codec::{DecodeExt, Encode};
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::BaseHeight;
+    use tovana_protocol::{BaseHeight, Era};
 
     use super::*;
 
     /// Operators cache blocks by digest, so a second body for a digest could displace the first.
     #[test]
     fn a_mutated_block_fails_to_decode_or_has_another_digest() {
-        let header = Header::from_genesis(&TestNetwork::start().genesis);
+        let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let segments = [Segment::Import(BaseHeight(1)), Segment::Operations(vec![vec![1; 9]; 3])];
         let block = Block::new(header, 5, segments.map(HashedSegment::new).into()).unwrap();
         let encoded = block.encode().to_vec();

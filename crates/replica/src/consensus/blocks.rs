@@ -238,12 +238,13 @@ impl BlockStore {
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::TestNetwork;
+    use tovana_protocol::Era;
 
     use super::*;
 
     #[test]
     fn repeated_requests_for_a_block_share_one_response() {
-        let header = Header::from_genesis(&TestNetwork::start().genesis);
+        let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let block = Block::new(header, 0, Vec::new()).unwrap();
         let (id, entry) = (BlockId { view: 1, digest: block.get_digest() }, Entry::default());
         assert_eq!(entry.encode_response(id), None);

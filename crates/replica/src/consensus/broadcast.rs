@@ -331,14 +331,14 @@ mod tests {
     use commonware_cryptography::Signer as _;
     use commonware_cryptography::ed25519::PrivateKey;
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{Header, Segment};
+    use tovana_protocol::{Era, Header, Segment};
 
     use super::*;
     use crate::segment::HashedSegment;
 
     #[test]
     fn blocks_of_other_views_are_bounded_and_evict_none_of_the_current_view() {
-        let header = Header::from_genesis(&TestNetwork::start().genesis);
+        let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let segment = Segment::Operations(vec![vec![0; MAX_BLOCK_BYTES - 4_096]]);
         let block = Arc::new(Block::new(header, 0, vec![HashedSegment::new(segment)]).unwrap());
         let (mut views, current) = (BTreeMap::new(), MAX_VIEWS_BEHIND);

@@ -135,7 +135,7 @@ mod tests {
 
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{OperationId, decode, encode};
+    use tovana_protocol::{Era, OperationId, decode, encode};
 
     use super::*;
 
@@ -160,7 +160,7 @@ mod tests {
         let locate = |index| BatchPosition { batch_digest: Digest::ZERO, index };
         hashed.batch_positions = indexes.map(|index| index.map(locate)).into();
         let segments = vec![HashedSegment::new(Segment::Import(BaseHeight(1))), hashed.into()];
-        let header = Header::from_genesis(&TestNetwork::start().genesis);
+        let header = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let block = Block::new(header, 5, segments).unwrap();
 
         let (encoded, batches) =

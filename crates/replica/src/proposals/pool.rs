@@ -143,13 +143,13 @@ impl ProposalPool {
 mod tests {
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::TestNetwork;
-    use tovana_protocol::{FinalityCertificate, SideHeight, StateCommitment};
+    use tovana_protocol::{Era, FinalityCertificate, SideHeight, StateCommitment};
 
     use super::*;
 
     #[test]
     fn honest_voters_suffice_whatever_the_leader_and_its_accomplices_stream() {
-        let head = Header::from_genesis(&TestNetwork::start().genesis);
+        let head = Header::from_genesis(&TestNetwork::start(Era::NEWEST).genesis);
         let header = Header { height: SideHeight(1), segment_count: 1, ..head.clone() };
         let [honest, forged] = [5, 6].map(|byte| Proposal {
             header: header.clone(),

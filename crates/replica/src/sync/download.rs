@@ -168,7 +168,7 @@ fn split_batches<T: Sync>(items: &[T]) -> impl ParallelIterator<Item = &[T]> {
 mod tests {
     use rand::{RngExt, SeedableRng};
     use tovana_ledger::testkit::{Actor, TestNetwork};
-    use tovana_protocol::{BaseHeight, FinalityCertificate, StateCommitment, decode, encode};
+    use tovana_protocol::{BaseHeight, Era, FinalityCertificate, StateCommitment, decode, encode};
 
     use super::*;
 
@@ -198,7 +198,7 @@ mod tests {
 
     #[test]
     fn no_mutated_commit_passes_verification() {
-        let network = TestNetwork::start();
+        let network = TestNetwork::start(Era::NEWEST);
         let committee = network.genesis.get_committee();
         let cursor =
             Cursor { height: SideHeight(0), log: LogState::default(), epoch: 0, committee };

@@ -140,12 +140,13 @@ fn follow_changes(
 #[cfg(test)]
 mod tests {
     use tovana_ledger::testkit::TestNetwork;
+    use tovana_protocol::Era;
 
     use super::*;
 
     #[test]
     fn a_snapshot_needs_the_configuration_of_this_network() {
-        let TestNetwork { state, config, .. } = TestNetwork::start();
+        let TestNetwork { state, config, .. } = TestNetwork::start(Era::NEWEST);
         check_network(&state, &config.network_id).unwrap();
         check_network(&state, &NetworkId([0; 32])).unwrap_err();
         check_network(&Tree::default(), &config.network_id).unwrap_err();

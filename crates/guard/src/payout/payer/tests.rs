@@ -137,7 +137,7 @@ fn offers_take_half_of_the_capital_until_settlement_also_across_a_restart() {
         Payer::new(Era::One, Parameters::default(), payer.list_unsettled_payouts(TIP).collect());
     payer.add_withdrawal(build_pending(5, VAULT), Source::Checkpointed, 0, TIP);
     assert!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.is_empty());
-    let mut settled = TestNetwork::start();
+    let mut settled = TestNetwork::start(Era::NEWEST);
     settled.mine_until(TIP.next());
     payer.record_settled_ledger(&settled.state, TIP);
     assert_eq!(run_round(&mut payer, build_liquidity(5 * VAULT, 0, 0), TIP).1.len(), 1);
@@ -198,7 +198,7 @@ fn mass_exit_is_paid_in_order_at_8192_withdrawals_a_round() {
 
 #[test]
 fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
-    let (mut settled, user) = (TestNetwork::start(), Actor::User(0));
+    let (mut settled, user) = (TestNetwork::start(Era::NEWEST), Actor::User(0));
     let mut payer = build_payer(Source::Checkpointed, &[]);
     // Only the first is in the log that settles. A fork has given its identifier to the second.
     for (nonce, amount) in [(0, 7), (0, 2 * VAULT), (1, 2 * VAULT)] {
@@ -229,7 +229,7 @@ fn offers_that_settle_without_a_credit_keep_counting_toward_the_cap() {
 #[test]
 fn restart_before_the_import_hides_no_loss_and_invents_none() {
     for is_final in [false, true] {
-        let (mut settled, user) = (TestNetwork::start(), Actor::User(0));
+        let (mut settled, user) = (TestNetwork::start(Era::NEWEST), Actor::User(0));
         let (mut payer, tip) = (build_payer(Source::Checkpointed, &[]), settled.get_height());
         for (nonce, amount) in [(0, 7), (1, VAULT)] {
             let (mut withdrawal, _) = settled.build_withdrawal(user, Amount(amount));
