@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, ensure};
 use clap::Parser;
-use tovana_client::{Client, PayrollEntry, Wallet};
+use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig};
 use tovana_harness::load::devices::{Contention, Device};
 use tovana_keys::{ToBitcoin as _, format_base_address};
 use tovana_node::genesis::build_era_parameters;
 use tovana_protocol::base::Txid;
 use tovana_protocol::{Amount, Era};
+use tovana_wallet::{ClientTransport, Engine, Kind, MemoryStore, Outcome, Payee, Request, Terms};
 
 const STARTING_BALANCE: Amount = Amount(1_000_000_000);
 const ACCOUNT_COUNT: u64 = 4;
@@ -113,10 +114,17 @@ async fn measure_payroll(devnet: &Devnet, row_count: u64) -> anyhow::Result<()> 
 
 async fn measure_statement(devnet: &Devnet, entry_count: u64) -> anyhow::Result<()> {
     let accounts = devnet.config.get_accounts();
-    let mut wallet =
-        Wallet::new(Client::new(devnet.network.clone())?, accounts.derive_account_keys(0));
-    let entry = PayrollEntry::new(accounts.derive_account_key(1).get_address(), Amount(1));
-    wallet.pay_payroll(&mut vec![entry; entry_count as usize], |_| Ok(())).await?;
+    let keys = accounts.derive_account_keys(0);
+    let transport =
+        ClientTransport::new(Wallet::new(Client::new(devnet.network.clone())?, keys.clone()));
+    let terms = Terms::new(Payee::Account(accounts.derive_account_key(1).get_address()), Amount(1));
+    let request = Request {
+        key: Some("statement".to_owned()),
+        ..Request::new(Kind::Transfer, vec![terms; entry_count as usize])
+    };
+    let outcome =
+        Engine::new(MemoryStore::default(), transport, keys).pay(request, &|_| {}).await?.outcome;
+    ensure!(matches!(outcome, Outcome::Paid), "the payroll ended as {outcome:?}");
 
     let (device, path) =
         (Device::create(devnet, 1, 0).await?, devnet.config.directory.join("statement.csv"));

@@ -47,7 +47,7 @@ pub(crate) struct Progress {
     pub paid_count: usize,
     pub receipt: Option<Receipt>,
     /// Shows that the call which created a payment without a key has yet to report it.
-    origin_lock: Option<Box<dyn Any + Send + Sync>>,
+    pub origin_lock: Option<Box<dyn Any + Send + Sync>>,
 }
 
 impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {

@@ -2,8 +2,10 @@
 
 use tovana_client::Wallet;
 use tovana_harness::history::{Record, WithdrawalRecord, WithdrawalRequest};
+use tovana_harness::load::withdrawals::{compute_operation_id, follow_withdrawal, sign_withdrawal};
 use tovana_harness::scenarios::Run;
-use tovana_protocol::{Amount, Operation};
+use tovana_protocol::Amount;
+use tovana_wallet::Outcome;
 
 use crate::dispute_steps::TIMEOUT;
 use crate::support::{Fixture, assert_passed};
@@ -13,11 +15,12 @@ async fn record_exit(run: &Run, nonce: u64, amount: Amount) -> anyhow::Result<()
     let mut wallet = Wallet::new(run.client.clone().with_timeout(TIMEOUT), keys);
     let (destination, fee) =
         (wallet.get_base_key().get_output_key(), run.client.quote_withdrawal_fee(1).await?);
-    let mut pending = wallet.prepare_withdrawal(destination, amount, fee).await?;
+    let mut pending = sign_withdrawal(&mut wallet, destination, amount, fee).await?;
     (pending.nonce, pending.is_forced) = (nonce, true);
-    wallet.complete_withdrawal(&pending, |_| {}).await?;
+    let outcome = follow_withdrawal(&wallet, pending.clone(), |_| {}).await?;
+    anyhow::ensure!(matches!(outcome, Outcome::Paid), "{outcome:?}");
     let request = Some(WithdrawalRequest {
-        id: Operation::from(wallet.sign_withdrawal(&pending)).compute_id(),
+        id: compute_operation_id(&wallet, &pending),
         nonce,
         withdrawal: pending.withdrawal,
         submitted_tip: pending.signed_height,

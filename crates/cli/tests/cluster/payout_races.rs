@@ -9,9 +9,10 @@ use bitcoin::{Transaction, TxIn};
 use rustix::process::{Signal, kill_process};
 use tovana_base::{Congestion, Reorg};
 use tovana_chain::ToBitcoin;
+use tovana_client::Wallet;
 use tovana_client::api::WithdrawalState;
-use tovana_client::{PendingWithdrawal, Wallet};
 use tovana_harness::devnet::NodeId;
+use tovana_harness::load::withdrawals::follow_withdrawal;
 use tovana_harness::wait::wait_until;
 use tovana_protocol::base::Tag;
 
@@ -244,7 +245,7 @@ async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() ->
     let (devnet, withdrawal) = (&network.devnet, network.sign_request(0, 5_000).await?.withdrawal);
     devnet.kill_nodes(&[NodeId::Watcher(0)]);
     let signed_height = devnet.base.get_tip_height().await?;
-    let exit = PendingWithdrawal {
+    let exit = tovana_wallet::legacy::SignedWithdrawal {
         label: Default::default(),
         lock: None,
         nonce: 0,
@@ -259,7 +260,7 @@ async fn operator_relays_an_exit_within_the_block_while_the_watcher_is_down() ->
         Ok(list_mempool_tags(devnet).await?.iter().any(|tag| matches!(tag, Tag::Operations(_))))
     };
     tokio::select! {
-        result = wallet.complete_withdrawal(&exit, |_| {}) => panic!("the exit ended: {result:?}"),
+        result = follow_withdrawal(&wallet, exit, |_| {}) => panic!("the exit ended: {result:?}"),
         result = wait_until("the exit is posted", Duration::from_secs(30), is_posted) => result,
     }
 }

@@ -5,9 +5,13 @@ use std::time::Duration;
 
 use bitcoin::Transaction;
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tovana_base::{AdminClient, Congestion};
-use tovana_client::{Client, Network, NodeEntry, Wallet};
+use tovana_client::{Client, Network, NodeEntry, Wallet, WithdrawalProgress};
+use tovana_keys::Keys;
 use tovana_protocol::{Era, Role};
+use tovana_wallet::legacy::{SignedWithdrawal, import_withdrawals};
+use tovana_wallet::{ClientTransport, Engine, Event, MemoryStore, Report, Store as _};
 
 use crate::mock::Behaviour::{self, Honest};
 use crate::mock::{Chain, derive_keys, start_network, start_network_in_era, start_node};
@@ -36,6 +40,30 @@ impl Fixture {
         let admin = chain.lock().base.get_admin();
         let wallet = Wallet::new(client.clone(), derive_keys(200));
         Self { client, wallet, chain, admin }
+    }
+
+    pub fn start_engine(&self) -> Engine<MemoryStore, ClientTransport, Keys> {
+        let transport = ClientTransport::new(self.wallet.clone());
+        Engine::new(MemoryStore::default(), transport, self.wallet.get_keys().clone())
+    }
+
+    /// Resumes `withdrawals` as stored work. `on_progress` takes the nonce of each.
+    pub fn follow_withdrawals(
+        &self,
+        withdrawals: Vec<SignedWithdrawal>,
+        on_progress: impl Fn(u64, WithdrawalProgress) + Send + Sync + 'static,
+    ) -> JoinHandle<Report> {
+        let (engine, record) =
+            (self.start_engine(), import_withdrawals("legacy-0".to_owned(), withdrawals));
+        let report_progress = move |event| {
+            if let Event::Withdrawal { nonce, progress, .. } = event {
+                on_progress(nonce, progress);
+            }
+        };
+        tokio::spawn(async move {
+            engine.get_store().save_record(&record).await.unwrap();
+            engine.resume(&record.id, Default::default(), &report_progress).await.unwrap()
+        })
     }
 
     pub async fn confirm_transaction(&self, transaction: &Transaction) {

@@ -10,9 +10,10 @@ use futures::stream;
 use tokio::time::timeout;
 use tovana_client::api::batch::MAX_BATCH_BYTES;
 use tovana_client::api::{PaymentQuery, route};
-use tovana_client::{NodeClient, NodeEntry, WithdrawalRow};
+use tovana_client::{NodeClient, NodeEntry};
 use tovana_protocol::*;
 use tovana_transport::serve_router;
+use tovana_wallet::{Kind, Payee, Request, Terms};
 
 use crate::fixture::Fixture;
 use crate::mock::Behaviour::Honest;
@@ -88,9 +89,15 @@ async fn rows_above_one_vault_each_pay_a_whole_base_fee() {
     let (client, destination) = (&fixture.client, fixture.wallet.get_base_key().get_output_key());
     let (base_fee, limit) =
         (client.quote_base_fee().await.unwrap(), client.get_parameters().max_vault_amount);
+    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(9 * limit.0), 0));
     for (amount, is_shared) in [(limit, false), (Amount(limit.0 / 8), true)] {
-        let rows = vec![WithdrawalRow { destination, amount, label: Default::default() }; 8];
-        let fee = client.select_withdrawal_fee(None, &rows).await.unwrap();
+        let request =
+            Request::new(Kind::Withdrawal, vec![Terms::new(Payee::Base(destination), amount); 8]);
+        let plan = fixture
+            .start_engine()
+            .prepare(Request { key: Some("may".to_owned()), ..request })
+            .await;
+        let fee = Amount(plan.unwrap().quote.fee.0 / 8);
         assert_eq!(fee < base_fee, is_shared, "8 rows of {amount} pay {fee} each");
     }
 }

@@ -15,7 +15,6 @@ mod takeovers;
 mod watchers;
 mod withdrawals;
 
-use std::io;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -25,7 +24,7 @@ use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 use tovana_client::api::ErrorCode;
 use tovana_client::api::batch::BatchEvent;
-use tovana_client::{Client, ClientError, PayrollEntry, Wallet};
+use tovana_client::{Client, ClientError, Wallet};
 use tovana_protocol::{Action, Address, Amount, Operation, Role, SignedAction, encode};
 
 const RECIPIENT: Address = Address([1; 32]);
@@ -42,10 +41,6 @@ const FAULTS: [Behaviour; 8] = [
 
 fn create_wallet(client: &Client) -> Wallet {
     Wallet::new(client.clone(), derive_keys(200))
-}
-
-fn build_payroll(amounts: &[u64]) -> Vec<PayrollEntry> {
-    amounts.iter().map(|&amount| PayrollEntry::new(RECIPIENT, Amount(amount))).collect()
 }
 
 #[tokio::test]
@@ -169,74 +164,6 @@ async fn client_that_missed_every_committee_change_verifies_receipts() {
     assert!(offline.verify(genesis).is_err());
     offline.committee_changes.remove(3);
     assert!(offline.verify(genesis).is_err());
-}
-
-#[tokio::test]
-async fn payroll_pays_once_after_a_crash_at_any_save() {
-    for saved_count in 0..2 {
-        let (client, chain) = start_network(&[LosesAnswers, Honest, Honest, Honest, Honest]).await;
-        let mut disk = build_payroll(&[5, 5, 7]);
-        let mut save_count = 0;
-        let mut entries = disk.clone();
-        let save_then_crash = |entries: &[PayrollEntry]| {
-            save_count += 1;
-            (save_count <= saved_count)
-                .then(|| disk = entries.to_vec())
-                .ok_or(io::Error::other("crash"))
-        };
-        create_wallet(&client).pay_payroll(&mut entries, save_then_crash).await.unwrap_err();
-
-        let mut wallet = create_wallet(&client);
-        wallet.pay_payroll(&mut disk, |_| Ok(())).await.unwrap();
-        assert_eq!(chain.lock().get_account(wallet.get_address()), (Amount(983), 3));
-    }
-}
-
-#[tokio::test]
-async fn payroll_entry_whose_nonce_was_taken_gets_a_new_one() {
-    let (client, chain) = start_network(&[Honest; 5]).await;
-    let mut entries = build_payroll(&[5, 7]);
-    create_wallet(&client)
-        .pay_payroll(&mut entries, |_| Err(io::Error::other("crash")))
-        .await
-        .unwrap_err();
-    let mut wallet = create_wallet(&client);
-    let first = wallet.transfer(RECIPIENT, Amount(100)).await.unwrap().operation;
-    let second = Operation::from(wallet.sign_action(1, entries[1].build_action()));
-    let history = [(256, second), (0, first)].map(|(position, operation)| {
-        let id = operation.compute_id();
-        tovana_client::api::HistoryEntry {
-            position,
-            id,
-            height: Default::default(),
-            timestamp_ms: 0,
-            operation,
-        }
-    });
-    let page = serde_json::json!({ "entries": history, "next_before": null }).to_string();
-    // Two nodes serve only the history, which a mock node lacks.
-    let path = tovana_client::api::route::LIST_HISTORY.path;
-    let router = axum::Router::new().route(path, axum::routing::get(page));
-    let mut network = client.get_network().clone();
-    for node in &mut network.nodes[..2] {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        node.api_url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(tovana_transport::serve_router(listener, router.clone(), Default::default()));
-    }
-    let mut wallet = create_wallet(&tovana_client::Client::new(network).unwrap());
-
-    wallet.pay_payroll(&mut entries, |_| Ok(())).await.unwrap();
-    assert_eq!(entries.iter().map(|entry| entry.nonce).collect::<Vec<_>>(), [Some(2), Some(1)]);
-    assert_eq!(chain.lock().get_account(wallet.get_address()), (Amount(888), 3));
-}
-
-#[tokio::test]
-async fn unaffordable_payroll_pays_nobody() {
-    let (client, chain) = start_network(&[Honest; 5]).await;
-    let error =
-        create_wallet(&client).pay_payroll(&mut build_payroll(&[1, 1_000]), |_| Ok(())).await;
-    assert!(matches!(error, Err(ClientError::InsufficientBalance { .. })), "{error:?}");
-    assert!(chain.lock().receipts.is_empty());
 }
 
 #[tokio::test]

@@ -202,6 +202,7 @@ async fn serve_node(node: Node) -> String {
     let report_not_found = any(async || ApiError::new(ErrorCode::NotFound, "no response is set"));
     let router = Router::new()
         .route(route::GET_ERA.path, report_not_found.clone())
+        .route(route::GET_PAYMENT_RECORD.path, get(async || Json(None::<()>)))
         .route(route::GET_RECEIPT.path, report_not_found.clone())
         .route(route::RELAY_EXIT.path, report_not_found.clone())
         .route(route::GET_STATE_PROOF.path, report_not_found.clone())
@@ -315,6 +316,9 @@ impl Chain {
         let Operation::Signed(SignedAction { sender, nonce, ref action, .. }) = operation else {
             return Ok(self.append_operation(operation));
         };
+        if action.get_withdrawal().is_some_and(|it| it.amount > self.get_account(sender).0) {
+            return Err(ApiError::new(ErrorCode::InsufficientBalance, "unfunded"));
+        }
         // The mock charges no fee in any era.
         let Some((_, amount)) = action.get_transfer() else {
             return Ok(self.append_operation(operation));

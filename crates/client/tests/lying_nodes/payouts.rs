@@ -5,26 +5,29 @@ use std::time::Duration;
 use bitcoin::Transaction;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
+use tovana_client::WithdrawalProgress;
 use tovana_client::api::ErrorCode;
-use tovana_client::{ClientError, PendingWithdrawal, WithdrawalProgress};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
-use tovana_protocol::base::{TxOut, Txid};
+use tovana_protocol::base::TxOut;
 use tovana_protocol::{Amount, BaseHeight, Connector, Signature, Withdrawal};
+use tovana_wallet::legacy::SignedWithdrawal;
+use tovana_wallet::{Error, Report};
 
 use crate::fixture::Fixture;
 use crate::mock::Behaviour::Refuses;
 use crate::mock::derive_keys;
+use crate::withdrawals::expect_open;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct RunningWithdrawal {
-    task: JoinHandle<Result<Txid, ClientError>>,
+    task: JoinHandle<Report>,
     progress: UnboundedReceiver<WithdrawalProgress>,
 }
 
 impl Fixture {
     /// The connector is the wallet's only coin, so any base payment spends it.
-    async fn build_withdrawal(&self) -> PendingWithdrawal {
+    async fn build_withdrawal(&self) -> SignedWithdrawal {
         let outpoint = self.wallet.list_coins().await.unwrap()[0].outpoint.to_protocol();
         let key = self.wallet.get_keys().payout.get_output_key();
         let withdrawal = Withdrawal {
@@ -36,7 +39,7 @@ impl Fixture {
             connector_signature: Signature([0; 64]),
         };
         let signed_height = self.client.get_base_tip().await.unwrap();
-        PendingWithdrawal {
+        SignedWithdrawal {
             nonce: 0,
             withdrawal,
             signed_height,
@@ -54,10 +57,10 @@ impl Fixture {
         payout
     }
 
-    fn start_withdrawal(&self, pending: PendingWithdrawal) -> RunningWithdrawal {
-        let (wallet, (sender, progress)) = (self.wallet.clone(), unbounded_channel());
-        let report = move |progress| drop(sender.send(progress));
-        let task = tokio::spawn(async move { wallet.complete_withdrawal(&pending, report).await });
+    fn start_withdrawal(&self, pending: SignedWithdrawal) -> RunningWithdrawal {
+        let (sender, progress) = unbounded_channel();
+        let report = move |_, progress| drop(sender.send(progress));
+        let task = self.follow_withdrawals(vec![pending], report);
         RunningWithdrawal { task, progress }
     }
 }
@@ -95,7 +98,10 @@ async fn withdrawal_completes_when_its_payout_is_final() {
         fixture.admin.mine_blocks(1).await.unwrap();
         running.wait_for_confirmations(confirmation_count).await;
     }
-    assert_eq!(running.task.await.unwrap().unwrap(), payout.compute_txid().to_protocol());
+    assert_eq!(
+        running.task.await.unwrap().record.get_txid(),
+        Some(payout.compute_txid().to_protocol())
+    );
 }
 
 #[tokio::test]
@@ -107,20 +113,22 @@ async fn spend_of_the_connector_into_another_payment_is_no_payout() {
         let key = derive_keys(recipient).payout.get_output_key();
         fixture.broadcast_payout(TxOut::to_key(key, Amount(amount))).await;
         fixture.admin.mine_blocks(fixture.client.get_parameters().confirmations).await.unwrap();
-        let error = fixture.start_withdrawal(pending).task.await.unwrap().unwrap_err();
-        assert_eq!(error.get_code(), Some(ErrorCode::NonceUsed), "{error}");
+        let error = expect_open(fixture.start_withdrawal(pending).task.await.unwrap());
+        assert!(matches!(error, Error::ConnectorUsed), "{error}");
     }
 }
 
 #[tokio::test]
 async fn exit_is_forced_at_the_fronting_timeout_unless_a_payout_has_confirmed() {
     let fixture = Fixture::start().await;
-    let overdue = fixture.build_withdrawal().await;
-    let recent =
-        PendingWithdrawal { signed_height: overdue.signed_height.next(), ..overdue.clone() };
-    let forced = PendingWithdrawal { is_forced: true, ..recent.clone() };
+    let mut overdue = fixture.build_withdrawal().await;
     fixture.admin.mine_blocks(fixture.client.get_parameters().fronting_timeout).await.unwrap();
-    fixture.broadcast_payout(overdue.withdrawal.build_payment().unwrap()).await;
+    let payout = fixture.broadcast_payout(overdue.withdrawal.build_payment().unwrap()).await;
+    overdue.withdrawal.connector_signature =
+        Signature(payout.input[0].witness[0].try_into().unwrap());
+    let recent =
+        SignedWithdrawal { signed_height: overdue.signed_height.next(), ..overdue.clone() };
+    let forced = SignedWithdrawal { is_forced: true, ..recent.clone() };
     assert!(!fixture.start_withdrawal(recent).is_escalated_at(0).await);
     assert!(fixture.start_withdrawal(forced).is_escalated_at(0).await);
     assert!(fixture.start_withdrawal(overdue.clone()).is_escalated_at(0).await);
@@ -134,7 +142,7 @@ async fn refusal_by_the_operators_ends_a_withdrawal_only_if_the_watcher_confirms
     fixture.chain.lock().behaviours[..4].fill(Refuses);
     let pending = fixture.build_withdrawal().await;
     let task = fixture.start_withdrawal(pending.clone()).task;
-    let error = fixture.mine_until(task).await.unwrap().unwrap_err();
+    let error = expect_open(fixture.mine_until(task).await.unwrap());
     assert_eq!(error.get_code(), Some(ErrorCode::InsufficientBalance));
 
     fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(10_000), 0));

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use serde_json::json;
+use tovana_client::ClientError;
 use tovana_client::api::{Account, ErrorCode, route};
-use tovana_client::{ClientError, WithdrawalRow};
 use tovana_protocol::{Action, Amount, Operation, SideHeight, encode};
+use tovana_wallet::{Kind, Payee, Request, Terms};
 
+use crate::fixture::Fixture;
 use crate::mock::Behaviour::*;
-use crate::mock::{STARTING_BALANCE, derive_keys, start_network};
+use crate::mock::{derive_keys, start_network};
 use crate::{RECIPIENT, create_wallet};
 
 #[tokio::test]
@@ -38,26 +40,28 @@ async fn repeated_refusal_counts_only_from_a_watcher() {
 
 #[tokio::test]
 async fn withdrawals_need_an_amount_the_minimum_fee_and_the_balance() {
-    let (client, _) = start_network(&[Honest; 5]).await;
-    let (mut wallet, fee) = (create_wallet(&client), client.get_parameters().min_withdrawal_fee);
+    let fixture = Fixture::start_in_era_1().await;
+    let (engine, fee) =
+        (fixture.start_engine(), fixture.client.get_parameters().min_withdrawal_fee);
     let total = Amount(3 + 2 * fee.0);
-    let account = Account { balance: total, ..wallet.refresh_account().await.unwrap() };
+    fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (total, 0));
     let check_amounts = async |amounts: [u64; 2], fee| {
-        let destination = wallet.get_base_key().get_output_key();
-        let build_row = |amount| WithdrawalRow { destination, amount, label: Default::default() };
-        wallet.check_withdrawals(&account, &amounts.map(Amount).map(build_row), fee).await
+        let payee = Payee::Base(fixture.wallet.get_base_key().get_output_key());
+        let mut request =
+            Request::new(Kind::Withdrawal, amounts.map(|it| Terms::new(payee, Amount(it))).into());
+        (request.key, request.allows_local_key, request.fee) =
+            (Some("may".to_owned()), true, Some(fee));
+        engine
+            .prepare(request)
+            .await
+            .map(|plan| plan.quote.total)
+            .map_err(|error| error.get_code().unwrap())
     };
-    assert_eq!(check_amounts([1, 2], fee).await.unwrap(), total);
-    assert!(matches!(check_amounts([1, 0], fee).await, Err(ClientError::InvalidAmount(_))));
-    assert!(matches!(check_amounts([1, u64::MAX], fee).await, Err(ClientError::InvalidAmount(_))));
-    assert!(matches!(
-        check_amounts([1, 2], Amount(fee.0 - 1)).await,
-        Err(ClientError::FeeTooLow { .. })
-    ));
-    assert!(matches!(
-        check_amounts([2, 2], fee).await,
-        Err(ClientError::InsufficientBalance { balance: STARTING_BALANCE, .. })
-    ));
+    assert_eq!(check_amounts([1, 2], fee).await, Ok(total));
+    assert_eq!(check_amounts([1, 0], fee).await, Err(ErrorCode::InvalidAmount));
+    assert_eq!(check_amounts([1, u64::MAX], fee).await, Err(ErrorCode::InvalidAmount));
+    assert_eq!(check_amounts([1, 2], Amount(fee.0 - 1)).await, Err(ErrorCode::FeeTooLow));
+    assert_eq!(check_amounts([2, 2], fee).await, Err(ErrorCode::InsufficientBalance));
 }
 
 #[tokio::test]

@@ -13,28 +13,35 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
 use tovana_base::Reorg;
 use tovana_client::api::{Account, ErrorCode, WithdrawalState, WithdrawalStatus, route};
-use tovana_client::{ClientError, Network, PendingWithdrawal, Wallet, WithdrawalProgress};
+use tovana_client::{ClientError, Network, Wallet, WithdrawalProgress};
 use tovana_keys::{ToBitcoin as _, ToProtocol as _};
-use tovana_protocol::base::Txid;
 use tovana_protocol::*;
 use tovana_transport::serve_router;
+use tovana_wallet::legacy::SignedWithdrawal;
+use tovana_wallet::{Error, Failure, Outcome, Report};
 
 use crate::fixture::{Fixture, WATCHER};
 use crate::mock::Behaviour::{
-    self, DropsExits, Honest, MisreportsAccount, MisreportsBridge, Overloaded, Unavailable,
+    DropsExits, Honest, MisreportsAccount, MisreportsBridge, Overloaded, Unavailable,
 };
 use crate::mock::derive_keys;
 
 const SECOND_WATCHER: u8 = 50;
 
+#[track_caller]
+pub fn expect_open(report: Report) -> Error {
+    let Outcome::Open(error) = report.outcome else { panic!("it has ended: {report:?}") };
+    error
+}
+
 pub struct RunningExits {
-    pub task: JoinHandle<Vec<Result<Txid, ClientError>>>,
+    pub task: JoinHandle<Report>,
     progress: UnboundedReceiver<(u64, WithdrawalProgress)>,
 }
 
 impl Fixture {
     /// The watcher's coin stands in for each connector.
-    async fn build_exits(&self, exit_count: u64) -> Vec<PendingWithdrawal> {
+    async fn build_exits(&self, exit_count: u64) -> Vec<SignedWithdrawal> {
         let key = derive_keys(WATCHER).payout.get_output_key();
         let outpoint = self.client.list_coins(key).await.unwrap()[0].outpoint.to_protocol();
         let withdrawal = Withdrawal {
@@ -45,7 +52,7 @@ impl Fixture {
             connector_deadline: self.get_deadline(),
             connector_signature: Signature([0; 64]),
         };
-        let build_exit = |nonce| PendingWithdrawal {
+        let build_exit = |nonce| SignedWithdrawal {
             label: Default::default(),
             lock: None,
             nonce,
@@ -58,10 +65,9 @@ impl Fixture {
     }
 
     pub async fn start_exits(&self, exit_count: u64) -> RunningExits {
-        let (wallet, exits) = (self.wallet.clone(), self.build_exits(exit_count).await);
         let (sender, progress) = unbounded_channel();
         let report = move |nonce, progress| drop(sender.send((nonce, progress)));
-        let task = tokio::spawn(async move { wallet.complete_withdrawals(&exits, report).await });
+        let task = self.follow_withdrawals(self.build_exits(exit_count).await, report);
         RunningExits { task, progress }
     }
 
@@ -99,8 +105,10 @@ impl Fixture {
             (reqwest::Client::builder().no_proxy().build().unwrap(), network.base_url.clone());
         let forward_request = move |uri: Uri| async move {
             let response = http.get(format!("{target}{}", uri.path())).send().await.unwrap();
-            let (status, body) = (response.status(), response.text().await.unwrap());
-            (status, if uri.path().contains("outspend") { edit_spend(body).await } else { body })
+            match (response.status(), uri.path().contains("outspend")) {
+                (status, true) => (status, edit_spend(response.text().await.unwrap()).await.into()),
+                (status, false) => (status, response.bytes().await.unwrap()),
+            }
         };
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let base_url = format!("http://{}", listener.local_addr().unwrap());
@@ -191,8 +199,8 @@ async fn refund_is_reported_although_a_watcher_is_gone() {
     let mut fixture = Fixture::start_in_era_1().await;
     fixture.chain.lock().behaviours.fill(MisreportsBridge);
     fixture.add_watcher(SECOND_WATCHER, Unavailable).await;
-    let results = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
-    assert!(matches!(results[..], [Err(ClientError::Refunded { nonce: 0 })]), "{results:?}");
+    let report = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
+    assert!(matches!(report.outcome, Outcome::Failed(Failure::Refunded)), "{report:?}");
 }
 
 #[tokio::test]
@@ -219,14 +227,14 @@ async fn running_exit_ends_at_its_deadline() {
     fixture.mine_until_posted(&mut exits).await;
     fixture.admin.mine_blocks(fixture.get_deadline().0).await.unwrap();
     fixture.import_blocks().await;
-    let error = fixture.mine_until(exits.task).await.unwrap().remove(0).unwrap_err();
-    assert!(error.to_string().contains("expired unexecuted"), "{error}");
+    let error = expect_open(fixture.mine_until(exits.task).await.unwrap());
+    assert!(matches!(error, Error::Expired { .. }), "{error}");
 }
 
 /// A copy in the unsettled log may still execute, so a failure would make the user pay twice.
 #[tokio::test]
-async fn exit_of_era_2_expires_only_once_the_log_has_passed_its_deadline() {
-    let run_exit = async |(balance, forced_import_count, is_final)| {
+async fn exit_of_era_2_stays_open_past_its_deadline() {
+    let run_exit = async |(balance, forced_import_count)| {
         let mut fixture = Fixture::start().await;
         fixture.set_parameters(Parameters { inclusion_timeout: 200, ..Parameters::default() });
         fixture.chain.lock().accounts.insert(fixture.wallet.get_address(), (Amount(balance), 0));
@@ -235,71 +243,45 @@ async fn exit_of_era_2_expires_only_once_the_log_has_passed_its_deadline() {
         fixture.admin.mine_blocks(fixture.get_deadline().0).await.unwrap();
         fixture.chain.lock().forced_import_count = forced_import_count;
         fixture.import_blocks().await;
-        let error = fixture.mine_until(exits.task).await.unwrap().remove(0).unwrap_err();
-        assert_eq!(matches!(error, ClientError::Refused(_)), is_final, "{error}");
+        let error = expect_open(fixture.mine_until(exits.task).await.unwrap());
+        assert!(balance == 1 || matches!(error, Error::Expired { .. }), "{error}");
     };
-    futures::future::join_all([(1_000, 400, false), (1, 400, false), (1, 0, true)].map(run_exit))
-        .await;
+    futures::future::join_all([(1_000, 400), (1, 400), (1, 0)].map(run_exit)).await;
 }
 
-/// Returns a withdrawal of era 2 whose deadline the base ledger has passed, and the log has not.
-async fn build_overdue_withdrawal(
-    fixture: &mut Fixture,
-    is_forced: bool,
-) -> [PendingWithdrawal; 1] {
-    fixture.set_parameters(Parameters::default());
-    let mut pending = PendingWithdrawal { is_forced, ..fixture.build_exits(1).await.remove(0) };
-    pending.withdrawal.connector_deadline = BaseHeight(10);
-    fixture.admin.mine_blocks(20).await.unwrap();
-    fixture.import_blocks().await;
-    fixture.chain.lock().forced_import_count = 15;
-    [pending]
-}
-
-/// A copy of it may have been reported as failed, after which the user makes it again.
+/// A copy of it may be in the unsettled log, and the user may have repeated it since.
 #[tokio::test]
-#[should_panic(expected = "an expired withdrawal was renewed")]
-async fn withdrawal_of_era_2_is_renewed_only_until_the_log_passes_its_deadline() {
-    for is_forced in [false, true] {
+async fn expired_withdrawal_is_neither_renewed_nor_failed_whatever_a_watcher_reports() {
+    for (is_forced, honest_watcher) in [(false, Honest), (false, Unavailable), (true, Honest)] {
         let mut fixture = Fixture::start().await;
-        let stored = build_overdue_withdrawal(&mut fixture, is_forced).await;
-        assert_ne!(fixture.wallet.renew_withdrawals(&stored).await, stored);
+        fixture.add_watcher(SECOND_WATCHER, Honest).await;
+        let mut stored = SignedWithdrawal { is_forced, ..fixture.build_exits(1).await.remove(0) };
+        stored.withdrawal.connector_deadline = BaseHeight(10);
+        fixture.admin.mine_blocks(20).await.unwrap();
+        fixture.import_blocks().await;
+        // The second watcher reports a log that has not reached the deadline.
+        fixture.chain.lock().forced_import_count = 15;
+        let totals =
+            fixture.client.get_nodes()[0].call(&route::GET_TOTALS, &[], &()).await.unwrap();
+        fixture.chain.lock().set_response(5..6, route::GET_TOTALS.path, json!(totals));
         fixture.chain.lock().forced_import_count = 0;
-        let renewed = fixture.wallet.renew_withdrawals(&stored).await;
-        assert_eq!(renewed, stored, "an expired withdrawal was renewed");
+        fixture.chain.lock().behaviours[usize::from(WATCHER)] = honest_watcher;
+
+        let report = fixture.follow_withdrawals(vec![stored.clone()], |_, _| {}).await.unwrap();
+        assert!(matches!(report.outcome, Outcome::Open(Error::Expired { .. })), "{report:?}");
+        assert_eq!(
+            report.record.rows[0].state.get_attempt().unwrap().withdrawal,
+            stored.withdrawal
+        );
     }
-}
-
-async fn check_renewal_with_stale_watcher(is_forced: bool, honest_watcher: Behaviour) {
-    let mut fixture = Fixture::start().await;
-    fixture.add_watcher(SECOND_WATCHER, Honest).await;
-    let stored = build_overdue_withdrawal(&mut fixture, is_forced).await;
-    let totals = fixture.client.get_nodes()[0].call(&route::GET_TOTALS, &[], &()).await.unwrap();
-    fixture.chain.lock().set_response(5..6, route::GET_TOTALS.path, json!(totals));
-    fixture.chain.lock().forced_import_count = 0;
-    fixture.chain.lock().behaviours[usize::from(WATCHER)] = honest_watcher;
-    let renewed = fixture.wallet.renew_withdrawals(&stored).await;
-    assert_eq!(renewed, stored, "one watcher has caused a renewal");
-}
-
-#[tokio::test]
-#[should_panic(expected = "one watcher has caused a renewal")]
-async fn watcher_that_reports_an_old_log_renews_no_expired_withdrawal() {
-    check_renewal_with_stale_watcher(false, Honest).await;
-    check_renewal_with_stale_watcher(false, Unavailable).await;
-}
-
-#[tokio::test]
-async fn watcher_that_reports_an_old_log_renews_no_expired_exit() {
-    check_renewal_with_stale_watcher(true, Honest).await;
 }
 
 #[tokio::test]
 async fn unexecuted_exit_above_the_limit_of_era_2_is_refused() {
     let mut fixture = Fixture::start().await;
     fixture.set_parameters(Parameters { max_vault_amount: Amount(99), ..Parameters::default() });
-    let mut results = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
-    assert_eq!(results.remove(0).unwrap_err().get_code(), Some(ErrorCode::InvalidAmount));
+    let report = fixture.mine_until(fixture.start_exits(1).await.task).await.unwrap();
+    assert_eq!(expect_open(report).get_code(), Some(ErrorCode::InvalidAmount));
 }
 
 /// The first exit used nonce 0 with no receipt, so nothing proves that the liar's answer is stale.
@@ -334,9 +316,9 @@ async fn exit_after_an_unfunded_one_ends_without_a_refusal() {
     let mut exits = fixture.start_exits(2).await;
     fixture.mine_until_posted(&mut exits).await;
     fixture.import_blocks().await;
-    let results = fixture.mine_until(exits.task).await.unwrap().into_iter();
-    let codes: Vec<_> = results.map(|result| result.unwrap_err().get_code()).collect();
-    assert_eq!(codes, [Some(ErrorCode::InsufficientBalance), None]);
+    let report = fixture.mine_until(exits.task).await.unwrap();
+    assert!(report.record.rows.iter().all(|row| row.state.is_open()));
+    assert_eq!(expect_open(report).get_code(), Some(ErrorCode::InsufficientBalance));
 }
 
 #[tokio::test]
@@ -348,24 +330,28 @@ async fn reorg_between_two_reads_does_not_make_a_payout_final() {
     // The proxy delays the reply that shows the Payout confirmed until a longer chain lacks it.
     let reorg = Reorg { depth: 1, dropped: vec![payout.compute_txid()], ..Reorg::default() };
     let (reorg, admin) = (Arc::new(Mutex::new(Some(reorg))), fixture.admin.clone());
+    let (client, dropped) = (fixture.client.clone(), payout.clone());
     let delay_spend = move |body: String| {
         let reorg = reorg.lock().take_if(|_| body.contains(r#""confirmed":true"#));
-        let admin = admin.clone();
+        let (admin, client, payout) = (admin.clone(), client.clone(), dropped.clone());
         async move {
             if let Some(reorg) = reorg {
                 admin.reorganize(&reorg).await.unwrap();
                 admin.mine_blocks(6).await.unwrap();
+                client.broadcast_transaction(&payout).await.unwrap();
             }
             body
         }
     };
     fixture.start_base_proxy(delay_spend).await;
-
-    let mut exits = fixture.start_exits(1).await;
+    let (mut signed, (sender, mut progress)) = (fixture.build_exits(1).await, unbounded_channel());
+    signed[0].withdrawal.connector_signature =
+        Signature(payout.input[0].witness[0].try_into().unwrap());
+    let _task = fixture.follow_withdrawals(signed, move |_, event| drop(sender.send(event)));
     payer.get_client().broadcast_transaction(&payout).await.unwrap();
     fixture.admin.mine_blocks(1).await.unwrap();
     loop {
-        let (_, event) = exits.progress.recv().await.unwrap();
+        let event = progress.recv().await.unwrap();
         if let WithdrawalProgress::Paid { confirmation_count: count @ 1.., .. } = event {
             break assert_eq!(count, 1);
         }
@@ -414,6 +400,7 @@ async fn failed_read_of_the_payout_does_not_let_a_lying_watcher_decide() {
     fixture.add_watcher(SECOND_WATCHER, MisreportsBridge).await;
     let (sender, state) = (fixture.wallet.get_address(), WithdrawalState::Paid);
     let status = json!(WithdrawalStatus { sender, nonce: 0, state });
+    fixture.chain.lock().accounts.insert(sender, (Amount(800), 1));
     fixture.chain.lock().set_response(4..5, route::GET_WITHDRAWAL.path, status);
     // Once the honest watcher has answered, each read of the connector's spend fails.
     let (chain, (failure_sender, mut failures)) = (fixture.chain.clone(), unbounded_channel());
@@ -452,8 +439,11 @@ async fn post_has_failed_only_once_a_later_block_is_imported() {
 #[tokio::test]
 async fn own_connector_has_a_fee_limit_and_is_broadcast_again() {
     let fixture = Fixture::start().await;
-    let (wallet, spare) = (fixture.wallet.clone(), tovana_client::SpareConnector::generate(0));
-    let task = tokio::spawn(async move { wallet.obtain_connector(&spare).await });
+    let (wallet, max_fee) =
+        (fixture.wallet.clone(), fixture.client.get_parameters().min_withdrawal_fee);
+    let [first_key, second_key] =
+        [210, 211].map(|index| derive_keys(index).payout.get_output_key());
+    let task = tokio::spawn(async move { wallet.wait_for_connector(first_key, max_fee).await });
     while fixture.wallet.list_coins().await.unwrap()[0].height.is_some() {
         assert!(!task.is_finished(), "no node supplies a connector, and the wallet funds none");
         tokio::time::sleep(Duration::from_millis(10)).await;
@@ -462,7 +452,10 @@ async fn own_connector_has_a_fee_limit_and_is_broadcast_again() {
     fixture.mine_until(task).await.unwrap().unwrap();
 
     fixture.set_fee_rate(50_000).await;
-    let spare = tovana_client::SpareConnector::generate(0);
-    let error = fixture.mine_until(fixture.wallet.obtain_connector(&spare)).await.unwrap_err();
+
+    let error = fixture
+        .mine_until(fixture.wallet.wait_for_connector(second_key, max_fee))
+        .await
+        .unwrap_err();
     assert!(matches!(error, ClientError::FeeExceedsAmount { .. }), "{error}");
 }

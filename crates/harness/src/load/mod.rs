@@ -11,6 +11,7 @@ mod nonces;
 mod trace;
 mod transfers;
 mod users;
+pub mod withdrawals;
 mod workload;
 
 use std::collections::VecDeque;

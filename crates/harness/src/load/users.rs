@@ -8,14 +8,15 @@ use anyhow::Context as _;
 use scopeguard::ScopeGuard;
 use tovana_base::AdminClient;
 use tovana_chain::{Coin, ToBitcoin as _};
-use tovana_client::{
-    Client, ClientError, DepositProgress, Devnet, PendingWithdrawal, Wallet, WithdrawalProgress,
-};
+use tovana_client::{Client, ClientError, DepositProgress, Devnet, Wallet, WithdrawalProgress};
 use tovana_protocol::base::TxOut;
-use tovana_protocol::{Amount, DepositPurpose, Operation};
+use tovana_protocol::{Amount, DepositPurpose};
+use tovana_wallet::Outcome;
+use tovana_wallet::legacy::SignedWithdrawal;
 
 use super::accounts::get_devnet;
 use super::transfers::TransferSender;
+use super::withdrawals::{compute_operation_id, follow_withdrawal, sign_withdrawal};
 use crate::history::{
     DepositRecord, HistoryWriter, Record, WithdrawalRecord, WithdrawalRequest, get_unix_time_us,
 };
@@ -117,7 +118,7 @@ impl Users {
                 DepositProgress::Credited { tip } => record.credited_tip = Some(tip),
                 _ => {}
             };
-            wallet.complete_deposit(&deposit, record_progress).await
+            Ok(wallet.complete_deposit(&deposit, record_progress).await?)
         };
         record.error = self.run_flow(flow).await;
         record.completed_us = get_unix_time_us();
@@ -160,7 +161,7 @@ impl Users {
             let mut pending = self.prepare_withdrawal(account_index, amount, load).await?;
             pending.is_forced = self.forces_exits;
             record.request = Some(WithdrawalRequest {
-                id: Operation::from(wallet.sign_withdrawal(&pending)).compute_id(),
+                id: compute_operation_id(&wallet, &pending),
                 nonce: pending.nonce,
                 withdrawal: pending.withdrawal.clone(),
                 submitted_tip: pending.signed_height,
@@ -177,12 +178,17 @@ impl Users {
                 }
                 _ => {}
             };
-            let result = wallet.complete_withdrawal(&pending, record_progress).await;
-            if let Err(ClientError::Refused(_)) = result {
-                self.wallets.lock().remove(&account_index);
-                load.inspect(|load| load.accounts.nonces.release(account_index, pending.nonce));
+            let nonce = pending.nonce;
+            match follow_withdrawal(&wallet, pending, record_progress).await? {
+                Outcome::Paid => Ok(()),
+                Outcome::Failed(failure) => Err(failure.into()),
+                // It has not used its nonce.
+                Outcome::Open(error) => {
+                    self.wallets.lock().remove(&account_index);
+                    load.inspect(|load| load.accounts.nonces.release(account_index, nonce));
+                    Err(error.into())
+                }
             }
-            result.map(drop)
         };
         record.error = self.run_flow(flow).await;
         record.completed_us = get_unix_time_us();
@@ -196,7 +202,7 @@ impl Users {
         account_index: u64,
         amount: Amount,
         load: Option<&Arc<TransferSender>>,
-    ) -> Result<PendingWithdrawal, ClientError> {
+    ) -> Result<SignedWithdrawal, ClientError> {
         let create_wallet = || Arc::new(self.create_wallet(account_index).into());
         let wallet = self.wallets.lock().entry(account_index).or_insert_with(create_wallet).clone();
         let mut wallet = wallet.lock().await;
@@ -205,7 +211,7 @@ impl Users {
         }
         let destination = wallet.get_keys().payout.get_output_key();
         let fee = self.client.quote_withdrawal_fee(1).await?;
-        let mut pending = wallet.prepare_withdrawal(destination, amount, fee).await?;
+        let mut pending = sign_withdrawal(&mut wallet, destination, amount, fee).await?;
         if let Some(load) = load {
             pending.nonce = load.accounts.nonces.take_lowest(account_index);
         }
@@ -218,13 +224,10 @@ impl Users {
     }
 
     /// Returns the text of the flow's error, if it has one.
-    async fn run_flow(
-        &self,
-        flow: impl Future<Output = Result<(), ClientError>>,
-    ) -> Option<String> {
+    async fn run_flow(&self, flow: impl Future<Output = anyhow::Result<()>>) -> Option<String> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
         match tokio::time::timeout(timeout, flow).await {
-            Ok(result) => result.err().map(|error| format!("{:#}", anyhow::Error::from(error))),
+            Ok(result) => result.err().map(|error| format!("{error:#}")),
             Err(_) => Some(format!("timed out after {timeout:?}")),
         }
     }

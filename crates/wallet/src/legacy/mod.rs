@@ -5,7 +5,7 @@
 mod transfers;
 
 use bitcoin::Transaction;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tovana_client::{IdempotencyKey, PendingDeposit};
 use tovana_keys::ToProtocol as _;
 use tovana_protocol::base::OutputKey;
@@ -38,7 +38,7 @@ pub struct TransferEntry {
 }
 
 /// A stored withdrawal, or one part of a stored file.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedWithdrawal {
     pub nonce: u64,
     pub withdrawal: Withdrawal,
@@ -51,13 +51,13 @@ pub struct SignedWithdrawal {
     pub lock: Option<WithdrawalLock>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WithdrawalLabel {
     pub reference: String,
     pub key: Option<IdempotencyKey>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WithdrawalLock {
     pub key: IdempotencyKey,
     pub owner: Digest,

@@ -135,3 +135,66 @@ pub(super) fn read_row(action: &Action) -> Option<Row> {
     let identity = if let Action::Pay(payment) = action { Some(payment.identity) } else { None };
     Some(Row { identity, ..Row::new(terms) })
 }
+
+#[cfg(test)]
+mod tests {
+    use tovana_keys::BaseKey;
+
+    use super::*;
+
+    /// The wallet of c4f46e39 derived the expected values.
+    #[test]
+    fn rows_have_the_keys_and_the_lock_of_released_wallets_in_any_order() {
+        let (key, limit) = (IdempotencyKey::from_text("may").unwrap(), Amount(10_000_000_000));
+        let payee = Payee::Base(BaseKey::from_secret(&[1; 32]).get_output_key());
+        let build_terms = |(amount, reference): (u64, &str)| Terms {
+            payee,
+            amount: Amount(amount),
+            reference: reference.to_owned(),
+        };
+        let mut rows = [(5, "a"), (5, "a"), (limit.0 + 1, "b")].map(build_terms);
+        let owner =
+            "00000000000000009e058e1cc1cb40ce9e91914aad712dcadac32a026db770e6".parse().unwrap();
+        let expected = [
+            (5, "a", "89b19c34ef623b28c74d7b1786f76e18de58e18a415e7f0d12238d74f565c38e"),
+            (5, "a", "299f2d7cc07d6c6547ae4d0a89d9ea6aa88103ab8eb30664f9aee2b02991f89f"),
+            (
+                5_000_000_001,
+                "b (1/2)",
+                "4067d5defbb8d1096672f6d53945502095f15842cb0dba0dfe5f0b2fa83e33fc",
+            ),
+            (
+                5_000_000_000,
+                "b (2/2)",
+                "f5d9a95e63217abb0e066f2876a3d2fb2f6e2af9e0847b3f556fef9a42abf55f",
+            ),
+        ];
+        let expected = expected.map(|(amount, reference, row_key)| Row {
+            identity: Some(PaymentIdentity::Locked {
+                key: row_key.parse().unwrap(),
+                lock: key.0,
+                owner,
+            }),
+            ..Row::new(build_terms((amount, reference)))
+        });
+        assert_eq!(derive_rows(key, &rows, limit).unwrap(), expected);
+        rows.reverse();
+        let reordered = derive_rows(key, &rows, limit).unwrap();
+        assert!(expected.iter().all(|row| reordered.contains(row)));
+    }
+
+    #[test]
+    fn parts_fit_the_limit_and_sum_to_the_amount() {
+        let (key, payee) =
+            (IdempotencyKey::from_text("may").unwrap(), Payee::Base(OutputKey([1; 32])));
+        let split_amount =
+            |amount| derive_rows(key, &[Terms::new(payee, Amount(amount))], Amount(10));
+        for amount in 1..50 {
+            let amounts =
+                Vec::from_iter(split_amount(amount).unwrap().iter().map(|row| row.terms.amount.0));
+            assert!(amounts.iter().all(|part| (1..=10).contains(part)));
+            assert_eq!(amounts.iter().sum::<u64>(), amount);
+        }
+        assert!(matches!(split_amount(u64::MAX), Err(ClientError::TooManyWithdrawals { .. })));
+    }
+}

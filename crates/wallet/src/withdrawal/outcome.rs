@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tovana_client::IdempotencyKey;
 use tovana_client::api::WithdrawalState;
+use tovana_client::{ClientError, IdempotencyKey};
 use tovana_protocol::{Amount, BaseHeight, Digest, PaymentIdentity, SignedAction};
 
 use super::keys::{derive_owner, get_lock, get_row_key, hash_terms, read_row};
@@ -178,7 +178,12 @@ impl<S: Store, T: Transport, G: Signer> Call<'_, S, T, G> {
         let mut executed_nonce =
             transport.find_connector_nonce(withdrawal.connector.outpoint).await?;
         if executed_nonce.is_none() && is_nonce_used && row.identity.is_none() {
-            let is_own = match transport.read_nonce(*nonce).await? {
+            let executed = match transport.read_nonce(*nonce).await {
+                // Lying operators can report any nonce as used.
+                Err(ClientError::UnknownAction { .. }) => return Ok(()),
+                result => result?,
+            };
+            let is_own = match executed {
                 Some(executed) => {
                     let other = executed.signed.action.get_withdrawal();
                     Some(other.is_some_and(|it| it.connector == withdrawal.connector))

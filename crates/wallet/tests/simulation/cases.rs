@@ -6,10 +6,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tovana_client::ClientError;
-use tovana_protocol::{Amount, BaseHeight, Era};
+use tovana_protocol::{Amount, BaseHeight, Era, Salt};
+use tovana_wallet::legacy::{TransferEntry, import_transfers};
 use tovana_wallet::{
-    Error, Event, Failure, Kind, MemoryStore, Outcome, Report, Request, ResumeOptions, State,
-    Store as _, Terms,
+    Error, Event, Failure, Kind, MemoryStore, Outcome, Payee, Record, Report, Request,
+    ResumeOptions, State, Store as _, Terms,
 };
 
 use crate::process::{BLOCK_INTERVAL, Process, TestEngine};
@@ -446,5 +447,61 @@ fn era_1_refuses_keys_and_files() {
             Request { allows_local_key: true, ..build_request(Kind::Transfer, Some("may"), 1) };
         assert_paid(&fixture.pay(request.clone()).await.unwrap(), 1);
         assert_paid(&fixture.pay(request).await.unwrap(), 0);
+    });
+}
+
+/// Returns a payroll that a released wallet has stored with the nonces 0 to 2.
+fn import_payroll(has_salts: bool) -> (Record, Vec<Terms>) {
+    let rows = build_request(Kind::Transfer, None, 3).rows;
+    let build_entry = |(terms, nonce): (&Terms, u8)| {
+        let Payee::Account(recipient) = terms.payee else { unreachable!() };
+        let (nonce, salt) = (Some(nonce.into()), has_salts.then_some(Salt([nonce; 16])));
+        TransferEntry { nonce, salt, ..TransferEntry::new(recipient, terms.amount) }
+    };
+    let entries = rows.iter().zip(0..).map(build_entry).collect();
+    (import_transfers("legacy-payroll".to_owned(), entries, None, None), rows)
+}
+
+#[test]
+fn imported_payroll_that_lost_a_nonce_pays_once_after_a_kill_at_any_step() {
+    for (era, has_salts) in [(Era::One, false), (Era::NEWEST, false), (Era::NEWEST, true)] {
+        let mut is_killed = true;
+        for step_count in 0.. {
+            Fixture::run(era, async |fixture| {
+                let (record, rows) = import_payroll(has_salts);
+                fixture.store.save_record(&record).await.unwrap();
+                let backup = fixture.store.create_backup();
+                let other = Request::new(Kind::Transfer, vec![build_terms(Kind::Transfer, 9, 1)]);
+                assert_paid(&fixture.pay_elsewhere(other).await.unwrap(), 1);
+                let engine = Process::start(&fixture.world, &fixture.store, step_count);
+                let resume = engine.resume(&record.id, ResumeOptions::default(), &|_| {});
+                is_killed = engine.get_store().run(resume).await.is_none();
+
+                let report = fixture.resume(&fixture.store, &record.id).await;
+                assert!(matches!(report.outcome, Outcome::Paid), "step {step_count}: {report:?}");
+                assert!(fixture.resume(&backup, &record.id).await.record.is_finished());
+                fixture.world.lock().replay_all_actions();
+                assert!(rows.iter().all(|terms| fixture.count_executions(terms) == 1));
+            });
+            if !is_killed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn unaffordable_imported_payroll_pays_nobody() {
+    Fixture::run(Era::One, async |fixture| {
+        let (record, rows) = import_payroll(false);
+        let drain =
+            Request::new(Kind::Transfer, vec![build_terms(Kind::Transfer, 9, BALANCE - 14_999)]);
+        assert_paid(&fixture.pay(drain).await.unwrap(), 1);
+        fixture.store.save_record(&record).await.unwrap();
+        assert!(matches!(
+            fixture.resume(&fixture.store, &record.id).await.outcome,
+            Outcome::Open(_)
+        ));
+        assert!(rows.iter().all(|terms| fixture.count_executions(terms) == 0));
     });
 }
