@@ -14,18 +14,24 @@ from typing import Any
 
 import pytest
 
+pytest_plugins = ["sdk_user"]
+
 TARGET_DIRECTORY = Path(__file__).parents[1] / "target"
 EXECUTABLE = os.environ.get("TOVANA_EXECUTABLE", str(TARGET_DIRECTORY / "debug/tovana"))
 TIMEOUT_SECONDS = 300
 # Odd and above 2^53, so that a reader that uses floating point shows another number.
 STARTING_BALANCE = 9_007_199_254_740_993
-DEVNET_OPTIONS = f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval 300ms"
+BLOCK_INTERVAL_MS = 300
+DEVNET_OPTIONS = (
+    f"--accounts 1 --starting-balance {STARTING_BALANCE} --block-interval {BLOCK_INTERVAL_MS}ms"
+)
 
 
 @dataclass
 class Devnet:
     directory: Path
     network: dict[str, Any]
+    process_id: int
 
     def list_nodes(self, role: str) -> list[dict[str, str]]:
         return [node for node in self.network["nodes"] if node["role"] == role]
@@ -66,7 +72,7 @@ def start_devnet(directory: Path, options: str) -> Iterator[Devnet]:
                     "the devnet did not start"
                 )
                 time.sleep(0.1)
-            devnet = Devnet(directory, tomllib.loads(network_path.read_text()))
+            devnet = Devnet(directory, tomllib.loads(network_path.read_text()), process.pid)
             devnet.run_wallet(
                 "new", "--no-passphrase", "--devnet-account=0", f"--network={network_path}"
             )

@@ -1,22 +1,9 @@
-"""The package `tovana` in processes that fork or exit."""
+"""The package `tovana` in processes that exit."""
 
 import subprocess
 import sys
-from pathlib import Path
 
 from conftest import TIMEOUT_SECONDS, Devnet
-
-# The child outlives the block that holds the lock.
-FORKING_PROGRAM = """
-import fcntl, os, pathlib, sys, tovana._store
-read_end, write_end = os.pipe()
-with tovana._store.Store(pathlib.Path(sys.argv[1])).acquire_lock("nonce") as path:
-    if os.fork() == 0:
-        os.close(write_end)
-        os.read(read_end, 1)
-        os._exit(0)
-fcntl.flock(path.open(), fcntl.LOCK_EX | fcntl.LOCK_NB)
-"""
 
 # The threads start apart, so that some of them wake while the interpreter is finalized.
 EXITING_PROGRAM = """
@@ -33,10 +20,6 @@ def run_program(program: str, *arguments: object) -> None:
     command = [sys.executable, "-c", program, *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS, check=False)
     assert (result.returncode, result.stderr) == (0, b"")
-
-
-def test_forked_child_does_not_keep_a_lock(tmp_path: Path) -> None:
-    run_program(FORKING_PROGRAM, tmp_path)
 
 
 def test_interpreter_exits_while_daemon_threads_wait_for_payments(devnet: Devnet) -> None:

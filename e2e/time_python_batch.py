@@ -1,4 +1,4 @@
-"""Times batches of 5,000 transfers from Python to new accounts, on a new devnet of each era.
+"""Times batches of 5,000 transfers from Python to new accounts, on a new devnet.
 
 The goal is under 2 s for each batch. Run it with an interpreter that has the package `tovana`.
 """
@@ -8,15 +8,15 @@ import time
 from pathlib import Path
 
 from conftest import start_devnet
-from test_python_sdk import generate_address
+from sdk_user import generate_address
 from tovana import Client, Row, Wallet
 
 ROW_COUNT = 5_000
 BATCH_COUNT = 3
 
 
-def time_batches(directory: Path, options: str) -> None:
-    with start_devnet(directory, f"--accounts 1 --starting-balance {10**12} {options}") as devnet:
+def time_batches(directory: Path) -> None:
+    with start_devnet(directory, f"--accounts 1 --starting-balance {10**12}") as devnet:
         client = Client(directory / "network.toml")
         wallet = Wallet(client, devnet.run_wallet("backup")["mnemonic"], directory / "state")
         for batch_index in range(BATCH_COUNT):
@@ -30,6 +30,5 @@ def time_batches(directory: Path, options: str) -> None:
 
 
 if __name__ == "__main__":
-    for era_option in ("--era-1", "--era-2"):
-        with tempfile.TemporaryDirectory() as temporary_directory:
-            time_batches(Path(temporary_directory), era_option)
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        time_batches(Path(temporary_directory))

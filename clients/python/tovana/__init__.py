@@ -8,12 +8,14 @@ from .errors import (
     InvalidArgumentError,
     RefusedError,
     RequiresEra2Error,
+    StorageError,
     TakeoverError,
     TovanaError,
     UnavailableError,
     UnfinishedError,
 )
-from .wallet import Deposit, Payout, Row, Transfer, Wallet, WithdrawalError
+from .results import Deposit, Operation, Payout, Quote, Row, RowStatus, Transfer, WithdrawalError
+from .wallet import Wallet
 
 __all__ = [
     "Account",
@@ -22,14 +24,18 @@ __all__ = [
     "IdempotencyKeyReusedError",
     "InsufficientBalanceError",
     "InvalidArgumentError",
+    "Operation",
     "Payment",
     "PaymentStream",
     "Payout",
+    "Quote",
     "RefusedError",
     "RequiresEra2Error",
     "Row",
+    "RowStatus",
     "Statement",
     "StatementEntry",
+    "StorageError",
     "TakeoverError",
     "TovanaError",
     "Transfer",

@@ -8,7 +8,15 @@ from os import PathLike
 from typing import Any, Self
 
 from . import _native
-from .errors import InvalidArgumentError, check_integer
+from ._arguments import (
+    check_integer,
+    check_seconds,
+    check_text,
+    check_type,
+    convert_list,
+    convert_path,
+)
+from .errors import InvalidArgumentError
 
 Json = dict[str, Any]
 
@@ -71,6 +79,7 @@ class PaymentStream:
 
     def receive_payment(self, timeout_seconds: float) -> Payment | None:
         """Returns `None` after `timeout_seconds`. The stream stays usable, and skips nothing."""
+        check_seconds("timeout_seconds", timeout_seconds)
         fields = json.loads(self._native.receive_payment(timeout_seconds))
         return None if fields is None else Payment(**fields)
 
@@ -107,22 +116,28 @@ class Client:
 
     def __init__(self, network_file: str | PathLike[str], *, timeout_seconds: float = 30) -> None:
         """`network_file` is the trusted network.toml. `timeout_seconds` limits each request."""
-        self._native = _native.Client(network_file, timeout_seconds)
+        check_seconds("timeout_seconds", timeout_seconds)
+        self._native = _native.Client(convert_path("network_file", network_file), timeout_seconds)
         self.network_id = self._native.get_network_id()
         self.era = self._native.get_era()
 
     def get_account(self, address: str, *, allow_unproved: bool = False) -> Account:
         """Raises `UnavailableError` if no node proves the account, unless `allow_unproved`."""
-        return Account(**json.loads(self._native.get_account(address, allow_unproved)))
+        check_text("address", address)
+        return Account(**json.loads(self._native.get_account(address, bool(allow_unproved))))
 
     def get_receipt(self, operation_id: str) -> Json | None:
         """Returns the JSON document that `tovana wallet verify` checks offline."""
+        check_text("operation_id", operation_id)
         document: Json | None = json.loads(self._native.get_receipt(operation_id))
         return document
 
     def quote_transfer_fee(self, recipients: Iterable[str]) -> int:
         """Returns the total fee of one batch with a transfer to each of `recipients`."""
-        return self._native.quote_transfer_fee(list(recipients))
+        addresses = convert_list("recipients", recipients)
+        for index, address in enumerate(addresses):
+            check_text(f"recipient at index {index}", address)
+        return self._native.quote_transfer_fee(addresses)
 
     def quote_withdrawal_fee(self, withdrawal_count: int = 1) -> int:
         """Returns the payer's fee for each of `withdrawal_count` withdrawals in one batch."""
@@ -131,6 +146,7 @@ class Client:
 
     def stream_payments(self, recipient: str, *, after: int = 0) -> PaymentStream:
         """Streams the transfers to `recipient` whose position is above `after`."""
+        check_text("recipient", recipient)
         check_integer("after", after)
         return PaymentStream(self._native.stream_payments(recipient, after))
 
@@ -144,16 +160,12 @@ class Client:
         end: datetime | None = None,
     ) -> Statement:
         """`cursor` and `start` are inclusive, `end` is exclusive. No `account` selects all."""
-        check_integer("cursor", cursor)
-        native = self._native.open_statement(
-            account, txid, cursor, _convert_time("start", start), _convert_time("end", end)
-        )
+        native = self._open_statement(account, txid, cursor, start, end)
         return Statement(native, follows_blocks=False)
 
     def follow_statement(self, account: str | None = None, *, cursor: int = 0) -> Statement:
         """Like `read_statement`, but waits for new entries and never ends."""
-        check_integer("cursor", cursor)
-        native = self._native.open_statement(account, None, cursor, None, None)
+        native = self._open_statement(account, None, cursor, None, None)
         return Statement(native, follows_blocks=True)
 
     def export_statement(
@@ -165,16 +177,30 @@ class Client:
         end: datetime | None = None,
     ) -> None:
         """Writes the CSV of `tovana wallet statement`. After an exception, the file is partial."""
-        native = self._native.open_statement(
-            account, None, 0, _convert_time("start", start), _convert_time("end", end)
+        self._open_statement(account, None, 0, start, end).write_csv(convert_path("path", path))
+
+    def _open_statement(
+        self,
+        account: str | None,
+        txid: str | None,
+        cursor: int,
+        start: datetime | None,
+        end: datetime | None,
+    ) -> _native.Statement:
+        for name, text in [("account", account), ("txid", txid)]:
+            if text is not None:
+                check_text(name, text)
+        check_integer("cursor", cursor)
+        return self._native.open_statement(
+            account, txid, cursor, _convert_time("start", start), _convert_time("end", end)
         )
-        native.write_csv(path)
 
 
 def _convert_time(name: str, time: datetime | None) -> int | None:
     """Returns Unix time in milliseconds."""
     if time is None:
         return None
+    check_type(name, time, datetime)
     if time.utcoffset() is None:
         raise InvalidArgumentError("invalid_argument", f"{name} is {time}, which has no time zone")
     return max(0, (time - _EPOCH) // timedelta(milliseconds=1))

@@ -26,7 +26,11 @@ class UnavailableError(TovanaError):
 
 
 class UnfinishedError(TovanaError):
-    """A signed operation cannot execute now, and may execute later. Resume it by its key."""
+    """An operation cannot execute now, and may execute later. Resume or cancel it by its key."""
+
+
+class StorageError(TovanaError):
+    """A file or `state_directory` cannot be read or written."""
 
 
 class TakeoverError(TovanaError):
@@ -55,7 +59,7 @@ class IdempotencyKeyReusedError(RefusedError):
 
 
 _ERROR_CLASSES: dict[str, type[TovanaError]] = {
-    "blocked": UnfinishedError,
+    "cancelled": RefusedError,
     "duplicate_payment": RefusedError,
     "executed_on_base": TovanaError,
     "fee_exceeds_amount": RefusedError,
@@ -68,21 +72,18 @@ _ERROR_CLASSES: dict[str, type[TovanaError]] = {
     "invalid_operation": RefusedError,
     "nonce_too_high": UnavailableError,
     "nonce_used": RefusedError,
+    "not_found": InvalidArgumentError,
     "overloaded": UnavailableError,
     "rate_limited": UnavailableError,
     "refunded": RefusedError,
     "requires_era_2": RequiresEra2Error,
+    "storage": StorageError,
     "timeout": UnavailableError,
     "unavailable": UnavailableError,
-    "unfunded": UnfinishedError,
+    "unfinished": UnfinishedError,
+    "unproved": UnavailableError,
 }
 
 
 def build_error(code: str, message: str) -> TovanaError:
     return _ERROR_CLASSES.get(code, TovanaError)(code, message)
-
-
-def check_integer(name: str, value: int, minimum: int = 0) -> None:
-    if type(value) is not int or not minimum <= value < 2**64:
-        message = f"{name} is {value!r}; expected an int from {minimum} to 2^64 - 1"
-        raise InvalidArgumentError("invalid_argument", message)

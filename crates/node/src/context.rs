@@ -41,7 +41,8 @@ impl Context {
         // The guard is not halted, so whoever deleted its evidence has ended the replica's halt too.
         std::fs::remove_file(get_follower_directory(data_directory).join(HALT_EVIDENCE_FILE)).ok();
         let deposits = Arc::new(Deposits::new(&guard.genesis));
-        Ok(Self { guard, replica, deposits, nonce_lock: Arc::default(), payments: Arc::default() })
+        let payments = Arc::new(Payments::new(data_directory));
+        Ok(Self { guard, replica, deposits, nonce_lock: Arc::default(), payments })
     }
 
     /// Returns the role of the seat whose duties this process performs.

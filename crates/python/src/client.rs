@@ -191,9 +191,11 @@ impl Statement {
     fn write_csv(&self, py: Python, path: PathBuf) -> Result<()> {
         run_task(py, async || {
             let mut statement = self.sdk.lock().await;
-            let mut csv = StatementCsv::new(sdk::open_statement_file(&path)?)?;
+            let build_error = |error| Error::from_file(&path, error);
+            let file = sdk::open_statement_file(&path);
+            let mut csv = file.and_then(StatementCsv::new).map_err(build_error)?;
             while let Some(entries) = statement.read_page().await? {
-                csv.write_entries(&entries)?;
+                csv.write_entries(&entries).map_err(build_error)?;
             }
             Ok(())
         })

@@ -5,29 +5,38 @@ use std::fmt::Display;
 use pyo3::prelude::*;
 use serde::{Deserialize, Serialize};
 use tovana_client::ClientError;
+use tovana_wallet::{Error as EngineError, StoreError};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
 pub enum Error {
-    Sdk(Failure),
-    Takeover { message: String, resume_from: u64 },
+    Sdk(ErrorFields),
+    Takeover {
+        message: String,
+        resume_from: u64,
+    },
+    /// The exception of a callback or of a signal handler.
     Python(PyErr),
 }
 
 /// `code` selects the exception class.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Failure {
-    code: String,
-    message: String,
+pub struct ErrorFields {
+    pub code: String,
+    pub message: String,
 }
 
 impl Error {
     pub fn new(code: &str, message: impl Display) -> Self {
-        Self::Sdk(Failure { code: code.to_owned(), message: message.to_string() })
+        Self::Sdk(ErrorFields { code: code.to_owned(), message: message.to_string() })
     }
 
     pub fn from_argument(name: &str, reason: impl Display) -> Self {
         Self::new("invalid_argument", format_args!("{name}: {reason}"))
+    }
+
+    pub fn from_file(path: &std::path::Path, reason: impl Display) -> Self {
+        Self::new("storage", format_args!("{}: {reason}", path.display()))
     }
 }
 
@@ -36,9 +45,9 @@ pub fn format_causes(error: &dyn std::error::Error) -> String {
     Vec::from_iter(causes.map(ToString::to_string)).join(": ")
 }
 
-impl From<ClientError> for Failure {
-    fn from(error: ClientError) -> Self {
-        let fallback_code = match error {
+impl From<&ClientError> for ErrorFields {
+    fn from(error: &ClientError) -> Self {
+        let code = match error {
             ClientError::RequiresEra2(_) => "requires_era_2",
             ClientError::InvalidLength { .. }
             | ClientError::Recipient(_)
@@ -47,44 +56,59 @@ impl From<ClientError> for Failure {
             | ClientError::DecomposedKey(_) => "invalid_argument",
             ClientError::InconsistentStatement { .. } => "inconsistent_statement",
             ClientError::FeeExceedsAmount { .. } => "fee_exceeds_amount",
-            ClientError::Refunded { .. } => "refunded",
-            ClientError::Blocked { .. } => "blocked",
+            ClientError::Unproved { .. } => "unproved",
             ClientError::UnknownAction { .. } => "unavailable",
-            _ if error.is_transient() => "unavailable",
-            _ => "internal",
+            _ if error.is_transient() && error.get_code().is_none() => "unavailable",
+            _ => &error.get_code().map_or("internal".to_owned(), |code| code.to_string()),
         };
-        let code = match (&error, error.get_code()) {
-            // Unlike other operations that the balance does not cover, it may still execute.
-            (ClientError::Unfunded { .. }, _) => "unfunded".to_owned(),
-            (_, Some(code)) => code.to_string(),
-            (_, None) => fallback_code.to_owned(),
+        Self { code: code.to_owned(), message: format_causes(error) }
+    }
+}
+
+impl From<&EngineError> for ErrorFields {
+    fn from(error: &EngineError) -> Self {
+        let code = match error {
+            EngineError::Client(error) => return error.into(),
+            EngineError::Store(_) => "storage",
+            EngineError::InvalidRequest(_) => "invalid_argument",
+            EngineError::NonceHeld { .. } => "unfinished",
+            EngineError::Unexecuted => "unexecuted",
+            EngineError::Pending => "pending",
+            EngineError::Unlisted => "unlisted",
+            EngineError::Expired { .. } | EngineError::ConnectorUsed => "expired",
+            _ => &error.get_code().map_or("internal".to_owned(), |code| code.to_string()),
         };
-        Self { code, message: format_causes(&error) }
+        Self { code: code.to_owned(), message: error.to_string() }
     }
 }
 
 impl From<ClientError> for Error {
     fn from(error: ClientError) -> Self {
         match error {
-            ClientError::Save(error) => error.into(),
             ClientError::DroppedEntries { cursor: resume_from }
             | ClientError::DroppedPayments { after: resume_from } => {
                 Self::Takeover { message: error.to_string(), resume_from }
             }
-            error => Self::Sdk(error.into()),
+            error => Self::Sdk((&error).into()),
         }
     }
 }
 
-impl From<std::io::Error> for Error {
-    fn from(error: std::io::Error) -> Self {
-        Self::Python(error.into())
+impl From<EngineError> for Error {
+    fn from(error: EngineError) -> Self {
+        Self::Sdk((&error).into())
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        EngineError::from(error).into()
     }
 }
 
 impl From<serde_json::Error> for Error {
     fn from(error: serde_json::Error) -> Self {
-        Self::new("internal", format_args!("invalid JSON record: {error}"))
+        Self::new("internal", format_args!("cannot encode the result as JSON: {error}"))
     }
 }
 
@@ -98,7 +122,9 @@ impl From<Error> for PyErr {
     fn from(error: Error) -> Self {
         match error {
             Error::Python(error) => error,
-            Error::Sdk(Failure { code, message }) => build_exception("build_error", code, message),
+            Error::Sdk(ErrorFields { code, message }) => {
+                build_exception("build_error", code, message)
+            }
             Error::Takeover { message, resume_from } => {
                 build_exception("TakeoverError", message, resume_from)
             }

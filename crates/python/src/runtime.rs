@@ -1,11 +1,12 @@
 //! Runs the SDK's futures for a blocking Python call.
 
-use std::panic::resume_unwind;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::pin;
 use std::sync::{LazyLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use futures::FutureExt as _;
 use futures::channel::oneshot;
 use futures::future::select;
 use pyo3::prelude::*;
@@ -52,7 +53,10 @@ pub fn run_task_with_progress<T: Send, Task: Future<Output = Result<T>> + Send>(
     // Dropping a cancelled task may spawn another.
     let _context = runtime.enter();
     let (sender, events) = mpsc::channel();
-    let mut task = pin!(task(ProgressSender(sender)));
+    // PyO3's `PanicException` would pass through a server's `except Exception`.
+    let task = AssertUnwindSafe(task(ProgressSender(sender))).catch_unwind();
+    let report_panic = |_| Err(Error::new("internal", "the SDK panicked; stderr has the cause"));
+    let mut task = pin!(task.map(|result| result.unwrap_or_else(report_panic)));
     let mut result = None;
     loop {
         // Each wait detaches by itself. `Python::attach` inside one long wait would initialize the

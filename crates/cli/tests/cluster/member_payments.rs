@@ -1,5 +1,7 @@
 //! The owner's commands pay once, keep the node's reserve, and replace no key file.
 
+use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,20 +12,60 @@ use tovana_client::{Client, Wallet};
 use tovana_harness::devnet::{Devnet, DevnetConfig, NodeId};
 use tovana_harness::wait::{wait_for, wait_until};
 use tovana_keys::{Keys, format_base_address};
-use tovana_node::treasury::PaymentRequest;
-use tovana_protocol::Amount;
+use tovana_node::genesis::build_era_parameters;
+use tovana_node::treasury::{PaymentCommand, PaymentOrder, PaymentRequest};
 use tovana_protocol::base::TxOut;
+use tovana_protocol::{Address, Amount, Era};
 
 use crate::dispute_steps::{BLOCK_INTERVAL, TIMEOUT, build_config};
 use crate::membership::run_member;
-use crate::support::Fixture;
+use crate::support::{EXECUTABLE, Fixture};
 
 /// It has no seat, so it redeems no balance, and makes no base transaction by itself.
 const NODE: NodeId = NodeId::Watcher(1);
 const AMOUNT: Amount = Amount(1_234_567);
 
+fn build_spare_config(fixture: &Fixture) -> DevnetConfig {
+    DevnetConfig { spare_watcher_count: 1, parameters: Default::default(), ..build_config(fixture) }
+}
+
 async fn run_payment(devnet: &Devnet, arguments: &str) -> Result<Value> {
     Ok(serde_json::from_str(&run_member(devnet, NODE, &format!("{arguments} --json")).await?)?)
+}
+
+/// Returns the error of a command that must fail.
+async fn expect_refusal(devnet: &Devnet, arguments: &str) -> String {
+    run_payment(devnet, arguments).await.expect_err(arguments).to_string()
+}
+
+/// Acts as a command that ends before it has printed the answer. Returns the payment's identifier.
+async fn send_unreported(
+    devnet: &Devnet,
+    recipient: Address,
+    amount: Option<Amount>,
+) -> Result<String> {
+    let request = PaymentRequest::Side { recipient, amount };
+    let order = PaymentOrder { request, idempotency_key: None, allows_equal: false };
+    Ok(devnet.connect_admin(NODE).run_payment_command(&PaymentCommand::Send(order)).await?.id)
+}
+
+async fn list_unreported_ids(devnet: &Devnet) -> Result<Vec<String>> {
+    let payments = devnet.connect_admin(NODE).read_treasury().await?.unreported_payments;
+    Ok(payments.into_iter().map(|payment| payment.id).collect())
+}
+
+async fn fund_node(devnet: &Devnet) -> Result<()> {
+    let client = Client::new(devnet.network.clone())?.with_timeout(TIMEOUT);
+    let mut wallet = Wallet::new(client, devnet.config.get_accounts().derive_account_keys(0));
+    wallet.transfer(devnet.get_address(NODE), Amount(10 * AMOUNT.0)).await?;
+    let is_credited =
+        async || Ok(devnet.connect_admin(NODE).get_membership().await?.balance > AMOUNT);
+    wait_until("the node has the balance", TIMEOUT, is_credited).await
+}
+
+/// Returns the number of side payments of [`AMOUNT`] since [`fund_node`].
+async fn count_side_payments(devnet: &Devnet) -> Result<u64> {
+    Ok((10 * AMOUNT.0 - devnet.connect_admin(NODE).get_membership().await?.balance.0) / AMOUNT.0)
 }
 
 async fn restart_node(devnet: &Devnet) -> Result<()> {
@@ -53,24 +95,34 @@ async fn check_output_paths(devnet: &Devnet) -> Result<()> {
 }
 
 async fn repeat_side_payment(devnet: &Devnet, owner: &Keys) -> Result<()> {
-    let client = Client::new(devnet.network.clone())?.with_timeout(TIMEOUT);
-    let mut wallet = Wallet::new(client, devnet.config.get_accounts().derive_account_keys(0));
-    wallet.transfer(devnet.get_address(NODE), Amount(10 * AMOUNT.0)).await?;
-    let (admin, recipient) = (devnet.connect_admin(NODE), owner.get_address());
-    let is_credited = async || Ok(admin.get_membership().await?.balance > AMOUNT);
-    wait_until("the node has the balance", TIMEOUT, is_credited).await?;
+    fund_node(devnet).await?;
+    let (recipient, command) =
+        (owner.get_address(), format!("send {} {AMOUNT}", owner.get_address()));
     // The balance does not cover the fee too.
-    assert!(run_payment(devnet, &format!("send {recipient} {}", 10 * AMOUNT.0)).await.is_err());
-    assert!(admin.read_treasury().await?.unreported_payments.is_empty());
-    // The command ends before it has printed this answer.
-    admin.send_payment(PaymentRequest::Side { recipient, amount: AMOUNT }).await?;
+    expect_refusal(devnet, &format!("send {recipient} {}", 10 * AMOUNT.0)).await;
+    assert!(list_unreported_ids(devnet).await?.is_empty());
+    let id = send_unreported(devnet, recipient, Some(AMOUNT)).await?;
     restart_node(devnet).await?;
-    for expected in [true, false] {
-        let sent = run_payment(devnet, &format!("send {recipient} {AMOUNT}")).await?;
-        assert_eq!(sent["is_repeat"], expected);
-    }
-    let spent = 10 * AMOUNT.0 - admin.get_membership().await?.balance.0;
-    assert_eq!(spent / AMOUNT.0, 2);
+    assert!(expect_refusal(devnet, &command).await.contains(&format!("member resume {id}")));
+    assert_eq!(run_payment(devnet, &format!("{command} --new")).await?["is_repeat"], false);
+    assert_eq!(run_payment(devnet, &format!("resume {id}")).await?["is_repeat"], true);
+    assert_eq!(run_payment(devnet, &command).await?["is_repeat"], false);
+    assert_eq!(count_side_payments(devnet).await?, 3);
+    Ok(())
+}
+
+/// It runs before and after the loss of the node's disk, and pays once in all.
+async fn use_idempotency_keys(devnet: &Devnet, is_repeat: bool) -> Result<()> {
+    let command =
+        format!("send {} {AMOUNT} --idempotency-key", Keys::from_seed([6; 32]).get_address());
+    assert_eq!(run_payment(devnet, &format!("{command} may")).await?["is_repeat"], is_repeat);
+    assert_eq!(run_payment(devnet, "lookup may").await?["state"], "paid");
+    assert!(expect_refusal(devnet, "cancel may").await.contains("was paid"));
+    let expected_state = if is_repeat { "failed" } else { "open" };
+    assert_eq!(run_payment(devnet, "lookup june").await?["state"], expected_state);
+    assert_eq!(run_payment(devnet, "cancel june").await?["state"], "failed");
+    expect_refusal(devnet, &format!("{command} june")).await;
+    assert_eq!(count_side_payments(devnet).await?, 4);
     Ok(())
 }
 
@@ -84,10 +136,13 @@ async fn repeat_base_payment(devnet: &Devnet, owner: &Keys) -> Result<()> {
         result = run_payment(devnet, &command) => panic!("no block is mined, but got {result:?}"),
         result = wait_until("the payment is in the mempool", TIMEOUT, is_sent) => result?,
     }
+    assert!(expect_refusal(devnet, &command).await.contains("is making an equal payment"));
     restart_node(devnet).await?;
     assert!(run_member(devnet, NODE, "report").await?.contains(&address));
+    let resume_command = format!("resume {}", list_unreported_ids(devnet).await?.concat());
+    assert!(expect_refusal(devnet, &command).await.contains(&resume_command));
     devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
-    for (is_repeat, payment_count) in [(true, 1), (false, 2)] {
+    for (command, is_repeat, payment_count) in [(resume_command, true, 1), (command, false, 2)] {
         let sent = wait_for("the payment is final", TIMEOUT, async || {
             run_payment(devnet, &command).await.map(Some)
         });
@@ -103,6 +158,7 @@ async fn repeat_payments_after_disk_loss(devnet: &Devnet, owner: &Keys) -> Resul
     devnet.erase_data(NODE)?;
     devnet.start_node(NODE)?;
     wait_until_ready(devnet).await?;
+    use_idempotency_keys(devnet, true).await?;
     let address = format_base_address(owner.payout.get_output_key());
     for command in
         [format!("send {} {AMOUNT}", owner.get_address()), format!("send-base {address} {AMOUNT}")]
@@ -148,12 +204,11 @@ async fn repeat_replaced_payment(devnet: &Devnet) -> Result<()> {
 }
 
 async fn repeat_payment_of_whole_balance(devnet: &Devnet, owner: &Keys) -> Result<()> {
-    let (admin, recipient) = (devnet.connect_admin(NODE), owner.get_address());
-    let fee = Client::new(devnet.network.clone())?.get_rules().get_fees().transfer_fee;
-    let amount = admin.get_membership().await?.balance.saturating_sub(fee);
-    admin.send_payment(PaymentRequest::Side { recipient, amount }).await?;
+    let id = send_unreported(devnet, owner.get_address(), None).await?;
     restart_node(devnet).await?;
-    assert_eq!(run_payment(devnet, &format!("send {recipient} --all")).await?["is_repeat"], true);
+    assert_eq!(devnet.connect_admin(NODE).get_membership().await?.balance, Amount::ZERO);
+    expect_refusal(devnet, &format!("send {} --all", owner.get_address())).await;
+    assert_eq!(run_payment(devnet, &format!("resume {id}")).await?["is_repeat"], true);
     Ok(())
 }
 
@@ -173,19 +228,80 @@ async fn send_all_without_quorum(devnet: &Devnet, owner: &Keys) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn repeated_commands_of_the_owner_pay_once_and_keep_the_reserve() -> Result<()> {
     let fixture = Fixture::acquire().await;
-    let config = DevnetConfig {
-        spare_watcher_count: 1,
-        parameters: Default::default(),
-        ..build_config(&fixture)
-    };
+    let config = build_spare_config(&fixture);
     let (devnet, owner) = (Devnet::start(config).await?, Keys::from_seed([7; 32]));
     devnet.start_node(NODE)?;
     wait_until_ready(&devnet).await?;
     check_output_paths(&devnet).await?;
     repeat_side_payment(&devnet, &owner).await?;
+    use_idempotency_keys(&devnet, false).await?;
     repeat_base_payment(&devnet, &owner).await?;
     repeat_payments_after_disk_loss(&devnet, &owner).await?;
     repeat_replaced_payment(&devnet).await?;
     repeat_payment_of_whole_balance(&devnet, &owner).await?;
     send_all_without_quorum(&devnet, &owner).await
+}
+
+/// Leaves a reported transfer, an unreported one, and a base payment in the mempool.
+async fn pay_with_released_node(devnet: &Devnet, released: &Path, owner: &Keys) -> Result<()> {
+    let start_command = |arguments: String, output: &str| {
+        let admin = devnet.get_listen_addresses(NODE).admin.to_string();
+        let mut command = tokio::process::Command::new(released);
+        command.args(["member", "--admin", &admin]).args(arguments.split(' '));
+        command
+            .stdout(std::fs::File::options().write(true).open(output)?)
+            .kill_on_drop(true)
+            .spawn()
+    };
+    // A command that cannot print its payment does not acknowledge it.
+    for (output, is_success) in [("/dev/null", true), ("/dev/full", false)] {
+        let mut command = start_command(format!("send {} {AMOUNT}", owner.get_address()), output)?;
+        assert_eq!(command.wait().await?.success(), is_success);
+    }
+    devnet.base_admin.set_block_interval(None).await?;
+    let address = format_base_address(owner.payout.get_output_key());
+    let _command = start_command(format!("send-base {address} {AMOUNT}"), "/dev/null")?;
+    let is_sent =
+        async || Ok(!devnet.base.list_coins(&owner.payout.build_script()).await?.is_empty());
+    wait_until("the payment is in the mempool", TIMEOUT, is_sent).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs TOVANA_RELEASED_DIRECTORY/c4f46e39/tovana"]
+async fn unreported_payments_from_release_c4f46e39_are_paid_once() -> Result<()> {
+    let released = Path::new(&std::env::var("TOVANA_RELEASED_DIRECTORY")?).join("c4f46e39/tovana");
+    let fixture = Fixture::acquire().await;
+    let executable = fixture.options.output_directory.join("tovana");
+    let install =
+        |target: &Path| std::fs::remove_file(&executable).and(symlink(target, &executable));
+    symlink(EXECUTABLE, &executable)?;
+    let config = DevnetConfig {
+        executable: executable.clone(),
+        era_2: build_era_parameters(Era::Two),
+        ..build_spare_config(&fixture)
+    };
+    let (devnet, owner) = (Devnet::start(config).await?, Keys::from_seed([7; 32]));
+    install(&released)?;
+    devnet.start_node(NODE)?;
+    wait_until_ready(&devnet).await?;
+    fund_node(&devnet).await?;
+    pay_with_released_node(&devnet, &released, &owner).await?;
+
+    install(Path::new(EXECUTABLE))?;
+    restart_node(&devnet).await?;
+    let ids = list_unreported_ids(&devnet).await?;
+    assert_eq!(ids.len(), 2);
+    let command = format!("send {} {AMOUNT}", owner.get_address());
+    assert!(expect_refusal(&devnet, &command).await.contains(&ids[0]));
+    devnet.base_admin.set_block_interval(BLOCK_INTERVAL).await?;
+    for id in ids {
+        assert_eq!(run_payment(&devnet, &format!("resume {id}")).await?["is_repeat"], true);
+    }
+    restart_node(&devnet).await?;
+    assert!(list_unreported_ids(&devnet).await?.is_empty());
+    assert_eq!(count_side_payments(&devnet).await?, 2);
+    let coins = devnet.base.list_coins(&owner.payout.build_script()).await?;
+    assert_eq!(sum_coins(&coins).to_sat(), AMOUNT.0);
+    assert_eq!(run_payment(&devnet, &command).await?["is_repeat"], false);
+    Ok(())
 }

@@ -15,7 +15,7 @@ use tovana_keys::{Keys, format_base_address};
 use tovana_node::NodeAdminClient;
 use tovana_node::genesis::build_era_parameters;
 use tovana_node::membership::MembershipStatus;
-use tovana_node::treasury::{Location, SentPayment};
+use tovana_node::treasury::{Location, PaymentReport};
 use tovana_protocol::{Amount, BaseHeight, Era, EraParameters};
 
 use crate::dispute_steps::{TIMEOUT, build_config};
@@ -129,7 +129,7 @@ impl Cluster {
             output = self.run_member(node, &arguments) => output?,
             Err(error) = self.mine_until(node, 1, |_| false) => return Err(error),
         };
-        let SentPayment { amount, .. } = serde_json::from_str(&output)?;
+        let PaymentReport { amount, .. } = serde_json::from_str(&output)?;
         self.mine_blocks(1).await.map(|()| amount.0 as i64)
     }
 

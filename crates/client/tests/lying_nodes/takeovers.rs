@@ -25,7 +25,8 @@ use crate::mock::{Behaviour, derive_keys, sign_custody, start_network};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Each segment is one transfer to [`RECIPIENT`], which its amount identifies.
+/// Each segment is one transfer to [`RECIPIENT`], which its amount identifies. An amount of 0 stands
+/// for a segment that no stream lists.
 struct Log {
     genesis: Genesis,
     operators: Vec<SecretKey>,
@@ -100,7 +101,8 @@ impl Log {
             format!("data: {}\n\n", json!(ReceiptWithCustody { receipt, custody }))
         };
         let first_index = after / MAX_SEGMENT_OPERATIONS as u64 + 1;
-        (0..).zip(&self.amounts).skip(first_index as usize).map(format_event).collect()
+        let segments = (0..).zip(&self.amounts).skip(first_index as usize);
+        segments.filter(|(_, amount)| **amount > 0).map(format_event).collect()
     }
 
     fn get_balance(&self, cursor: u64) -> Amount {
@@ -226,7 +228,7 @@ async fn open_stream_skips_dropped_payments_that_execute_again() {
     let fixture = Fixture::start().await;
     let mut payments = pin!(fixture.connect().stream_payments(RECIPIENT, 0));
     let old_positions = receive_payments(&mut payments, &[2, 3, 4]).await;
-    fixture.take_over(&[4, 3, 5, 6]);
+    fixture.take_over(&[0, 4, 3, 5, 6]);
     let positions = receive_payments(&mut payments, &[5, 6]).await;
     assert!(positions[0] > old_positions[2]);
     receive_payments(fixture.connect().stream_payments(RECIPIENT, positions[0]), &[6]).await;

@@ -19,7 +19,7 @@ use crate::membership::{Approval, MembershipChange, MembershipStatus, messages};
 use crate::treasury::messages::{
     ACKNOWLEDGEMENT_PATH, KNOWN_PAYMENTS_PATH, PAYMENT_PATH, TREASURY_PATH,
 };
-use crate::treasury::{KnownPayments, PaymentRequest, SentPayment, Treasury};
+use crate::treasury::{KnownPayments, PaymentCommand, PaymentReport, Treasury};
 
 /// Calls have no timeout, because creating a claim tree root takes 6 base blocks.
 pub struct NodeAdminClient {
@@ -70,18 +70,21 @@ impl NodeAdminClient {
         self.send_command(TREASURY_PATH, &()).await
     }
 
-    /// Returns once the payment is final. Until [`Self::acknowledge_payment`], an equal request
-    /// returns the same payment.
-    pub async fn send_payment(&self, request: PaymentRequest) -> anyhow::Result<SentPayment> {
-        self.send_command(PAYMENT_PATH, &request).await
+    /// Returns once the payment is final, or cannot continue. Until [`Self::acknowledge_payment`],
+    /// an equal payment without a key is refused.
+    pub async fn run_payment_command(
+        &self,
+        command: &PaymentCommand,
+    ) -> anyhow::Result<PaymentReport> {
+        self.send_command(PAYMENT_PATH, command).await
     }
 
     pub async fn list_known_payments(&self) -> anyhow::Result<KnownPayments> {
         self.send_command(KNOWN_PAYMENTS_PATH, &()).await
     }
 
-    pub async fn acknowledge_payment(&self, request: PaymentRequest) -> anyhow::Result<()> {
-        self.send_command(ACKNOWLEDGEMENT_PATH, &request).await
+    pub async fn acknowledge_payment(&self, id: &str) -> anyhow::Result<()> {
+        self.send_command(ACKNOWLEDGEMENT_PATH, &id).await
     }
 
     /// Asks every member what an upgrade to `era_parameters` lacks. Changes nothing.

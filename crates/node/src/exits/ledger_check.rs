@@ -18,7 +18,6 @@ pub(crate) enum LedgerCheck {
     Registration(Operation),
     /// A watcher's Join or bond, before it has its registry entry.
     Admission(Operation),
-    Transfer(Operation),
 }
 
 impl LedgerCheck {
@@ -28,7 +27,6 @@ impl LedgerCheck {
             Self::Withdrawal(signed) => check_payable(ledger, signed),
             Self::Registration(operation) => check_registration(ledger, operation),
             Self::Admission(operation) => try_operation(ledger, operation, Some("not_registered")),
-            Self::Transfer(operation) => try_operation(ledger, operation, None),
         }
     }
 }

@@ -53,7 +53,6 @@ define_requests! {
     GetHead { known: Option<ReplicaStatus> } -> (ReplicaStatus, LedgerSummary), timeout_seconds: 5;
     GetHeadVaults {} -> HeadVaults;
     GetNonce {} -> u64;
-    GetReceipt { id: tovana_protocol::OperationId } -> Option<Receipt>;
     GetMembership {} -> MembershipStatus;
     GetPositions {} -> Positions, timeout_seconds: 60;
     GetStandingBond {} -> Amount;

@@ -111,7 +111,7 @@ fn list_announced_peers(context: &Context) -> BTreeMap<Address, Peer> {
 }
 
 /// Returns the node's network file, with the seated members and their announced endpoints.
-pub(super) async fn describe_network(context: &Context) -> anyhow::Result<Network> {
+pub(crate) async fn describe_network(context: &Context) -> anyhow::Result<Network> {
     context.check_rules_known().await?;
     let (head, mut announced) = (context.replica.get_head(), list_announced_peers(context));
     ensure!(!head.members.is_empty(), "the replica process has not started yet");

@@ -15,6 +15,7 @@ pub(crate) mod rollover;
 use std::time::Duration;
 
 pub(crate) use admin::build_admin_routes;
+pub(crate) use directory::describe_network;
 pub use messages::{Approval, MembershipChange, MembershipStatus};
 
 use crate::{Context, NodeKind, Service};

@@ -18,8 +18,8 @@ use crate::checkpoint::draft;
 use crate::fronting::samples::count_withdrawals;
 use crate::link::messages::{
     CheckHead, ExecuteOperation, GetHead, GetHeadVaults, GetMembership, GetMetrics, GetNonce,
-    GetPositions, GetReceipt, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments,
-    ReplicaStatus, SubmitOperation, TakeEquivocationReports,
+    GetPositions, GetStandingBond, ListRollovers, PrepareReconnection, ReadSegments, ReplicaStatus,
+    SubmitOperation, TakeEquivocationReports,
 };
 use crate::link::reconnection::bind_socket;
 use crate::membership::{MembershipStatus, rollover};
@@ -33,9 +33,6 @@ pub(super) fn build_routes(context: &ReplicaContext) -> Router {
     let routes = [
         route(context, wait_for_head),
         route(context, execute_operation),
-        route(context, async |context: ReplicaContext, GetReceipt { id }| {
-            Ok(context.replica.get_receipt(id).await?)
-        }),
         route(context, async |context: ReplicaContext, SubmitOperation { operation }| {
             Ok(context.replica.submit(operation).await?)
         }),

@@ -12,36 +12,65 @@ pub(crate) const PAYMENT_PATH: &str = "/treasury/payments";
 pub(crate) const ACKNOWLEDGEMENT_PATH: &str = "/treasury/acknowledgements";
 pub(crate) const KNOWN_PAYMENTS_PATH: &str = "/treasury/known-payments";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum PaymentCommand {
+    Send(PaymentOrder),
+    Resume { id: String },
+    Cancel { id: String },
+    Lookup { id: String },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentOrder {
+    pub request: PaymentRequest,
+    pub idempotency_key: Option<String>,
+    /// Whether it is a new payment even if it equals an unreported one.
+    pub allows_equal: bool,
+}
+
+/// An `amount` that is explicitly null sends the whole balance, or all spare coins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum PaymentRequest {
     Side {
         recipient: Address,
-        amount: Amount,
+        #[serde(deserialize_with = "Deserialize::deserialize")]
+        amount: Option<Amount>,
     },
     Base {
         destination: OutputKey,
-        /// An explicit null sends all spare coins.
         #[serde(deserialize_with = "Deserialize::deserialize")]
         amount: Option<Amount>,
     },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SentPayment {
+pub struct PaymentReport {
+    pub id: String,
+    pub state: PaymentState,
+    /// Why it is open, or has failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// `None`, with an `amount` of 0, if neither the node nor the ledger has a payment under `id`.
+    pub payee: Option<String>,
     pub amount: Amount,
-    #[serde(flatten)]
-    pub proof: PaymentProof,
-    /// An earlier command started this payment, and did not report it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Box<Receipt>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub txid: Option<Txid>,
+    /// Whether the payment, if it was made, is that of an earlier command.
     pub is_repeat: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// `Paid` and `Failed` are final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum PaymentProof {
-    Receipt(Box<Receipt>),
-    Txid(Txid),
+pub enum PaymentState {
+    Open,
+    Paid,
+    Failed,
 }
 
 /// What a command needs to tell whether it repeats a payment.
@@ -51,12 +80,13 @@ pub struct KnownPayments {
     pub payout_key: OutputKey,
     /// The operation identifier or txid of each of the owner's payments that the node remembers.
     pub ids: Vec<String>,
-    pub unreported: Vec<UnreportedPayment>,
 }
 
 /// A payment that may have been made, and that no command has reported.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnreportedPayment {
+    #[serde(default)]
+    pub id: String,
     pub request: PaymentRequest,
     pub amount: Amount,
 }

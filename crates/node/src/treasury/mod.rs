@@ -1,18 +1,20 @@
 //! The node's own money: where it is, and what its owner can take out.
 
 mod coin_history;
+mod import;
 pub(crate) mod messages;
 pub(crate) mod positions;
 mod reserve;
 mod sending;
+mod spare_coins;
 
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 
 pub use self::messages::{
-    CoinEntry, CoinFlow, Holding, KnownPayments, Location, PaymentProof, PaymentRequest,
-    SentPayment, Treasury, UnreportedPayment,
+    CoinEntry, CoinFlow, Holding, KnownPayments, Location, PaymentCommand, PaymentOrder,
+    PaymentReport, PaymentRequest, PaymentState, Treasury, UnreportedPayment,
 };
 pub(crate) use self::sending::Payments;
 use crate::Context;
@@ -22,11 +24,11 @@ use crate::link::messages::GetPositions;
 pub(crate) fn build_admin_routes() -> Router<Context> {
     let read =
         async |State(context), Json(()): Json<()>| build_response(read_treasury(&context).await);
-    let send = async |State(context), Json(request)| {
-        build_response(sending::send_payment(&context, request).await)
+    let send = async |State(context), Json(command)| {
+        build_response(sending::run_command(context, command).await)
     };
-    let acknowledge = async |State(context), Json(request)| {
-        build_response(sending::acknowledge_payment(&context, request))
+    let acknowledge = async |State(context), Json(id): Json<String>| {
+        build_response(sending::acknowledge_payment(&context, &id).await)
     };
     let list_known = async |State(context), Json(()): Json<()>| {
         build_response(sending::list_known(&context).await)

@@ -11,6 +11,7 @@ use serde::Serialize;
 use tovana_ledger::MemberStatus;
 use tovana_node::NodeAdminClient;
 use tovana_node::membership::{MembershipChange, MembershipStatus};
+use tovana_node::treasury::PaymentCommand;
 use tovana_protocol::Endpoint;
 
 use crate::files::read_json;
@@ -60,6 +61,21 @@ enum Command {
     Send(send::SideArguments),
     /// Send base coins that the node's duties do not need.
     SendBase(send::BaseArguments),
+    /// Finish a payment whose command was interrupted.
+    Resume {
+        /// The payment's identifier or idempotency key. `report` lists the unfinished ones.
+        id: String,
+    },
+    /// End a transfer that has not executed, so that it never does.
+    Cancel {
+        /// The payment's identifier or idempotency key.
+        id: String,
+    },
+    /// Show whether a payment is open, paid or failed.
+    Lookup {
+        /// The payment's identifier or idempotency key.
+        id: String,
+    },
     /// Print this node's application, for the members to approve.
     Apply,
     /// Print this member's approval of an application.
@@ -84,6 +100,7 @@ struct EndpointArguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = NodeAdminClient::new(arguments.admin, arguments.token_file);
     let is_json = arguments.json;
+    let run_payment = |command| send::run_command(&client, command, is_json);
     let change = match arguments.command {
         Command::Apply => return print_json(&client.prepare_application().await?),
         Command::Approve { application } => {
@@ -93,6 +110,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Report(options) => return report::show_report(&client, options, is_json).await,
         Command::Send(payment) => return send::send_balance(&client, payment, is_json).await,
         Command::SendBase(payment) => return send::send_coins(&client, payment, is_json).await,
+        Command::Resume { id } => return run_payment(PaymentCommand::Resume { id }).await,
+        Command::Cancel { id } => return run_payment(PaymentCommand::Cancel { id }).await,
+        Command::Lookup { id } => return run_payment(PaymentCommand::Lookup { id }).await,
         Command::Status => None,
         Command::Join { endpoint, approvals } => {
             let approvals =

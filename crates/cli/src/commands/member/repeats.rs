@@ -48,7 +48,7 @@ async fn find_lost_payment(
         )
     };
     match request {
-        PaymentRequest::Side { recipient, amount } => {
+        PaymentRequest::Side { recipient, amount: Some(amount) } => {
             let sender = admin.get_membership().await?.address;
             if let Some(id) = find_transfer(client, sender, recipient, amount).await?
                 && is_lost(id.clone()).await?
@@ -68,7 +68,7 @@ async fn find_lost_payment(
             }
         }
         // A repeat sends only what has become spare since.
-        PaymentRequest::Base { amount: None, .. } => {}
+        PaymentRequest::Side { amount: None, .. } | PaymentRequest::Base { amount: None, .. } => {}
     }
     Ok(None)
 }

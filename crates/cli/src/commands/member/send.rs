@@ -1,10 +1,11 @@
-//! `member send` and `member send-base`, with which the owner takes money out of a node.
+//! The commands with which the owner takes money out of a node, whose wallet engine makes the payments.
 
-use anyhow::ensure;
-use tovana_client::Client;
+use anyhow::bail;
 use tovana_keys::parse_recipient;
 use tovana_node::NodeAdminClient;
-use tovana_node::treasury::{PaymentProof, PaymentRequest, UnreportedPayment};
+use tovana_node::treasury::{
+    PaymentCommand, PaymentOrder, PaymentReport, PaymentRequest, PaymentState,
+};
 use tovana_protocol::base::OutputKey;
 use tovana_protocol::{Address, Amount};
 
@@ -20,6 +21,9 @@ pub struct SideArguments {
     recipient: Address,
     #[command(flatten)]
     terms: Terms,
+    /// Pay once under this key, which the ledger records, however often the command is repeated.
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["after", "new"])]
+    idempotency_key: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -39,8 +43,11 @@ struct Terms {
     /// Send as much as the node can spare.
     #[arg(long, conflicts_with = "amount")]
     all: bool,
+    /// Make another payment although an equal one is unfinished.
+    #[arg(long)]
+    new: bool,
     /// Pay again after this equal payment, which the node has lost with its data.
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", conflicts_with = "all")]
     after: Option<String>,
     /// Do not ask for confirmation at a terminal.
     #[arg(long, short)]
@@ -49,49 +56,16 @@ struct Terms {
 
 pub async fn send_balance(
     admin: &NodeAdminClient,
-    SideArguments { recipient, terms }: SideArguments,
+    SideArguments { recipient, terms, idempotency_key }: SideArguments,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let amount = match terms.amount {
-        Some(amount) => Amount(amount),
-        None => {
-            // The balance no longer shows the amount of an earlier `--all`.
-            let mut has_resumed = false;
-            for UnreportedPayment { request, .. } in admin.list_known_payments().await?.unreported {
-                if matches!(request, PaymentRequest::Side { recipient: it, .. } if it == recipient)
-                {
-                    send_payment(admin, request, &terms, &recipient.to_string(), is_json).await?;
-                    has_resumed = true;
-                }
-            }
-            let (balance, fee) = read_balance_and_fee(admin, recipient).await?;
-            if balance <= fee && has_resumed {
-                return Ok(());
-            }
-            ensure!(balance > fee, "the node's balance is {balance}, and the fee is {fee}");
-            balance.saturating_sub(fee)
-        }
-    };
+    let amount = terms.amount.map(Amount);
     if !terms.yes {
-        confirm_on_terminal(&format!("Send {amount} of the node's balance to {recipient}?"))?;
+        let quantity = amount.map_or("all".into(), |amount| amount.to_string());
+        confirm_on_terminal(&format!("Send {quantity} of the node's balance to {recipient}?"))?;
     }
-    send_payment(
-        admin,
-        PaymentRequest::Side { recipient, amount },
-        &terms,
-        &recipient.to_string(),
-        is_json,
-    )
-    .await
-}
-
-async fn read_balance_and_fee(
-    admin: &NodeAdminClient,
-    recipient: Address,
-) -> anyhow::Result<(Amount, Amount)> {
-    let client = Client::new(admin.get_network().await?)?;
-    let fee = client.quote_transfers(&[recipient], false).await?.fee;
-    Ok((admin.get_membership().await?.balance, fee))
+    let request = PaymentRequest::Side { recipient, amount };
+    send_payment(admin, request, idempotency_key, &terms, is_json).await
 }
 
 pub async fn send_coins(
@@ -105,38 +79,66 @@ pub async fn send_coins(
         confirm_on_terminal(&format!("Send {quantity} base coins of the node to {address}?"))?;
     }
     eprintln!("Waiting until the payment is final, which takes 6 to 12 base blocks.");
-    send_payment(admin, PaymentRequest::Base { destination, amount }, &terms, &address, is_json)
-        .await
+    send_payment(admin, PaymentRequest::Base { destination, amount }, None, &terms, is_json).await
 }
 
-/// The node forgets the payment only once it is printed, so no failure lets a repeat pay again.
 async fn send_payment(
     admin: &NodeAdminClient,
     request: PaymentRequest,
+    idempotency_key: Option<String>,
     terms: &Terms,
-    address: &str,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    check_lost_payments(admin, request, terms.after.as_deref()).await?;
-    let sent = admin.send_payment(request).await?;
-    let amount = sent.amount;
-    match sent.proof {
-        _ if is_json => print_json(&sent),
-        PaymentProof::Receipt(_) => print_result(format!("Sent {amount} to {address}.")),
-        PaymentProof::Txid(txid) => {
-            print_result(format!("Sent {amount} to {address} in transaction {txid}."))
+    if idempotency_key.is_none() {
+        check_lost_payments(admin, request, terms.after.as_deref()).await?;
+    }
+    let order = PaymentOrder { request, idempotency_key, allows_equal: terms.new };
+    run_command(admin, PaymentCommand::Send(order), is_json).await
+}
+
+/// Fails unless the payment is in the state that `command` asks for. The node lists a payment as
+/// unreported until its outcome has been printed.
+pub async fn run_command(
+    admin: &NodeAdminClient,
+    command: PaymentCommand,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let report = admin.run_payment_command(&command).await?;
+    let expected_state = match command {
+        PaymentCommand::Send(_) | PaymentCommand::Resume { .. } => PaymentState::Paid,
+        PaymentCommand::Cancel { .. } => PaymentState::Failed,
+        PaymentCommand::Lookup { .. } => return print_report(&report, is_json),
+    };
+    print_report(&report, is_json)?;
+    let id = &report.id;
+    if report.state == PaymentState::Open {
+        bail!("payment {id:?} may still execute; run `member resume {id}` or `member cancel {id}`");
+    }
+    if let Err(error) = admin.acknowledge_payment(id).await {
+        eprintln!("warning: the node still lists payment {id:?} as unreported: {error:#}");
+    }
+    match report.state {
+        state if state == expected_state => Ok(()),
+        PaymentState::Paid => bail!("payment {id:?} was paid, so it cannot be cancelled"),
+        _ => bail!("payment {id:?} has failed"),
+    }
+}
+
+fn print_report(report: &PaymentReport, is_json: bool) -> anyhow::Result<()> {
+    if is_json {
+        return print_json(report);
+    }
+    let PaymentReport { id, state, amount, payee, txid, .. } = report;
+    let (payee, reason) =
+        (payee.as_deref().unwrap_or_default(), report.reason.as_deref().unwrap_or_default());
+    print_result(match state {
+        PaymentState::Paid => {
+            let transaction =
+                txid.map(|txid| format!(" in transaction {txid}")).unwrap_or_default();
+            let origin = if report.is_repeat { "An earlier command made" } else { "This is" };
+            format!("Sent {amount} to {payee}{transaction}. {origin} payment {id}.")
         }
-    }?;
-    if sent.is_repeat {
-        eprintln!(
-            "That is the payment of an earlier command that did not finish. To make a second \
-             one, run the command again."
-        );
-    }
-    if let Err(error) = admin.acknowledge_payment(request).await {
-        eprintln!(
-            "warning: the node may answer the next equal command with this payment: {error:#}"
-        );
-    }
-    Ok(())
+        PaymentState::Open => format!("Payment {id} is open: {reason}."),
+        PaymentState::Failed => format!("Payment {id} will never be paid: {reason}."),
+    })
 }

@@ -81,11 +81,11 @@ fn list_sections(report: &Report) -> impl Iterator<Item = Section<'_>> {
             PaymentRequest::Side { recipient, .. } => recipient.to_string(),
             PaymentRequest::Base { destination, .. } => format_base_address(destination),
         };
-        build_row(address, payment.amount.0.into())
+        build_row(format!("{} to {address}", payment.id), payment.amount.0.into())
     });
     let payment_section = Section {
         name: "unreported_payments",
-        title: "UNREPORTED PAYMENTS, which the same command resumes without paying twice".into(),
+        title: "UNREPORTED PAYMENTS, which `member resume ID` finishes without paying twice".into(),
         rows: payments.collect(),
     };
     [
