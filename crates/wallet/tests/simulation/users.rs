@@ -124,7 +124,11 @@ impl User {
         {
             (request.rows[0], request.allows_equal) = (earlier.versions[0].rows[0].clone(), true);
         }
-        self.add_intent(request, device_index)
+        let index = self.add_intent(request, device_index);
+        if self.rng.random_bool(0.4) {
+            self.edit_file(index);
+        }
+        index
     }
 
     /// Changes, adds or removes a row of a file, and keeps its key.

@@ -206,7 +206,8 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
                 posting.insert(call.transport.start_posting(signed.await?))
             }
         };
-        let post = call.transport.advance_posting(posting, tip).await?;
+        // An operator may relay an exit too, and the base ledger shows whether it did.
+        let post = call.engine.transport.advance_posting(posting, tip).await?;
         self.update_row(index, |_, track| track.post_height = post.map(|(_, height)| height));
         if let Some((txid, height)) = post
             && tip.count_blocks_since(height) + 1 >= parameters.confirmations

@@ -10,7 +10,7 @@ use crate::identifier::is_generated_id;
 use crate::pipeline::{Batch, BatchEnd};
 use crate::withdrawal::keys::{build_action, get_lock, has_record};
 use crate::withdrawal::outcome::{is_file, is_locked_out};
-use crate::{Attempt, Error, Event, Row, Signer, State, Store, Transport};
+use crate::{Attempt, Error, Event, Proof, Row, Signer, State, Store, Transport};
 
 impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
     pub(super) async fn follow_side_ledger(&self) -> Result<(), Error> {
@@ -206,6 +206,11 @@ impl<S: Store, T: Transport, G: Signer> Run<'_, S, T, G> {
         let locks =
             self.call.refresh_rows(rows.iter_mut().map(|(_, row)| row).collect(), is_file).await?;
         for (position, (index, read)) in rows.iter().enumerate() {
+            // The ledger may show a final Payout before the other loop has seen it.
+            if let State::Paid(Proof { nonce: Some(nonce), txid: Some(txid), .. }) = read.state {
+                let confirmation_count = self.call.get_parameters().confirmations;
+                self.report(*index, nonce, WithdrawalProgress::Paid { txid, confirmation_count });
+            }
             self.update_row(*index, |row, track| {
                 row.clone_from(read);
                 track.has_failed_post &= row.state.is_due();
