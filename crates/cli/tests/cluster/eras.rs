@@ -15,10 +15,13 @@ use tovana_harness::wait::{wait_for, wait_until};
 use tovana_node::genesis::build_era_parameters;
 use tovana_node::membership::MembershipChange;
 use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TxIn, TxOut};
-use tovana_protocol::{Amount, DepositPurpose, Era, EraParameters, VaultIndex};
+use tovana_protocol::{
+    Amount, DepositPurpose, Era, EraParameters, EraStart, FormatVersion, VaultIndex,
+};
 
 use crate::membership::wait_for_output;
 use crate::settlement_replay::wait_until_tip_settles;
+use crate::stored_files::list_files;
 use crate::support::{EXECUTABLE, Fixture};
 use crate::wallet_user::{STARTING_BALANCE, TIMEOUT, User, derive_recipient};
 
@@ -169,6 +172,48 @@ async fn resumed_devnet_upgrades_then_renews_and_a_node_without_its_disk_follows
     wait_for_swept_vault(&devnet, ABSENT, renewed.get_first_vault_index()).await?;
     // It needs a sweep of each era.
     fund_deposit(&devnet, &late_deposit).await
+}
+
+/// Sends a keyed transfer, and returns the era that the wallet has then stored.
+async fn send_and_read_stored_era(user: &User, key: &str) -> Result<Era> {
+    let recipient = derive_recipient(1).to_string();
+    user.run_wallet(&["send", &recipient, "1000", "--idempotency-key", key]).await;
+    let is_era_file = |path: &PathBuf| {
+        let name = path.file_name().unwrap().to_string_lossy();
+        name.starts_with("era-") && name.ends_with(".json")
+    };
+    let path = list_files(&user.directory).into_iter().find(is_era_file).context("no era file")?;
+    let (_, start): (FormatVersion, EraStart) = serde_json::from_slice(&std::fs::read(path)?)?;
+    Ok(start.terms.era_parameters.get_era())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn network_skips_no_era_and_a_wallet_follows_each_upgrade() -> Result<()> {
+    let fixture = Fixture::acquire_era_1().await;
+    let devnet = Devnet::start(build_config(&fixture, None)).await?;
+    let (user, members) =
+        (User::restore_funded(&devnet, "user").await, devnet.config.list_members());
+    let admin = devnet.connect_admin(WATCHER);
+    let error = admin.set_upgrade_consent(build_era_parameters(Era::Three)).await.unwrap_err();
+    assert!(format!("{error:#}").contains("must upgrade to era 2 before era 3"), "{error:#}");
+
+    let check = async || run_upgrade(&devnet, WATCHER, &["--check"]).await.map(Some);
+    wait_for("every member answers", TIMEOUT, check).await?;
+    try_join_all(members.iter().map(|&node| run_upgrade(&devnet, node, &["--era", "2"]))).await?;
+    let output = run_upgrade(&devnet, WATCHER, &["--era", "2"]).await?;
+    assert!(output.contains("already runs") && output.contains("era 2"), "{output}");
+    assert!(has_upgrade_notice(&devnet).await?);
+    assert_eq!(send_and_read_stored_era(&user, "first").await?, Era::Two);
+
+    drop(devnet);
+    let devnet = Devnet::start(build_config(&fixture, build_era_parameters(Era::Three))).await?;
+    assert_eq!(devnet.network.genesis.get_era(), Era::Three);
+    assert!(!has_upgrade_notice(&devnet).await?);
+    assert_eq!(send_and_read_stored_era(&user, "second").await?, Era::Three);
+    let admin = devnet.connect_admin(WATCHER);
+    let error = admin.set_upgrade_consent(build_era_parameters(Era::Two)).await.unwrap_err();
+    assert!(format!("{error:#}").contains("cannot return to era 2"), "{error:#}");
+    Ok(())
 }
 
 /// Returns the file that keeps one member from signing.
