@@ -49,4 +49,3 @@ was never certified. No automated test covers these clients.
 - **A start from the era's state, and deleting the earlier log**, which needs it. A watcher would judge Claims from a state
   that it has not computed, so the commit's signers must certify settlement's digest. That needs no new rule. But the prover,
   the checkpoint data, statements and a watcher's replica all assume a log from genesis, and the new channels start before the commit.
-- **A third image.** An upgrade from era 2 to another program is tested in the ledger and the guest, but not on processes.

@@ -1,0 +1,57 @@
+# Freezing era 2, and numbering the eras
+
+## Problem
+
+Era 2 was released, but `guest/build.sh` still rebuilt its image. A node refuses a `program_root` that it lacks, so the next edit of a rule
+crate would have orphaned every stored network with CI green. That had already happened to the era 2 of `2ed60bf`.
+The rules were also selected by `Option::is_some`, so nothing could say "era 3", and no third image had ever run on processes.
+
+## How an era is selected
+
+The options were compared by reasoning.
+
+| Option | Why not, or why |
+|---|---|
+| An era number in `EraParameters` | It is the first field of a commit's signed terms. The frozen image of era 2 could not decode such a commit, and released wallets refuse unknown fields in the network file. |
+| A list of era starts in `Genesis` | The same refusal by released wallets. Nothing needs more than the last start. |
+| A constant for the newest root, outside the guest | Each rebuild of the image would recompile the whole workspace, and change every test's network identifier. |
+| **`program_root` selects the era** | Chosen. No byte of any format changes. Frozen roots are constants, and any other root is the newest era. |
+
+The field keeps the name `era_2`, because network files and API answers have it. The test kit uses a placeholder for the newest root.
+
+Upgrades go one era at a time. The guards enforce that, and not the ledger: the frozen rules accept any root, and a commit needs
+every member's signature, so one honest member is enough. `tovana upgrade` goes on to the newest era. With one era for each run, a
+script that repeats an interrupted command would get another result than one that was never interrupted.
+
+A client of era 1 must fail if it cannot learn the era, because it ignores the ledger's idempotency keys. A client of era 2 has no such
+fault, so it asks only the watchers, and keeps its era on any error. A strict check would have made exits depend on nodes that answer.
+
+## Does the freeze hold?
+
+We planted 18 small changes in the native rules, each behind an environment variable, so that one build tested all of them.
+
+| First test that failed | Changes |
+|---|---|
+| `frozen_outages` | 12: the batch size, the retry deadline, task costs, shared and skipped nonces, netting, fees, the early window |
+| `frozen_eras::` | 3: a takeover's height, a stake level of era 1, the assignment timeout |
+| `agreement::` | 1: a parameter that a commit raises only if it starts era 3, which the frozen image of era 2 does not |
+| None of these | 2: MISSED |
+
+`frozen_outages` was added after the first goldens, because the histories of settlement move small amounts, and the rules that era 3
+will replace act only on overdrawn accounts. Its digests were recorded with the released sources checked out.
+
+## What the third image found
+
+- **A claimant abandoned a running game at the commit.** It stopped playing in every channel of a replaced program. That cost nothing in
+  era 1, whose channels have no bond. In era 2 the frivolous challenger got its bond back. The claimant now plays if the Challenge is no
+  later than the commit's block, up to which the old program is true.
+- **A wallet missed a deposit that a renewal or a later upgrade had swept,** because it compared the vault's index with that of the last commit that it
+  knew. It now asks only the base ledger. This was found by reading, and has no test of its own.
+- Two versions of the game's test were wrong. The first passed without the fix, because a claimant hands its timelocked Dismiss to the
+  broadcaster in advance. The second failed with the fix, because a restart resets the slow challenger's delay, so it lost by timeout.
+  The third keeps the claimant from answering at all until era 3.
+
+## Not solved
+
+An honest Challenge in an old channel can confirm just after the commit. Once era 3 differs from era 2, the old program and native
+settlement then disagree, and the challenger can lose that bond. No vault is at risk.
