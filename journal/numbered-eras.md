@@ -35,7 +35,10 @@ We planted 18 small changes in the native rules, each behind an environment vari
 | `frozen_outages` | 12: the batch size, the retry deadline, task costs, shared and skipped nonces, netting, fees, the early window |
 | `frozen_eras::` | 3: a takeover's height, a stake level of era 1, the assignment timeout |
 | `agreement::` | 1: a parameter that a commit raises only if it starts era 3, which the frozen image of era 2 does not |
-| None of these | 2: MISSED |
+| The ledger's `era_2::` tests | 1: the last retry pass after the deadline |
+| None of these | 1: the stake that a leaver retains in era 2. It now has a test, which fails with that change. |
+
+One changed byte in either frozen image fails the test of its root.
 
 `frozen_outages` was added after the first goldens, because the histories of settlement move small amounts, and the rules that era 3
 will replace act only on overdrawn accounts. Its digests were recorded with the released sources checked out.

@@ -39,9 +39,7 @@ fn measure_repayment(network: &mut TestNetwork, poster: Actor, post: &PostedSegm
 
 #[test]
 fn first_poster_of_each_segment_shares_half_of_the_burned_price() {
-    for (era, is_paid, share_count) in
-        [(Era::One, true, 0), (ERA, false, 0), (ERA, true, 1)]
-    {
+    for (era, is_paid, share_count) in [(Era::One, true, 0), (ERA, false, 0), (ERA, true, 1)] {
         let network = &mut start_network(era, 4);
         let (posts, burn) = demand_checkpoint(network, is_paid);
         let share = share_count * burn / 6;

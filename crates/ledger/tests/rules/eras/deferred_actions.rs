@@ -8,7 +8,7 @@ use tovana_ledger::testkit::{STARTING_BALANCE, TestNetwork};
 use tovana_ledger::{FEE_ACCOUNT, Queries, WithdrawalId};
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::{
-    Action, Amount, Digest,  Operation, Payment, PaymentIdentity, PaymentKind, Segment,
+    Action, Amount, Digest, Operation, Payment, PaymentIdentity, PaymentKind, Segment,
     SignedAction, Withdrawal, encode,
 };
 

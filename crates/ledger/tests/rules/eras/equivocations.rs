@@ -4,9 +4,9 @@ use tovana_ledger::MemberStatus;
 use tovana_ledger::testkit::Actor::Operator;
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::Vote::{self, Finalize, Notarize, Nullify};
-use tovana_protocol::{Action, Digest, Equivocation,  Operation, Proposal};
+use tovana_protocol::{Action, Digest, Equivocation, Operation, Proposal};
 
-use super::{ERAS, ERA, get_code, start_network};
+use super::{ERA, ERAS, get_code, start_network};
 use crate::membership::finish_epoch;
 
 const FIRST: Proposal = Proposal { parent_view: 3, header_digest: Digest([1; 32]) };

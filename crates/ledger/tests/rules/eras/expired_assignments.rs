@@ -3,7 +3,7 @@
 use tovana_ledger::testkit::Actor::{self, Operator, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MemberStatus, Queries, VaultStatus};
-use tovana_protocol::{Action, Amount, BaseHeight,  Parameters, Vault};
+use tovana_protocol::{Action, Amount, BaseHeight, Parameters, Vault};
 
 use super::vaults::{LEAVER, release_stake, retire_leaver};
 use super::{ERA, get_code, start_with_parameters};

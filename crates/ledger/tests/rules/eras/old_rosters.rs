@@ -5,7 +5,7 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{Queries, schedule};
 use tovana_protocol::base::Transaction;
 use tovana_protocol::registry::Change;
-use tovana_protocol::{Action, Amount, DepositPurpose,  Vault};
+use tovana_protocol::{Action, Amount, DepositPurpose, Vault};
 
 use super::{ERA, get_code, join_network, start_network};
 

@@ -9,7 +9,7 @@ use tovana_protocol::{
     Action, Amount, DepositPurpose, Era, Operation, Segment, SignedAction, encode,
 };
 
-use super::{ERAS, ERA, get_code, join_network, start_network};
+use super::{ERA, ERAS, get_code, join_network, start_network};
 
 const AMOUNT: Amount = Amount(70_000);
 const DEPOSITOR: Actor = User(9);

@@ -4,11 +4,11 @@ use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::STARTING_BALANCE;
 use tovana_ledger::{FEE_ACCOUNT, LedgerError, Queries};
 use tovana_protocol::{
-    Action, Amount, Digest,  MAX_REFERENCE_BYTES, Operation, Payment, PaymentIdentity,
-    PaymentKind, Salt, SignedAction,
+    Action, Amount, Digest, MAX_REFERENCE_BYTES, Operation, Payment, PaymentIdentity, PaymentKind,
+    Salt, SignedAction,
 };
 
-use super::{ERAS, ERA, start_network};
+use super::{ERA, ERAS, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
 

@@ -9,7 +9,7 @@ use tovana_protocol::{
     Action, Amount, AmountRedeem, DepositPurpose, Era, MAX_AMOUNT_REDEEM_VAULTS, Operation, Vault,
 };
 
-use super::{ERAS, ERA, get_code, start_network};
+use super::{ERA, ERAS, get_code, start_network};
 use crate::claims::mine_claim;
 
 const AMOUNT: Amount = Amount(70_000);

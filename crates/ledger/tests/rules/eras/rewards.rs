@@ -4,10 +4,11 @@ use tovana_ledger::Queries;
 use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{SEQUENCE_FINAL, Transaction, TransactionPosition};
-use tovana_protocol::{Action, Amount,  Operation, Parameters, VaultIndex};
+use tovana_protocol::{Action, Amount, Operation, Parameters, VaultIndex};
 
-use super::{ERAS, ERA, 
-    claim_vaults, join_network, repay_vaults, start_network, start_with_parameters, sum_holdings,
+use super::{
+    ERA, ERAS, claim_vaults, join_network, repay_vaults, start_network, start_with_parameters,
+    sum_holdings,
 };
 use crate::claims::mine_claim;
 use crate::membership::finish_epoch;

@@ -5,9 +5,9 @@ use tovana_ledger::testkit::Actor::{Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{MAX_STANDING_WATCHERS, MemberStatus, Queries};
 use tovana_protocol::base::{OutputKey, Tag, TxOut};
-use tovana_protocol::{Action, Amount,  Member, Parameters, RootProof, Signature};
+use tovana_protocol::{Action, Amount, Member, Parameters, RootProof, Signature};
 
-use super::{ERAS, ERA, get_code, join_network, start_network};
+use super::{ERA, ERAS, get_code, join_network, start_network};
 use crate::membership::finish_epoch;
 
 /// Mines `epoch_count` epochs, in each of which the first `live_count` operators post a heartbeat.
@@ -28,10 +28,7 @@ fn outage_costs_no_operator_its_seat() {
         post_heartbeats(&mut network, live_count, 6);
         network.get_member(Operator(4)).status
     };
-    assert_eq!(
-        ERAS.map(|era| run_history(era, 0)),
-        [MemberStatus::Seated, MemberStatus::Queued]
-    );
+    assert_eq!(ERAS.map(|era| run_history(era, 0)), [MemberStatus::Seated, MemberStatus::Queued]);
     assert_eq!(
         [2, 3].map(|count| run_history(ERA, count)),
         [MemberStatus::Queued, MemberStatus::Seated]

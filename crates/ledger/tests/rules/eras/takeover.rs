@@ -12,7 +12,7 @@ use tovana_protocol::{
 };
 
 use super::seats::post_heartbeats;
-use super::{ERAS, ERA, start_network};
+use super::{ERA, ERAS, start_network};
 use crate::claims::mine_claim;
 
 fn derive_keys(indexes: Range<u32>) -> Vec<SecretKey> {

@@ -6,7 +6,7 @@ use tovana_protocol::{
     Action, Amount, COMMIT_ANCHOR_VOUT, DepositPurpose, Era, UpgradeTerms, Vault, VaultIndex,
 };
 
-use super::{ERAS, ERA, claim_vaults, get_code, start_network};
+use super::{ERA, ERAS, claim_vaults, get_code, start_network};
 
 const AMOUNT: Amount = Amount(1_000_000);
 const USER: Actor = Actor::User(0);

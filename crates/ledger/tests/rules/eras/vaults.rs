@@ -5,9 +5,9 @@ use tovana_ledger::testkit::Actor::{self, Operator, User, Watcher};
 use tovana_ledger::testkit::TestNetwork;
 use tovana_protocol::base::{Transaction, TransactionPosition};
 use tovana_protocol::registry::Change;
-use tovana_protocol::{Action, Amount, DepositConflict, DepositPurpose,  Operation, Vault};
+use tovana_protocol::{Action, Amount, DepositConflict, DepositPurpose, Operation, Vault};
 
-use super::{ERAS, ERA, claim_vaults, get_code, join_network, repay_vaults, start_network};
+use super::{ERA, ERAS, claim_vaults, get_code, join_network, repay_vaults, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
 
@@ -113,6 +113,19 @@ fn redeem_does_not_delay_the_release_of_a_stake() {
 }
 
 #[test]
+fn leaver_retains_three_quarters_of_its_stake_while_a_live_vault_lists_it() {
+    let run_history = |era| {
+        let mut network = start_network(era, 5);
+        network.execute_action(LEAVER, Action::Leave).unwrap();
+        finish_epoch(&mut network);
+        network.mine_blocks(network.config.parameters.certificate_lifetime);
+        network.execute_action(LEAVER, Action::ReleaseStake).unwrap();
+        network.get_member(LEAVER).stake.0
+    };
+    assert_eq!(ERAS.map(run_history), [500_000_000, 750_000_000]);
+}
+
+#[test]
 fn posted_redeem_skips_a_vault_that_another_member_took() {
     let run_history = |era| {
         let mut network = start_network(era, 4);
@@ -152,8 +165,5 @@ fn vault_has_a_minimum_amount() {
         let mut network = start_network(era, 4);
         [9_999, 10_000].map(|amount| register_vault(&mut network, Amount(amount)).err())
     };
-    assert_eq!(
-        ERAS.map(run_history),
-        [[None, None], [Some("vault_amount_out_of_range"), None]]
-    );
+    assert_eq!(ERAS.map(run_history), [[None, None], [Some("vault_amount_out_of_range"), None]]);
 }

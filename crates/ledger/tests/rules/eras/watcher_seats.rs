@@ -5,10 +5,10 @@ use tovana_ledger::testkit::TestNetwork;
 use tovana_ledger::{LedgerError, MemberStatus, Queries, schedule};
 use tovana_protocol::base::Tag;
 use tovana_protocol::registry::{Change, RegistryTag};
-use tovana_protocol::{Action, Amount,  MAX_COSIGNING_WATCHERS, Parameters};
+use tovana_protocol::{Action, Amount, MAX_COSIGNING_WATCHERS, Parameters};
 
 use super::seats::post_heartbeats;
-use super::{ERAS, ERA, get_code, join_network, start_network};
+use super::{ERA, ERAS, get_code, join_network, start_network};
 use crate::assert_refused;
 use crate::membership::finish_epoch;
 

@@ -10,7 +10,7 @@ use tovana_protocol::{
     encode,
 };
 
-use super::{ERAS, ERA, get_code, start_network};
+use super::{ERA, ERAS, get_code, start_network};
 use crate::assert_refused;
 
 const AMOUNT: Amount = Amount(50_000);
