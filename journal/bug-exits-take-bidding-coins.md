@@ -31,4 +31,4 @@ the unsettled ones from the base chain.
 - An attacker who burns over 100 vaults in fees can still keep a move out.
 
 **Tests:** `keeping_a_move_out_costs_more_than_a_hundred_vaults_with_the_minimum_capital`, `exits_leave_the_bid_reserve_in_every_era_and_with_any_capital`,
-`watcher_with_the_minimum_capital_pays_the_largest_exit_beside_unredeemable_credit`, `watcher_with_too_little_capital_fails_a_duty_until_it_gets_coins`.
+`watcher_with_the_minimum_capital_pays_the_largest_exit_beside_unredeemable_credit`, `watcher_with_too_little_capital_cannot_join_or_fails_a_duty`.

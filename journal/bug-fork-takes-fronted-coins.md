@@ -84,4 +84,19 @@ if `node.redb` is lost. Past losses cannot be: the ledger finds a finished withd
 - Each operator reads its log once more, and keeps 56 bytes for each unsettled side block.
 - A quorum that has made the ledgers differ stops fronting for good. Withdrawals are then paid once they settle.
 
+## Measurements
+
+Each row is one run of `tovana scenario NAME --small --seed 1`, with 4 operators and a test build, on 32 cores that other work overloaded. No Payout went uncredited.
+
+| Scenario | Block interval | Withdrawals paid within 10 blocks | Slowest, in blocks |
+|---|---|---|---|
+| `remittance` | 1 s | 10 of 10 | 8 |
+| `withdrawal-surge` | 2 s | 104 of 104 | 8 |
+| `challenge-flood` | 200 ms | 20 of 20 | 8 |
+| `bank-run` | 250 ms | **312 of 500, which fails the scenario** | 18 |
+| `bank-run`, with the same node code | 250 ms | 499 of 500 | 11 |
+
+The 10 blocks used to leave 9 for the nodes' own work, and now leave 2. At a real block interval that is two minutes, but at 250 ms it is half a second, and the load average
+reached 890 around the failed run. That is the likely cause, and was not isolated.
+
 **Tests:** `crates/node/src/fronting/audit/tests.rs`, and the process tests in `fronting.rs` and `fronting_forks.rs`. Each attack of the latter also runs against instant fronting, where it must cause a loss.

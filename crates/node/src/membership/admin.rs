@@ -91,15 +91,16 @@ async fn apply_change(
     let mut entry = None;
     let action = match change {
         MembershipChange::Join { endpoint, mut approvals } => {
+            // Before the balance, so that nobody funds the stake of a watcher that cannot join.
+            if context.kind == NodeKind::Watcher {
+                let coins = context.broadcaster.fetch_status().await;
+                check_watcher_capital(&context.genesis.parameters, &coins, Amount::ZERO)?;
+            }
             check_balance(&status, context.genesis.parameters.get_stake(context.get_role()))?;
             ensure!(
                 endpoint.consensus_address.is_some() == (context.kind == NodeKind::Operator),
                 "an operator must give a consensus address, and a watcher must not"
             );
-            if context.kind == NodeKind::Watcher {
-                let coins = context.broadcaster.fetch_status().await;
-                check_watcher_capital(&context.genesis.parameters, &coins, Amount::ZERO)?;
-            }
             approvals.sort_unstable_by_key(|approval| approval.approver);
             approvals.dedup_by_key(|approval| approval.approver);
             ensure!(

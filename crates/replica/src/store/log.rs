@@ -277,9 +277,7 @@ impl Log {
     }
 
     pub fn set_audit_cursor(&self, cursor: &AuditCursor) -> Result<(), StoreError> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
-        batch.insert(&self.metadata, AUDIT_KEY, encode(cursor));
-        self.continuity.commit_batch(batch)
+        self.set_metadata(AUDIT_KEY, cursor)
     }
 
     /// Durably removes all that follows `head`, which [`Self::find_last_header`] returned.
